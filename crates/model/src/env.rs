@@ -1,0 +1,215 @@
+//! Time, tasks and chance, as parameters: the code that ships also runs under a seeded simulator.
+
+use std::future::Future;
+use std::ops::{Add, Sub};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, BoxFuture, FutureExt};
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+
+/// A reading of one host's steady clock, which keeps counting while the host is suspended.
+///
+/// Readings of different hosts cannot be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Instant(u64);
+
+impl Instant {
+    /// The reading that many nanoseconds after the clock's origin.
+    pub const fn from_nanos(nanos: u64) -> Self {
+        Self(nanos)
+    }
+
+    /// Nanoseconds since the clock's origin.
+    pub const fn as_nanos(self) -> u64 {
+        self.0
+    }
+}
+
+fn nanos(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(nanos(duration)))
+    }
+}
+
+impl Sub<Duration> for Instant {
+    type Output = Self;
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(nanos(duration)))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A protection that a test build can take out, to show that the checks notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// Log entries are written only if their place is still free.
+    Fence,
+    /// No answer leaves a host without a live lease.
+    LeaseCheck,
+    /// A volume write is acknowledged only once it is in the bucket.
+    DurableAck,
+    /// Activity stays in the owner's memory, rather than costing a gossiped row per request.
+    QuietActivity,
+}
+
+/// What a host needs from the world besides its network and its bucket.
+pub trait Runtime: Send + Sync + 'static {
+    /// Reads the steady clock.
+    fn now(&self) -> Instant;
+    /// Completes once the steady clock has reached `deadline`.
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    /// Runs a task in the background.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs work that blocks or computes for long, away from the tasks.
+    fn offload(&self, work: Box<dyn FnOnce() + Send>);
+    /// A random number, unpredictable outside the simulator.
+    fn random(&self) -> u64;
+    /// The wall clock. It labels things for people, and decides nothing.
+    fn unix_time_ms(&self) -> u64;
+    /// Whether a safeguard is in place, as all are outside test builds.
+    fn upholds(&self, _safeguard: Safeguard) -> bool {
+        true
+    }
+}
+
+/// A handle on a [`Runtime`], and a scope for the tasks started through it.
+#[derive(Clone)]
+pub struct Env {
+    runtime: Arc<dyn Runtime>,
+    scope: CancellationToken,
+}
+
+/// A deadline passed first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("timed out")]
+pub struct Elapsed;
+
+impl Env {
+    /// An outermost scope on `runtime`.
+    pub fn new(runtime: impl Runtime) -> Self {
+        Self { runtime: Arc::new(runtime), scope: CancellationToken::new() }
+    }
+
+    /// A scope within this one, whose tasks can be ended together.
+    pub fn scoped(&self) -> Self {
+        Self { runtime: self.runtime.clone(), scope: self.scope.child_token() }
+    }
+
+    /// Ends every task of this scope and of the scopes within it.
+    pub fn cancel(&self) {
+        self.scope.cancel();
+    }
+
+    /// Completes once this scope has been cancelled.
+    pub async fn cancelled(&self) {
+        self.scope.cancelled().await;
+    }
+
+    /// Reads the steady clock.
+    pub fn now(&self) -> Instant {
+        self.runtime.now()
+    }
+
+    /// Completes once the steady clock has reached `deadline`.
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.runtime.sleep_until(deadline)
+    }
+
+    /// Completes after `duration`.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_until(self.now() + duration)
+    }
+
+    /// Runs `work` until `deadline` at the latest. No timer is set if it is ready at once.
+    pub async fn timeout_at<F: Future>(
+        &self,
+        deadline: Instant,
+        work: F,
+    ) -> Result<F::Output, Elapsed> {
+        tokio::select! {
+            biased;
+            output = work => Ok(output),
+            () = async { self.sleep_until(deadline).await } => Err(Elapsed),
+        }
+    }
+
+    /// Runs `work` for `limit` at the most.
+    pub async fn timeout<F: Future>(&self, limit: Duration, work: F) -> Result<F::Output, Elapsed> {
+        self.timeout_at(self.now() + limit, work).await
+    }
+
+    /// Runs `task` until it is done or this scope is cancelled.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let cancelled = self.scope.clone().cancelled_owned();
+        self.runtime.spawn(Box::pin(async move {
+            tokio::select! {
+                biased;
+                () = cancelled => {}
+                () = task => {}
+            }
+        }));
+    }
+
+    /// Like [`Env::spawn`], but the task also ends when the handle is dropped.
+    pub fn spawn_owned(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        let (task, handle) = futures::future::abortable(task);
+        self.spawn(task.map(drop));
+        Task(handle)
+    }
+
+    /// Runs work that blocks or computes for long, without holding up other tasks.
+    pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.runtime.offload(Box::new(move || drop(sender.send(work()))));
+        match receiver.await {
+            Ok(output) => output,
+            // The runtime is shutting down, and will drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// A random number.
+    pub fn random(&self) -> u64 {
+        self.runtime.random()
+    }
+
+    /// Between half and one and a half times `duration`, so that hosts do not act in step.
+    pub fn jitter(&self, duration: Duration) -> Duration {
+        duration / 2 + Duration::from_nanos(self.random() % nanos(duration).max(1))
+    }
+
+    /// The wall clock. It labels things for people, and decides nothing.
+    pub fn unix_time_ms(&self) -> u64 {
+        self.runtime.unix_time_ms()
+    }
+
+    /// Whether a safeguard is in place, as all are outside test builds.
+    pub fn upholds(&self, safeguard: Safeguard) -> bool {
+        self.runtime.upholds(safeguard)
+    }
+}
+
+/// A background task that ends when this is dropped.
+#[must_use = "dropping a Task ends it"]
+#[derive(Debug)]
+pub struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}

@@ -1,0 +1,145 @@
+//! Numbers that must not be confused with each other.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{HostName, Name};
+
+/// Rises whenever a machine changes owner or goes back to saved state, also across reuse of its name.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// The epoch after this one.
+    pub const fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Names one run of a host, from taking a lease to losing it. Random, and never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+impl fmt::Display for RunId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for RunId {
+    type Err = std::num::ParseIntError;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// One run of a host, and where to reach it. Machines are owned by runs, never by names.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Run {
+    /// The run's identity.
+    pub id: RunId,
+    /// The host's `--name`.
+    pub host: HostName,
+    /// Its peer port.
+    pub address: SocketAddr,
+}
+
+/// What sort of thing a name belongs to. Each sort has a namespace of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// A machine.
+    Machine,
+    /// A volume.
+    Volume,
+    /// A token for some machines.
+    Token,
+    /// An image that machines start from.
+    Image,
+}
+
+impl Kind {
+    /// Every kind.
+    pub const ALL: [Self; 4] = [Self::Machine, Self::Volume, Self::Token, Self::Image];
+
+    /// The word for it, in keys and messages.
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::Machine => "machine",
+            Self::Volume => "volume",
+            Self::Token => "token",
+            Self::Image => "image",
+        }
+    }
+}
+
+/// Names a log in the bucket, and the row that reflects it in the replica.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogName {
+    /// The namespace.
+    pub kind: Kind,
+    /// The name within it.
+    pub name: Name,
+}
+
+impl LogName {
+    /// The log of the machine `name`.
+    pub fn machine(name: &Name) -> Self {
+        Self { kind: Kind::Machine, name: name.clone() }
+    }
+
+    /// The log of the volume `name`.
+    pub fn volume(name: &Name) -> Self {
+        Self { kind: Kind::Volume, name: name.clone() }
+    }
+
+    /// What every key of this log starts with.
+    pub fn prefix(&self) -> String {
+        format!("{}s/{}/", self.kind.as_str(), self.name)
+    }
+}
+
+impl fmt::Display for LogName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.kind.as_str(), self.name)
+    }
+}
+
+/// An entry's place in a log. Its text sorts as the value does.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// Each change of writer ends a generation.
+    pub generation: u32,
+    /// Counts the entries of one generation, from 0.
+    pub index: u64,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}-{:012x}", self.generation, self.index)
+    }
+}
+
+impl Position {
+    /// Reads what `Display` wrote, and nothing else.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (generation, index) = text.split_once('-')?;
+        let position = Self {
+            generation: u32::from_str_radix(generation, 16).ok()?,
+            index: u64::from_str_radix(index, 16).ok()?,
+        };
+        (position.to_string() == text).then_some(position)
+    }
+}

@@ -1,0 +1,26 @@
+//! Roost's vocabulary. Every other crate speaks in these types, and this one depends on none of them.
+
+pub mod codec;
+mod env;
+mod error;
+mod ids;
+mod name;
+mod network;
+mod row;
+mod runtime;
+mod settings;
+
+pub use env::{Elapsed, Env, Instant, Runtime, Safeguard, Task};
+pub use error::{Code, Error, Result};
+pub use ids::{Epoch, Kind, LogName, Position, Run, RunId};
+pub use name::{HostName, Name};
+pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
+pub use row::{MachineRow, Row, Value};
+pub use runtime::{SystemRuntime, TokioTimeRuntime};
+pub use settings::Settings;
+
+/// The size of a page of memory or disk, and so of a chunk.
+pub const PAGE_BYTES: usize = 4096;
+
+/// How many pages make a mebibyte.
+pub const PAGES_PER_MIB: u64 = (1 << 20) / PAGE_BYTES as u64;

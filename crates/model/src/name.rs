@@ -1,0 +1,94 @@
+//! Names that have been checked, so that they are safe in a key, a header and a host name.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Error};
+
+macro_rules! checked_name {
+    ($(#[$doc:meta])* $type:ident, $is_valid:expr, $rule:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(try_from = "String")]
+        pub struct $type(Arc<str>);
+
+        impl $type {
+            /// The name as text.
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl FromStr for $type {
+            type Err = Error;
+            fn from_str(text: &str) -> Result<Self, Error> {
+                if (1..=63).contains(&text.len()) && $is_valid(text) {
+                    return Ok(Self(text.into()));
+                }
+                let shown: String = text.chars().take(80).collect();
+                Err(Code::BadRequest.because(format!("{shown:?} is not a valid name: {}", $rule)))
+            }
+        }
+
+        impl TryFrom<String> for $type {
+            type Error = Error;
+            fn try_from(text: String) -> Result<Self, Error> {
+                text.parse()
+            }
+        }
+
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(&self.0, f)
+            }
+        }
+
+        impl fmt::Debug for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Debug::fmt(&self.0, f)
+            }
+        }
+    };
+}
+
+checked_name!(
+    /// The name of a machine, volume, token or image: a lower-case DNS label.
+    Name,
+    is_dns_label,
+    "use 1 to 63 lower-case letters, digits and hyphens, with no hyphen first or last"
+);
+
+checked_name!(
+    /// A host's `--name`. Several runs may have had the same one.
+    HostName,
+    is_host_name,
+    "use 1 to 63 letters, digits, hyphens, underscores and dots"
+);
+
+fn is_dns_label(text: &str) -> bool {
+    text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+        && !text.starts_with('-')
+        && !text.ends_with('-')
+}
+
+fn is_host_name(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lower_case_dns_labels_are_names() {
+        for good in ["a", "brisk-vole", "7", &"x".repeat(63)] {
+            assert_eq!(good.parse::<Name>().unwrap().as_str(), good);
+        }
+        for bad in ["", "-a", "a-", "A", "a.b", "a/b", "a_b", "é", &"x".repeat(64)] {
+            assert_eq!(bad.parse::<Name>().unwrap_err().code, Code::BadRequest, "{bad}");
+        }
+    }
+}

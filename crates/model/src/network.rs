@@ -1,0 +1,50 @@
+//! How one host reaches another. Whatever arrives has been shown to come from the same fleet.
+
+use std::net::SocketAddr;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Instant;
+
+/// The largest datagram that still fits a 1,500-byte packet once it is sealed.
+pub const MAX_DATAGRAM_BYTES: usize = 1350;
+
+/// Which part of the other host a call is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// Membership and the replica.
+    Gossip,
+    /// Calls on machines, and between the hosts that own them.
+    Node,
+}
+
+/// Why a call got no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The other host has not acted on it, and never will.
+    #[error("the host could not be reached")]
+    NotDelivered,
+    /// The other host may have acted on it.
+    #[error("the host did not answer")]
+    Unanswered,
+}
+
+/// The sending half of the peer network.
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// Sends at most [`MAX_DATAGRAM_BYTES`], which may be lost, late or repeated.
+    fn send(&self, to: SocketAddr, datagram: Bytes);
+
+    /// Makes a call, which is delivered at most once, and returns by `deadline`.
+    ///
+    /// The receiver is handed a deadline on its own clock that is no later than this one, however
+    /// long the call was under way.
+    async fn call(
+        &self,
+        to: SocketAddr,
+        service: Service,
+        request: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, CallError>;
+}

@@ -1,0 +1,57 @@
+//! What hosts tell each other about the bucket's logs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, LogName, Name, Position, RunId, Settings};
+
+/// A whole record of what one log said at one position. It tells where to look and proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// The log.
+    pub key: LogName,
+    /// The last entry that changed the value. The row with the higher stamp wins; stamps come from
+    /// the bucket and rise with epochs, so two rows with one key and stamp have one value.
+    pub stamp: Position,
+    /// What the log said.
+    pub value: Value,
+}
+
+/// The contents of a [`Row`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    /// It was deleted.
+    Gone,
+    /// A machine.
+    Machine(MachineRow),
+    /// A volume. The machines' rows say which of them has it.
+    Volume {
+        /// Its size.
+        size_mib: u32,
+    },
+}
+
+/// A machine's settings and owner. Whether it is awake is not here: sleeping costs no row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineRow {
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// The run that owns it, which may have died since; none between two owners.
+    pub owner: Option<RunId>,
+    /// What it was created with.
+    pub settings: Settings,
+}
+
+impl Row {
+    /// The name of what the row is about.
+    pub fn name(&self) -> &Name {
+        &self.key.name
+    }
+
+    /// The machine, if the row is about one that exists.
+    pub fn machine(&self) -> Option<&MachineRow> {
+        match &self.value {
+            Value::Machine(machine) => Some(machine),
+            _ => None,
+        }
+    }
+}

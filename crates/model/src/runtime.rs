@@ -1,0 +1,104 @@
+//! The two plain runtimes: the real one, and one for unit tests. The simulator has a third.
+
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{Instant, Runtime};
+
+/// The real world: `CLOCK_BOOTTIME`, a tokio runtime, and the system's randomness.
+pub struct SystemRuntime(tokio::runtime::Handle);
+
+impl SystemRuntime {
+    /// Uses the tokio runtime that the caller is on.
+    pub fn current() -> Self {
+        Self(tokio::runtime::Handle::current())
+    }
+}
+
+impl Runtime for SystemRuntime {
+    fn now(&self) -> Instant {
+        let time = clock_gettime(ClockId::Boottime);
+        Instant::from_nanos(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(deadline - self.now()))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(work);
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn unix_time_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    #[cfg(feature = "sabotage")]
+    fn upholds(&self, safeguard: crate::Safeguard) -> bool {
+        use crate::Safeguard::{DurableAck, Fence, LeaseCheck, QuietActivity};
+        static REMOVED: std::sync::LazyLock<String> =
+            std::sync::LazyLock::new(|| std::env::var("ROOST_SABOTAGE").unwrap_or_default());
+        let name = match safeguard {
+            Fence => "fence",
+            LeaseCheck => "lease-check",
+            DurableAck => "durable-ack",
+            QuietActivity => "quiet-activity",
+        };
+        !REMOVED.split(',').any(|removed| removed == name)
+    }
+}
+
+/// For unit tests: tokio's clock, which `#[tokio::test(start_paused = true)]` makes virtual, and
+/// seeded randomness.
+pub struct TokioTimeRuntime {
+    origin: tokio::time::Instant,
+    random: Mutex<StdRng>,
+}
+
+impl TokioTimeRuntime {
+    /// A clock that starts well after its origin, as a real one does.
+    const UPTIME: Duration = Duration::from_secs(1000);
+
+    /// A runtime whose random numbers follow from `seed`.
+    pub fn seeded(seed: u64) -> Self {
+        Self { origin: tokio::time::Instant::now(), random: StdRng::seed_from_u64(seed).into() }
+    }
+}
+
+impl Runtime for TokioTimeRuntime {
+    fn now(&self) -> Instant {
+        Instant::default() + Self::UPTIME + self.origin.elapsed()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(deadline - self.now()))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+
+    fn random(&self) -> u64 {
+        self.random.lock().expect("drawing a number cannot panic").next_u64()
+    }
+
+    fn unix_time_ms(&self) -> u64 {
+        self.origin.elapsed().as_millis() as u64
+    }
+}

@@ -1,0 +1,67 @@
+//! What a machine is created with.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Name, Result};
+
+/// A machine's settings, fixed when it is created.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Settings {
+    /// What it runs.
+    pub image: Name,
+    /// The size of its memory.
+    pub memory_mib: u32,
+    /// The size of its root disk.
+    pub disk_mib: u32,
+    /// How long it stays awake with nothing to do; 0 for ever.
+    pub idle_timeout_ms: u64,
+    /// The volume attached to it.
+    pub volume: Option<Name>,
+    /// Whether its address answers without a token.
+    pub public: bool,
+}
+
+impl Settings {
+    /// The image that is built into Roost.
+    pub const PROBE_IMAGE: &str = "probe";
+    /// The sizes that memory may have.
+    pub const MEMORY_MIB: RangeInclusive<u32> = 1..=64 << 10;
+    /// The sizes that a root disk or a volume may have.
+    pub const DISK_MIB: RangeInclusive<u32> = 1..=1 << 20;
+
+    /// Refuses sizes that are out of range.
+    pub fn validate(&self) -> Result<()> {
+        Self::validate_size("memory_mib", self.memory_mib, Self::MEMORY_MIB)?;
+        Self::validate_size("disk_mib", self.disk_mib, Self::DISK_MIB)
+    }
+
+    /// Refuses a `size` outside `range`, naming the `field` that it came from.
+    pub fn validate_size(field: &str, size: u32, range: RangeInclusive<u32>) -> Result<()> {
+        if range.contains(&size) {
+            return Ok(());
+        }
+        let (least, most) = range.into_inner();
+        Err(Code::BadRequest.because(format!("{field} must be from {least} to {most}, not {size}")))
+    }
+
+    /// How long the machine stays awake with nothing to do, unless that is for ever.
+    pub fn idle_timeout(&self) -> Option<Duration> {
+        (self.idle_timeout_ms > 0).then(|| Duration::from_millis(self.idle_timeout_ms))
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            image: Self::PROBE_IMAGE.parse().expect("the name is a DNS label"),
+            memory_mib: 64,
+            disk_mib: 64,
+            idle_timeout_ms: 30_000,
+            volume: None,
+            public: false,
+        }
+    }
+}
