@@ -1,3 +1,52 @@
-//! The `roost` command.
+//! The `roost` command: every program of the system, and a client for its API, in one binary.
 
-fn main() {}
+mod logs;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A fleet manager for suspendable microVMs, with no central control service.
+///
+/// Start with `roost dev`, which runs a small fleet on this computer.
+#[derive(Parser)]
+#[command(name = "roost", version, max_term_width = 100)]
+struct Cli {
+    #[command(flatten)]
+    logs: logs::Args,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print a shell's completion script
+    Completions {
+        /// Which shell
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    // A guest is this same binary: its hook goes here, before any flag, thread or log exists.
+
+    let cli = Cli::parse();
+    match run(cli) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(cli: Cli) -> anyhow::Result<()> {
+    logs::start(&cli.logs)?;
+    match cli.command {
+        Command::Completions { shell } => {
+            let mut command = <Cli as clap::CommandFactory>::command();
+            clap_complete::generate(shell, &mut command, "roost", &mut std::io::stdout());
+            Ok(())
+        }
+    }
+}
