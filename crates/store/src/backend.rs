@@ -1,0 +1,105 @@
+//! What Roost asks of an object store.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// The most objects in one [`Page`].
+pub const MAX_PAGE_OBJECTS: usize = 1000;
+
+/// The store's name for an object's contents. Equal contents may have equal tags.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ETag(pub String);
+
+/// What must hold for a write to take effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Nothing.
+    None,
+    /// There is no object at the key.
+    Absent,
+    /// The object at the key has this tag.
+    Matches(ETag),
+}
+
+/// Which bytes of an object to read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// All of them.
+    Whole,
+    /// These. The range must start within the object, and is cut short at its end.
+    Range(Range<u64>),
+    /// The last so many, or all of a shorter object.
+    Suffix(u64),
+}
+
+/// The answer to a read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    /// The part that was asked for.
+    pub bytes: Bytes,
+    /// The tag of the whole object.
+    pub etag: ETag,
+    /// The size of the whole object, in bytes.
+    pub size: u64,
+}
+
+/// One object in a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// Its whole key, prefix included.
+    pub key: String,
+    /// Its size in bytes.
+    pub size: u64,
+}
+
+/// Part of a listing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// In ascending order of key, and at most [`MAX_PAGE_OBJECTS`].
+    pub objects: Vec<Listed>,
+    /// Whether there may be more after the last of them.
+    pub more: bool,
+}
+
+/// Why a call failed, sorted by what the caller may conclude.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// There is no such object.
+    #[error("no such object")]
+    NotFound,
+    /// The condition did not hold, which includes [`Condition::Matches`] on a missing key.
+    #[error("the write's condition did not hold")]
+    Refused,
+    /// No effect: the store asked us to slow down, or our own budget did.
+    #[error("the bucket is busy")]
+    Busy,
+    /// No effect: the call was never sent, or was denied.
+    #[error("the bucket cannot be reached: {0}")]
+    Unreachable(String),
+    /// A write may have landed, or may land later.
+    #[error("the bucket gave no clear answer: {0}")]
+    Unknown(String),
+}
+
+/// An object store. Each call is one attempt, with no retry and no timeout of its own.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Reads part of an object.
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError>;
+
+    /// Writes the pieces of `body`, end to end, as one object, if `condition` holds.
+    async fn put(
+        &self,
+        key: &str,
+        body: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<ETag, StoreError>;
+
+    /// Lists the keys under `prefix`, which ends in `/`, that sort after the whole key `after`.
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError>;
+
+    /// Deletes objects, not atomically. A missing key is fine.
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+}

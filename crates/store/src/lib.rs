@@ -1,0 +1,14 @@
+//! A host's way to the bucket.
+//!
+//! A [`Backend`] makes one attempt at one call. A [`Bucket`] is what the rest of the host uses: it
+//! shares the store between [`Class`]es of work, times attempts out, and repeats what is safe to.
+
+mod backend;
+mod bucket;
+mod memory;
+
+pub use backend::{
+    Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+};
+pub use bucket::{Bucket, Class};
+pub use memory::MemoryBackend;
