@@ -1,0 +1,44 @@
+# Shared by the scripts beside it, which source it. It moves to the repository's root.
+# shellcheck shell=bash
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+PATH="$PWD/.tools/venv/bin:$PWD/.tools/bin:$PATH:$HOME/.cargo/bin:/usr/sbin:/sbin"
+
+have() { command -v "$1" >/dev/null; }
+
+fail() {
+    echo "error: $*" >&2
+    exit 1
+}
+
+as_root() {
+    if [[ $EUID == 0 ]]; then
+        "$@"
+    elif have sudo; then
+        sudo "$@"
+    else
+        fail "this needs root, and there is no sudo: $*"
+    fi
+}
+
+# need COMMAND:PACKAGE...  Installs the Debian package of each command that is missing.
+need() {
+    local pair missing=()
+    for pair in "$@"; do
+        have "${pair%%:*}" || missing+=("${pair#*:}")
+    done
+    ((${#missing[@]} == 0)) || install_packages "${missing[@]}"
+}
+
+install_packages() {
+    have apt-get || fail "please install these (Debian's names), then try again: $*"
+    echo "Installing Debian packages: $*" >&2
+    as_root apt-get update -qq
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
+}
+
+need_compilers() {
+    have cargo || fail "Roost needs Rust 1.95 or later: see https://rustup.rs"
+    need cc:build-essential
+}
