@@ -1,0 +1,229 @@
+//! A client of one host: its API, and every machine's address through it.
+//!
+//! It never retries by itself, and it tells a request that was never sent from one that got no
+//! answer, because a checker must know which requests may have had an effect.
+
+mod answer;
+mod api;
+mod request;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use http::{Method, StatusCode};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
+
+pub use answer::{Answer, RoostError, Wake};
+pub use api::{
+    BucketStats, CallError, HostView, Hosts, Machine, MachinePage, Metrics, NewMachine, Replica,
+    Token,
+};
+pub use request::Request;
+
+/// Roost answers within 10 s; the rest is room for a busy machine.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_IDLE_CONNECTIONS: usize = 256;
+const MAX_ANSWER_BYTES: usize = 1 << 30;
+
+type Connection = SendRequest<Full<Bytes>>;
+
+/// Why there is no [`Answer`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// Not a byte of the request left, so it had no effect.
+    #[error("never sent: {0}")]
+    NeverSent(String),
+    /// The request may have arrived, and may yet have an effect.
+    #[error("no answer: {0}")]
+    NoAnswer(String),
+}
+
+/// One request sent once, and what came of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt<'a> {
+    /// The host that it was sent to.
+    pub entry: SocketAddr,
+    /// What was sent.
+    pub request: &'a Request,
+    /// Before the first byte left.
+    pub sent: std::time::Instant,
+    /// After the last byte came, or the client gave up.
+    pub done: std::time::Instant,
+    /// What came back.
+    pub outcome: &'a Result<Answer, Failure>,
+}
+
+/// Sees every [`Attempt`] that runs to its end, on the task that made it; so it should be quick.
+pub type Observer = Arc<dyn Fn(Attempt<'_>) + Send + Sync>;
+
+/// Talks HTTP/1.1 to one address. Clones share their kept connections.
+#[derive(Clone)]
+pub struct Client {
+    addr: SocketAddr,
+    token: Option<Arc<str>>,
+    domain: Arc<str>,
+    timeout: Duration,
+    observer: Option<Observer>,
+    idle: Arc<Mutex<Vec<Connection>>>,
+}
+
+impl Client {
+    /// A client with no token, for the domain `localhost`. It connects when first used.
+    pub fn new(addr: SocketAddr) -> Self {
+        let (idle, observer) = (Arc::default(), None);
+        Self {
+            addr,
+            token: None,
+            domain: "localhost".into(),
+            timeout: DEFAULT_TIMEOUT,
+            observer,
+            idle,
+        }
+    }
+
+    /// Presents this token: as a bearer to the API, and in `Roost-Token` to machines.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: Some(token.into()), ..self.clone() }
+    }
+
+    /// Presents no token.
+    pub fn without_token(&self) -> Self {
+        Self { token: None, ..self.clone() }
+    }
+
+    /// Addresses machines under this domain.
+    pub fn with_domain(&self, domain: &str) -> Self {
+        Self { domain: domain.into(), ..self.clone() }
+    }
+
+    /// Gives up on a request after this long.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Shows everything sent and received to this observer.
+    pub fn with_observer(&self, observer: Observer) -> Self {
+        Self { observer: Some(observer), ..self.clone() }
+    }
+
+    /// Where it connects.
+    pub fn addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    /// Sends a request once and reads its whole answer, whatever the status.
+    pub async fn send(&self, request: &Request) -> Result<Answer, Failure> {
+        let sent = std::time::Instant::now();
+        let outcome = self.exchange(request).await;
+        if let Some(observer) = &self.observer {
+            let done = std::time::Instant::now();
+            observer(Attempt { entry: self.addr, request, sent, done, outcome: &outcome });
+        }
+        outcome
+    }
+
+    async fn exchange(&self, request: &Request) -> Result<Answer, Failure> {
+        let deadline = Instant::now() + self.timeout;
+        let mut message = request
+            .encode(self.addr, &self.domain, self.token.as_deref())
+            .map_err(|error| Failure::NeverSent(error.to_string()))?;
+        loop {
+            let (mut connection, kept) = timeout_at(deadline, self.connection())
+                .await
+                .map_err(|_| Failure::NeverSent("timed out connecting".into()))??;
+            let sent = timeout_at(deadline, connection.try_send_request(message)).await;
+            match sent.map_err(|_| Failure::NoAnswer("timed out".into()))? {
+                Ok(response) => return self.read(response, connection, deadline).await,
+                Err(mut error) => match error.take_message() {
+                    // A kept connection had closed, and hyper wrote nothing to it.
+                    Some(unsent) if kept => message = unsent,
+                    Some(_) => return Err(Failure::NeverSent(describe(&error.into_error()))),
+                    None => return Err(Failure::NoAnswer(describe(&error.into_error()))),
+                },
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        response: http::Response<hyper::body::Incoming>,
+        connection: Connection,
+        deadline: Instant,
+    ) -> Result<Answer, Failure> {
+        let (head, body) = response.into_parts();
+        let body = timeout_at(deadline, Limited::new(body, MAX_ANSWER_BYTES).collect())
+            .await
+            .map_err(|_| Failure::NoAnswer("timed out in the body".into()))?
+            .map_err(|error| Failure::NoAnswer(describe(&*error)))?;
+        let mut idle = self.idle.lock();
+        if idle.len() < MAX_IDLE_CONNECTIONS {
+            idle.push(connection);
+        }
+        Ok(Answer { status: head.status, headers: head.headers, body: body.to_bytes() })
+    }
+
+    /// The most recently used connection, or a new one; and whether it was a kept one.
+    async fn connection(&self) -> Result<(Connection, bool), Failure> {
+        loop {
+            let Some(mut kept) = self.idle.lock().pop() else { break };
+            if kept.ready().await.is_ok() {
+                return Ok((kept, true));
+            }
+        }
+        let unsent = |error: &dyn std::error::Error| Failure::NeverSent(describe(error));
+        let stream = TcpStream::connect(self.addr).await.map_err(|error| unsent(&error))?;
+        stream.set_nodelay(true).map_err(|error| unsent(&error))?;
+        let (connection, driver) =
+            http1::handshake(TokioIo::new(stream)).await.map_err(|error| unsent(&error))?;
+        tokio::spawn(driver);
+        Ok((connection, false))
+    }
+}
+
+/// hyper keeps the telling part of an error in its source.
+fn describe(error: &dyn std::error::Error) -> String {
+    match error.source() {
+        Some(source) => format!("{error}: {source}"),
+        None => error.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn tells_an_answer_from_no_answer_from_never_sent() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = Client::new(listener.local_addr().unwrap()).with_token("t");
+        let server = std::thread::spawn(move || {
+            // One connection only: the second request must reuse it.
+            let (mut stream, _) = listener.accept().unwrap();
+            let mut buffer = [0; 1024];
+            let length = stream.read(&mut buffer).unwrap();
+            let first = String::from_utf8_lossy(&buffer[..length]).into_owned();
+            let answer = b"HTTP/1.1 200 OK\r\nRoost-Epoch: 3\r\nContent-Length: 2\r\n\r\nhi";
+            stream.write_all(answer).unwrap();
+            assert!(stream.read(&mut buffer).unwrap() > 0);
+            first
+        });
+        let request = Request::machine("vole", Method::GET, "/");
+        let answer = client.send(&request).await.unwrap();
+        assert_eq!((answer.epoch(), &answer.body[..]), (Some(3), &b"hi"[..]));
+        assert!(matches!(client.send(&request).await, Err(Failure::NoAnswer(_))));
+        let first = server.join().unwrap();
+        assert!(first.contains("host: vole.localhost") && first.contains("roost-token: t"));
+        assert!(matches!(client.send(&request).await, Err(Failure::NeverSent(_))));
+    }
+}

@@ -1,0 +1,86 @@
+//! A child process that outlives neither its handle nor this program.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::{LazyLock, mpsc};
+
+use rustix::process::{self, Pid, Signal};
+
+pub(super) struct Process(Child);
+
+type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
+
+/// The kernel sends the parent-death signal when the *thread* that forked ends, so every child is
+/// forked by one thread that lives as long as the program.
+static PARENT_THREAD: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
+    let (orders, queue) = mpsc::sync_channel::<Order>(0);
+    std::thread::spawn(move || {
+        for (mut command, reply) in queue {
+            let _ = reply.send(command.spawn());
+        }
+    });
+    orders
+});
+
+impl Process {
+    #[allow(unsafe_code)]
+    pub fn spawn(mut command: Command) -> io::Result<Self> {
+        let parent = process::getpid();
+        let die_with_parent = move || {
+            process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            // The parent may have died before the signal was asked for.
+            if process::getppid() == Some(parent) {
+                Ok(())
+            } else {
+                Err(io::ErrorKind::Other.into())
+            }
+        };
+        // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
+        unsafe { command.pre_exec(die_with_parent) };
+        // Out of the terminal's reach: on Ctrl-C the launcher decides who stops first.
+        command.process_group(0);
+        let (reply, spawned) = mpsc::sync_channel(1);
+        PARENT_THREAD.send((command, reply)).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        spawned.recv().map_err(io::Error::other)?.map(Self)
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().ok().flatten()
+    }
+
+    /// Does nothing once the process has been reaped, when its id may be another's.
+    pub fn signal(&mut self, signal: Signal) {
+        if self.exit_status().is_none() {
+            let _ = process::kill_process(Pid::from_child(&self.0), signal);
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+        let _ = self.0.wait();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn outlives_the_thread_that_asked_for_it_but_not_its_handle() {
+        let mut sleep = Command::new("sleep");
+        sleep.arg("600");
+        let mut child = std::thread::spawn(|| Process::spawn(sleep).unwrap()).join().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        assert_eq!(child.exit_status(), None);
+        let pid = Pid::from_child(&child.0);
+        drop(child);
+        assert!(process::test_kill_process(pid).is_err());
+    }
+}
