@@ -1,5 +1,7 @@
 //! The `roost` command: every program of the system, and a client for its API, in one binary.
 
+mod client;
+mod dev;
 mod logs;
 
 use std::process::ExitCode;
@@ -20,6 +22,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a small fleet on this computer, until Ctrl-C
+    Dev(dev::Args),
+    #[command(flatten)]
+    Call(client::Call),
     /// Print a shell's completion script
     Completions {
         /// Which shell
@@ -43,10 +49,33 @@ fn main() -> ExitCode {
 fn run(cli: Cli) -> anyhow::Result<()> {
     logs::start(&cli.logs)?;
     match cli.command {
+        Command::Dev(args) => dev::run(args),
+        Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();
             clap_complete::generate(shell, &mut command, "roost", &mut std::io::stdout());
             Ok(())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn every_flag_can_be_set_in_the_environment() {
+        Cli::command().debug_assert();
+        let mut commands = vec![Cli::command()];
+        while let Some(command) = commands.pop() {
+            for flag in command.get_arguments() {
+                let Some(long) = flag.get_long() else { continue };
+                let variable = format!("ROOST_{}", long.to_uppercase().replace('-', "_"));
+                assert_eq!(flag.get_env(), Some(variable.as_ref()), "{command} --{long}");
+            }
+            commands.extend(command.get_subcommands().cloned());
         }
     }
 }

@@ -374,6 +374,11 @@ impl Fleet {
                 command
             }
         };
+        for (name, _) in std::env::vars_os() {
+            if name.to_str().is_some_and(is_meant_for_the_launcher) {
+                command.env_remove(name);
+            }
+        }
         command
             .args(&slot.args)
             .args(&slot.spec.args)
@@ -402,6 +407,12 @@ impl Drop for Fleet {
             }
         }
     }
+}
+
+/// Every flag can be set as `ROOST_<FLAG>`, and the launcher's flags are not its children's.
+fn is_meant_for_the_launcher(variable: &str) -> bool {
+    variable.starts_with("ROOST_")
+        && !matches!(variable, "ROOST_LOG" | "ROOST_LOG_FORMAT" | "ROOST_SABOTAGE")
 }
 
 /// Picks an address in 127.0.0.0/8 that no other fleet has, and holds it.

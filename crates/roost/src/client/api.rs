@@ -1,0 +1,162 @@
+//! Finding a fleet, and calling it until it gives a final answer.
+
+use std::cell::Cell;
+use std::net::ToSocketAddrs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use http::{Method, StatusCode, Uri};
+use roost_load::client::{Answer, Client, Failure, Request};
+use serde_json::{Value, json};
+
+use crate::dev::Notice;
+
+/// Calls that move data may take long, as long as they make progress.
+const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+const DEFAULT_PAUSE: Duration = Duration::from_millis(250);
+
+/// One fleet's API.
+pub struct Api {
+    hosts: Vec<Client>,
+    /// Calls stay with one host while it answers, because a host always shows its own writes.
+    current: Cell<usize>,
+    patience: Duration,
+}
+
+impl Api {
+    /// The fleet at `urls` or, with none, that of a running `roost dev`.
+    pub fn find(urls: &[String], retry_s: u32) -> anyhow::Result<Self> {
+        let mut token = std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty());
+        let mut urls: Vec<String> = urls.iter().filter(|url| !url.is_empty()).cloned().collect();
+        if urls.is_empty() {
+            let dev = only_dev(token.as_deref())?;
+            (urls, token) = (dev.urls, token.or(Some(dev.token)));
+        }
+        let token = match token {
+            Some(token) => token,
+            None => dev_token(&urls)?.context("set ROOST_TOKEN to the fleet's token")?,
+        };
+        let mut hosts = Vec::new();
+        for url in &urls {
+            let addresses = resolve(url).with_context(|| format!("cannot use the URL {url}"))?;
+            let client = |address| Client::new(address).with_token(&token);
+            hosts.extend(addresses.map(|address| client(address).with_timeout(CALL_TIMEOUT)));
+        }
+        Ok(Self { hosts, current: Cell::new(0), patience: Duration::from_secs(retry_s.into()) })
+    }
+
+    /// Makes one call, repeating it while that may help, and gives the answer's JSON.
+    pub async fn call(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> anyhow::Result<Value> {
+        let mut request = Request::api(method, path);
+        if request.method == Method::POST {
+            // The same on every attempt, so that a lost answer does not make a second machine.
+            request = request.header("idempotency-key", hex::encode(rand::random::<[u8; 16]>()));
+        }
+        if let Some(body) = body {
+            request = request.json(&body);
+        }
+        let (answer, maybe_done_before) = self.final_answer(&request).await?;
+        let deleted_before = maybe_done_before
+            && request.method == Method::DELETE
+            && answer.status == StatusCode::NOT_FOUND;
+        if deleted_before || answer.status.is_success() && answer.body.is_empty() {
+            return Ok(json!({}));
+        }
+        ensure!(answer.status.is_success(), explain(&answer));
+        answer.json().context("the answer is not JSON; is this a Roost host?")
+    }
+
+    /// Every page of `GET /v1/{kind}`, as one.
+    pub async fn list(&self, kind: &str) -> anyhow::Result<Value> {
+        let mut all = Vec::new();
+        let mut path = format!("/v1/{kind}?limit=1000");
+        loop {
+            let mut page = self.call(Method::GET, &path, None).await?;
+            let items = page.get_mut(kind).and_then(Value::as_array_mut);
+            all.append(items.context("the answer has no list; is this a Roost host?")?);
+            let Some(next) = page["next"].as_str() else { return Ok(json!({ kind: all })) };
+            path = format!("/v1/{kind}?limit=1000&after={next}");
+        }
+    }
+
+    /// The first answer that is not "try again", and whether an earlier attempt may have had effect.
+    async fn final_answer(&self, request: &Request) -> anyhow::Result<(Answer, bool)> {
+        let started = Instant::now();
+        let (mut reached, mut maybe_done, mut attempts) = (false, false, 0);
+        loop {
+            let host = self.hosts.get(self.current.get()).context("the URL has no address")?;
+            let (problem, pause) = match host.send(request).await {
+                Ok(answer) if !answer.is_retryable() => return Ok((answer, maybe_done)),
+                Ok(answer) => {
+                    reached = true;
+                    maybe_done |= answer.status == StatusCode::BAD_GATEWAY;
+                    (explain(&answer), answer.retry_after().unwrap_or(DEFAULT_PAUSE))
+                }
+                Err(Failure::NoAnswer(why)) => {
+                    (reached, maybe_done) = (true, true);
+                    (format!("no answer from {}: {why}", host.addr()), DEFAULT_PAUSE)
+                }
+                Err(Failure::NeverSent(why)) => {
+                    (format!("cannot reach {}: {why}", host.addr()), DEFAULT_PAUSE)
+                }
+            };
+            attempts += 1;
+            // Where nothing listens at all, the URL is more likely wrong than the fleet busy.
+            if attempts >= self.hosts.len() && (!reached || started.elapsed() >= self.patience) {
+                let doubt = if maybe_done { "; the call may have had effect" } else { "" };
+                bail!("{problem}{doubt}");
+            }
+            tracing::debug!(problem, "trying again");
+            self.current.set((self.current.get() + 1) % self.hosts.len());
+            if attempts % self.hosts.len() == 0 {
+                tokio::time::sleep(pause.min(self.patience)).await;
+            }
+        }
+    }
+}
+
+fn explain(answer: &Answer) -> String {
+    match answer.error() {
+        Some(error) => format!("{} ({})", error.message, error.code),
+        None => format!("the answer was {}; is this a Roost host?", answer.status),
+    }
+}
+
+/// The `roost dev` that the user must mean. With several running, the token and then the working
+/// directory decide; a guess could delete a machine in the wrong fleet.
+fn only_dev(token: Option<&str>) -> anyhow::Result<Notice> {
+    let mut running = Notice::running()?;
+    let here = std::env::current_dir().ok();
+    let same_token = |dev: &Notice| Some(dev.token.as_str()) == token;
+    let same_place = |dev: &Notice| dev.dir.parent() == here.as_deref();
+    for clue in [&same_token as &dyn Fn(&Notice) -> bool, &same_place] {
+        if running.iter().any(clue) {
+            running.retain(clue);
+        }
+    }
+    if running.len() > 1 {
+        let urls: Vec<_> = running.iter().flat_map(|dev| dev.urls.first().cloned()).collect();
+        bail!("several fleets are running; set ROOST_URL to one of {}", urls.join(", "));
+    }
+    running.pop().context("no fleet found: start `roost dev`, or set ROOST_URL and ROOST_TOKEN")
+}
+
+/// A running `roost dev`'s token, which is sent to that fleet and to no other URL.
+fn dev_token(urls: &[String]) -> anyhow::Result<Option<String>> {
+    let plain = |url: &String| url.trim_end_matches('/').replace("//localhost:", "//127.0.0.1:");
+    let serves_all = |dev: &Notice| urls.iter().all(|url| dev.urls.contains(&plain(url)));
+    Ok(Notice::running()?.into_iter().find(serves_all).map(|dev| dev.token))
+}
+
+fn resolve(url: &str) -> anyhow::Result<impl Iterator<Item = std::net::SocketAddr>> {
+    let uri: Uri = url.parse()?;
+    ensure!(matches!(uri.scheme_str(), None | Some("http")), "it must start with http://");
+    ensure!(matches!(uri.path(), "" | "/"), "it must have no path");
+    let host = uri.host().ok_or_else(|| anyhow!("it has no host"))?;
+    Ok((host.trim_matches(['[', ']']), uri.port_u16().unwrap_or(80)).to_socket_addrs()?)
+}

@@ -1,0 +1,66 @@
+//! How other commands find a running `roost dev`.
+//!
+//! Each one keeps a file in a folder that only its user can enter, and holds a lock on it. The
+//! kernel drops the lock when the process dies, so a file left by a crash is known to be stale.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+/// What a running `roost dev` tells other commands.
+#[derive(Serialize, Deserialize)]
+pub struct Notice {
+    /// Its `--dir`, as an absolute path.
+    pub dir: PathBuf,
+    /// Its hosts.
+    pub urls: Vec<String>,
+    /// The operator's token.
+    pub token: String,
+}
+
+impl Notice {
+    /// Shows this notice until the result is dropped.
+    pub fn post(&self) -> anyhow::Result<NamedTempFile> {
+        let folder = folder();
+        DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        check_private(&folder)?;
+        let mut file = NamedTempFile::with_prefix_in("dev-", &folder)?;
+        file.as_file().lock()?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        Ok(file)
+    }
+
+    /// The notices of this user's running fleets.
+    pub fn running() -> anyhow::Result<Vec<Self>> {
+        let folder = folder();
+        let entries = match fs::read_dir(&folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            other => other.with_context(|| format!("cannot read {}", folder.display()))?,
+        };
+        check_private(&folder)?;
+        Ok(entries.filter_map(|entry| Self::read_if_held(&entry.ok()?.path())).collect())
+    }
+
+    fn read_if_held(path: &Path) -> Option<Self> {
+        let file = File::open(path).ok()?;
+        let held = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+        held.then(|| serde_json::from_reader(io::BufReader::new(file)).ok())?
+    }
+}
+
+fn folder() -> PathBuf {
+    std::env::temp_dir().join(format!("roost-{}", rustix::process::geteuid().as_raw()))
+}
+
+/// The folder's name is easy to guess, so another user may have made it first.
+fn check_private(folder: &Path) -> anyhow::Result<()> {
+    let found = fs::symlink_metadata(folder)?;
+    let ours = found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
+    ensure!(ours && found.mode() & 0o077 == 0, "{} is not private to you", folder.display());
+    Ok(())
+}
