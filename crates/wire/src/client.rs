@@ -1,0 +1,185 @@
+//! The sending half of the peer network.
+
+use std::collections::{HashMap, HashSet};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use http::Response;
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use metrics::Counter;
+use parking_lot::Mutex;
+use roost_model::CallError::{self, NotDelivered, Unanswered};
+use roost_model::{Env, Instant, Network, Service};
+use tokio_rustls::TlsConnector;
+
+use crate::envelope::{Envelope, Purpose};
+use crate::pool::Peer;
+use crate::seal::{Opened, Sealer};
+use crate::{Keys, Parcel};
+
+/// The most that a call, or its answer, may hold.
+pub(crate) const MAX_CALL_BYTES: usize = 64 << 20;
+/// Warm connections are shared out among the peers: each gets at least one, and at most four.
+const WARM_IN_ALL: usize = 256;
+const MAX_WARM_PER_PEER: usize = 4;
+/// Paces warming, so that a fleet that starts all at once does not spend itself on handshakes.
+const MAX_DIALS_PER_TENDING: usize = 16;
+/// How long before a forwarded request's deadline its silence starts to be looked into.
+const DOUBT_AHEAD: Duration = Duration::from_secs(1);
+/// How often the peer must then show that it is still there.
+const DOUBT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A host's way to the others. It is made by [`PeerPort::bind`](crate::PeerPort::bind).
+pub struct Wire {
+    pub(crate) env: Env,
+    tls: TlsConnector,
+    udp: UdpSocket,
+    sealer: Mutex<Sealer>,
+    peers: Mutex<HashMap<SocketAddr, Arc<Peer>>>,
+    datagram_bytes: Counter,
+}
+
+impl Wire {
+    pub(crate) fn new(env: Env, keys: &Keys, udp: UdpSocket, address: SocketAddr) -> Self {
+        Self {
+            env,
+            tls: keys.client_config().into(),
+            udp,
+            sealer: Mutex::new(Sealer::new(keys.datagram_secrets.clone(), address)),
+            peers: Mutex::default(),
+            datagram_bytes: metrics::counter!("roost_peer_datagram_sent_bytes_total"),
+        }
+    }
+
+    /// Hands a client's request to the host at `to`, at most once and only before `deadline`.
+    ///
+    /// The guest may take as long as it likes over the answer, so the wait outlasts the deadline
+    /// for as long as the peer shows that it is there.
+    pub async fn forward(
+        &self,
+        to: SocketAddr,
+        via: Option<SocketAddr>,
+        parcel: &Parcel,
+        deadline: Instant,
+    ) -> Result<Response<Incoming>, CallError> {
+        self.exchange(to, via, Purpose::Forward, parcel, deadline).await
+    }
+
+    /// [`Network::call`], through a third host if `via` names one.
+    pub async fn call_via(
+        &self,
+        to: SocketAddr,
+        via: Option<SocketAddr>,
+        service: Service,
+        request: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, CallError> {
+        if request.len() > MAX_CALL_BYTES {
+            return Err(NotDelivered);
+        }
+        let parcel = Parcel::message(request);
+        let response = self.exchange(to, via, Purpose::Call(service), &parcel, deadline).await?;
+        let answer = Limited::new(response.into_body(), MAX_CALL_BYTES).collect();
+        match self.env.timeout_at(deadline, answer).await {
+            Ok(Ok(answer)) => Ok(answer.to_bytes()),
+            _ => Err(Unanswered),
+        }
+    }
+
+    pub(crate) async fn exchange(
+        &self,
+        to: SocketAddr,
+        via: Option<SocketAddr>,
+        purpose: Purpose,
+        parcel: &Parcel,
+        deadline: Instant,
+    ) -> Result<Response<Incoming>, CallError> {
+        let peer = self.peer(via.unwrap_or(to));
+        let envelope = Envelope { purpose, deadline, onward: via.map(|_| to) };
+        let given_up = async {
+            if purpose != Purpose::Forward {
+                return self.env.sleep_until(deadline).await;
+            }
+            self.env.sleep_until(deadline - DOUBT_AHEAD).await;
+            while Box::pin(peer.answers(self.env.now() - DOUBT_AHEAD)).await {
+                self.env.sleep(DOUBT_INTERVAL).await;
+            }
+            self.env.sleep_until(deadline).await;
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = peer.exchange(envelope, parcel) => outcome,
+            () = given_up => Err(Unanswered),
+        };
+        outcome.inspect_err(|error| {
+            let kind = if *error == NotDelivered { "not_delivered" } else { "unanswered" };
+            metrics::counter!("roost_peer_failures_total", "kind" => kind).increment(1);
+        })
+    }
+
+    /// Keeps connections to `live` peers ready, so that no request waits for a handshake, and
+    /// closes those that are no longer needed. Call it about once a second.
+    pub fn tend(&self, live: &[SocketAddr]) {
+        // The set's order is random, so peers that cannot be reached do not use up every turn.
+        let live: HashSet<SocketAddr> = live.iter().copied().collect();
+        let warm = (WARM_IN_ALL / live.len().max(1)).clamp(1, MAX_WARM_PER_PEER);
+        let mut dials = 0;
+        for address in &live {
+            dials += usize::from(self.peer(*address).tend(warm, dials < MAX_DIALS_PER_TENDING));
+        }
+        self.peers.lock().retain(|address, peer| {
+            live.contains(address) || peer.tend(0, false) || !peer.is_unused()
+        });
+    }
+
+    fn peer(&self, address: SocketAddr) -> Arc<Peer> {
+        let new = || Peer::new(self.env.clone(), self.tls.clone(), address);
+        self.peers.lock().entry(address).or_insert_with(new).clone()
+    }
+
+    /// The payload of a datagram that has arrived, if it has one that is authentic and new.
+    pub(crate) fn open(&self, datagram: &[u8]) -> Option<Bytes> {
+        let opened = self.sealer.lock().open(datagram);
+        match opened {
+            Opened::Payload(payload) => return Some(payload),
+            Opened::Reply(to, reply) => self.transmit(to, &reply),
+            Opened::Replay => count_dropped("replay"),
+            Opened::Junk => count_dropped("datagram"),
+        }
+        None
+    }
+
+    fn transmit(&self, to: SocketAddr, datagram: &[u8]) {
+        // A full buffer or a missing route is one more way for a datagram to be lost.
+        if let Ok(bytes) = self.udp.send_to(datagram, to) {
+            self.datagram_bytes.increment(bytes as u64);
+        }
+    }
+}
+
+/// Counts something that arrived on the peer port and was thrown away.
+pub(crate) fn count_dropped(kind: &'static str) {
+    metrics::counter!("roost_peer_dropped_total", "kind" => kind).increment(1);
+}
+
+#[async_trait]
+impl Network for Wire {
+    fn send(&self, to: SocketAddr, datagram: Bytes) {
+        let sealed = self.sealer.lock().seal(to, datagram);
+        self.transmit(to, &sealed);
+    }
+
+    async fn call(
+        &self,
+        to: SocketAddr,
+        service: Service,
+        request: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, CallError> {
+        self.call_via(to, None, service, request, deadline).await
+    }
+}

@@ -1,0 +1,263 @@
+//! Hosts' peer ports talking to each other over real sockets.
+#![allow(clippy::unwrap_used)]
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use http::{Request, Response, StatusCode};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use roost_model::CallError::{self, NotDelivered, Unanswered};
+use roost_model::{Env, Instant, Network, Runtime, Service, SystemRuntime};
+use roost_wire::{Body, Handler, Keys, Parcel, PeerPort, Wire, boxed, whole};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{RwLock, mpsc};
+
+const KEY: &str = "the key of this fleet, long enough";
+const NEW_KEY: &str = "the key that replaces it, as long";
+const AMPLE: Duration = Duration::from_secs(60);
+
+/// The real world, on a host that was switched on earlier.
+struct Older(SystemRuntime, Duration);
+
+impl Runtime for Older {
+    fn now(&self) -> Instant {
+        self.0.now() + self.1
+    }
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(deadline - self.1)
+    }
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.offload(work);
+    }
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+    fn unix_time_ms(&self) -> u64 {
+        0
+    }
+}
+
+/// Echoes, and notes what it was given.
+struct Echo {
+    datagrams: mpsc::UnboundedSender<Vec<u8>>,
+    calls: Mutex<Vec<(Bytes, Instant)>>,
+}
+
+impl Handler for Echo {
+    fn on_datagram(&self, datagram: &[u8]) {
+        self.datagrams.send(datagram.to_vec()).unwrap();
+    }
+
+    async fn on_call(&self, _: Service, request: Bytes, deadline: Instant) -> Bytes {
+        self.calls.lock().push((request.clone(), deadline));
+        if request == "hang" {
+            std::future::pending::<()>().await;
+        }
+        request
+    }
+
+    async fn on_forward(&self, request: Request<Incoming>, _: Instant) -> Response<Body> {
+        let answer = Response::builder();
+        match request.uri().path() {
+            "/decline" => answer.status(421).body(whole("")).unwrap(),
+            "/upgrade" => {
+                tokio::spawn(async move {
+                    let stream = TokioIo::new(hyper::upgrade::on(request).await.unwrap());
+                    let (mut reader, mut writer) = tokio::io::split(stream);
+                    tokio::io::copy(&mut reader, &mut writer).await
+                });
+                answer.status(101).header("upgrade", "echo").body(whole("")).unwrap()
+            }
+            _ => Response::new(whole(request.into_body().collect().await.unwrap().to_bytes())),
+        }
+    }
+}
+
+/// A peer port on a runtime of its own, so that dropping it is like a crash.
+struct Host {
+    env: Env,
+    address: SocketAddr,
+    wire: Arc<Wire>,
+    echo: Arc<Echo>,
+    datagrams: mpsc::UnboundedReceiver<Vec<u8>>,
+    runtime: Option<tokio::runtime::Runtime>,
+}
+
+impl Host {
+    fn start(keys: &[&str], uptime_days: u64) -> Self {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        let entered = runtime.enter();
+        let uptime = Duration::from_secs(uptime_days * 86_400);
+        let env = Env::new(Older(SystemRuntime::current(), uptime));
+        let keys = Keys::new(keys[0], &keys[1..]).unwrap();
+        let port = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
+        let (sender, datagrams) = mpsc::unbounded_channel();
+        let echo = Arc::new(Echo { datagrams: sender, calls: Mutex::default() });
+        let (address, wire) = (port.address(), port.wire());
+        runtime.spawn(port.serve(echo.clone()));
+        drop(entered);
+        Self { env, address, wire, echo, datagrams, runtime: Some(runtime) }
+    }
+
+    async fn call(&self, to: SocketAddr, text: &'static str) -> Result<Bytes, CallError> {
+        self.wire.call(to, Service::Node, text.into(), self.env.now() + AMPLE).await
+    }
+
+    async fn crash(mut self) {
+        let runtime = self.runtime.take();
+        tokio::task::spawn_blocking(move || drop(runtime)).await.unwrap();
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Passes one connection on to `to`, holding what goes that way while the lock is taken.
+async fn delay_line(to: SocketAddr) -> (SocketAddr, Arc<RwLock<()>>, tokio::task::JoinHandle<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, valve) = (listener.local_addr().unwrap(), Arc::new(RwLock::new(())));
+    let held = valve.clone();
+    let drained = tokio::spawn(async move {
+        let (mut from_near, mut to_near) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_far, mut to_far) = TcpStream::connect(to).await.unwrap().into_split();
+        tokio::spawn(async move {
+            let mut buffer = [0; 4096];
+            while let Ok(length @ 1..) = from_near.read(&mut buffer).await {
+                drop(held.read().await);
+                to_far.write_all(&buffer[..length]).await.unwrap();
+                // The sender's close stays behind, or the receiver might not look at the request.
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+        drop(tokio::io::copy(&mut from_far, &mut to_near).await);
+    });
+    (address, valve, drained)
+}
+
+#[tokio::test]
+async fn datagrams_and_calls_get_through_after_junk() {
+    let (a, mut b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[1; 200], b.address).unwrap();
+    let mut stranger = TcpStream::connect(b.address).await.unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\nroost-purpose: node\r\n\r\n").await.unwrap();
+    let mut silent = TcpStream::connect(b.address).await.unwrap();
+
+    a.wire.send(b.address, "news".into());
+    assert_eq!(b.datagrams.recv().await.unwrap(), b"news");
+    assert_eq!(a.call(b.address, "hello").await.unwrap(), "hello");
+    assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
+    assert_eq!(b.echo.calls.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn each_end_must_accept_the_others_key() {
+    let steps: [&[&str]; 4] = [&[KEY], &[KEY, NEW_KEY], &[NEW_KEY, KEY], &[NEW_KEY]];
+    let hosts = steps.map(|keys| Host::start(keys, 0));
+    for (from, caller) in hosts.iter().enumerate() {
+        for (to, callee) in hosts.iter().enumerate() {
+            let expected = if from.abs_diff(to) <= 1 { Ok("hi".into()) } else { Err(NotDelivered) };
+            assert_eq!(caller.call(callee.address, "hi").await, expected, "{from} to {to}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_crash_leaves_in_doubt_only_the_call_that_was_sent() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let address = b.address;
+    let crash = async {
+        while b.echo.calls.lock().is_empty() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        b.crash().await;
+    };
+    assert_eq!(tokio::join!(a.call(address, "hang"), crash).0, Err(Unanswered));
+
+    let c = Host::start(&[KEY], 0);
+    let address = c.address;
+    a.call(address, "leaves a kept connection").await.unwrap();
+    c.crash().await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert_eq!(a.call(address, "late").await, Err(NotDelivered));
+}
+
+#[tokio::test]
+async fn a_deadline_arrives_on_the_receivers_clock_and_no_later() {
+    let hosts = [3, 40, 0].map(|uptime_days| Host::start(&[KEY], uptime_days));
+    let [a, relay, b] = &hosts;
+    for via in [None, Some(relay.address)] {
+        let deadline = a.env.now() + AMPLE;
+        a.wire.call_via(b.address, via, Service::Gossip, "hi".into(), deadline).await.unwrap();
+        let exact = deadline - Duration::from_secs(3 * 86_400);
+        let (_, given) = b.echo.calls.lock().pop().unwrap();
+        assert!(given <= exact && given > exact - AMPLE / 10, "{given:?} for {exact:?}");
+    }
+    assert!(relay.echo.calls.lock().is_empty());
+}
+
+#[tokio::test]
+async fn a_call_held_up_past_its_deadline_is_never_acted_on() {
+    let (a, b) = (Host::start(&[KEY], 9), Host::start(&[KEY], 0));
+    let (address, valve, drained) = delay_line(b.address).await;
+    a.call(address, "in time").await.unwrap();
+    let closed = valve.write().await;
+    let deadline = a.env.now() + Duration::from_millis(500);
+    assert_eq!(a.wire.call(address, Service::Node, "late".into(), deadline).await, Err(Unanswered));
+    drop(closed);
+    drained.await.unwrap();
+    assert_eq!(b.echo.calls.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn a_herd_of_calls_is_answered_each_once() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let answers = join_all((0..2000).map(|_| a.call(b.address, "moo"))).await;
+    assert!(answers.iter().all(|answer| answer.as_ref().unwrap() == "moo"));
+    assert_eq!(b.echo.calls.lock().len(), 2000);
+}
+
+#[tokio::test]
+async fn a_streamed_body_that_is_declined_can_go_elsewhere() {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let large = Bytes::from_iter((0..3_000_000u32).map(|number| number as u8));
+    for via in [None, Some(relay.address)] {
+        let request = Request::put("/decline").body(whole(large.clone())).unwrap();
+        let mut parcel = Parcel::receive(request).await.unwrap();
+        let deadline = a.env.now() + AMPLE;
+        let declined = a.wire.forward(b.address, via, &parcel, deadline).await.unwrap();
+        assert_eq!(declined.status(), StatusCode::MISDIRECTED_REQUEST);
+        assert!(parcel.is_intact());
+
+        parcel.uri = "/echo".parse().unwrap();
+        let echoed = a.wire.forward(b.address, via, &parcel, deadline).await.unwrap();
+        assert!(boxed(echoed.into_body()).collect().await.unwrap().to_bytes() == large);
+        assert!(!parcel.is_intact());
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_passes_through_a_relay() {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let request = Request::get("/upgrade").header("upgrade", "echo").body(whole("")).unwrap();
+    let parcel = Parcel::receive(request).await.unwrap();
+    let response = a.wire.forward(b.address, Some(relay.address), &parcel, a.env.now() + AMPLE);
+    let mut stream = TokioIo::new(hyper::upgrade::on(response.await.unwrap()).await.unwrap());
+    stream.write_u32(7).await.unwrap();
+    assert_eq!(stream.read_u32().await.unwrap(), 7);
+}
