@@ -1,45 +1,96 @@
-//! The host's one handle on the bucket.
+//! The host's one handle on the bucket: timeouts, and the retries that are safe.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use roost_model::Env;
 
-use crate::{Backend, Condition, ETag, Listed, Object, Page, Part, StoreError};
+use crate::budget::{Budget, Slot};
+use crate::meters::{Meters, Operation};
+use crate::{
+    Backend, Class, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+};
 
-/// Who is waiting for a call, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
-    /// The host's lease. It never queues, and is never retried.
-    Lease,
-    /// A request or a volume write.
-    Waiting,
-    /// A machine on its way to sleep, or a flush.
-    Suspend,
-    /// Nobody.
-    Background,
+const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A read that times out is simply made again, with twice the time.
+const READ_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A write that times out leaves its caller in doubt, so it gets longer.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A transfer slower than this, a mebibyte a second, is taken for a dead one.
+const TIMEOUT_PER_KIB: Duration = Duration::from_millis(1);
+/// A call in flight for this long makes room for another, so calls that hung in an outage do not
+/// hold up those made after it.
+const OVERDUE: Duration = Duration::from_secs(1);
+/// Attempts at a call that fails for any reason but a busy store.
+const MAX_FAILURES: u32 = 3;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+const PAUSE_AFTER_BUSY: Duration = Duration::from_millis(5);
+
+/// For how long a call may queue and be retried. An attempt under way is not cut short.
+fn patience(class: Class) -> Duration {
+    Duration::from_secs(match class {
+        Class::Lease => 0,
+        Class::Waiting => 8,
+        Class::Suspend | Class::Background => 15,
+    })
 }
 
-/// The host's one handle on the bucket.
+/// The host's one handle on the bucket. Clones share one budget, and any call may be dropped.
+///
+/// Reads, lists and deletes are retried for a bounded time. A write is retried only after
+/// [`StoreError::Busy`], so a refusal is never caused by an earlier attempt of the same call.
 #[derive(Clone)]
 pub struct Bucket {
-    env: Env,
+    pub(crate) env: Env,
     backend: Arc<dyn Backend>,
+    budget: Arc<Budget>,
+    meters: Arc<Meters>,
 }
 
+#[derive(Clone, Copy)]
+struct Call {
+    operation: Operation,
+    class: Class,
+    /// How much it will move, if that is known.
+    size_bytes: u64,
+}
+
+impl Call {
+    fn timeout(self, failures: u32) -> Duration {
+        let base = match self.operation {
+            _ if self.class == Class::Lease => return LEASE_TIMEOUT,
+            Operation::Get | Operation::List => READ_TIMEOUT,
+            Operation::Put | Operation::Delete => WRITE_TIMEOUT,
+        };
+        let size_kib = u32::try_from(self.size_bytes >> 10).unwrap_or(u32::MAX);
+        base * (1 << failures) + TIMEOUT_PER_KIB * size_kib
+    }
+}
+
+type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
+
 impl Bucket {
-    /// A bucket reached through `backend`.
+    /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
-        Self { env, backend }
+        Self { budget: Budget::new(env.clone()), env, backend, meters: Arc::default() }
     }
 
     /// Reads part of an object.
     pub async fn get(&self, key: &str, part: Part, class: Class) -> Result<Object, StoreError> {
-        self.attempt(class, self.backend.get(key, part)).await
+        let size_bytes = match &part {
+            Part::Whole => 0,
+            Part::Range(range) => range.end.saturating_sub(range.start),
+            Part::Suffix(length) => *length,
+        };
+        let call = Call { operation: Operation::Get, class, size_bytes };
+        let object = self.persist(call, || self.backend.get(key, part.clone())).await?;
+        self.meters.of(Operation::Get, class).bytes.increment(object.bytes.len() as u64);
+        Ok(object)
     }
 
-    /// Writes an object if `condition` holds.
+    /// Writes the pieces of `body`, end to end, as one object, if `condition` holds.
     pub async fn put(
         &self,
         key: &str,
@@ -47,7 +98,12 @@ impl Bucket {
         condition: Condition,
         class: Class,
     ) -> Result<ETag, StoreError> {
-        self.attempt(class, self.backend.put(key, body, condition)).await
+        let size_bytes = body.iter().map(|piece| piece.len() as u64).sum();
+        let call = Call { operation: Operation::Put, class, size_bytes };
+        let etag =
+            self.persist(call, || self.backend.put(key, body.clone(), condition.clone())).await?;
+        self.meters.of(Operation::Put, class).bytes.increment(size_bytes);
+        Ok(etag)
     }
 
     /// Lists a page of the keys under `prefix` that sort after the whole key `after`.
@@ -57,7 +113,8 @@ impl Bucket {
         after: Option<&str>,
         class: Class,
     ) -> Result<Page, StoreError> {
-        self.attempt(class, self.backend.list(prefix, after)).await
+        let call = Call { operation: Operation::List, class, size_bytes: 0 };
+        self.persist(call, || self.backend.list(prefix, after)).await
     }
 
     /// Lists every key under `prefix`.
@@ -73,18 +130,74 @@ impl Bucket {
         }
     }
 
-    /// Deletes objects, not atomically. A missing key is fine.
+    /// Deletes objects. A missing key is fine. After an error of any kind some may be gone, and an
+    /// attempt that timed out may land even after this has succeeded.
     pub async fn delete(&self, keys: &[String], class: Class) -> Result<(), StoreError> {
-        self.attempt(class, self.backend.delete(keys)).await
+        let call = Call { operation: Operation::Delete, class, size_bytes: 0 };
+        for batch in keys.chunks(MAX_PAGE_OBJECTS) {
+            self.persist(call, || self.backend.delete(batch)).await?;
+        }
+        Ok(())
     }
 
-    async fn attempt<T>(
+    /// Makes attempts, each in its turn, until one is final or patience runs out.
+    async fn persist<'a, T>(
         &self,
-        class: Class,
-        call: impl Future<Output = Result<T, StoreError>>,
+        call: Call,
+        attempt: impl Fn() -> Attempt<'a, T>,
     ) -> Result<T, StoreError> {
-        let limit = Duration::from_secs(if class == Class::Lease { 1 } else { 5 });
-        let outcome = self.env.timeout(limit, call).await;
-        outcome.unwrap_or_else(|elapsed| Err(StoreError::Unknown(elapsed.to_string())))
+        let meter = self.meters.of(call.operation, call.class);
+        let give_up_at = self.env.now() + patience(call.class);
+        let ticket = self.budget.ticket();
+        let mut failures = 0;
+        loop {
+            let queued = self.env.now();
+            let turn = self.env.timeout_at(give_up_at, self.budget.slot(call.class, ticket)).await;
+            let sent = self.env.now();
+            meter.queued_us.increment((sent - queued).as_micros() as u64);
+            let Ok(Ok(slot)) = turn else {
+                meter.shed.increment(1);
+                return Err(StoreError::Busy);
+            };
+            let outcome = self.fly(slot, call.timeout(failures), attempt()).await;
+            meter.called(outcome.as_ref().err(), self.env.now() - sent);
+            let pause = match &outcome {
+                Ok(_) | Err(StoreError::NotFound | StoreError::Refused) => return outcome,
+                Err(StoreError::Busy) => PAUSE_AFTER_BUSY,
+                Err(error @ (StoreError::Unreachable(_) | StoreError::Unknown(_))) => {
+                    tracing::debug!(?call.operation, ?call.class, %error, "a bucket call failed");
+                    failures += 1;
+                    if call.operation == Operation::Put || failures == MAX_FAILURES {
+                        return outcome;
+                    }
+                    PAUSE_AFTER_FAILURE * failures
+                }
+            };
+            let retry_at = self.env.now() + self.env.jitter(pause);
+            if retry_at >= give_up_at {
+                return outcome;
+            }
+            self.env.sleep_until(retry_at).await;
+        }
+    }
+
+    async fn fly<T>(
+        &self,
+        slot: Slot<'_>,
+        timeout: Duration,
+        mut attempt: Attempt<'_, T>,
+    ) -> Result<T, StoreError> {
+        let sent = self.env.now();
+        let mut slot = Some(slot);
+        let mut outcome = self.env.timeout_at(sent + OVERDUE.min(timeout), &mut attempt).await;
+        if outcome.is_err() {
+            slot.take();
+            outcome = self.env.timeout_at(sent + timeout, attempt).await;
+        }
+        // Before the slot is freed, or the next call would take it at the old pace.
+        if matches!(outcome, Ok(Err(StoreError::Busy))) {
+            self.budget.slow_down(sent);
+        }
+        outcome.unwrap_or_else(|_| Err(StoreError::Unknown(format!("timed out after {timeout:?}"))))
     }
 }

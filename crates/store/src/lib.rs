@@ -5,10 +5,18 @@
 
 mod backend;
 mod bucket;
+mod budget;
+mod conditions;
 mod memory;
+mod meters;
+mod pace;
+mod s3;
 
 pub use backend::{
     Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
 };
-pub use bucket::{Bucket, Class};
+pub use bucket::Bucket;
+pub use budget::Class;
+pub use conditions::ConditionsError;
 pub use memory::MemoryBackend;
+pub use s3::{ConnectError, S3Backend};

@@ -1,0 +1,204 @@
+//! S3, or anything that speaks its protocol, through `object_store`.
+
+mod transport;
+
+use std::error::Error;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{GetOptions, GetRange, ObjectStore, PutMode, RetryConfig, UpdateVersion};
+
+use crate::{Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError};
+
+/// A bucket, or a prefix within one, on an S3 server.
+pub struct S3Backend {
+    store: AmazonS3,
+    /// Empty, or ends in `/`.
+    prefix: String,
+}
+
+/// The bucket's address or credentials are wrong on their face.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// The bucket's URL is malformed.
+    #[error("the bucket must be given as s3://BUCKET or s3://BUCKET/PREFIX, not as `{0}`")]
+    Url(String),
+    /// The endpoint is malformed.
+    #[error("the bucket's endpoint must be an http:// or https:// URL, not `{0}`")]
+    Endpoint(String),
+    /// The `AWS_…` environment variables do not fit together.
+    #[error("the bucket's settings in the environment are wrong: {0}")]
+    Settings(String),
+}
+
+impl S3Backend {
+    /// A client for `s3://BUCKET[/PREFIX]`, with the region and credentials of the usual AWS
+    /// environment. Nothing is sent until the first call.
+    pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Self, ConnectError> {
+        Self::build(AmazonS3Builder::from_env(), url, endpoint)
+    }
+
+    /// Like [`S3Backend::connect`], but with these keys and nothing from the environment.
+    pub fn connect_with_keys(
+        url: &str,
+        endpoint: Option<&str>,
+        access_key_id: &str,
+        secret_access_key: &str,
+    ) -> Result<Self, ConnectError> {
+        let builder = AmazonS3Builder::new()
+            .with_access_key_id(access_key_id)
+            .with_secret_access_key(secret_access_key);
+        Self::build(builder, url, endpoint)
+    }
+
+    fn build(
+        mut builder: AmazonS3Builder,
+        url: &str,
+        endpoint: Option<&str>,
+    ) -> Result<Self, ConnectError> {
+        let (bucket, prefix) = parse_url(url).ok_or_else(|| ConnectError::Url(url.to_owned()))?;
+        if let Some(endpoint) = endpoint {
+            let uri = endpoint.parse::<http::Uri>().unwrap_or_default();
+            if !matches!(uri.scheme_str(), Some("http" | "https")) {
+                return Err(ConnectError::Endpoint(endpoint.to_owned()));
+            }
+            // This setting outranks the plain endpoint, so the environment cannot outrank us.
+            builder = builder
+                .with_config(object_store::aws::AmazonS3ConfigKey::S3Endpoint, endpoint)
+                .with_virtual_hosted_style_request(false);
+        }
+        let store = builder
+            .with_bucket_name(bucket)
+            .with_http_connector(transport::Connector)
+            // A conditional write that is repeated can be refused because of its own first try.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            // Roost checks all that it reads against hashes of its own.
+            .with_unsigned_payload(true)
+            .build()
+            .map_err(|error| ConnectError::Settings(error.to_string()))?;
+        Ok(Self { store, prefix })
+    }
+
+    fn path(&self, key: &str) -> Result<Path, StoreError> {
+        Path::parse(format!("{}{key}", self.prefix))
+            .map_err(|error| StoreError::Unreachable(error.to_string()))
+    }
+}
+
+/// The bucket's name, and the prefix of every key.
+fn parse_url(url: &str) -> Option<(&str, String)> {
+    let rest = url.strip_prefix("s3://")?;
+    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+    if bucket.is_empty() || !bucket.bytes().all(plain) {
+        return None;
+    }
+    let prefix = Path::parse(prefix).ok()?;
+    Some((bucket, if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") }))
+}
+
+/// An error and its causes, outermost first.
+fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
+}
+
+/// Digs out the transport's verdict. Without one, nothing is known.
+fn sort(error: object_store::Error) -> StoreError {
+    let verdict = causes(&error).find_map(|cause| cause.downcast_ref::<StoreError>());
+    verdict.cloned().unwrap_or_else(|| StoreError::Unknown(error.to_string()))
+}
+
+fn etag(tag: Option<String>) -> Result<ETag, StoreError> {
+    tag.map(ETag).ok_or_else(|| StoreError::Unknown("the answer has no ETag".into()))
+}
+
+#[async_trait]
+impl Backend for S3Backend {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        let range = match part {
+            Part::Whole => None,
+            Part::Range(range) => Some(GetRange::Bounded(range)),
+            Part::Suffix(length) => Some(GetRange::Suffix(length)),
+        };
+        let options = GetOptions { range, ..GetOptions::default() };
+        let mut found = self.store.get_opts(&self.path(key)?, options).await.map_err(sort)?;
+        let (etag, size) = (etag(found.meta.e_tag.take())?, found.meta.size);
+        Ok(Object { bytes: found.bytes().await.map_err(sort)?, etag, size })
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        body: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<ETag, StoreError> {
+        let mode = match condition {
+            Condition::None => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(ETag(tag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
+            }
+        };
+        let payload = body.into_iter().filter(|piece| !piece.is_empty()).collect();
+        match self.store.put_opts(&self.path(key)?, payload, mode.into()).await.map_err(sort) {
+            Ok(written) => etag(written.e_tag),
+            Err(StoreError::NotFound) => Err(StoreError::Refused),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        let prefix = format!("{}{prefix}", self.prefix);
+        let mut options = PaginatedListOptions {
+            offset: after.map(|after| format!("{}{after}", self.prefix)),
+            max_keys: Some(MAX_PAGE_OBJECTS),
+            ..PaginatedListOptions::default()
+        };
+        // S3 may send an empty page that is not the last, and our caller could not go on from it.
+        loop {
+            let page =
+                self.store.list_paginated(Some(&prefix), options.clone()).await.map_err(sort)?;
+            let ours = page.result.objects.iter().filter_map(|object| {
+                let key = object.location.as_ref().strip_prefix(&self.prefix)?;
+                Some(Listed { key: key.to_owned(), size: object.size })
+            });
+            let objects: Vec<Listed> = ours.collect();
+            if !objects.is_empty() || page.page_token.is_none() {
+                return Ok(Page { objects, more: page.page_token.is_some() });
+            }
+            options.page_token = page.page_token;
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
+        let deletions = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        deletions.try_for_each(|_| async { Ok(()) }).await.map_err(sort)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urls_name_a_bucket_and_perhaps_a_prefix() {
+        assert_eq!(parse_url("s3://roost"), Some(("roost", String::new())));
+        assert_eq!(parse_url("s3://roost/"), Some(("roost", String::new())));
+        assert_eq!(parse_url("s3://roost/a/b"), Some(("roost", "a/b/".into())));
+        assert_eq!(parse_url("s3://roost/a/"), Some(("roost", "a/".into())));
+        for bad in ["roost", "s3://", "s3:///a", "http://roost", "s3://a b", "s3://roost/a/../b"] {
+            assert_eq!(parse_url(bad), None, "{bad}");
+        }
+    }
+
+    #[test]
+    fn an_endpoint_needs_a_scheme() {
+        let outcome = S3Backend::connect_with_keys("s3://roost", Some("localhost:9000"), "a", "b");
+        assert!(matches!(outcome, Err(ConnectError::Endpoint(_))));
+    }
+}

@@ -1,0 +1,172 @@
+//! The HTTP client under `object_store`, and the one place that decides what a failure means.
+//!
+//! `object_store`'s own errors blur what Roost must tell apart: a 409 and a 412 are both "already
+//! exists", a missing bucket is a missing object, and the status of a 503 is not exposed. So the
+//! verdict is reached here, and travels up as the error's cause.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use http::StatusCode;
+use http_body_util::{BodyExt, Limited};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{self, Client, connect};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
+    HttpResponse, HttpResponseBody, HttpService,
+};
+
+use super::causes;
+use crate::StoreError;
+
+/// Shorter than the kernel's first repeat of a SYN: a fresh try is as good, and this one is known
+/// to have had no effect.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// S3 closes a connection after about 20 idle seconds. A write sent just then has no clear answer.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_IDLE_CONNECTIONS: usize = 128;
+const MAX_BUFFER_BYTES: usize = 128 << 10;
+const MAX_ERROR_BYTES: usize = 16 << 10;
+
+#[derive(Debug)]
+pub(super) struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Transport { plain: pool(tcp()), secure: OnceLock::new() }))
+    }
+}
+
+type SecureClient = Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>;
+
+#[derive(Debug)]
+struct Transport {
+    plain: Client<connect::HttpConnector, HttpRequestBody>,
+    /// Made at first use, so that a host on a plain endpoint never loads root certificates.
+    secure: OnceLock<Result<SecureClient, StoreError>>,
+}
+
+fn tcp() -> connect::HttpConnector {
+    let mut tcp = connect::HttpConnector::new();
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    tcp.enforce_http(false);
+    tcp
+}
+
+fn pool<C: connect::Connect + Clone>(connector: C) -> Client<C, HttpRequestBody> {
+    Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
+        .http1_max_buf_size(MAX_BUFFER_BYTES)
+        .build(connector)
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, which S3 does not require")]
+fn secure_pool() -> Result<SecureClient, StoreError> {
+    let roots = HttpsConnectorBuilder::new()
+        .with_provider_and_native_roots(rustls::crypto::ring::default_provider())
+        .map_err(|error| StoreError::Unreachable(format!("no root certificates: {error}")))?;
+    Ok(pool(roots.https_only().enable_http1().wrap_connector(tcp())))
+}
+
+impl Transport {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, StoreError> {
+        let sending = if request.uri().scheme_str() == Some("https") {
+            self.secure.get_or_init(secure_pool).as_ref().map_err(Clone::clone)?.request(request)
+        } else {
+            self.plain.request(request)
+        };
+        let response = sending.await.map_err(|error| judge_silence(&error))?;
+        let status = response.status();
+        if status.is_success() {
+            let cut_short = |error| HttpError::new(HttpErrorKind::Interrupted, error);
+            return Ok(response.map(|body| HttpResponseBody::new(body.map_err(cut_short))));
+        }
+        let body = Limited::new(response.into_body(), MAX_ERROR_BYTES).collect().await;
+        Err(judge_answer(status, &body.map(|body| body.to_bytes()).unwrap_or_default()))
+    }
+}
+
+#[async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // Requests for credentials come this way too. Their 404 says nothing about an object.
+        let to_bucket = request.headers().contains_key("x-amz-content-sha256");
+        self.send(request).await.map_err(|verdict| {
+            let verdict = match verdict {
+                verdict if to_bucket => verdict,
+                verdict => StoreError::Unreachable(format!(
+                    "AWS_ACCESS_KEY_ID is not set, and asking for a role's credentials failed \
+                     ({verdict:?})"
+                )),
+            };
+            HttpError::new(HttpErrorKind::Unknown, verdict)
+        })
+    }
+}
+
+fn judge_silence(error: &legacy::Error) -> StoreError {
+    let reason = causes(error).last().map(ToString::to_string).unwrap_or_default();
+    if error.is_connect() { StoreError::Unreachable(reason) } else { StoreError::Unknown(reason) }
+}
+
+/// Believes a bare status only as far as a proxy in front of the store could be believed.
+fn judge_answer(status: StatusCode, body: &[u8]) -> StoreError {
+    let body = String::from_utf8_lossy(body);
+    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+    let code = code.map_or("", |(code, _)| code.trim());
+    let reason = || format!("it answered {status} {code:.64}").trim_end().to_owned();
+    match (status.as_u16(), code) {
+        (404, "NoSuchKey") => StoreError::NotFound,
+        (412 | 304, _) => StoreError::Refused,
+        (409 | 429, _) | (503, "SlowDown") => StoreError::Busy,
+        (408 | 499, _) => StoreError::Unknown(reason()),
+        (300..=499 | 501, _) => StoreError::Unreachable(reason()),
+        _ => StoreError::Unknown(reason()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn judge(status: u16, code: &str) -> StoreError {
+        let body = format!("<Error><Code>{code}</Code></Error>");
+        judge_answer(StatusCode::from_u16(status).unwrap(), body.as_bytes())
+    }
+
+    #[test]
+    fn only_a_clear_answer_means_no_effect() {
+        assert_eq!(judge(404, "NoSuchKey"), StoreError::NotFound);
+        assert_eq!(judge(412, "PreconditionFailed"), StoreError::Refused);
+        assert_eq!(judge(409, "ConditionalRequestConflict"), StoreError::Busy);
+        assert_eq!(judge(503, "SlowDown"), StoreError::Busy);
+        for (status, code) in [(404, "NoSuchBucket"), (404, ""), (403, "AccessDenied"), (301, "")] {
+            assert!(matches!(judge(status, code), StoreError::Unreachable(_)), "{status}");
+        }
+        for (status, code) in [(500, "InternalError"), (502, ""), (503, ""), (504, ""), (408, "")] {
+            assert!(matches!(judge(status, code), StoreError::Unknown(_)), "{status}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn junk_after_a_server_error_leaves_the_outcome_unknown(
+            before: Vec<u8>,
+            code: Vec<u8>,
+            cut: prop::sample::Index,
+        ) {
+            let body = [&before[..], b"<Code>", &code, b"</Code>"].concat();
+            let body = &body[..cut.index(body.len() + 1)];
+            let verdict = judge_answer(StatusCode::SERVICE_UNAVAILABLE, body);
+            prop_assert!(matches!(verdict, StoreError::Unknown(_)));
+        }
+    }
+}
