@@ -1,0 +1,222 @@
+//! Which chunk is in which slot of the cache, and which slot to use next.
+//!
+//! Slots are reused in this order: those of overwritten chunks; fresh ones; those of chunks that
+//! came in bulk and were never read; and then by CLOCK. So neither a machine that rewrites its
+//! pages all day nor one long scan pushes out the working sets of those that sleep.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashTable;
+
+pub(super) type Slot = u32;
+
+/// The first 64 bits of a hash. Two chunks with one key cost each other misses, and no more.
+type Key = u64;
+
+/// How many turns of the clock a much-read chunk survives unread.
+const MAX_TURNS: u8 = 3;
+/// Overwritten chunks linger up to this many (16 MiB), in case a fork still reads them.
+const MAX_RETIRED: usize = 4096;
+/// After a failed write, this many chunks replace others before the file may try to grow again.
+const CRAMPED_INSERTS: u32 = 1024;
+
+/// How likely a new chunk is to be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// A sleep wrote it, so the next wake will read it.
+    Likely,
+    /// It came in bulk, and must be read once to earn its place.
+    OnTrial,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Free,
+    /// Its bytes are on their way to the file.
+    Reserved,
+    OnTrial,
+    Retired,
+    Kept {
+        turns: u8,
+    },
+}
+
+pub(super) struct Index {
+    capacity: Slot,
+    table: HashTable<Slot>,
+    /// By slot. These grow as the file does.
+    keys: Vec<Key>,
+    states: Vec<State>,
+    free: Vec<Slot>,
+    /// Oldest first. A slot whose state has changed since is skipped when its turn comes.
+    retired: VecDeque<Slot>,
+    on_trial: VecDeque<Slot>,
+    hand: usize,
+    cramped: u32,
+    era: u64,
+}
+
+impl Index {
+    pub fn new(capacity: Slot) -> Self {
+        Self {
+            capacity,
+            table: HashTable::new(),
+            keys: Vec::new(),
+            states: Vec::new(),
+            free: Vec::new(),
+            retired: VecDeque::new(),
+            on_trial: VecDeque::new(),
+            hand: 0,
+            cramped: 0,
+            era: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Rises with each [`Index::clear`], which voids all reservations.
+    pub fn era(&self) -> u64 {
+        self.era
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { era: self.era + 1, ..Self::new(self.capacity) };
+    }
+
+    fn find(&self, key: Key) -> Option<Slot> {
+        self.table.find(key, |&slot| self.keys[slot as usize] == key).copied()
+    }
+
+    /// Finds a chunk, and counts that as a use of it.
+    pub fn touch(&mut self, key: Key) -> Option<Slot> {
+        let slot = self.find(key)?;
+        let state = &mut self.states[slot as usize];
+        *state = match *state {
+            State::Free | State::Reserved => return None,
+            State::OnTrial | State::Retired => State::Kept { turns: 1 },
+            State::Kept { turns } => State::Kept { turns: MAX_TURNS.min(turns + 1) },
+        };
+        Some(slot)
+    }
+
+    /// A slot to write a chunk to, and then publish or abandon. None if it is here, or no room is.
+    pub fn reserve(&mut self, key: Key) -> Option<Slot> {
+        if let Some(slot) = self.find(key) {
+            if self.states[slot as usize] == State::Retired {
+                self.touch(key);
+            }
+            return None;
+        }
+        let slot = self.vacate()?;
+        (self.keys[slot as usize], self.states[slot as usize]) = (key, State::Reserved);
+        self.table.insert_unique(key, slot, |&slot| self.keys[slot as usize]);
+        Some(slot)
+    }
+
+    pub fn publish(&mut self, slot: Slot, admission: Admission) {
+        match admission {
+            Admission::Likely => self.states[slot as usize] = State::Kept { turns: 1 },
+            Admission::OnTrial => {
+                self.states[slot as usize] = State::OnTrial;
+                enqueue(&mut self.on_trial, slot, self.keys.len());
+            }
+        }
+    }
+
+    /// The write failed, most likely for want of disk space.
+    pub fn abandon(&mut self, slot: Slot) {
+        self.unlink(slot);
+        self.free.push(slot);
+        self.cramped = CRAMPED_INSERTS;
+    }
+
+    /// The slot did not hold this chunk.
+    pub fn discard(&mut self, key: Key, slot: Slot) {
+        if self.find(key) == Some(slot) && self.states[slot as usize] != State::Reserved {
+            self.unlink(slot);
+            self.free.push(slot);
+        }
+    }
+
+    pub fn retire(&mut self, key: Key) {
+        let Some(slot) = self.find(key) else { return };
+        if matches!(self.states[slot as usize], State::OnTrial | State::Kept { .. }) {
+            self.states[slot as usize] = State::Retired;
+            enqueue(&mut self.retired, slot, self.keys.len());
+        }
+    }
+
+    fn unlink(&mut self, slot: Slot) {
+        if let Ok(entry) = self.table.find_entry(self.keys[slot as usize], |&it| it == slot) {
+            entry.remove();
+        }
+        self.states[slot as usize] = State::Free;
+    }
+
+    fn vacate(&mut self) -> Option<Slot> {
+        self.cramped = self.cramped.saturating_sub(1);
+        let victim = dequeue(&mut self.retired, MAX_RETIRED, &self.states, State::Retired);
+        let victim = match victim {
+            None if self.cramped > 0 => self.victim().or_else(|| self.unused()),
+            None => self.unused().or_else(|| self.victim()),
+            victim => victim,
+        }?;
+        self.unlink(victim);
+        Some(victim)
+    }
+
+    fn unused(&mut self) -> Option<Slot> {
+        if self.free.is_empty() && self.keys.len() < self.capacity as usize {
+            self.free.push(self.keys.len() as Slot);
+            self.keys.push(0);
+            self.states.push(State::Free);
+        }
+        self.free.pop()
+    }
+
+    fn victim(&mut self) -> Option<Slot> {
+        let trial_share = self.keys.len() / 10;
+        dequeue(&mut self.retired, 0, &self.states, State::Retired)
+            .or_else(|| dequeue(&mut self.on_trial, trial_share, &self.states, State::OnTrial))
+            .or_else(|| self.turn_clock())
+            .or_else(|| dequeue(&mut self.on_trial, 0, &self.states, State::OnTrial))
+    }
+
+    fn turn_clock(&mut self) -> Option<Slot> {
+        for _ in 0..self.states.len() * usize::from(MAX_TURNS + 1) {
+            self.hand = (self.hand + 1) % self.states.len();
+            match &mut self.states[self.hand] {
+                State::Kept { turns: 0 } | State::Retired => return Some(self.hand as Slot),
+                State::Kept { turns } => *turns -= 1,
+                // The queue may have lost track of it, so the clock takes it over.
+                state @ State::OnTrial => *state = State::Kept { turns: 0 },
+                State::Free | State::Reserved => {}
+            }
+        }
+        None
+    }
+}
+
+fn enqueue(queue: &mut VecDeque<Slot>, slot: Slot, longest: usize) {
+    if queue.len() >= longest {
+        queue.pop_front();
+    }
+    queue.push_back(slot);
+}
+
+/// The oldest slot that is still in the `wanted` state, leaving at least `keep` in the queue.
+fn dequeue(
+    queue: &mut VecDeque<Slot>,
+    keep: usize,
+    states: &[State],
+    wanted: State,
+) -> Option<Slot> {
+    while queue.len() > keep {
+        if let Some(slot) = queue.pop_front().filter(|&slot| states[slot as usize] == wanted) {
+            return Some(slot);
+        }
+    }
+    None
+}

@@ -1,0 +1,309 @@
+//! Turning one frozen space into chunks for a draft, and the manifest that names them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use metrics::counter;
+use roost_model::PAGE_BYTES;
+use roost_store::Class;
+
+use crate::compaction::{self, Plan, Survey, eager_layers, is_eager, should_merge};
+use crate::fetch::Source;
+use crate::hash::{Hash, hash_pages};
+use crate::manifest::Layer;
+use crate::map::{Found, MapReader, overlay};
+use crate::node::Entry;
+use crate::pack::{Chunk, Place};
+use crate::packer::Packer;
+use crate::working_set::WorkingSet;
+use crate::{Draft, DraftError, Frozen, Manifest, Page, ReadError, ZERO_PAGE};
+
+pub(crate) struct Outcome {
+    pub manifest: Manifest,
+    pub changed: bool,
+    /// Chunks of this log that the new manifest no longer needs.
+    pub superseded: Vec<Hash>,
+}
+
+/// A page to be stored.
+struct Item<'a> {
+    page: u64,
+    hash: Hash,
+    bytes: &'a Page,
+}
+
+/// Writes a space's part of `draft`.
+pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcome, DraftError> {
+    let (base, saved_writes) = frozen.space.saved();
+    let unchanged = Outcome { manifest: base.clone(), changed: false, superseded: Vec::new() };
+    if frozen.writes < saved_writes {
+        // A later freeze has been committed since, and this one must not undo it.
+        return Ok(unchanged);
+    }
+    let (chunks, fetches) = (draft.chunks.clone(), AtomicU64::new(0));
+    let source = Source { chunks: &chunks, layout: &base.0, class: draft.class, fetches: &fetches };
+
+    let working_set = match &frozen.working_set {
+        Some(set) => set.clone(),
+        None if frozen.unsaved.is_empty() => return Ok(unchanged),
+        None => {
+            let list = source.load_all(&base.0.working_set).await?;
+            Arc::new(WorkingSet::decode(&list, frozen.space.pages())?)
+        }
+    };
+    let list = working_set.encode();
+    let list_hashes = hash_pages(&list);
+    let same_list = base.0.working_set.iter().map(|chunk| &chunk.hash).eq(&list_hashes);
+    if same_list && frozen.unsaved.is_empty() {
+        return Ok(unchanged);
+    }
+
+    let mut commit = Commit {
+        map: MapReader::new(source, frozen.space.memo()),
+        source,
+        hot: working_set.hot_pages(frozen.space.pages()),
+        found: BTreeMap::new(),
+        delta: BTreeMap::new(),
+        superseded: Vec::new(),
+        packer: Packer::new(draft, &base.0),
+    };
+    let mut items = commit.compare(frozen).await?;
+    let (changed, fresh) = (commit.delta.len(), items.len());
+    if same_list && changed == 0 {
+        return Ok(unchanged);
+    }
+
+    let plan = commit.plan(fresh);
+    let (carried, uncached) = commit.carry(&plan).await?;
+    if !uncached.is_empty() {
+        frozen.space.warm_later(base.clone(), uncached);
+    }
+    items.extend(carried.iter().map(|&(page, hash, ref bytes)| Item { page, hash, bytes }));
+    commit.store_pages(items, &plan).await?;
+    commit.store_map(plan.layers).await?;
+    if !same_list || !carried.is_empty() || !plan.emptied.is_empty() {
+        commit.store_working_set(&list, list_hashes).await?;
+    }
+    counter!("roost_chunks_changed_bytes_total").increment((changed * PAGE_BYTES) as u64);
+    counter!("roost_chunks_carried_bytes_total").increment((carried.len() * PAGE_BYTES) as u64);
+    Ok(commit.finish(changed).await)
+}
+
+struct Commit<'a> {
+    /// These two read the old manifest.
+    source: Source<'a>,
+    map: MapReader<'a>,
+    /// Sorted.
+    hot: Vec<u64>,
+    /// What the old map says of the hot pages and the written ones.
+    found: BTreeMap<u64, Found>,
+    /// The new entries. A page that is yet to be stored stands here as zero.
+    delta: BTreeMap<u64, Option<Chunk>>,
+    superseded: Vec<Hash>,
+    packer: Packer<'a>,
+}
+
+impl Commit<'_> {
+    /// Finds which written pages really differ, and returns those that are not zero.
+    async fn compare<'f>(&mut self, frozen: &'f Frozen) -> Result<Vec<Item<'f>>, ReadError> {
+        let unsaved = frozen.unsaved.clone();
+        let hash = move || hash_pages(unsaved.iter().filter_map(|(_, bytes)| bytes.as_deref()));
+        let mut hashes = self.source.chunks.compute(frozen.unsaved.len(), hash).await.into_iter();
+
+        let written = frozen.unsaved.iter().map(|(page, _)| *page);
+        let pages: Vec<u64> = written.chain(self.hot.iter().copied()).collect();
+        self.found = pages.iter().copied().zip(self.map.find(&pages).await?).collect();
+
+        let mut items = Vec::new();
+        for (page, bytes) in frozen.unsaved.iter() {
+            let new = bytes.as_deref().and_then(|bytes| Some((hashes.next()?, bytes)));
+            let old = self.found[page].chunk;
+            if new.map(|(hash, _)| hash) != old.map(|chunk| chunk.hash) {
+                old.into_iter().for_each(|chunk| self.supersede(chunk));
+                self.delta.insert(*page, None);
+                items.extend(new.map(|(hash, bytes)| Item { page: *page, hash, bytes }));
+            }
+        }
+        Ok(items)
+    }
+
+    fn supersede(&mut self, chunk: Chunk) {
+        self.packer.release(chunk.place);
+        // Another log's chunk is likely to be in use by its other forks.
+        let log = &self.packer.draft.entry.log;
+        if self.source.layout.pack(chunk.place).is_ok_and(|pack| pack.id.log == *log) {
+            self.superseded.push(chunk.hash);
+        }
+    }
+
+    /// What the new map says of a hot page.
+    fn current(&self, page: u64) -> Option<Chunk> {
+        self.delta.get(&page).copied().unwrap_or_else(|| self.found[&page].chunk)
+    }
+
+    fn hot_places(&self) -> Vec<Place> {
+        self.hot.iter().filter_map(|&page| Some(self.current(page)?.place)).collect()
+    }
+
+    fn plan(&self, fresh: usize) -> Plan {
+        let (layout, log) = (&self.packer.layout, &self.packer.draft.entry.log);
+        let (hot_pages, hot_places) = (self.hot.len(), self.hot_places());
+        Survey { layout, log, fresh: fresh as u64, hot_pages, hot_places }.plan()
+    }
+
+    /// The unchanged pages that the plan moves.
+    async fn pages_to_move(&self, plan: &Plan) -> Result<BTreeMap<u64, Chunk>, ReadError> {
+        let old = self.source.layout;
+        let emptied = |place: Place| plan.emptied.contains(&place.pack);
+        let mut moving: BTreeMap<u64, Chunk> = (self.hot.iter())
+            .filter_map(|&page| Some((page, self.current(page)?)))
+            .filter(|(_, chunk)| emptied(chunk.place) || plan.gathers(chunk.place))
+            .collect();
+
+        // No pack lists its pages. But a young pack's are in the young layers, and its count of
+        // references tells when all have been found.
+        let packs = plan.emptied.iter().filter_map(|number| self.packer.layout.packs.get(number));
+        let references: usize = packs.map(|pack| pack.references as usize).sum();
+        let known = (old.layers[..plan.layers].iter().flat_map(Layer::places))
+            .chain(old.working_set.iter().chain(moving.values()).map(|chunk| chunk.place));
+        let mut unfound = references.saturating_sub(known.filter(|&place| emptied(place)).count());
+        let mut view: Vec<Entry> = self.delta.keys().map(|&page| (page, None)).collect();
+        for layer in &old.layers {
+            if unfound == 0 {
+                break;
+            }
+            view = overlay(view, self.map.entries(layer).await?.0);
+            for &(page, chunk) in &view {
+                if let Some(chunk) = chunk.filter(|chunk| emptied(chunk.place))
+                    && moving.insert(page, chunk).is_none()
+                {
+                    unfound = unfound.saturating_sub(1);
+                }
+            }
+        }
+        Ok(moving)
+    }
+
+    /// Gets the pages that the plan moves. Those that cannot be had stay where they are; a commit
+    /// that someone waits for does not ask the bucket, and returns their chunks.
+    async fn carry(&mut self, plan: &Plan) -> Result<(Vec<Carried>, Vec<Chunk>), ReadError> {
+        let (pages, chunks): (Vec<u64>, Vec<Chunk>) =
+            self.pages_to_move(plan).await?.into_iter().unzip();
+        let mut carried: Vec<Carried> =
+            pages.iter().zip(&chunks).map(|(&page, chunk)| (page, chunk.hash, ZERO_PAGE)).collect();
+        let mut buffers: Vec<_> = carried.iter_mut().map(|(.., bytes)| bytes).collect();
+        let mut missed: BTreeSet<usize> =
+            self.source.load_cached(&chunks, &mut buffers).into_iter().collect();
+
+        let mut uncached = Vec::new();
+        if self.source.class == Class::Waiting {
+            uncached.extend(missed.iter().map(|&at| chunks[at]));
+        } else {
+            let wanted = missed.iter().map(|&at| (chunks[at], at)).collect();
+            let deliver = |at: usize, bytes: &Page| {
+                *buffers[at] = *bytes;
+                missed.remove(&at);
+            };
+            if let Err(error) = self.source.fetch(wanted, deliver).await {
+                tracing::warn!(%error, "could not read chunks for compaction");
+            }
+        }
+        for &at in missed.iter().rev() {
+            carried.swap_remove(at);
+        }
+        let moved = chunks.iter().enumerate().filter(|(at, _)| !missed.contains(at));
+        moved.for_each(|(_, chunk)| self.packer.release(chunk.place));
+        Ok((carried, uncached))
+    }
+
+    async fn store_pages(
+        &mut self,
+        mut items: Vec<Item<'_>>,
+        plan: &Plan,
+    ) -> Result<(), DraftError> {
+        // Hot pages go last, so that one read gets them and the map that follows.
+        items.sort_by_cached_key(|item| (self.hot.binary_search(&item.page).is_ok(), item.page));
+        let stays = |chunk: &Chunk| {
+            !plan.emptied.contains(&chunk.place.pack)
+                && !plan.gathers(chunk.place)
+                && self.packer.layout.pack(chunk.place).is_ok_and(|pack| pack.references > 0)
+        };
+        let seen = self.found.values().filter_map(|found| found.chunk).filter(stays);
+        let mut stored: BTreeMap<Hash, Chunk> = seen.map(|chunk| (chunk.hash, chunk)).collect();
+        self.packer.expect(items.len());
+        for Item { page, hash, bytes } in items {
+            let chunk = match stored.get(&hash) {
+                Some(chunk) => self.packer.share(*chunk),
+                None => self.packer.push(hash, bytes).await?,
+            };
+            stored.insert(hash, chunk);
+            self.delta.insert(page, Some(chunk));
+        }
+        self.superseded.retain(|hash| !stored.contains_key(hash));
+        Ok(())
+    }
+
+    /// Writes the new entries as a layer, merged with at least `rewritten` of those below.
+    async fn store_map(&mut self, rewritten: usize) -> Result<(), DraftError> {
+        let old = &self.source.layout.layers;
+        // A wake must find every hot page, zero or not, without the layers that it does not read.
+        let eager = eager_layers(old, self.hot.len());
+        if eager < old.len() {
+            for page in self.hot.iter().filter(|page| self.found[page].depth >= eager) {
+                self.delta.entry(*page).or_insert(self.found[page].chunk);
+            }
+        }
+        let mut entries: Vec<Entry> = self.delta.iter().map(|(&page, &it)| (page, it)).collect();
+        let mut merged = 0;
+        while let Some(layer) = old.get(merged)
+            && (merged < rewritten || !entries.is_empty() && should_merge(entries.len(), layer))
+        {
+            let (older, nodes) = self.map.entries(layer).await?;
+            entries = overlay(entries, older);
+            nodes.into_iter().for_each(|node| self.supersede(node));
+            merged += 1;
+        }
+        self.packer.layout.layers.drain(..merged);
+        if merged == old.len() {
+            entries.retain(|(_, chunk)| chunk.is_some());
+        }
+        let is_lazy = !is_eager(entries.len() as u64, self.hot.len());
+        self.packer.push_layer(entries).await?;
+        if is_lazy {
+            let hot = self.hot.iter().map(|&page| (page, self.current(page))).collect();
+            self.packer.push_layer(hot).await?;
+        }
+        Ok(())
+    }
+
+    async fn store_working_set(
+        &mut self,
+        list: &[Page],
+        hashes: Vec<Hash>,
+    ) -> Result<(), DraftError> {
+        for chunk in std::mem::take(&mut self.packer.layout.working_set) {
+            self.supersede(chunk);
+        }
+        self.superseded.retain(|hash| !hashes.contains(hash));
+        for (bytes, hash) in list.iter().zip(hashes) {
+            let chunk = self.packer.push(hash, bytes).await?;
+            self.packer.layout.working_set.push(chunk);
+        }
+        Ok(())
+    }
+
+    async fn finish(self, changed: usize) -> Outcome {
+        let (hot_places, hot_pages) = (self.hot_places(), self.hot.len());
+        let written = self.packer.written;
+        counter!("roost_chunks_written_bytes_total").increment(written * PAGE_BYTES as u64);
+        let mut layout = self.packer.finish().await;
+        layout.wake_reads = compaction::wake_reads(&layout, hot_places, hot_pages);
+        layout.allowance = compaction::settle(layout.allowance, changed as u64, written, hot_pages);
+        let manifest = Manifest(Arc::new(layout));
+        Outcome { manifest, changed: changed > 0, superseded: self.superseded }
+    }
+}
+
+/// An unchanged page that moves.
+type Carried = (u64, Hash, Page);

@@ -1,0 +1,188 @@
+//! Reading the page map. Only the nodes on the way to the pages asked for are loaded.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::fetch::Source;
+use crate::hash::{Hash, INLINE_PAGES};
+use crate::manifest::Layer;
+use crate::node::{Entry, Node};
+use crate::pack::Chunk;
+use crate::{ReadError, ZERO_PAGE};
+
+/// How many parsed nodes a running space keeps (some 600 KiB).
+const MEMO_NODES: usize = 128;
+
+/// The nodes that a space used lately.
+#[derive(Default)]
+pub(crate) struct Memo(Mutex<BTreeMap<Hash, Arc<Node>>>);
+
+impl Memo {
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    pub fn keep(&self, hash: Hash, node: Arc<Node>) {
+        let mut nodes = self.0.lock();
+        if nodes.len() >= MEMO_NODES {
+            // The lowest hash is as good as a random choice.
+            nodes.pop_first();
+        }
+        nodes.insert(hash, node);
+    }
+}
+
+/// What the map says of a page.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Found {
+    /// None if the page is zero.
+    pub chunk: Option<Chunk>,
+    /// The layer that decided, or [`Found::NOWHERE`].
+    pub depth: usize,
+}
+
+impl Found {
+    pub const NOWHERE: usize = usize::MAX;
+}
+
+/// One search of the map, for pages in any order.
+struct Search<'a> {
+    pages: &'a [u64],
+    found: Vec<Found>,
+    /// Nodes that the search needed and did not have.
+    missing: Vec<Chunk>,
+}
+
+pub(crate) struct MapReader<'a> {
+    source: Source<'a>,
+    memo: &'a Memo,
+    /// Nodes that came from the bucket. Neither the memo nor the cache is sure to keep them.
+    held: BTreeMap<Hash, Arc<Node>>,
+}
+
+impl<'a> MapReader<'a> {
+    pub fn new(source: Source<'a>, memo: &'a Memo) -> Self {
+        Self { source, memo, held: BTreeMap::new() }
+    }
+
+    /// Looks pages up, unless that takes the bucket.
+    pub fn find_cached(&self, pages: &[u64]) -> Result<Option<Vec<Found>>, ReadError> {
+        let search = self.search(pages)?;
+        Ok(search.missing.is_empty().then_some(search.found))
+    }
+
+    /// Looks pages up. Each round of bucket reads goes one level down in all layers at once.
+    pub async fn find(&mut self, pages: &[u64]) -> Result<Vec<Found>, ReadError> {
+        loop {
+            let Search { found, missing, .. } = self.search(pages)?;
+            if missing.is_empty() {
+                return Ok(found);
+            }
+            for (chunk, bytes) in missing.iter().zip(&self.source.load_all(&missing).await?) {
+                let node = Arc::new(Node::decode(bytes)?);
+                self.memo.keep(chunk.hash, node.clone());
+                self.held.insert(chunk.hash, node);
+            }
+        }
+    }
+
+    /// All of a layer's entries, sorted, and the nodes that hold them.
+    pub async fn entries(&self, layer: &Layer) -> Result<(Vec<Entry>, Vec<Chunk>), ReadError> {
+        let (mut level, mut entries, mut nodes) = (vec![layer.root()?], Vec::new(), Vec::new());
+        while !level.is_empty() {
+            let mut below = Vec::new();
+            for batch in level.chunks(8 * INLINE_PAGES) {
+                for bytes in &self.source.load_all(batch).await? {
+                    match Node::decode(bytes)? {
+                        Node { height: 0, entries: leaf } => entries.extend(leaf),
+                        node => below.extend(node.entries.iter().filter_map(|entry| entry.1)),
+                    }
+                }
+            }
+            nodes.extend(std::mem::replace(&mut level, below));
+        }
+        Ok((entries, nodes))
+    }
+
+    fn search<'p>(&self, pages: &'p [u64]) -> Result<Search<'p>, ReadError> {
+        let found = vec![Found { chunk: None, depth: Found::NOWHERE }; pages.len()];
+        let mut search = Search { pages, found, missing: Vec::new() };
+        let mut open: Vec<usize> = (0..pages.len()).collect();
+        open.sort_unstable_by_key(|&at| pages[at]);
+        for (depth, layer) in self.source.layout.layers.iter().enumerate() {
+            if open.is_empty() {
+                break;
+            }
+            self.descend(layer.root()?, u8::MAX, depth, &open, &mut search)?;
+            open.retain(|&at| search.found[at].depth == Found::NOWHERE);
+        }
+        Ok(search)
+    }
+
+    /// `open` indexes the pages to look for under this node, by page.
+    fn descend(
+        &self,
+        chunk: Chunk,
+        parent_height: u8,
+        depth: usize,
+        mut open: &[usize],
+        search: &mut Search<'_>,
+    ) -> Result<(), ReadError> {
+        let Some(node) = self.node(chunk)? else {
+            search.missing.push(chunk);
+            return Ok(());
+        };
+        if node.height >= parent_height {
+            return Err(ReadError::Malformed);
+        }
+        let pages = search.pages;
+        if node.height == 0 {
+            for &at in open {
+                if let Ok(index) = node.entries.binary_search_by_key(&pages[at], |entry| entry.0) {
+                    search.found[at] = Found { chunk: node.entries[index].1, depth };
+                }
+            }
+            return Ok(());
+        }
+        while let Some(&first) = open.first() {
+            let next = node.entries.partition_point(|entry| entry.0 <= pages[first]);
+            let count = node.entries.get(next).map_or(open.len(), |(next_page, _)| {
+                open.partition_point(|&at| pages[at] < *next_page)
+            });
+            if let Some((_, Some(child))) = node.entries[..next].last() {
+                self.descend(*child, node.height, depth, &open[..count], search)?;
+            }
+            open = &open[count..];
+        }
+        Ok(())
+    }
+
+    fn node(&self, chunk: Chunk) -> Result<Option<Arc<Node>>, ReadError> {
+        let known = self.held.get(&chunk.hash).cloned();
+        if let Some(node) = known.or_else(|| self.memo.0.lock().get(&chunk.hash).cloned()) {
+            return Ok(Some(node));
+        }
+        let mut bytes = ZERO_PAGE;
+        if !self.source.load_cached(&[chunk], &mut [&mut bytes]).is_empty() {
+            return Ok(None);
+        }
+        let node = Arc::new(Node::decode(&bytes)?);
+        self.memo.keep(chunk.hash, node.clone());
+        Ok(Some(node))
+    }
+}
+
+/// Two sorted runs as one. Where both have a page, `newer` decides.
+pub(crate) fn overlay(newer: Vec<Entry>, older: Vec<Entry>) -> Vec<Entry> {
+    let mut merged = Vec::with_capacity(newer.len() + older.len());
+    let mut older = older.into_iter().peekable();
+    for entry in newer {
+        merged.extend(std::iter::from_fn(|| older.next_if(|old| old.0 < entry.0)));
+        older.next_if(|old| old.0 == entry.0);
+        merged.push(entry);
+    }
+    merged.extend(older);
+    merged
+}

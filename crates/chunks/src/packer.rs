@@ -1,0 +1,101 @@
+//! Gives a commit's chunks their places, and keeps the new manifest's table of packs.
+
+use crate::draft::Batch;
+use crate::hash::{Hash, hash_pages};
+use crate::manifest::{Layer, Layout, Pack};
+use crate::node::{Entry, FANOUT, Node};
+use crate::pack::{Chunk, Extent, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::{Draft, DraftError, Page};
+
+pub(crate) struct Packer<'a> {
+    pub draft: &'a mut Draft,
+    /// Starts as the old manifest and ends as the new. No pack leaves it before the end, so a
+    /// number means one pack in both.
+    pub layout: Layout,
+    /// How many chunks were pushed.
+    pub written: u64,
+    /// The pack being filled. It is taken for the entry itself until it overflows.
+    open: PackNumber,
+    batch: Batch,
+}
+
+impl<'a> Packer<'a> {
+    pub fn new(draft: &'a mut Draft, old: &Layout) -> Self {
+        Self { draft, layout: old.clone(), written: 0, open: 0, batch: Batch::default() }
+    }
+
+    /// Makes room for about this many chunks, and a little map.
+    pub fn expect(&mut self, chunks: usize) {
+        self.batch.pages.reserve_exact((chunks + 8).min(SIDE_PACK_CHUNKS as usize));
+    }
+
+    /// Stores a chunk, with one reference to it.
+    pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
+        if self.batch.pages.len() == SIDE_PACK_CHUNKS as usize {
+            let id = self.draft.upload(std::mem::take(&mut self.batch)).await?;
+            self.layout.packs.entry(self.open).and_modify(|pack| pack.id = id);
+            self.expect(SIDE_PACK_CHUNKS as usize);
+        }
+        while self.batch.pages.is_empty() && self.layout.packs.contains_key(&self.open) {
+            self.open += 1;
+        }
+        let empty = || Pack { id: self.draft.entry.clone(), start: 0, slots: 0, references: 0 };
+        let pack = self.layout.packs.entry(self.open).or_insert_with(empty);
+        let place = Place { pack: self.open, slot: pack.slots };
+        pack.slots += 1;
+        pack.references += 1;
+        self.batch.pages.extend_from_slice(std::slice::from_ref(bytes));
+        self.batch.hashes.push(hash);
+        self.written += 1;
+        Ok(Chunk { place, hash })
+    }
+
+    /// Adds a reference to a chunk that is stored already.
+    pub fn share(&mut self, chunk: Chunk) -> Chunk {
+        self.layout.packs.entry(chunk.place.pack).and_modify(|pack| pack.references += 1);
+        chunk
+    }
+
+    /// Drops a reference.
+    pub fn release(&mut self, place: Place) {
+        if let Some(pack) = self.layout.packs.get_mut(&place.pack) {
+            pack.references = pack.references.saturating_sub(1);
+        }
+    }
+
+    /// Stores sorted entries, if there are any, as the top layer.
+    pub async fn push_layer(&mut self, mut level: Vec<Entry>) -> Result<(), DraftError> {
+        let entries = level.len() as u64;
+        let mut nodes: Vec<Chunk> = Vec::new();
+        let mut height = 0;
+        while height == 0 || level.len() > 1 {
+            let mut above = Vec::new();
+            for batch in level.chunks(64 * FANOUT) {
+                let pages: Vec<_> =
+                    batch.chunks(FANOUT).map(|it| Node::encode(height, it)).collect();
+                for (at, hash) in hash_pages(&pages).into_iter().enumerate() {
+                    let node = self.push(hash, &pages[at]).await?;
+                    above.push((batch[at * FANOUT].0, Some(node)));
+                    nodes.push(node);
+                }
+            }
+            (level, height) = (above, height + 1);
+        }
+        if let Some(root) = nodes.last() {
+            let extents = Extent::cover(nodes.iter().map(|node| node.place), u32::MAX, |_| 0);
+            let extents = extents.into_iter().map(|(extent, _)| extent).collect();
+            self.layout.layers.insert(0, Layer { root_hash: root.hash, entries, extents });
+        }
+        Ok(())
+    }
+
+    /// Puts what is left into the entry, and drops the packs that nothing refers to.
+    pub async fn finish(mut self) -> Layout {
+        if !self.batch.pages.is_empty() {
+            let start = self.draft.append(self.batch).await;
+            self.layout.packs.entry(self.open).and_modify(|pack| pack.start = start);
+        }
+        self.layout.packs.retain(|_, pack| pack.references > 0);
+        self.layout
+    }
+}

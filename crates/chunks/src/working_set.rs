@@ -1,0 +1,143 @@
+//! The working set: the pages that the last wake touched, and how that list is stored.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Page, ReadError, ZERO_PAGE};
+
+/// A working set is cut off here (256 MiB). The pages beyond come on demand.
+const MAX_PAGES: u64 = 65_536;
+/// How many pages on each side of a run are kept with it: working sets tend to creep.
+const MARGIN_PAGES: u64 = 1;
+const VERSION: u8 = 1;
+
+/// Neighbouring pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageRun {
+    /// The first page's number.
+    pub first: u64,
+    /// How many there are.
+    pub count: u32,
+}
+
+impl PageRun {
+    /// The page after the last.
+    pub fn end(&self) -> u64 {
+        self.first.saturating_add(self.count.into())
+    }
+
+    /// The pages' numbers.
+    pub fn pages(&self) -> std::ops::Range<u64> {
+        self.first..self.end()
+    }
+}
+
+/// Sorted runs that neither touch nor overlap, within the space and within [`MAX_PAGES`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct WorkingSet(Vec<PageRun>);
+
+impl WorkingSet {
+    pub fn new(mut runs: Vec<PageRun>, space_pages: u64) -> Self {
+        runs.sort_unstable();
+        let mut kept: Vec<PageRun> = Vec::with_capacity(runs.len());
+        let mut room = MAX_PAGES;
+        for run in runs {
+            let first = run.first.max(kept.last().map_or(0, PageRun::end));
+            let count = run.end().min(space_pages).saturating_sub(first).min(room) as u32;
+            room -= u64::from(count);
+            match kept.last_mut() {
+                _ if count == 0 => {}
+                Some(last) if last.end() == first => last.count += count,
+                _ => kept.push(PageRun { first, count }),
+            }
+        }
+        kept.shrink_to_fit();
+        Self(kept)
+    }
+
+    pub fn runs(&self) -> &[PageRun] {
+        &self.0
+    }
+
+    pub fn pages(&self) -> Vec<u64> {
+        self.0.iter().flat_map(PageRun::pages).collect()
+    }
+
+    /// The pages that the next wake is likely to touch: these and their margins, sorted.
+    pub fn hot_pages(&self, space_pages: u64) -> Vec<u64> {
+        let mut pages: Vec<u64> = Vec::new();
+        for run in &self.0 {
+            let next = pages.last().map_or(0, |last| last + 1);
+            let first = run.first.saturating_sub(MARGIN_PAGES).max(next);
+            pages.extend(first..run.end().saturating_add(MARGIN_PAGES).min(space_pages));
+        }
+        pages
+    }
+
+    /// Chunks that each hold a version and a list of (gap, count).
+    pub fn encode(&self) -> Vec<Page> {
+        let (mut chunks, mut rest) = (Vec::new(), self.runs());
+        while !rest.is_empty() {
+            let mut end = 0;
+            let gap =
+                |run: &PageRun| (run.first - std::mem::replace(&mut end, run.end()), run.count);
+            let mut gaps: Vec<(u64, u32)> = rest.iter().take(2000).map(gap).collect();
+            let mut chunk = ZERO_PAGE;
+            while postcard::to_slice(&(VERSION, &gaps), &mut chunk).is_err() {
+                gaps.truncate(gaps.len() * 3 / 4);
+                chunk = ZERO_PAGE;
+            }
+            chunks.push(chunk);
+            rest = &rest[gaps.len()..];
+        }
+        chunks
+    }
+
+    pub fn decode(chunks: &[Page], space_pages: u64) -> Result<Self, ReadError> {
+        let mut runs = Vec::new();
+        for chunk in chunks {
+            let Ok((VERSION, gaps)) = postcard::from_bytes::<(u8, Vec<(u64, u32)>)>(chunk) else {
+                return Err(ReadError::Malformed);
+            };
+            let mut end = 0u64;
+            for (gap, count) in gaps {
+                let run = PageRun { first: end.saturating_add(gap), count };
+                end = run.end();
+                runs.push(run);
+            }
+        }
+        Ok(Self::new(runs, space_pages))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn any_runs_become_their_set_of_pages_and_round_trip(
+            runs in vec((prop_oneof![0..9_000u64, 0..1u64 << 41], 0..6u32), 0..2500),
+        ) {
+            let runs: Vec<_> = runs.iter().map(|&(first, count)| PageRun { first, count }).collect();
+            let pages: BTreeSet<_> = runs.iter().flat_map(PageRun::pages).collect();
+            let set = WorkingSet::new(runs, 1 << 40);
+            prop_assert!(set.pages().iter().eq(pages.range(..1 << 40)));
+            prop_assert_eq!(WorkingSet::decode(&set.encode(), 1 << 40).unwrap(), set);
+        }
+
+        #[test]
+        fn junk_is_refused_or_bounded(junk in vec(any::<u8>(), 0..300)) {
+            let mut chunk = ZERO_PAGE;
+            chunk[0] = VERSION;
+            chunk[1..=junk.len()].copy_from_slice(&junk);
+            if let Ok(set) = WorkingSet::decode(&[chunk], u64::MAX) {
+                prop_assert!(set.pages().len() as u64 <= MAX_PAGES);
+            }
+        }
+    }
+}
