@@ -3,4 +3,5 @@
 
 pub mod client;
 pub mod fleet;
+pub mod generator;
 pub mod probe;

@@ -114,6 +114,12 @@ impl Client {
         Self { observer: Some(observer), ..self.clone() }
     }
 
+    /// Uses the kept connections of another client of the same address.
+    pub fn with_connections_of(&self, other: &Self) -> Self {
+        debug_assert_eq!(self.addr, other.addr);
+        Self { idle: other.idle.clone(), ..self.clone() }
+    }
+
     /// Where it connects.
     pub fn addr(&self) -> SocketAddr {
         self.addr

@@ -1,0 +1,151 @@
+//! One thread of the generator: its timer, its connections and its tally.
+//!
+//! Lanes share the machines, and each sends a Poisson stream. Such streams add up to one, so the
+//! load is the same however many lanes there are.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::Rng;
+use rand_distr::Exp1;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::entries::OwnEntries;
+use super::machine::Exchange;
+use super::tally::{Intent, Sample, Served, Tally, host_number};
+use super::timer::Timer;
+use super::{Schedule, Shared};
+use crate::probe::Space;
+
+/// Each request in flight holds a socket. Past this a request counts as never served.
+const MAX_IN_FLIGHT: usize = 16_384;
+
+pub(super) struct Lane {
+    shared: Arc<Shared>,
+    entries: OwnEntries,
+    schedule: Schedule,
+    tally: Mutex<Tally>,
+    tasks: TaskTracker,
+}
+
+impl Lane {
+    /// Blocks until the schedule is over, or stopped, and every request has ended.
+    pub fn run(
+        shared: Arc<Shared>,
+        schedule: Schedule,
+        stop: &CancellationToken,
+    ) -> io::Result<Tally> {
+        let entries = OwnEntries::new(&shared.entries);
+        let lane = Arc::new(Self {
+            shared,
+            entries,
+            schedule,
+            tally: Mutex::default(),
+            tasks: TaskTracker::new(),
+        });
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let paced = async { tokio::try_join!(lane.pace(), lane.herd()) };
+            let paced = stop.run_until_cancelled(paced).await;
+            lane.tasks.close();
+            lane.tasks.wait().await;
+            paced.transpose()?;
+            Ok(std::mem::take(&mut *lane.tally.lock()))
+        })
+    }
+
+    async fn pace(self: &Arc<Self>) -> io::Result<()> {
+        let (load, timer) = (&self.shared.load, Timer::new()?);
+        let mean_gap_s = load.threads as f64 / load.requests_per_s;
+        let (mut due, end) = (self.schedule.start, self.schedule.end());
+        loop {
+            due += Duration::from_secs_f64(mean_gap_s * rand::rng().sample::<f64, _>(Exp1));
+            if due >= end {
+                return timer.sleep_until(end).await;
+            }
+            timer.sleep_until(due - load.spin).await?;
+            self.launch(
+                if rand::random_bool(load.wake_share) { Intent::Wake } else { Intent::Touch },
+                due,
+            );
+            // A generator that has fallen behind must still read its answers.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    async fn herd(self: &Arc<Self>) -> io::Result<()> {
+        if self.schedule.herd > 0 {
+            let due = self.schedule.measured_from() + self.schedule.duration / 2;
+            Timer::new()?.sleep_until(due).await?;
+            (0..self.schedule.herd).for_each(|_| self.launch(Intent::Herd, due));
+        }
+        Ok(())
+    }
+
+    fn launch(self: &Arc<Self>, intent: Intent, due: Instant) {
+        if self.tasks.len() * self.shared.load.threads >= MAX_IN_FLIGHT {
+            let exchange = Exchange { first_sent: due, refusals: Vec::new(), served: None };
+            return self.record(intent, due, None, &exchange);
+        }
+        let machine = {
+            let (mut picker, now, rng) =
+                (self.shared.picker.lock(), Instant::now(), &mut rand::rng());
+            if intent == Intent::Touch { picker.awake(now, rng) } else { picker.sleeper(now, rng) }
+        };
+        match machine {
+            Some(machine) => _ = self.tasks.spawn(self.clone().request(machine, intent, due)),
+            None => self.tally.lock().unplaced += u64::from(due >= self.schedule.measured_from()),
+        }
+    }
+
+    async fn request(self: Arc<Self>, index: usize, mut intent: Intent, due: Instant) {
+        let Shared { load, machines, picker, .. } = &*self.shared;
+        let machine = &machines[index];
+        let work = machine.plan(load, intent != Intent::Touch);
+        if work.write.iter().any(|write| write.space == Space::Volume) {
+            intent = Intent::VolumeWrite;
+        }
+        let owner = machine.state.lock().owner.clone();
+        let exchange = machine.exchange(work, &self.entries, due, load.patience).await;
+        picker.lock().finished(index, exchange.served.is_some(), Instant::now());
+        self.record(intent, due, owner, &exchange);
+    }
+
+    fn record(&self, intent: Intent, due: Instant, owner: Option<String>, exchange: &Exchange) {
+        let progress = &self.shared.progress;
+        progress.done.fetch_add(1, Relaxed);
+        progress.refused.fetch_add(exchange.refusals.len() as u64, Relaxed);
+        let Some(since_start) = due.checked_duration_since(self.schedule.measured_from()) else {
+            return;
+        };
+        let micros = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
+        let tally = &mut *self.tally.lock();
+        for (error, took) in &exchange.refusals {
+            tally.refusals.entry(error.clone()).or_default().push(micros(*took));
+        }
+        let served = exchange.served.as_ref().map(|success| {
+            tally.changed_pages += success.changed_pages;
+            let steps = tally.steps.entry(success.wake).or_default();
+            for (step, ms) in success.answer.server_timing() {
+                steps.entry(step.to_owned()).or_default().push((ms * 1e3) as u32);
+            }
+            let host = success.answer.host().unwrap_or_default();
+            Served {
+                wait_us: micros(success.done - due),
+                wake: success.wake,
+                host: host_number(&mut tally.hosts, host),
+                forwarded: self
+                    .shared
+                    .entry_names
+                    .get(&success.entry.addr())
+                    .map(|entry| entry != host),
+            }
+        });
+        let owner = owner.map(|owner| host_number(&mut tally.hosts, &owner));
+        let (due_ms, late_us) = (since_start.as_millis() as u32, micros(exchange.first_sent - due));
+        tally.samples.push(Sample { due_ms, late_us, intent, owner, served });
+    }
+}

@@ -1,0 +1,206 @@
+//! One machine of the load, and one request to it through all its retries.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::Rng;
+
+use super::entries::OwnEntries;
+use super::ledger::{Ledger, Outcome, Reply};
+use super::tally::Findings;
+use super::working_set::WorkingSet;
+use super::workload::Workload;
+use crate::client::{Answer, Client, Failure, Request, Wake};
+use crate::probe::{SEED_LIMIT, Space, Work, Write};
+
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
+/// A failed connection is retried elsewhere at once, and after that at this pace.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// The most that one request writes to repair the ledger's knowledge, or a booted machine's data.
+const MAX_REPAIR_PAGES: u64 = 512;
+
+pub(super) struct Machine {
+    pub name: String,
+    pub state: Mutex<State>,
+}
+
+pub(super) struct State {
+    pub working_set: WorkingSet,
+    pub ledger: Ledger,
+    pub findings: Findings,
+    /// The host that answered last.
+    pub owner: Option<String>,
+    /// Written since it last woke.
+    dirty: HashSet<(Space, u32)>,
+    /// Data still to be written again after a boot.
+    refill: Vec<Write>,
+}
+
+/// A request's whole story.
+pub(super) struct Exchange {
+    pub first_sent: Instant,
+    pub refusals: Vec<(String, Duration)>,
+    pub served: Option<Success>,
+}
+
+pub(super) struct Success {
+    pub done: Instant,
+    pub entry: Client,
+    pub answer: Answer,
+    pub wake: Wake,
+    pub changed_pages: u64,
+}
+
+impl Machine {
+    pub fn new(name: String, working_set: WorkingSet, ledger: Ledger) -> Self {
+        let (findings, dirty, refill) = Default::default();
+        Self {
+            name,
+            state: Mutex::new(State { working_set, ledger, findings, owner: None, dirty, refill }),
+        }
+    }
+
+    /// The next request of the load. After a fault it also rewrites pages, so that later answers
+    /// can be checked and the working set is data again.
+    pub fn plan(&self, load: &Workload, waking: bool) -> Work {
+        let (rng, state) = (&mut rand::rng(), &mut *self.state.lock());
+        let set = &mut state.working_set;
+        let mut work = if waking { set.wake(load, rng) } else { set.touch(load, rng) };
+        if state.ledger.take_lost_memory() {
+            state.refill = set.fill(load, MAX_REPAIR_PAGES);
+        }
+        let mut room = MAX_REPAIR_PAGES;
+        while room > 0
+            && let Some(write) = state.refill.pop()
+        {
+            room = room.saturating_sub(write.count);
+            work.write.push(write);
+        }
+        let rewrite = |page| Write { space: Space::Memory, page, count: 1, seed: 0 };
+        work.write.extend(state.ledger.unsure_memory().take(room as usize).map(rewrite));
+        work
+    }
+
+    /// Sends `work` when it is due, and again until it is served or patience runs out.
+    pub async fn exchange(
+        &self,
+        mut work: Work,
+        entries: &OwnEntries,
+        due: Instant,
+        patience: Duration,
+    ) -> Exchange {
+        let mut exchange = Exchange { first_sent: due, refusals: Vec::new(), served: None };
+        let mut failed = None;
+        loop {
+            // Fresh for a retry too, so that no two writes are alike.
+            work.write
+                .iter_mut()
+                .for_each(|write| write.seed = rand::rng().random_range(0..SEED_LIMIT));
+            let (entry, request) = (entries.any_but(failed), Request::work(&self.name, &work));
+            let ticket = self.state.lock().ledger.begin(Instant::now());
+            while Instant::now() < due {
+                tokio::task::yield_now().await;
+            }
+            let sent = Instant::now();
+            let result = entry.send(&request).await;
+            let done = Instant::now();
+            if failed.is_none() {
+                exchange.first_sent = sent;
+            }
+            let pause = {
+                let state = &mut *self.state.lock();
+                let outcome = judge(&result).unwrap_or_else(|problem| {
+                    state.findings.wrong(&self.name, problem);
+                    Outcome::MayHaveEffect
+                });
+                if let (Outcome::Answered(reply), Ok(answer)) = (&outcome, &result) {
+                    let (wake, changed_pages) =
+                        (answer.wake().unwrap_or(Wake::None), state.note(reply, &work));
+                    state.ledger.finish(ticket, work, outcome, done, &mut state.findings);
+                    let served = result.ok().map(|answer| Success {
+                        done,
+                        entry,
+                        answer,
+                        wake,
+                        changed_pages,
+                    });
+                    return Exchange { served, ..exchange };
+                }
+                state.ledger.finish(ticket, work.clone(), outcome, done, &mut state.findings);
+                exchange.refusals.push((label(&result), done - sent));
+                match &result {
+                    Ok(answer) if !answer.is_retryable() => return exchange,
+                    Ok(answer) => {
+                        answer.retry_after().unwrap_or_default().clamp(RETRY_PAUSE, MAX_RETRY_AFTER)
+                    }
+                    Err(_) if failed.is_none() => Duration::ZERO,
+                    Err(_) => RETRY_PAUSE,
+                }
+            };
+            if done + pause > due + patience {
+                return exchange;
+            } else if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
+            failed = Some(entry.addr());
+        }
+    }
+}
+
+impl State {
+    /// Gives the number of pages that the next sleep must upload because of this request alone.
+    fn note(&mut self, reply: &Reply, work: &Work) -> u64 {
+        if self.owner.as_ref() != Some(&reply.host) {
+            self.owner = Some(reply.host.clone());
+        }
+        if reply.woke {
+            self.dirty = HashSet::new();
+        }
+        let before = self.dirty.len();
+        for write in work.write.iter().filter(|write| write.space != Space::Volume) {
+            self.dirty.extend(
+                (write.page..write.page + write.count).map(|page| (write.space, page as u32)),
+            );
+        }
+        (self.dirty.len() - before) as u64
+    }
+}
+
+/// What an attempt means for the ledger, or what is wrong with it on its face.
+fn judge(result: &Result<Answer, Failure>) -> Result<Outcome, String> {
+    let answer = match result {
+        Ok(answer) => answer,
+        Err(Failure::NeverSent(_)) => return Ok(Outcome::NoEffect),
+        Err(Failure::NoAnswer(_)) => return Ok(Outcome::MayHaveEffect),
+    };
+    if answer.is_retryable() {
+        return match (answer.retry_after(), answer.status.as_u16()) {
+            (Some(pause), 503) if pause <= MAX_RETRY_AFTER => Ok(Outcome::NoEffect),
+            (Some(pause), _) if pause <= MAX_RETRY_AFTER => Ok(Outcome::MayHaveEffect),
+            (pause, _) => Err(format!("Retry-After is {pause:?} in {answer}")),
+        };
+    }
+    match (answer.status.as_u16(), answer.json(), answer.host(), answer.epoch(), answer.wake()) {
+        (200, Ok(status), Some(host), Some(epoch), Some(wake)) => Ok(Outcome::Answered(Reply {
+            status,
+            host: host.into(),
+            epoch,
+            woke: wake != Wake::None,
+        })),
+        (200, Ok(_), ..) => Err(format!("a Roost header is missing from {:?}", answer.headers)),
+        _ => Err(format!("answered {answer}")),
+    }
+}
+
+fn label(result: &Result<Answer, Failure>) -> String {
+    match result {
+        Ok(answer) => format!(
+            "{} {}",
+            answer.status.as_u16(),
+            answer.error_code().unwrap_or("from the guest")
+        ),
+        Err(Failure::NeverSent(_)) => "no connection".into(),
+        Err(Failure::NoAnswer(_)) => "no answer".into(),
+    }
+}
