@@ -1,0 +1,106 @@
+//! How far this host has followed one author, and which of its entries still stand.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::entry::Pulse;
+use super::table::Index;
+use crate::hash;
+use crate::message::Seq;
+
+/// How many stretches beyond a gap are remembered. Others are simply fetched again.
+const MAX_AHEAD: usize = 16;
+
+/// What stands of an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Item {
+    Row(Index),
+    Gone(Index),
+    Pulse,
+    /// Kept and handed on unread: to leave it out would tell others that it was superseded.
+    Unreadable,
+}
+
+impl Item {
+    /// Whether audits cover it. Pulses replace each other, and each host expires Gone rows in its
+    /// own time.
+    pub fn is_audited(self) -> bool {
+        matches!(self, Self::Row(_) | Self::Unreadable)
+    }
+}
+
+/// One author's entries.
+#[derive(Default)]
+pub struct Stream {
+    /// Every entry up to this one is either in `items`, or has been superseded.
+    pub version: Seq,
+    /// Stretches that arrived ahead of their turn, as `after` to `last`.
+    ahead: BTreeMap<Seq, Seq>,
+    items: BTreeMap<Seq, Item>,
+    pub unreadable: BTreeMap<Seq, Bytes>,
+    pub pulse: Pulse,
+    pulse_seq: Seq,
+    /// Over the audited items.
+    pub sum: u32,
+}
+
+impl Stream {
+    pub fn has_seen(&self, seq: Seq) -> bool {
+        seq <= self.version || self.items.contains_key(&seq)
+    }
+
+    pub fn get(&self, seq: Seq) -> Option<Item> {
+        self.items.get(&seq).copied()
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        self.items.values().copied()
+    }
+
+    /// The items in `after + 1 ..= last`.
+    pub fn between(&self, after: Seq, last: Seq) -> impl Iterator<Item = (Seq, Item)> {
+        let from = self.items.range(after.saturating_add(1)..);
+        from.map(|(&seq, &item)| (seq, item)).take_while(move |&(seq, _)| seq <= last)
+    }
+
+    pub fn insert(&mut self, seq: Seq, item: Item) {
+        self.items.insert(seq, item);
+        self.toggle(seq, item);
+    }
+
+    pub fn remove(&mut self, seq: Seq) {
+        if let Some(item) = self.items.remove(&seq) {
+            self.unreadable.remove(&seq);
+            self.toggle(seq, item);
+        }
+    }
+
+    fn toggle(&mut self, seq: Seq, item: Item) {
+        if item.is_audited() {
+            self.sum ^= hash::pair(0, seq) as u32;
+        }
+    }
+
+    pub fn set_pulse(&mut self, seq: Seq, pulse: Pulse) {
+        if seq > self.pulse_seq {
+            self.remove(self.pulse_seq);
+            self.insert(seq, Item::Pulse);
+            (self.pulse_seq, self.pulse) = (seq, pulse);
+        }
+    }
+
+    /// Notes that all of `after + 1 ..= last` has arrived.
+    pub fn cover(&mut self, after: Seq, last: Seq) {
+        if after > self.version {
+            if self.ahead.len() < MAX_AHEAD {
+                self.ahead.insert(after, last);
+            }
+            return;
+        }
+        self.version = self.version.max(last);
+        while let Some(next) = self.ahead.first_entry().filter(|next| *next.key() <= self.version) {
+            self.version = self.version.max(next.remove());
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The winning row of each key, kept small: every host holds one for every machine in the fleet.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use roost_model::{Epoch, Kind, LogName, MachineRow, Name, Position, Row, RunId, Settings, Value};
+
+use crate::hash;
+use crate::message::Seq;
+
+/// Where a row is in the table. It is used again once the row is removed.
+pub type Index = u32;
+
+/// A row, and which entry of which author it came in.
+pub struct Held {
+    name: Name,
+    kind: Kind,
+    pub stamp: Position,
+    pub claim: u32,
+    pub author: RunId,
+    pub seq: Seq,
+    body: Body,
+}
+
+enum Body {
+    Gone,
+    Machine { epoch: Epoch, owner: Option<RunId>, settings: Arc<Settings> },
+    Volume { size_mib: u32 },
+}
+
+impl Held {
+    pub fn key(&self) -> LogName {
+        LogName { kind: self.kind, name: self.name.clone() }
+    }
+
+    pub fn is_gone(&self) -> bool {
+        matches!(self.body, Body::Gone)
+    }
+
+    pub fn row(&self) -> Row {
+        let value = match self.body {
+            Body::Gone => Value::Gone,
+            Body::Volume { size_mib } => Value::Volume { size_mib },
+            Body::Machine { epoch, owner, ref settings } => {
+                Value::Machine(MachineRow { epoch, owner, settings: Settings::clone(settings) })
+            }
+        };
+        Row { key: self.key(), stamp: self.stamp, value }
+    }
+}
+
+/// Rows by key.
+#[derive(Default)]
+pub struct Table {
+    slots: Vec<Option<Held>>,
+    free: Vec<Index>,
+    /// For looking a key up, which every request does.
+    by_hash: HashTable<Index>,
+    /// For listing, by kind. Gone rows are left out, so that a list never wades through them.
+    by_name: [BTreeMap<Name, Index>; Kind::ALL.len()],
+    /// Machines made alike share their settings.
+    settings: HashTable<Arc<Settings>>,
+}
+
+impl Table {
+    pub fn len(&self) -> usize {
+        self.by_hash.len()
+    }
+
+    pub fn gone_count(&self) -> usize {
+        self.len() - self.by_name.iter().map(BTreeMap::len).sum::<usize>()
+    }
+
+    pub fn at(&self, index: Index) -> Option<&Held> {
+        self.slots.get(index as usize)?.as_ref()
+    }
+
+    pub fn get(&self, key: &LogName) -> Option<&Held> {
+        self.at(self.find(key)?)
+    }
+
+    fn find(&self, key: &LogName) -> Option<Index> {
+        let is_it = |&index: &Index| {
+            self.at(index).is_some_and(|held| held.kind == key.kind && held.name == key.name)
+        };
+        self.by_hash.find(hash::text(key.name.as_str()), is_it).copied()
+    }
+
+    /// The rows of one kind that are not Gone, by name.
+    pub fn after(&self, kind: Kind, after: Option<&Name>) -> impl Iterator<Item = &Held> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let names = self.by_name[kind as usize].range::<Name, _>((start, Bound::Unbounded));
+        names.filter_map(|(_, &index)| self.at(index))
+    }
+
+    /// Adds a row whose key is not in the table.
+    pub fn insert(&mut self, row: Row, claim: u32, author: RunId, seq: Seq) -> Index {
+        let Row { key: LogName { kind, name }, stamp, value } = row;
+        let body = match value {
+            Value::Gone => Body::Gone,
+            Value::Volume { size_mib } => Body::Volume { size_mib },
+            Value::Machine(MachineRow { epoch, owner, settings }) => {
+                Body::Machine { epoch, owner, settings: self.share(settings) }
+            }
+        };
+        let index = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            (self.slots.len() - 1) as Index
+        });
+        let held = Held { name, kind, stamp, claim, author, seq, body };
+        if !held.is_gone() {
+            self.by_name[kind as usize].insert(held.name.clone(), index);
+        }
+        self.slots[index as usize] = Some(held);
+        let hash_of = |&index: &Index| {
+            self.slots[index as usize].as_ref().map_or(0, |held| hash::text(held.name.as_str()))
+        };
+        self.by_hash.insert_unique(hash_of(&index), index, hash_of);
+        index
+    }
+
+    pub fn remove(&mut self, key: &LogName) -> Option<Held> {
+        let index = self.find(key)?;
+        self.by_hash.find_entry(hash::text(key.name.as_str()), |&it| it == index).ok()?.remove();
+        self.by_name[key.kind as usize].remove(&key.name);
+        self.free.push(index);
+        let held = self.slots[index as usize].take()?;
+        if let Body::Machine { settings, .. } = &held.body
+            && Arc::strong_count(settings) == 2
+            && let Ok(last) =
+                self.settings.find_entry(hash::settings(settings), |it| Arc::ptr_eq(it, settings))
+        {
+            last.remove();
+        }
+        Some(held)
+    }
+
+    fn share(&mut self, settings: Settings) -> Arc<Settings> {
+        let hash = hash::settings(&settings);
+        let shared = self.settings.entry(hash, |it| **it == settings, |it| hash::settings(it));
+        shared.or_insert_with(|| Arc::new(settings)).get().clone()
+    }
+}
