@@ -34,7 +34,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    // A guest is this same binary: its hook goes here, before any flag, thread or log exists.
+    // A guest is this same binary, so this comes before any flag, thread or log exists.
+    roost_probe::main_if_guest();
 
     let cli = Cli::parse();
     match run(cli) {

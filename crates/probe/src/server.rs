@@ -1,0 +1,152 @@
+//! The guest's one loop: its connections and its host, under one epoll.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::io::Errno;
+
+use crate::call;
+use crate::connection::{Connection, Wait};
+use crate::link::{Link, Mark};
+use crate::machine::Machine;
+use crate::websocket::Echo;
+
+/// The host's key in the epoll. Connections count up from it.
+const HOST: u64 = 0;
+
+enum Peer {
+    Http(Box<Connection>),
+    Echo(Box<Echo>),
+}
+
+impl Peer {
+    fn stream(&self) -> &UnixStream {
+        match self {
+            Self::Http(connection) => connection.stream(),
+            Self::Echo(echo) => echo.stream(),
+        }
+    }
+}
+
+struct Server<'a> {
+    machine: Machine<'a>,
+    epoll: OwnedFd,
+    /// Bounded by the limit on descriptors: past it, the kernel closes a new connection.
+    peers: BTreeMap<u64, (Peer, Wait)>,
+    last_key: u64,
+    /// Answers that waited for this much of the volume have been let go.
+    released: Mark,
+}
+
+/// Runs one machine, until the host has gone.
+pub fn run(mut link: Link, memory: &mut [u8], first: OwnedFd) -> io::Result<Infallible> {
+    let epoll = epoll::create(CreateFlags::empty())?;
+    epoll::add(&epoll, &link, EventData::new_u64(HOST), EventFlags::IN)?;
+    let assignment = link.assignment()?;
+    let machine = Machine::new(link, memory, assignment)?;
+    let mut server = Server {
+        machine,
+        epoll,
+        peers: BTreeMap::new(),
+        last_key: HOST,
+        released: Mark::default(),
+    };
+    server.admit(first);
+    let mut events = [MaybeUninit::uninit(); 64];
+    loop {
+        server.obey()?;
+        let ready = match epoll::wait(&server.epoll, &mut events, None) {
+            Err(Errno::INTR) => continue,
+            ready => ready?.0,
+        };
+        // The host first: a request may read the channel itself, and leave nothing there to hear.
+        if ready.iter().any(|event| event.data.u64() == HOST) {
+            server.machine.link.listen()?;
+        }
+        for event in ready {
+            let (key, flags) = (event.data.u64(), event.flags);
+            match server.peers.get(&key) {
+                // Such a connection is not watched, so this is its client hanging up.
+                Some((_, Wait::Durable)) if flags.contains(EventFlags::HUP) => {
+                    server.peers.remove(&key);
+                }
+                _ => server.advance(key)?,
+            }
+        }
+    }
+}
+
+impl Server<'_> {
+    /// Acts on all that the host has said. More may be heard on the way.
+    fn obey(&mut self) -> io::Result<()> {
+        loop {
+            if let Some(socket) = self.machine.link.accept() {
+                self.admit(socket);
+            } else if self.machine.link.pause_wanted() {
+                self.pause()?;
+            } else if self.released < self.machine.link.durable() {
+                self.released = self.machine.link.durable();
+                let held = self.peers.iter().filter(|(_, (_, wait))| *wait == Wait::Durable);
+                for key in held.map(|(key, _)| *key).collect::<Vec<_>>() {
+                    self.advance(key)?;
+                }
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn admit(&mut self, socket: OwnedFd) {
+        self.last_key += 1;
+        let key = self.last_key;
+        // If the kernel will watch no more, this connection closes and the others go on.
+        if epoll::add(&self.epoll, &socket, EventData::new_u64(key), EventFlags::IN).is_ok() {
+            let max_body_bytes = call::max_body_bytes(self.machine.sizes);
+            let connection = Box::new(Connection::new(socket.into(), max_body_bytes));
+            self.peers.insert(key, (Peer::Http(connection), Wait::Readable));
+        }
+    }
+
+    /// The guest may never run again, so answers that waited for the volume go out first.
+    fn pause(&mut self) -> io::Result<()> {
+        self.machine.link.finish_syncs()?;
+        for (peer, wait) in self.peers.values_mut() {
+            if let (Peer::Http(connection), Wait::Durable) = (peer, wait) {
+                connection.send(self.machine.link.durable());
+            }
+        }
+        self.machine.link.pause()
+    }
+
+    fn advance(&mut self, key: u64) -> io::Result<()> {
+        let Some((mut peer, before)) = self.peers.remove(&key) else { return Ok(()) };
+        let (wait, events) = loop {
+            let wait = match &mut peer {
+                Peer::Http(connection) => connection.advance(&mut self.machine)?,
+                Peer::Echo(echo) => echo.advance(),
+            };
+            match wait {
+                Wait::Readable => break (wait, EventFlags::IN),
+                Wait::Writable => break (wait, EventFlags::OUT),
+                Wait::Durable => break (wait, EventFlags::empty()),
+                Wait::Closed => return Ok(()),
+                Wait::Upgraded => {
+                    if let Peer::Http(connection) = peer {
+                        let (stream, early) = connection.into_parts();
+                        peer = Peer::Echo(Box::new(Echo::new(stream, early)));
+                    }
+                }
+            }
+        };
+        if wait != before {
+            epoll::modify(&self.epoll, peer.stream(), EventData::new_u64(key), events)?;
+        }
+        self.peers.insert(key, (peer, wait));
+        Ok(())
+    }
+}
