@@ -1,0 +1,9 @@
+//! The chunk layer through its public interface, on a bucket in memory.
+
+#![allow(clippy::unwrap_used)]
+
+mod cache;
+mod costs;
+mod faults;
+mod model;
+mod rig;
