@@ -165,6 +165,10 @@ impl Budget {
             return;
         }
         drop(state);
+        self.set_alarm(wait);
+    }
+
+    fn set_alarm(self: &Arc<Self>, wait: Duration) {
         let budget = self.clone();
         self.env.spawn(async move {
             budget.env.sleep(wait.clamp(MIN_NAP, MAX_NAP)).await;

@@ -195,7 +195,8 @@ fn a_working_set_that_is_only_read_is_gathered_once() {
         machine.work();
         let added = rig.commit(&host, "vole", &machine.space).await;
         assert!(!added.changed);
-        let (reads, bytes, rounds) = cold_wake(&rig, added.manifest.clone(), &machine.working_set()).await;
+        let (reads, bytes, rounds) =
+            cold_wake(&rig, added.manifest.clone(), &machine.working_set()).await;
         assert!(reads <= 14 && bytes < 2 << 20 && rounds == 1, "{reads} {bytes} {rounds}");
         machine.work();
         assert_eq!(rig.commit(&host, "vole", &machine.space).await.manifest, added.manifest);
@@ -244,7 +245,8 @@ fn a_volume_written_page_by_page_keeps_few_packs_and_small_commits() {
                 sizes.push((rig.meter().written_bytes - before) / 1024);
             }
             sizes.sort_unstable();
-            let [p50, p99, max] = [sizes.len() / 2, sizes.len() * 99 / 100, sizes.len() - 1].map(|at| sizes[at]);
+            let [p50, p99, max] =
+                [sizes.len() / 2, sizes.len() * 99 / 100, sizes.len() - 1].map(|at| sizes[at]);
             let stored = rig.stored_bytes() as f64 / (live.len() * PAGE_BYTES) as f64;
             let mean = rig.meter().written_bytes / COMMITS / 1024;
             println!(

@@ -19,17 +19,37 @@ type Table = BTreeMap<u64, u64>;
 #[derive(Clone, Debug)]
 enum Step {
     /// Page n of the run gets the seed `seed + n * stride`.
-    Write { space: usize, run: PageRun, seed: u64, stride: u64 },
+    Write {
+        space: usize,
+        run: PageRun,
+        seed: u64,
+        stride: u64,
+    },
     /// Many small commits, which is what sets compaction going.
-    Churn { space: usize, commits: u64, seed: u64, span: u64 },
-    Read { space: usize, runs: Vec<PageRun> },
-    SetWorkingSet { space: usize, runs: Vec<PageRun> },
+    Churn {
+        space: usize,
+        commits: u64,
+        seed: u64,
+        span: u64,
+    },
+    Read {
+        space: usize,
+        runs: Vec<PageRun>,
+    },
+    SetWorkingSet {
+        space: usize,
+        runs: Vec<PageRun>,
+    },
     Freeze,
-    Commit { waiting: bool },
+    Commit {
+        waiting: bool,
+    },
     FailCommit,
     SleepAndWake,
     /// The host dies, and another with this much cache takes over.
-    Move { cache_pages: u64 },
+    Move {
+        cache_pages: u64,
+    },
     /// Forks the machine, and turns to the next one.
     Fork,
     NextMachine,
@@ -116,7 +136,8 @@ impl Machine {
 
     async fn check(&self, space: usize, runs: &[PageRun]) {
         let seeds = runs.iter().flat_map(PageRun::pages).map(|it| self.now[space].get(&it));
-        let expected = seeds.map(|seed| page(seed.copied().unwrap_or(0))).collect::<Vec<_>>().concat();
+        let expected =
+            seeds.map(|seed| page(seed.copied().unwrap_or(0))).collect::<Vec<_>>().concat();
         let mut cached = buffer_for(runs);
         assert!(!self.spaces[space].read_cached(runs, &mut cached) || cached == expected);
         assert!(sendable(read(&self.spaces[space], runs)).await == expected);
@@ -139,7 +160,12 @@ impl World {
             Step::Churn { space, commits, seed, span } => {
                 for seed in seed..seed + commits {
                     let first = seed.wrapping_mul(0x9E37_79B9_7F4A_7C15) % (span - 8);
-                    machine.write(space, PageRun { first, count: seed as u32 % 8 + 1 }, seed, 1 << 8);
+                    machine.write(
+                        space,
+                        PageRun { first, count: seed as u32 % 8 + 1 },
+                        seed,
+                        1 << 8,
+                    );
                     machine.commit(rig, host).await;
                 }
             }

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use roost_chunks::{
-    Added, Cache, Chunks, Draft, DraftError, Frozen, Manifest, MemoryMedium, PackId, PageRun, Space,
-    Staged,
+    Added, Cache, Chunks, Draft, DraftError, Frozen, Manifest, MemoryMedium, PackId, PageRun,
+    Space, Staged,
 };
 use roost_model::{Env, LogName, PAGE_BYTES, Position, TokioTimeRuntime};
 use roost_store::{
