@@ -1,0 +1,102 @@
+//! Bodies on their way in and out, under the cap on bandwidth and a bound on memory.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{StreamExt, stream};
+use md5::{Digest, Md5};
+use s3s::dto::StreamingBlob;
+use s3s::{S3Result, s3_error};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::api::Api;
+use crate::store::{Content, Object, SMALL_BYTES};
+
+/// An object is held in memory until it is on disk.
+pub(crate) const MAX_OBJECT_BYTES: u64 = 1 << 30;
+/// All large bodies together. Past it, writers wait.
+static BUFFERED_BYTES: Semaphore = Semaphore::const_new(2 << 30);
+/// A sender that is silent for this long gives its memory back.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const PIECE_BYTES: u64 = 256 << 10;
+/// Under a cap, transfers take turns by pieces this small.
+const CAPPED_PIECE_BYTES: u64 = 32 << 10;
+
+/// What a client said about the body that it sends.
+pub(crate) struct Promised {
+    pub length: Option<i64>,
+    pub md5_base64: Option<String>,
+    pub crc32_base64: Option<String>,
+}
+
+pub(crate) struct Received {
+    pub content: Content,
+    pub etag: String,
+    pub memory: Option<SemaphorePermit<'static>>,
+}
+
+/// Waits for room to hold a body. A small one never waits.
+pub(crate) async fn reserve(size: u64) -> S3Result<Option<SemaphorePermit<'static>>> {
+    match size {
+        0..=SMALL_BYTES => Ok(None),
+        _ if size <= MAX_OBJECT_BYTES => Ok(BUFFERED_BYTES.acquire_many(size as u32).await.ok()),
+        _ => Err(s3_error!(EntityTooLarge, "An object may have 1 GiB at the most.")),
+    }
+}
+
+impl Api {
+    /// Takes in a whole body, and checks it against what was promised.
+    pub(crate) async fn receive(
+        &self,
+        body: Option<StreamingBlob>,
+        promised: Promised,
+    ) -> S3Result<Received> {
+        let length = promised.length.and_then(|length| u64::try_from(length).ok());
+        let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
+        let memory = reserve(length).await?;
+        let (mut content, mut md5) = (Content::default(), Md5::new());
+        let mut pieces = stream::iter(body).flatten();
+        while let Some(piece) = tokio::time::timeout(STALL_TIMEOUT, pieces.next())
+            .await
+            .map_err(|_| s3_error!(RequestTimeout))?
+        {
+            let piece = piece.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+            self.shaping.transfer(piece.len()).await;
+            self.stats.bytes_in.add(piece.len() as u64);
+            md5.update(&piece);
+            content.push(piece);
+            if content.size() > length {
+                break;
+            }
+        }
+        if content.size() != length {
+            return Err(s3_error!(IncompleteBody));
+        }
+        let md5 = md5.finalize();
+        let kept = |promise: Option<String>, sum: &[u8]| {
+            promise.is_none_or(|promise| promise == BASE64_STANDARD.encode(sum))
+        };
+        if !kept(promised.md5_base64, &md5)
+            || !kept(promised.crc32_base64, &content.crc32().to_be_bytes())
+        {
+            return Err(s3_error!(BadDigest));
+        }
+        Ok(Received { content, etag: hex::encode(md5), memory })
+    }
+
+    /// Streams part of an object from the disk.
+    pub(crate) fn send(&self, object: Object, range: Range<u64>) -> StreamingBlob {
+        let step = if self.shaping.caps_bandwidth() { CAPPED_PIECE_BYTES } else { PIECE_BYTES };
+        let (api, end) = (self.clone(), range.end);
+        StreamingBlob::wrap(stream::iter(range.step_by(step as usize)).then(move |start| {
+            let (api, object) = (api.clone(), object.clone());
+            async move {
+                let piece = start..end.min(start + step);
+                api.shaping.transfer((piece.end - piece.start) as usize).await;
+                api.stats.bytes_out.add(piece.end - piece.start);
+                object.read(piece).await
+            }
+        }))
+    }
+}

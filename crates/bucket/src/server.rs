@@ -1,0 +1,105 @@
+//! The HTTP front: connections, `/_stats`, and the limit on calls.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Method, Request, Response, StatusCode};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, HttpError};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::api::Api;
+use crate::stats::Report;
+
+/// A whole fleet may connect at once.
+const BACKLOG: u32 = 4096;
+const MAX_CONNECTIONS: usize = 65_536;
+/// Per connection, and a fleet keeps thousands.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+const SLOW_DOWN: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>SlowDown</Code>\
+                         <Message>Please reduce your request rate.</Message></Error>";
+
+pub(crate) struct Server {
+    api: Api,
+    s3: S3Service,
+}
+
+pub(crate) fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn answer(status: StatusCode, content_type: &'static str, body: String) -> Response<Body> {
+    let mut response = Response::new(Body::from(body));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+impl Server {
+    pub fn new(api: Api, auth: impl s3s::auth::S3Auth) -> Arc<Self> {
+        let mut builder = S3ServiceBuilder::new(api.clone());
+        builder.set_auth(auth);
+        Arc::new(Self { api, s3: builder.build() })
+    }
+
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    let server = self.clone();
+                    tokio::spawn(async move {
+                        server.converse(stream).await;
+                        drop(place);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            }
+        }
+    }
+
+    async fn converse(&self, stream: TcpStream) {
+        let service = service_fn(|request| self.handle(request));
+        let mut builder = http1::Builder::new();
+        builder.max_buf_size(MAX_BUFFER_BYTES);
+        if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).await {
+            tracing::debug!(%error, "a connection ended badly");
+        }
+    }
+
+    async fn handle(&self, request: Request<Incoming>) -> Result<Response<Body>, HttpError> {
+        if request.method() == Method::GET && request.uri().path() == "/_stats" {
+            let (objects, stored_bytes) = self.api.objects.totals();
+            let report = Report { totals: &self.api.stats, objects, stored_bytes };
+            let json = serde_json::to_string(&report).map_err(|e| HttpError::new(e.into()))?;
+            return Ok(answer(StatusCode::OK, "application/json", json));
+        }
+        if !self.api.shaping.admits_call() {
+            self.api.stats.slow_downs.add(1);
+            // An unread body would reset the connection, and leave the client in doubt.
+            let mut body = request.into_body();
+            while let Some(Ok(_)) = body.frame().await {}
+            return Ok(answer(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "application/xml",
+                SLOW_DOWN.into(),
+            ));
+        }
+        self.s3.call(request.map(Body::from)).await
+    }
+}

@@ -1,0 +1,123 @@
+//! What survives `kill -9`, and what goes when it is deleted.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use rand::Rng;
+use roost_store::{Backend, Condition, Part, S3Backend, StoreError};
+
+use crate::server::Server;
+
+/// One writer's key. `None` is a deleted object.
+#[derive(Default)]
+struct Key {
+    name: String,
+    acknowledged: Option<Bytes>,
+    /// The write that the kill interrupted, which may have landed.
+    in_doubt: Option<Bytes>,
+}
+
+fn noise(size: usize) -> Bytes {
+    let mut bytes = vec![0; size];
+    rand::rng().fill(&mut bytes[..]);
+    bytes.into()
+}
+
+async fn read(store: &S3Backend, key: &str) -> Option<Bytes> {
+    match store.get(key, Part::Whole).await {
+        Err(StoreError::NotFound) => None,
+        outcome => Some(outcome.unwrap().bytes),
+    }
+}
+
+/// Overwrites and deletes its keys at random, until the bucket dies.
+async fn churn(store: &S3Backend, keys: &mut [Key], writes: &AtomicU64) {
+    loop {
+        let key = &mut keys[rand::random_range(0..keys.len())];
+        let body =
+            [None, Some(100), Some(9000), Some(200_000)][rand::random_range(0..4)].map(noise);
+        key.in_doubt = body.clone();
+        let outcome = match body.clone() {
+            Some(body) => store.put(&key.name, vec![body], Condition::None).await.map(drop),
+            None => store.delete(std::slice::from_ref(&key.name)).await,
+        };
+        if outcome.is_err() {
+            return;
+        }
+        key.acknowledged = body;
+        writes.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[tokio::test]
+async fn kill_9_under_load_loses_no_write_and_revives_no_delete() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut keys: Vec<Key> =
+        (0..256).map(|n| Key { name: format!("k{n}"), ..Key::default() }).collect();
+    for round in 0..8 {
+        let server = Server::start(dir.path(), &[]);
+        let store = server.client();
+        for key in &mut keys {
+            let found = read(&store, &key.name).await;
+            assert!(found == key.acknowledged || found == key.in_doubt, "{} in {round}", key.name);
+            (key.acknowledged, key.in_doubt) = (found.clone(), found);
+        }
+        let listed = store.list("", None).await.unwrap().objects.len();
+        assert_eq!(listed, keys.iter().filter(|key| key.acknowledged.is_some()).count());
+
+        let writes = AtomicU64::new(0);
+        let kill = async {
+            while writes.load(Ordering::Relaxed) < 200 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            // Around the compactor's first turns, so that some kills fall within a compaction.
+            tokio::time::sleep(Duration::from_millis(rand::random_range(100..500))).await;
+            drop(server);
+        };
+        let writers = join_all(keys.chunks_mut(16).map(|keys| churn(&store, keys, &writes)));
+        let both = futures::future::join(writers, kill);
+        tokio::time::timeout(Duration::from_secs(120), both).await.unwrap();
+    }
+}
+
+async fn shrinks_to(dir: &Path, bytes: u64) {
+    let used = || -> u64 {
+        let files = std::fs::read_dir(dir.join("objects")).unwrap();
+        files.filter_map(|file| file.ok()?.metadata().ok()).map(|file| file.len()).sum()
+    };
+    for _ in 0..1200 {
+        if used() <= bytes {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("{} bytes are still in use", used());
+}
+
+#[tokio::test]
+async fn space_comes_back_from_between_the_objects_that_stay() {
+    const MIB: u64 = 1 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::start(dir.path(), &[]);
+    let store = server.client();
+    let objects: Vec<_> = (0..400).map(|n| (format!("k{n}"), noise(256 << 10))).collect();
+    for (key, body) in &objects {
+        store.put(key, vec![body.clone()], Condition::Absent).await.unwrap();
+    }
+    let (kept, doomed): (Vec<_>, Vec<_>) = objects.into_iter().partition(|o| o.0.ends_with('0'));
+    store.delete(&doomed.into_iter().map(|(key, _)| key).collect::<Vec<_>>()).await.unwrap();
+    shrinks_to(dir.path(), 21 * MIB).await;
+
+    drop(server);
+    let server = Server::start(dir.path(), &[]);
+    let store = server.client();
+    assert_eq!(server.stats()["stored_bytes"], 10 * MIB);
+    for (key, body) in kept {
+        assert!(read(&store, &key).await == Some(body));
+        store.delete(&[key]).await.unwrap();
+    }
+    shrinks_to(dir.path(), MIB).await;
+}

@@ -1,0 +1,53 @@
+//! A bucket in a process of its own.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use roost_store::S3Backend;
+
+pub const KEY_ID: &str = "test-key";
+pub const SECRET: &str = "test-secret";
+
+/// Dropping it is `kill -9`.
+pub struct Server {
+    child: Child,
+    pub endpoint: String,
+}
+
+impl Server {
+    pub fn start(dir: &Path, flags: &[&str]) -> Self {
+        let mut child = Command::new(env!("CARGO_BIN_EXE_roost-bucket"))
+            .args(["--listen", "127.0.0.1:0", "--dir"])
+            .arg(dir)
+            .args(flags)
+            .envs([("AWS_ACCESS_KEY_ID", KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET)])
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut line = String::new();
+        BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        let endpoint = line.split_whitespace().last().expect("the bucket did not start").into();
+        Self { child, endpoint }
+    }
+
+    pub fn client(&self) -> S3Backend {
+        S3Backend::connect_with_keys("s3://roost", Some(&self.endpoint), KEY_ID, SECRET).unwrap()
+    }
+
+    pub fn stats(&self) -> serde_json::Value {
+        let mut stream = TcpStream::connect(self.endpoint.trim_start_matches("http://")).unwrap();
+        stream.write_all(b"GET /_stats HTTP/1.0\r\n\r\n").unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).unwrap();
+        serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        drop(self.child.kill());
+        drop(self.child.wait());
+    }
+}
