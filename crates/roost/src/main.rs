@@ -24,6 +24,7 @@ struct Cli {
 enum Command {
     /// Run a small fleet on this computer, until Ctrl-C
     Dev(dev::Args),
+    Bucket(roost_bucket::Args),
     #[command(flatten)]
     Call(client::Call),
     /// Print a shell's completion script
@@ -51,6 +52,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     logs::start(&cli.logs)?;
     match cli.command {
         Command::Dev(args) => dev::run(args),
+        Command::Bucket(args) => roost_bucket::run(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();
