@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use roost_model::{Env, Instant};
 use tokio::sync::oneshot;
 
@@ -145,7 +145,7 @@ impl Budget {
             lane.queue.insert(ticket, start);
         }
         let slot = Slot { budget: self, class, ticket };
-        self.change(|_| {});
+        self.dispatch(self.state.lock());
         started.await.map(|()| slot).map_err(|_| StoreError::Busy)
     }
 
@@ -156,10 +156,8 @@ impl Budget {
         pace.slow_down(sent);
     }
 
-    /// Changes the state, and then starts whatever may start.
-    fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
-        let mut state = self.state.lock();
-        change(&mut state);
+    /// Starts whatever may start, and sets an alarm for what the pace holds back.
+    fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
         let Err(wait) = state.start_calls(self.env.now()) else { return };
         if std::mem::replace(&mut state.alarm_is_set, true) {
             return;
@@ -172,18 +170,20 @@ impl Budget {
         let budget = self.clone();
         self.env.spawn(async move {
             budget.env.sleep(wait.clamp(MIN_NAP, MAX_NAP)).await;
-            budget.change(|state| state.alarm_is_set = false);
+            let mut state = budget.state.lock();
+            state.alarm_is_set = false;
+            budget.dispatch(state);
         });
     }
 }
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.budget.change(|state| {
-            let lane = &mut state.lanes[self.class as usize];
-            if lane.queue.remove(&self.ticket).is_none() {
-                lane.in_flight -= 1;
-            }
-        });
+        let mut state = self.budget.state.lock();
+        let lane = &mut state.lanes[self.class as usize];
+        if lane.queue.remove(&self.ticket).is_none() {
+            lane.in_flight -= 1;
+        }
+        self.budget.dispatch(state);
     }
 }
