@@ -1,0 +1,96 @@
+//! A machine's address: who may use it, and what comes back.
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn every_answer_says_where_the_guest_ran_and_what_the_request_waited_for() {
+    let lab = Lab::start(2).await;
+    let machine = lab.client(0).create(&sleepless("vole")).await.unwrap();
+    for (host, wake) in [(0, Wake::Boot), (1, Wake::Warm), (0, Wake::Warm)] {
+        for wake in [wake, Wake::None] {
+            let request = Request::machine("vole", Method::GET, "/")
+                .header("roost-host", "forged")
+                .header("roost-epoch", 999)
+                .header("roost-wake", "cold");
+            let answer = lab.client(host).call(&request).await.unwrap();
+            assert_eq!(answer.json::<Value>().unwrap()["name"], "vole");
+            assert_eq!(answer.host(), machine.host.as_deref());
+            assert_eq!((answer.epoch(), answer.wake()), (Some(machine.epoch), Some(wake)));
+            assert!(answer.server_timing().count() > 0);
+            assert_eq!(answer.headers.get_all("roost-host").iter().count(), 1);
+        }
+        lab.client(host).suspend("vole").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_host_header_chooses_between_a_machine_and_the_api() {
+    let lab = Lab::with_flags(1, &["--domain", "kestrel.test"]).await;
+    let client = lab.client(0);
+    let machine = client.create(&sleepless("vole")).await.unwrap();
+    assert_eq!(machine.address, "vole.kestrel.test");
+
+    for host in ["vole.kestrel.test", "vole.kestrel.test:7070", "VOLE.Kestrel.Test"] {
+        let request = Request::machine("vole", Method::GET, "/").header("host", host);
+        assert_eq!(client.call_json::<Value>(&request).await.unwrap()["name"], "vole", "{host}");
+    }
+    for host in ["kestrel.test", "vole.localhost", "volekestrel.test", "[::1]:80"] {
+        let request = get("/v1/hosts").header("host", host);
+        assert_eq!(client.call_json::<Value>(&request).await.unwrap()["self"], "host-0", "{host}");
+    }
+    // The API's paths mean nothing special at a machine's address.
+    let request = Request::machine("vole", Method::GET, "/v1/hosts");
+    let answer = client.with_domain("kestrel.test").send(&request).await.unwrap();
+    assert!(answer.status.is_client_error() && answer.host().is_some(), "{answer}");
+}
+
+#[tokio::test]
+async fn without_a_good_token_a_private_machine_is_not_even_woken() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    lab.converged(1).await;
+    lab.tap.take_calls("");
+    for client in lab.clients() {
+        for stranger in [client.without_token(), client.with_token("wrong"), client.with_token("")]
+        {
+            assert_eq!(refusal(stranger.count("vole").await), 401);
+            assert_eq!(refusal(stranger.count("nobody").await), 401);
+        }
+    }
+    assert!(lab.tap.take_calls("machines/nobody/").is_empty());
+    assert_eq!(lab.client(0).machine("vole").await.unwrap().state, "asleep");
+}
+
+#[tokio::test]
+async fn a_public_machine_needs_no_token_until_a_private_one_takes_its_name() {
+    let lab = Lab::start(3).await;
+    lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    lab.converged(1).await;
+    for client in lab.clients() {
+        client.without_token().count("vole").await.unwrap();
+        assert_eq!(refusal(client.without_token().suspend("vole").await), 401);
+    }
+
+    lab.client(0).delete("vole").await.unwrap();
+    lab.client(0).make("vole").await;
+    for client in lab.clients() {
+        assert_eq!(refusal(client.without_token().count("vole").await), 401);
+    }
+}
+
+#[tokio::test]
+async fn a_machine_is_never_unknown_once_its_creation_was_acknowledged() {
+    let lab = Lab::start(3).await;
+    for index in 0..45 {
+        let name = format!("vole-{}", index % 15);
+        let [maker, user, reader] =
+            [0, 1, 2].map(|step| lab.client((index + index / 15 + step) % 3));
+        // Asked for first, so that a host that remembers what was missing is caught out.
+        assert_eq!(refusal(user.status(&name).await), 404);
+        maker.make(&name).await;
+        let (status, machine) = tokio::join!(user.status(&name), reader.machine(&name));
+        assert_eq!((status.unwrap().0.counter, machine.unwrap().name), (0, name.clone()));
+        user.count(&name).await.unwrap();
+        reader.delete(&name).await.unwrap();
+    }
+}

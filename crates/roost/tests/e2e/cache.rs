@@ -1,0 +1,107 @@
+//! The cache may be deleted or damaged at any time, and never costs a wrong byte or the host.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::harness::*;
+
+const PAGES: std::ops::Range<u64> = 16..528;
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] })
+        .filter(|path| path.is_file())
+        .collect()
+}
+
+/// Harms each file of the cache in place, so that a host that has it open notices too.
+fn harm_files(lab: &Lab, harm: impl Fn(&File)) {
+    let files = files(&lab.cache_dir(0));
+    assert!(!files.is_empty());
+    for path in files {
+        harm(&File::options().read(true).write(true).open(path).unwrap());
+    }
+}
+
+/// Changes a byte in every 1,000 of the data, skipping the holes of a sparse file.
+fn corrupt(file: &File) {
+    let mut block = vec![0; 1 << 16];
+    let mut offset = 0;
+    while let Ok(start) = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(offset)) {
+        let length = file.read_at(&mut block, start).unwrap();
+        block[..length].iter_mut().step_by(1000).for_each(|byte| *byte ^= 0x55);
+        file.write_all_at(&block[..length], start).unwrap();
+        offset = start + length as u64;
+    }
+}
+
+/// Harms the cache while a machine sleeps, and again while it runs with most pages untouched.
+async fn survives(harm: impl Fn(&Lab)) {
+    let lab = Lab::start(1).await;
+    let (client, host) = (lab.client(0), lab.pid(0));
+    client.make_with_volume("vole", "data").await;
+    for (round, awake) in [(1, false), (2, true), (3, false)] {
+        let spaces = [(Memory, 10 * round), (Disk, 10 * round + 1), (Volume, 10 * round + 2)];
+        for (space, seed) in spaces {
+            client.fill("vole", space, PAGES, seed).await;
+        }
+        client.suspend("vole").await.unwrap();
+        if awake {
+            client.wake("vole").await.unwrap();
+        }
+        harm(&lab);
+        for (space, seed) in spaces {
+            client.check("vole", space, PAGES, Some(seed)).await;
+        }
+    }
+    assert_eq!(lab.pid(0), host);
+}
+
+#[tokio::test]
+async fn a_cache_may_be_deleted_under_a_running_host() {
+    survives(|lab| lab.wipe_cache(0).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_cache_may_be_corrupted_under_a_running_host() {
+    survives(|lab| harm_files(lab, corrupt)).await;
+}
+
+#[tokio::test]
+async fn a_cache_may_be_truncated_under_a_running_host() {
+    survives(|lab| harm_files(lab, |file| file.set_len(1000).unwrap())).await;
+}
+
+#[tokio::test]
+async fn a_host_starts_on_a_corrupted_cache() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    assert!(lab.terminate(0, PATIENCE).await.unwrap().success());
+    harm_files(&lab, corrupt);
+
+    lab.restart(0).await.unwrap();
+    assert_eq!(client.check_mark("vole", 1).await.wake(), Some(Wake::Cold));
+}
+
+#[tokio::test]
+async fn a_cache_smaller_than_the_data_stays_within_its_bound() {
+    use std::os::unix::fs::MetadataExt;
+    let lab = Lab::with_flags(1, &["--cache-mib", "16"]).await;
+    let client = lab.client(0);
+    let names = ["a", "b", "c", "d"];
+    for (seed, name) in (0..).zip(names) {
+        client.make(name).await;
+        client.fill(name, Memory, 16..3016, seed).await;
+        client.suspend(name).await.unwrap();
+    }
+    for (seed, name) in (0..).zip(names) {
+        client.check(name, Memory, 16..3016, Some(seed)).await;
+    }
+    let blocks = |path: &PathBuf| path.metadata().map_or(0, |found| found.blocks());
+    let used_bytes = 512 * files(&lab.cache_dir(0)).iter().map(blocks).sum::<u64>();
+    assert!(used_bytes <= 18 << 20, "{used_bytes}");
+}

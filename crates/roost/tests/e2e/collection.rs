@@ -1,0 +1,121 @@
+//! The bucket does not grow for ever, and collection takes nothing that is still needed.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+const MIB: u64 = 1 << 20;
+/// 4 MiB of pages.
+const DATA: std::ops::Range<u64> = 16..1040;
+/// Room for tombstones, fence records, maps and the guest's own pages.
+const SLACK: u64 = MIB / 2;
+
+async fn shrinks_to(lab: &Lab, bytes: u64) {
+    let what = format!("the bucket holds at most {bytes} bytes");
+    until_within(Duration::from_secs(300), &what, async || lab.stored_bytes().await <= bytes).await;
+}
+
+#[tokio::test]
+async fn space_returns_after_each_kind_of_delete() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    client.fill("vole", Volume, DATA, 1).await;
+    client.fill("vole", Memory, DATA, 2).await;
+    let checkpoint = client.checkpoint("vole").await.unwrap();
+    client.fill("vole", Memory, DATA, 3).await;
+    client.suspend("vole").await.unwrap();
+    assert!(lab.stored_bytes().await >= 12 * MIB);
+
+    client.call(&delete(format!("/v1/machines/vole/checkpoints/{checkpoint}"))).await.unwrap();
+    shrinks_to(&lab, 8 * MIB + SLACK).await;
+    client.delete("vole").await.unwrap();
+    shrinks_to(&lab, 4 * MIB + SLACK).await;
+    client.delete_volume("data").await.unwrap();
+    shrinks_to(&lab, SLACK).await;
+}
+
+#[tokio::test]
+async fn under_churn_the_bucket_settles_within_twice_the_live_data() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    let mut seeds = vec![0; DATA.count()];
+    for space in [Memory, Volume] {
+        client.fill("vole", space, DATA, 0).await;
+    }
+    // Each write leaves a little of the one before it, so that no pack empties by itself.
+    for seed in 1..=120 {
+        let start = DATA.start + 4 * seed;
+        for space in [Memory, Volume] {
+            client.fill("vole", space, start..start + 128, seed).await;
+        }
+        seeds[(start - DATA.start) as usize..][..128].fill(seed);
+        client.suspend("vole").await.unwrap();
+    }
+    shrinks_to(&lab, 2 * 8 * MIB + SLACK).await;
+
+    let survivor = lab.destroy_owner("vole").await;
+    retried(async || survivor.wake("vole").await).await;
+    for (page, seed) in DATA.zip(seeds).step_by(4) {
+        for space in [Memory, Volume] {
+            survivor.check("vole", space, page..page + 4, Some(seed)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_fork_outlives_its_ancestors_and_their_space_goes_with_it() {
+    let lab = Lab::start(3).await;
+    let client = lab.client(0);
+    client.make("parent").await;
+    client.fill("parent", Memory, DATA, 1).await;
+    client.fork("parent", "child", None).await.unwrap();
+    client.fill("child", Disk, DATA, 2).await;
+    client.fork("child", "grandchild", None).await.unwrap();
+    // What only the ancestors hold shows, by going, that they have been collected.
+    for (seed, name) in [(3, "parent"), (4, "child")] {
+        client.fill(name, Memory, DATA, seed).await;
+        client.suspend(name).await.unwrap();
+        client.delete(name).await.unwrap();
+    }
+    shrinks_to(&lab, 8 * MIB + SLACK).await;
+    client.make("parent").await;
+    client.mark("parent", 5).await;
+    client.suspend("parent").await.unwrap();
+    client.delete("parent").await.unwrap();
+
+    lab.replace_every_host().await;
+    retried(async || client.wake("grandchild").await).await;
+    client.check("grandchild", Memory, DATA, Some(1)).await;
+    client.check("grandchild", Disk, DATA, Some(2)).await;
+    client.delete("grandchild").await.unwrap();
+    shrinks_to(&lab, SLACK).await;
+}
+
+#[tokio::test]
+async fn a_dead_hosts_lease_goes_and_its_deleted_machine_never_comes_back() {
+    let lab = Lab::start(3).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).mark("vole", 1).await;
+    lab.converged(1).await;
+    let owner = lab.owner("vole").await;
+    let client = lab.besides(owner);
+
+    lab.signal(owner, Signal::STOP);
+    retried(async || client.wake("vole").await).await;
+    client.delete("vole").await.unwrap();
+    until_within(Duration::from_secs(300), "its lease is collected", async || {
+        lab.objects("leases/").await.len() == 2
+    })
+    .await;
+
+    lab.signal(owner, Signal::CONT);
+    assert!(lab.client(owner).count("vole").await.is_err());
+    lab.wait_ready(owner).await.unwrap();
+    lab.acquainted().await;
+    lab.converged(0).await;
+    for client in lab.clients() {
+        assert_eq!(refusal(client.status("vole").await), 404);
+    }
+}

@@ -1,0 +1,127 @@
+//! The commands that call the API.
+
+use tokio::process::Command;
+
+use crate::harness::processes::{fails, roost, succeeds};
+use crate::harness::*;
+
+fn command(lab: &Lab, words: &str) -> Command {
+    let mut command = roost(lab.dir(), words);
+    let urls: Vec<_> = lab.clients().iter().map(|host| format!("http://{}", host.addr())).collect();
+    command.env("ROOST_URL", urls.join(",")).env("ROOST_TOKEN", &lab.spec().token);
+    command
+}
+
+async fn text(lab: &Lab, words: &str) -> String {
+    succeeds(&mut command(lab, words)).await
+}
+
+async fn parsed(lab: &Lab, words: &str) -> Value {
+    serde_json::from_str(&text(lab, &format!("{words} --json")).await).unwrap()
+}
+
+/// The words of the line of a table that starts with `first`.
+fn row<'a>(table: &'a str, first: &str) -> Vec<&'a str> {
+    let mut rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+    rows.find(|row| row[0] == first).unwrap_or_else(|| panic!("no {first} in\n{table}"))
+}
+
+#[tokio::test]
+async fn a_machines_whole_life() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    text(&lab, "volume create data --size-mib 8").await;
+    let flags = "--memory-mib 32 --disk-mib 16 --idle-timeout-ms 0 --volume data --public";
+    text(&lab, &format!("create vole {flags}")).await;
+    let made = client.machine("vole").await.unwrap();
+    assert_eq!((made.memory_mib, made.disk_mib, made.idle_timeout_ms), (32, 16, 0));
+    assert!(made.public);
+    assert_eq!(row(&text(&lab, "volume ls").await, "data"), ["data", "8", "vole"]);
+    assert_eq!(parsed(&lab, "volume show data").await["size_mib"], 8);
+
+    text(&lab, "wake vole").await;
+    assert_eq!(row(&text(&lab, "show vole").await, "state"), ["state", "running"]);
+    client.mark("vole", 1).await;
+    text(&lab, "flush vole").await;
+    let id = text(&lab, "checkpoint create vole").await.trim().to_owned();
+    row(&text(&lab, "checkpoint ls vole").await, &id);
+    client.mark("vole", 2).await;
+    text(&lab, &format!("restore vole {id}")).await;
+    client.check_mark("vole", 1).await;
+    text(&lab, &format!("fork vole child --checkpoint {id}")).await;
+    text(&lab, &format!("checkpoint rm vole {id}")).await;
+    assert_eq!(parsed(&lab, "checkpoint ls vole").await["checkpoints"], json!([]));
+    text(&lab, "suspend vole").await;
+    assert_eq!(row(&text(&lab, "ls").await, "vole")[..3], ["vole", "asleep", "host-0"]);
+
+    let unnamed = parsed(&lab, "create").await["name"].as_str().unwrap().to_owned();
+    assert_eq!(parsed(&lab, "ls").await["machines"].as_array().unwrap().len(), 3);
+    text(&lab, &format!("rm vole child {unnamed}")).await;
+    text(&lab, "volume rm data").await;
+    assert_eq!(parsed(&lab, "ls").await, json!({"machines": []}));
+    assert_eq!(parsed(&lab, "volume ls").await, json!({"volumes": []}));
+}
+
+#[tokio::test]
+async fn hosts_are_listed_drained_and_passed_over_when_dead() {
+    let lab = Lab::start(3).await;
+    text(&lab, "drain host-1").await;
+    assert_eq!(row(&text(&lab, "hosts").await, "host-1")[1], "draining");
+    text(&lab, "drain host-1 --undo").await;
+    assert_eq!(row(&text(&lab, "hosts").await, "host-1")[1], "alive");
+
+    lab.kill(0).await;
+    assert_eq!(parsed(&lab, "hosts").await["self"], "host-1");
+}
+
+#[tokio::test]
+async fn a_create_whose_answer_is_lost_is_repeated_and_makes_one_machine() {
+    let lab = Lab::start(2).await;
+    let hold = lab.tap.hold_writes("machines/", Stage::Answer);
+    let lose_the_answer = async {
+        hold.caught_one().await;
+        lab.kill(0).await;
+        lab.tap.stop_catching();
+        hold.release().await;
+    };
+    let (made, ()) = tokio::join!(parsed(&lab, "create"), lose_the_answer);
+
+    let prefix = format!("machines/{}/", made["name"].as_str().unwrap());
+    let objects = lab.objects("machines/").await;
+    assert!(objects.iter().all(|(key, _)| key.starts_with(&prefix)), "{objects:?}");
+}
+
+#[tokio::test]
+async fn a_mistake_gets_one_clear_line() {
+    let lab = Lab::start(1).await;
+    text(&lab, "create vole").await;
+    let with = |name: &str, value: &str| {
+        let mut command = command(&lab, "ls");
+        command.env(name, value);
+        command
+    };
+    for (mut command, mentioned) in [
+        (command(&lab, "show nobody"), "not_found"),
+        (command(&lab, "create vole"), "name_taken"),
+        (command(&lab, "create other --memory-mib 0"), "memory_mib"),
+        (with("ROOST_TOKEN", "wrong"), "unauthorized"),
+        (with("ROOST_TOKEN", ""), "ROOST_TOKEN"),
+        (with("ROOST_URL", "http://127.0.0.1:1"), "cannot reach 127.0.0.1:1"),
+        (with("ROOST_URL", "ftp://127.0.0.1"), "http://"),
+        (with("ROOST_URL", ""), "roost dev"),
+    ] {
+        let complaint = fails(&mut command).await;
+        assert!(complaint.contains(mentioned) && complaint.lines().count() == 1, "{complaint}");
+    }
+    assert!(fails(&mut command(&lab, "rm ../hosts")).await.contains("not a valid name"));
+    assert!(fails(&mut command(&lab, "ls --colour")).await.contains("--colour"));
+}
+
+#[tokio::test]
+async fn completions_know_the_commands() {
+    for shell in ["bash", "zsh", "fish"] {
+        let script =
+            succeeds(&mut roost(&std::env::temp_dir(), &format!("completions {shell}"))).await;
+        assert!(script.contains("checkpoint") && script.contains("idle-timeout-ms"));
+    }
+}

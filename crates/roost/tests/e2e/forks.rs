@@ -1,0 +1,139 @@
+//! Forks: what they inherit, what they cost, and how they part from their parents.
+
+use std::collections::HashSet;
+
+use futures::{StreamExt, stream};
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn a_fork_inherits_memory_and_disk_and_neither_sees_the_others_writes() {
+    let lab = Lab::start(3).await;
+    let client = lab.client(0);
+    client.make("parent").await;
+    client.mark("parent", 1).await;
+    let checkpoint = client.checkpoint("parent").await.unwrap();
+    let parent = client.mark("parent", 2).await;
+    lab.client(1).fork("parent", "of-now", None).await.unwrap();
+    lab.client(2).fork("parent", "of-then", Some(&checkpoint)).await.unwrap();
+    client.mark("parent", 3).await;
+
+    let (child, _) = client.status("of-now").await.unwrap();
+    assert_eq!(
+        (&*child.name, child.boot_id, child.counter),
+        ("of-now", parent.boot_id, parent.counter)
+    );
+    client.check_mark("of-now", 2).await;
+    client.mark("of-now", 4).await;
+    for (name, seed) in [("of-now", 4), ("of-then", 1), ("parent", 3)] {
+        client.suspend(name).await.unwrap();
+        client.check_mark(name, seed).await;
+    }
+}
+
+#[tokio::test]
+async fn a_fork_of_a_machine_with_a_volume_has_none_and_boots() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(0);
+    client.make_with_volume("parent", "data").await;
+    client.fill("parent", Disk, 0..4, 1).await;
+    client.mark("parent", 2).await;
+
+    assert_eq!(client.fork("parent", "child", None).await.unwrap().volume, None);
+    assert_eq!(client.check("child", Memory, MARKED, None).await.wake(), Some(Wake::Boot));
+    client.check("child", Disk, 0..4, Some(1)).await;
+    client.check_mark("parent", 2).await;
+}
+
+#[tokio::test]
+async fn a_thousand_forks_of_256_mib_each_add_under_a_hundredth_of_that() {
+    const PAGES: u64 = 256 * 256;
+    let lab = Lab::start(3).await;
+    let client = lab.client(0);
+    client.create(&NewMachine { memory_mib: Some(257), ..sleepless("parent") }).await.unwrap();
+    for start in (16..16 + PAGES).step_by(4096) {
+        client.fill("parent", Memory, start..start + 4096, 1).await;
+    }
+    retried(async || client.suspend("parent").await).await;
+    let before = lab.stored_bytes().await;
+    assert!(before >= 256 << 20);
+
+    let fork = async |index: usize| {
+        let machine = lab.client(index % 3).fork("parent", &format!("fork-{index}"), None).await;
+        machine.unwrap().host
+    };
+    let hosts: HashSet<_> = stream::iter(0..1000).map(fork).buffer_unordered(8).collect().await;
+    assert_eq!(hosts.len(), 3);
+    // A fork that runs and sleeps must not start to copy what it shares.
+    for index in (0..1000).step_by(100) {
+        let name = format!("fork-{index}");
+        let start = 16 + index * 64;
+        client.check(&name, Memory, start..start + 256, Some(1)).await;
+        client.fill(&name, Memory, start..start + 1, 2).await;
+        client.suspend(&name).await.unwrap();
+        let own: u64 =
+            lab.objects(&format!("machines/{name}/")).await.iter().map(|(_, size)| size).sum();
+        assert!(own < (256 << 20) / 100, "{name} takes {own} bytes");
+    }
+    let each = lab.stored_bytes().await.saturating_sub(before) / 1000;
+    assert!(each < (256 << 20) / 100, "each fork added {each} bytes");
+    lab.converged(1001).await;
+}
+
+#[tokio::test]
+async fn forks_share_their_hosts_cache() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("parent").await;
+    client.mark("parent", 1).await;
+    client.fork("parent", "child", None).await.unwrap();
+
+    lab.tap.take_calls("");
+    assert_eq!(client.check_mark("child", 1).await.wake(), Some(Wake::Warm));
+    let calls = lab.tap.take_calls("machines/");
+    assert!(calls.iter().all(|call| call.method != Method::GET), "{calls:?}");
+}
+
+#[tokio::test]
+async fn of_two_forks_racing_for_a_name_one_gets_it() {
+    let lab = Lab::start(3).await;
+    let [a, b, c] = [0, 1, 2].map(|host| lab.client(host));
+    for (seed, name) in [(1, "left"), (2, "right")] {
+        a.make(name).await;
+        a.mark(name, seed).await;
+    }
+    assert_eq!(refusal(a.fork("left", "right", None).await), 409);
+    assert_eq!(refusal(a.fork("left", "left", None).await), 409);
+    for round in 0..15 {
+        let name = format!("child-{round}");
+        let (left, right) = tokio::join!(b.fork("left", &name, None), c.fork("right", &name, None));
+        let (seed, lost) = if left.is_ok() { (1, right) } else { (2, left) };
+        assert_eq!(refusal(lost), 409);
+        a.check_mark(&name, seed).await;
+    }
+}
+
+#[tokio::test]
+async fn a_fork_that_races_with_its_parents_deletion_is_whole_or_absent() {
+    let lab = Lab::start(3).await;
+    let [a, b, c] = [0, 1, 2].map(|host| lab.client(host));
+    let mut made = Vec::new();
+    for round in 0..15 {
+        let (parent, child) = (format!("parent-{round}"), format!("child-{round}"));
+        a.make(&parent).await;
+        a.mark(&parent, round).await;
+        let (forked, deleted) = tokio::join!(b.fork(&parent, &child, None), c.delete(&parent));
+        deleted.unwrap();
+        if forked.is_ok() {
+            made.push((child, round));
+        } else {
+            assert_eq!(refusal(forked), 404);
+        }
+    }
+    lab.converged(made.len() as u64).await;
+    lab.replace_every_host().await;
+    for (child, seed) in made {
+        retried(async || a.wake(&child).await).await;
+        a.check_mark(&child, seed).await;
+    }
+}

@@ -1,0 +1,197 @@
+//! A proxy between the hosts and the object store. It lets a test see each call, and delay a write
+//! for as long as a network might, on any S3 server.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::{Method, Request, Response, StatusCode};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use super::until;
+
+/// How the store appears to the hosts.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Mode {
+    #[default]
+    Normal,
+    /// Connections close with no answer, and the store hears nothing.
+    Away,
+    /// Like a store that ignores conditions, it never says that one failed.
+    Careless,
+}
+
+/// Where a held write waits.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    /// On its way to the store.
+    Request,
+    /// Applied by the store, which the host has yet to hear.
+    Answer,
+}
+
+/// One call, as it arrived.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub method: Method,
+    /// Below the fleet's prefix; for a listing, the prefix listed.
+    pub key: String,
+}
+
+/// Writes that are being held up.
+pub struct Hold {
+    prefix: String,
+    stage: Stage,
+    release: CancellationToken,
+    /// The store's answer to each write caught, once there is one.
+    caught: Mutex<Vec<Option<StatusCode>>>,
+}
+
+#[derive(Default)]
+struct State {
+    mode: Mode,
+    calls: Vec<Call>,
+    hold: Option<Arc<Hold>>,
+}
+
+#[derive(Clone)]
+pub struct Tap {
+    address: SocketAddr,
+    store: SocketAddr,
+    root: String,
+    client: Client<HttpConnector, Full<Bytes>>,
+    state: Arc<Mutex<State>>,
+}
+
+impl Tap {
+    /// `root` is the path of the fleet's keys, such as `/bucket/prefix/`.
+    pub async fn start(store: SocketAddr, root: String) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let client = Client::builder(TokioExecutor::new()).build(connector);
+        let address = listener.local_addr().unwrap();
+        let tap = Self { address, store, root, client, state: Arc::default() };
+        tokio::spawn(tap.clone().serve(listener));
+        tap
+    }
+
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub fn set(&self, mode: Mode) {
+        self.state.lock().mode = mode;
+    }
+
+    /// The calls under `prefix` since the last time that any were taken.
+    pub fn take_calls(&self, prefix: &str) -> Vec<Call> {
+        let calls = std::mem::take(&mut self.state.lock().calls);
+        calls.into_iter().filter(|call| call.key.starts_with(prefix)).collect()
+    }
+
+    /// Holds every write under `prefix` from now until [`Tap::stop_catching`].
+    pub fn hold_writes(&self, prefix: &str, stage: Stage) -> Arc<Hold> {
+        let (release, caught) = Default::default();
+        let hold = Arc::new(Hold { prefix: prefix.to_owned(), stage, release, caught });
+        self.state.lock().hold = Some(hold.clone());
+        hold
+    }
+
+    /// Lets later writes through. Those already caught stay held.
+    pub fn stop_catching(&self) {
+        self.state.lock().hold = None;
+    }
+
+    async fn serve(self, listener: TcpListener) {
+        loop {
+            let (stream, _) = listener.accept().await.unwrap();
+            stream.set_nodelay(true).unwrap();
+            let tap = self.clone();
+            // A task for each call: a write goes on even if its sender has given up or died.
+            let service = service_fn(move |request| {
+                let relayed = tokio::spawn(tap.clone().relay(request));
+                async { relayed.await? }
+            });
+            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+        }
+    }
+
+    async fn relay(self, request: Request<Incoming>) -> anyhow::Result<Response<Full<Bytes>>> {
+        let (mut head, body) = request.into_parts();
+        let body = Full::new(body.collect().await?.to_bytes());
+        let call = Call { method: head.method.clone(), key: self.key(&head.uri) };
+        let (mode, hold) = {
+            let mut state = self.state.lock();
+            state.calls.push(call.clone());
+            let catches =
+                |hold: &Arc<Hold>| call.method == Method::PUT && call.key.starts_with(&hold.prefix);
+            (state.mode, state.hold.clone().filter(catches))
+        };
+        anyhow::ensure!(mode != Mode::Away);
+        // The Host header stays as it is, since it is signed.
+        head.uri = format!("http://{}{}", self.store, head.uri).parse()?;
+        let send = async { self.client.request(Request::from_parts(head, body)).await };
+        let answer = match hold {
+            Some(hold) => hold.delay(send).await?,
+            None => send.await?,
+        };
+        if mode == Mode::Careless && answer.status() == StatusCode::PRECONDITION_FAILED {
+            return Ok(Response::builder().header("etag", "\"0\"").body(Full::default())?);
+        }
+        let (head, body) = answer.into_parts();
+        Ok(Response::from_parts(head, Full::new(body.collect().await?.to_bytes())))
+    }
+
+    fn key(&self, uri: &http::Uri) -> String {
+        let mut query = uri.query().unwrap_or_default().split('&');
+        let path = match query.find_map(|pair| pair.strip_prefix("prefix=")) {
+            Some(listed) => format!("/roost/{}", listed.replace("%2F", "/")),
+            None => uri.path().to_owned(),
+        };
+        path.strip_prefix(&self.root).unwrap_or(&path).to_owned()
+    }
+}
+
+impl Hold {
+    /// Waits until a write is held.
+    pub async fn caught_one(&self) {
+        let is_held =
+            |status: &Option<StatusCode>| self.stage == Stage::Request || status.is_some();
+        until("a write is held", async || self.caught.lock().iter().any(is_held)).await;
+    }
+
+    /// Lets the held writes go on, and gives the store's answers to them.
+    pub async fn release(&self) -> Vec<StatusCode> {
+        self.release.cancel();
+        until("the store answers", async || self.caught.lock().iter().all(Option::is_some)).await;
+        self.caught.lock().iter().flatten().copied().collect()
+    }
+
+    async fn delay<E>(
+        &self,
+        send: impl Future<Output = Result<Response<Incoming>, E>>,
+    ) -> Result<Response<Incoming>, E> {
+        let index = {
+            let mut caught = self.caught.lock();
+            caught.push(None);
+            caught.len() - 1
+        };
+        if self.stage == Stage::Request {
+            self.release.cancelled().await;
+        }
+        let answer = send.await?;
+        self.caught.lock()[index] = Some(answer.status());
+        self.release.cancelled().await;
+        Ok(answer)
+    }
+}

@@ -1,0 +1,24 @@
+//! Roost from the outside: real processes, sockets and files.
+//!
+//! Each test has a fleet of its own. Its object store is a `roost bucket`, or the server at
+//! `ROOST_TEST_S3` (see `scripts/with-seaweedfs`).
+
+#![allow(clippy::unwrap_used, reason = "helpers fail a test by panicking")]
+
+mod harness;
+
+mod addresses;
+mod api;
+mod bad_input;
+mod cache;
+mod checkpoints;
+mod collection;
+mod command_line;
+mod dev;
+mod forks;
+mod guests;
+mod moves;
+mod rescue;
+mod sleep;
+mod streams;
+mod volumes;

@@ -1,0 +1,199 @@
+//! Machines changing hosts with their memory: drains, SIGTERM, newcomers and full hosts.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::sync::RwLock;
+
+use crate::harness::*;
+
+fn name(index: u64) -> String {
+    format!("vole-{index}")
+}
+
+/// Marked machines. Those with even numbers are left awake, so their memory is not yet saved.
+async fn populate(lab: &Lab, count: u64) {
+    let client = lab.client(0);
+    for index in 0..count {
+        client.make(&name(index)).await;
+        client.mark(&name(index), index).await;
+        if index % 2 == 1 {
+            client.suspend(&name(index)).await.unwrap();
+        }
+    }
+    lab.converged(count).await;
+}
+
+async fn check_all(client: &Client, count: u64) {
+    for index in 0..count {
+        client.check_mark(&name(index), index).await;
+    }
+}
+
+/// How many machines each host owns, by this host's replica.
+async fn shares(client: &Client) -> BTreeMap<String, u64> {
+    let mut shares = BTreeMap::new();
+    for machine in client.machines().await.unwrap() {
+        *shares.entry(machine.host.unwrap_or_default()).or_default() += 1;
+    }
+    shares
+}
+
+#[tokio::test]
+async fn a_drained_host_gives_up_its_machines_and_takes_none_until_undone() {
+    let lab = Lab::start(3).await;
+    populate(&lab, 20).await;
+    let owner = lab.owner("vole-0").await;
+    let (drained, client) = (lab.name(owner), lab.besides(owner));
+    let status_is = async |status: &str| {
+        let hosts = client.hosts().await.unwrap().hosts;
+        hosts.iter().any(|host| host.name == drained && host.status == status)
+    };
+
+    assert_eq!(client.drain(&drained).await.unwrap().status, 202);
+    assert!(status_is("draining").await, "a host shows the effect of a call that it answered");
+    until("it is empty", async || {
+        let shares = shares(&client).await;
+        !shares.contains_key(&drained) && !shares.contains_key("")
+    })
+    .await;
+    check_all(&lab.client(owner), 20).await;
+    for index in 20..40 {
+        let machine = lab.client(owner).create(&sleepless(&name(index))).await.unwrap();
+        assert_ne!(machine.host.unwrap(), drained);
+    }
+
+    client.call(&delete(format!("/v1/hosts/{drained}/drain"))).await.unwrap();
+    assert!(status_is("alive").await);
+    until("it has machines again", async || shares(&client).await.contains_key(&drained)).await;
+}
+
+#[tokio::test]
+async fn sigterm_hands_machines_over_with_their_memory() {
+    let lab = Lab::start(3).await;
+    populate(&lab, 20).await;
+    let owner = lab.owner("vole-0").await;
+    let guest = lab.client(owner).status("vole-0").await.unwrap().0.pid;
+
+    assert!(lab.terminate(owner, PATIENCE).await.unwrap().success());
+    assert!(!processes::exists(guest));
+    lab.wipe_cache(owner).unwrap();
+    check_all(&lab.besides(owner), 20).await;
+    lab.converged(20).await;
+}
+
+#[tokio::test]
+async fn a_whole_fleet_stopped_at_once_keeps_every_machines_memory() {
+    let lab = Lab::start(3).await;
+    populate(&lab, 20).await;
+    for status in join_all((0..3).map(|host| lab.terminate(host, PATIENCE))).await {
+        assert!(status.unwrap().success());
+    }
+    lab.replace_every_host().await;
+    check_all(&lab.client(0), 20).await;
+}
+
+#[tokio::test]
+async fn a_rolling_restart_under_load_loses_nothing_and_refuses_nothing() {
+    let lab = Lab::start(3).await;
+    // As behind a load balancer, the host that is restarting is not used as a way in.
+    let restarting = RwLock::new(None);
+    let done = Cell::new(false);
+    let user = async |index: u64| {
+        let name = name(index);
+        lab.client(0).create_volume(&name, 1).await.unwrap();
+        let (volume, idle_timeout_ms) = (Some(name.clone()), Some(index % 3 * 10));
+        let machine = NewMachine { volume, idle_timeout_ms, ..NewMachine::named(&name) };
+        lab.client(0).create(&machine).await.unwrap();
+        let mut epoch = None;
+        for round in 1.. {
+            let avoided = restarting.read().await;
+            let entries = (0..3).filter(|&host| Some(host) != *avoided);
+            let client = lab.client(entries.cycle().nth(round as usize % 6).unwrap());
+            if round > 1 {
+                let answer = client.check_mark(&name, round - 1).await;
+                assert!(answer.epoch() >= epoch);
+                epoch = answer.epoch();
+                client.check(&name, Volume, 0..1, Some(round - 1)).await;
+            }
+            client.fill(&name, Volume, 0..1, round).await;
+            assert_eq!(client.mark(&name, round).await.counter, 2 * round);
+            drop(avoided);
+            if done.get() {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(round % 5 * 10)).await;
+        }
+    };
+    let operator = async {
+        lab.converged(12).await;
+        for host in [0, 1, 2, 0] {
+            *restarting.write().await = Some(host);
+            assert!(lab.terminate(host, PATIENCE).await.unwrap().success());
+            lab.restart(host).await.unwrap();
+        }
+        done.set(true);
+    };
+    tokio::join!(join_all((0..12).map(user)), operator);
+}
+
+#[tokio::test]
+async fn a_host_that_joins_takes_a_share_of_sleeping_machines_and_nothing_moves_back() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(0);
+    for index in 0..90 {
+        client.make(&name(index)).await;
+        client.mark(&name(index), index).await;
+        client.suspend(&name(index)).await.unwrap();
+    }
+    let before = client.machines().await.unwrap();
+
+    let newcomer = lab.name(lab.add_host(HostSpec::default()).await.unwrap());
+    until_within(Duration::from_secs(300), "it has two thirds of an even share", async || {
+        shares(&client).await.get(&newcomer).is_some_and(|&share| share >= 20)
+    })
+    .await;
+    for (before, after) in before.iter().zip(client.machines().await.unwrap()) {
+        let stayed = after.epoch == before.epoch;
+        let moved_to_an_old_host =
+            after.host != before.host && after.host.as_ref().is_some_and(|host| *host != newcomer);
+        let came_back = !stayed && after.host == before.host && after.state != "orphaned";
+        assert!(!moved_to_an_old_host && !came_back, "{before:?} became {after:?}");
+    }
+    assert!(shares(&client).await[&newcomer] <= 45);
+    check_all(&client, 90).await;
+}
+
+#[tokio::test]
+async fn orphans_with_no_slot_to_go_to_wait_and_are_not_lost() {
+    let lab = Lab::with_flags(2, &["--slots", "3"]).await;
+    let client = lab.client(0);
+    for index in 0..6 {
+        client.make(&name(index)).await;
+        client.mark(&name(index), index).await;
+        client.suspend(&name(index)).await.unwrap();
+    }
+    let machines = client.machines().await.unwrap();
+    let on = |host: usize| {
+        let owned = machines.iter().filter(|each| each.host == Some(lab.name(host)));
+        owned.map(|each| each.name.clone()).collect::<Vec<_>>()
+    };
+    let (kept, orphans) = (on(0), on(1));
+    lab.kill(1).await;
+
+    until("they are listed as orphans", async || {
+        client.machines().await.unwrap().iter().filter(|each| each.state == "orphaned").count() == 3
+    })
+    .await;
+    assert_eq!(refusal(client.count(&orphans[0]).await), 503);
+    assert_eq!(refusal(client.create(&sleepless(&orphans[0])).await), 409);
+    client.status(&kept[0]).await.unwrap();
+
+    lab.add_host(HostSpec::default()).await.unwrap();
+    for orphan in &orphans {
+        retried(async || client.wake(orphan).await).await;
+    }
+    check_all(&client, 6).await;
+}

@@ -1,0 +1,135 @@
+//! HTTP/2, streamed bodies and WebSockets, entering at a host that is not the owner.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{SinkExt, StreamExt};
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use roost_load::probe::page_bytes;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::{WebSocketStream, client_async};
+
+use crate::harness::*;
+
+const IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// A machine that sleeps soon, and a host that does not own it.
+async fn drowsy_machine() -> (Lab, Client) {
+    let lab = Lab::start(2).await;
+    let idle_timeout_ms = Some(IDLE_TIMEOUT.as_millis() as u64);
+    lab.client(0).create(&NewMachine { idle_timeout_ms, ..sleepless("vole") }).await.unwrap();
+    let entry = lab.besides(lab.owner("vole").await);
+    (lab, entry)
+}
+
+async fn connect(client: &Client) -> TokioIo<TcpStream> {
+    TokioIo::new(TcpStream::connect(client.addr()).await.unwrap())
+}
+
+async fn open_echo(lab: &Lab, entry: &Client) -> WebSocketStream<TcpStream> {
+    let mut request = "ws://vole.localhost/echo".into_client_request().unwrap();
+    request.headers_mut().insert("roost-token", lab.spec().token.parse().unwrap());
+    let (socket, answer) = client_async(request, connect(entry).await.into_inner()).await.unwrap();
+    assert!(answer.headers().contains_key("roost-epoch"));
+    socket
+}
+
+async fn check_echo(socket: &mut WebSocketStream<TcpStream>, message: Message) {
+    socket.send(message.clone()).await.unwrap();
+    assert!(timeout(PATIENCE, socket.next()).await.unwrap().unwrap().unwrap() == message);
+}
+
+async fn check_ends(mut socket: WebSocketStream<TcpStream>) {
+    let last = timeout(PATIENCE, socket.next()).await.unwrap();
+    assert!(matches!(last, None | Some(Err(_) | Ok(Message::Close(_)))), "{last:?}");
+}
+
+#[tokio::test]
+async fn one_http2_connection_carries_many_requests_to_a_machine_and_to_the_api() {
+    let (lab, entry) = drowsy_machine().await;
+    let (sender, connection) =
+        http2::handshake(TokioExecutor::new(), connect(&entry).await).await.unwrap();
+    tokio::spawn(connection);
+    let send = async |method: &str, url: &str| {
+        let request = http::Request::builder()
+            .method(method)
+            .uri(url)
+            .header("roost-token", &lab.spec().token)
+            .header("authorization", format!("Bearer {}", lab.spec().token));
+        let request = request.body(Full::<Bytes>::default()).unwrap();
+        let answer = sender.clone().send_request(request).await.unwrap();
+        assert_eq!((answer.version(), answer.status().as_u16()), (http::Version::HTTP_2, 200));
+        serde_json::from_slice::<Value>(&answer.collect().await.unwrap().to_bytes()).unwrap()
+    };
+
+    join_all((0..50).map(|_| send("POST", "http://vole.localhost/count"))).await;
+    assert_eq!(send("GET", "http://vole.localhost/").await["counter"], 50);
+    assert_eq!(send("GET", "http://localhost/v1/machines/vole").await["name"], "vole");
+}
+
+#[tokio::test]
+async fn a_slow_body_of_unknown_length_arrives_whole_and_keeps_the_machine_awake() {
+    const PAGES: u64 = 4096;
+    let (lab, entry) = drowsy_machine().await;
+    let (mut sender, connection) = http1::handshake(connect(&entry).await).await.unwrap();
+    tokio::spawn(connection);
+    let (mut pages, body) = futures::channel::mpsc::channel::<Result<_, Infallible>>(1);
+    let request = http::Request::put("/memory/16")
+        .header("host", "vole.localhost")
+        .header("roost-token", &lab.spec().token);
+    let answer = sender.send_request(request.body(StreamBody::new(body)).unwrap());
+
+    for page in 16..16 + PAGES {
+        pages.send(Ok(Frame::data(Bytes::from(page_bytes(1, page))))).await.unwrap();
+        if page == PAGES / 2 {
+            // Woken by half a request, so no host waits for the whole of it.
+            until("it wakes", async || entry.machine("vole").await.unwrap().state == "running")
+                .await;
+            tokio::time::sleep(5 * IDLE_TIMEOUT).await;
+            assert_eq!(entry.machine("vole").await.unwrap().state, "running");
+        }
+    }
+    drop(pages);
+    assert_eq!(answer.await.unwrap().status(), 204);
+    entry.suspend("vole").await.unwrap();
+    entry.check("vole", Memory, 16..16 + PAGES, Some(1)).await;
+}
+
+#[tokio::test]
+async fn a_websocket_wakes_a_machine_and_keeps_it_awake_while_silent() {
+    let (lab, entry) = drowsy_machine().await;
+    let mut socket = open_echo(&lab, &entry).await;
+    check_echo(&mut socket, Message::text("hello")).await;
+    let pid = entry.status("vole").await.unwrap().0.pid;
+
+    tokio::time::sleep(5 * IDLE_TIMEOUT).await;
+    check_echo(&mut socket, Message::binary(page_bytes(1, 0).repeat(100))).await;
+    assert_eq!(entry.status("vole").await.unwrap().0.pid, pid);
+
+    socket.close(None).await.unwrap();
+    drop(socket);
+    until("it sleeps", async || entry.machine("vole").await.unwrap().state == "asleep").await;
+}
+
+#[tokio::test]
+async fn a_websocket_ends_when_its_machine_is_suspended_or_its_owner_dies() {
+    let (lab, entry) = drowsy_machine().await;
+    let socket = open_echo(&lab, &entry).await;
+    let before = entry.mark("vole", 1).await;
+    entry.suspend("vole").await.unwrap();
+    check_ends(socket).await;
+
+    let mut socket = open_echo(&lab, &entry).await;
+    check_echo(&mut socket, Message::text("again")).await;
+    assert_eq!(entry.status("vole").await.unwrap().0.boot_id, before.boot_id);
+    lab.destroy_owner("vole").await;
+    check_ends(socket).await;
+}
