@@ -1,0 +1,98 @@
+//! A set of page numbers, whose cost follows what is in it and not the size of the memory.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const WORD_PAGES: u64 = u64::BITS as u64;
+
+/// A sparse bitmap.
+#[derive(Clone, Debug, Default)]
+pub struct PageSet(BTreeMap<u64, u64>);
+
+impl PageSet {
+    pub fn insert(&mut self, pages: Range<u64>) {
+        let mut first = pages.start;
+        while first < pages.end {
+            let (word, bit) = (first / WORD_PAGES, first % WORD_PAGES);
+            let count = (WORD_PAGES - bit).min(pages.end - first);
+            *self.0.entry(word).or_default() |= u64::MAX >> (WORD_PAGES - count) << bit;
+            first += count;
+        }
+    }
+
+    pub fn contains(&self, page: u64) -> bool {
+        self.0.get(&(page / WORD_PAGES)).is_some_and(|bits| bits >> (page % WORD_PAGES) & 1 == 1)
+    }
+
+    /// Takes out all that is in `other`.
+    pub fn subtract(&mut self, other: &Self) {
+        for (word, theirs) in &other.0 {
+            self.0.entry(*word).and_modify(|ours| *ours &= !theirs);
+        }
+    }
+
+    /// The set as ascending runs.
+    pub fn runs(&self) -> Vec<Range<u64>> {
+        self.spans(0)
+    }
+
+    /// Ascending ranges that cover the set, and also any gap of up to `gap_pages`.
+    pub fn spans(&self, gap_pages: u64) -> Vec<Range<u64>> {
+        let mut spans: Vec<Range<u64>> = Vec::new();
+        for (word, mut bits) in self.0.iter().map(|(word, bits)| (*word, *bits)) {
+            while bits != 0 {
+                let skipped = bits.trailing_zeros();
+                let count = (bits >> skipped).trailing_ones();
+                bits &= u64::MAX.unbounded_shl(skipped + count);
+                let first = word * WORD_PAGES + u64::from(skipped);
+                match spans.last_mut() {
+                    Some(last) if first - last.end <= gap_pages => {
+                        last.end = first + u64::from(count);
+                    }
+                    _ => spans.push(first..first + u64::from(count)),
+                }
+            }
+        }
+        spans
+    }
+}
+
+impl FromIterator<u64> for PageSet {
+    fn from_iter<Pages: IntoIterator<Item = u64>>(pages: Pages) -> Self {
+        let mut set = Self::default();
+        pages.into_iter().for_each(|page| set.insert(page..page + 1));
+        set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn it_behaves_as_a_set(
+            added in vec((0..900_u64, 0..200_u64), 0..8),
+            removed in vec(0..900_u64, 0..40),
+        ) {
+            let (mut set, mut model) = (PageSet::default(), BTreeSet::new());
+            for (first, count) in added {
+                set.insert(first..first + count);
+                model.extend(first..first + count);
+            }
+            set.subtract(&removed.iter().copied().collect());
+            model.retain(|page| !removed.contains(page));
+            prop_assert!((0..1200).all(|page| set.contains(page) == model.contains(&page)));
+            prop_assert!(set.runs().into_iter().flatten().eq(model.iter().copied()));
+            prop_assert!(set.runs().windows(2).all(|pair| pair[0].end < pair[1].start));
+            let spans = set.spans(9);
+            prop_assert!(model.iter().all(|page| spans.iter().any(|span| span.contains(page))));
+            prop_assert!(spans.windows(2).all(|pair| pair[1].start - pair[0].end > 9));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The driver for the `probe` image: each guest is a process, paged through a userfaultfd.
+//!
+//! A start has two halves that overlap. The [`nursery`] makes a blank process, which knows nothing
+//! of any machine; meanwhile the [`pager`] reads the working set. Then one task, the
+//! [`supervisor`], looks after the guest until it is gone.
+
+mod channel;
+mod conversation;
+mod kernel;
+mod nursery;
+mod pager;
+mod process;
+mod supervisor;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use roost_model::Settings;
+use roost_model::codec::Format;
+use roost_probe::channel::{Assignment, MAPPED_PAGES, Sizes, ToGuest};
+use serde::{Deserialize, Serialize};
+
+use self::conversation::Disks;
+use self::nursery::{Blank, Nursery};
+use self::pager::{Buffers, Pager};
+use crate::working_set::History;
+use crate::{DiskError, Driver, Guest, GuestError, Launch};
+
+/// Runs `probe` guests. It needs Linux 6.7, and no privilege.
+///
+/// Guests are forked from a second run of this very program, so its `main` must begin with
+/// [`roost_probe::main_if_guest`].
+pub struct ProbeDriver {
+    nursery: Arc<Nursery>,
+    buffers: Arc<Buffers>,
+}
+
+impl ProbeDriver {
+    /// Makes the driver, and tries a guest out, so that a kernel which lacks something is reported
+    /// now and not at the first request.
+    pub async fn new() -> Result<Self, GuestError> {
+        let nursery = Arc::new(Nursery::new()?);
+        let Blank { process, memory, .. } = nursery.hatch().await?;
+        let tried = memory.try_out();
+        process.kill().await;
+        tried.map_err(|error| {
+            GuestError::Unsupported(format!(
+                "a guest's memory cannot be inspected ({error}); Roost needs Linux 6.7 or later, \
+                 /proc, and kernel.yama.ptrace_scope of 0 or 1"
+            ))
+        })?;
+        Ok(Self { nursery, buffers: Arc::default() })
+    }
+}
+
+#[async_trait]
+impl Driver for ProbeDriver {
+    async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
+        let Launch { name, settings, memory, disk, volume, resume } = launch;
+        if settings.image.as_str() != Settings::PROBE_IMAGE {
+            return Err(GuestError::Unsupported(format!("no driver runs {}", settings.image)));
+        }
+        if !(1..=MAPPED_PAGES).contains(&memory.pages()) {
+            return Err(GuestError::Unsupported(format!("{} pages of memory", memory.pages())));
+        }
+        let state = resume.as_deref().map(DeviceState::decode).transpose();
+        let state = state.map_err(|error| GuestError::Unsupported(error.to_string()))?;
+        let sizes = Sizes {
+            memory_pages: memory.pages(),
+            disk_pages: disk.pages(),
+            volume_pages: volume.as_ref().map_or(0, |volume| volume.pages()),
+        };
+        let assignment = Assignment { name: name.clone(), boot: state.is_none(), sizes };
+        let history = state.map(|state| state.history).unwrap_or_default();
+
+        // In this order: the zygote forks while this thread reads and checks pages.
+        let (blank, preload) = tokio::try_join!(
+            biased;
+            self.nursery.hatch(),
+            pager::preload(memory, &history, self.buffers.clone()),
+        )?;
+        let Blank { process, memory, channel, inbox, connection } = blank;
+        let pager = Pager::start(memory, preload).await?;
+        channel.send(&ToGuest::Launch(assignment), None).await.map_err(unavailable)?;
+
+        let disks = Disks { disk, volume };
+        let parts = supervisor::Parts { name, process, channel, inbox, pager, disks };
+        Ok(Arc::new(supervisor::start(parts, connection, self.nursery.clone())))
+    }
+}
+
+/// A probe has no devices. What it saves beside its memory is how to wake it quickly.
+#[derive(Serialize, Deserialize)]
+struct DeviceState {
+    history: History,
+}
+
+impl Format for DeviceState {
+    const NAME: &'static str = "a probe's device state";
+    const VERSION: u8 = 1;
+}
+
+/// Why a guest that nobody asked to stop cannot go on.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error("it exited")]
+    Exited,
+    #[error("it broke the rules of its channel: {0}")]
+    Misbehaved(String),
+    #[error("a page of its memory cannot be had: {0}")]
+    Memory(#[from] roost_chunks::ReadError),
+    #[error("its disk failed: {0}")]
+    Disk(#[from] DiskError),
+    #[error("a system call on it failed: {0}")]
+    System(#[from] std::io::Error),
+}
+
+/// Whether the kernel is merely short of something.
+fn is_shortage(error: &std::io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
+fn unavailable(error: impl ToString) -> GuestError {
+    GuestError::Unavailable(error.to_string())
+}

@@ -1,0 +1,198 @@
+//! Makes blank guests: processes with empty memory that have not been told which machine to run.
+//!
+//! A zygote forks them, as children of this process. The kernel kills each when the *thread* that
+//! started the zygote ends, so one thread, the keeper, does only that and outlives them all.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use roost_probe::channel::{Inbox, Step, ToHost};
+use rustix::io::Errno;
+use rustix::net::SocketType;
+use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
+use tokio::net::UnixStream;
+use tokio::sync::{Mutex, oneshot};
+
+use super::channel::{Channel, socket_pair};
+use super::kernel::GuestMemory;
+use super::process::Process;
+use super::{Failure, is_shortage, unavailable};
+use crate::GuestError;
+
+/// A zygote that has made no guest in this time is taken to be stopped, and is replaced.
+const HATCH_LIMIT: Duration = Duration::from_secs(3);
+/// How often the keeper reaps children that nobody else waits for.
+const SWEEP_EVERY: Duration = Duration::from_secs(2);
+
+/// A guest that is ready for any machine.
+pub struct Blank {
+    pub process: Process,
+    pub memory: GuestMemory,
+    pub channel: Channel,
+    pub inbox: Inbox,
+    /// Its first connection, which so costs the first request no hand-off.
+    pub connection: UnixStream,
+}
+
+struct Zygote {
+    orders: Channel,
+    _process: Process,
+}
+
+/// Asks the keeper to start a zygote on this socket, and to send back its pidfd.
+type ZygoteOrder = (OwnedFd, oneshot::Sender<io::Result<OwnedFd>>);
+
+/// The source of guests. Whoever holds a guest holds this too.
+pub struct Nursery {
+    keeper: mpsc::Sender<ZygoteOrder>,
+    zygote: Mutex<Option<Arc<Zygote>>>,
+}
+
+enum Miscarriage {
+    /// It may be the zygote's fault.
+    Silence(String),
+    Refused(GuestError),
+}
+
+impl From<io::Error> for Miscarriage {
+    fn from(error: io::Error) -> Self {
+        Self::Refused(unavailable(error))
+    }
+}
+
+impl Nursery {
+    pub fn new() -> Result<Self, GuestError> {
+        let (keeper, orders) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("guest-keeper".into());
+        thread.spawn(move || keep(&orders)).map_err(unavailable)?;
+        Ok(Self { keeper, zygote: Mutex::default() })
+    }
+
+    /// Makes a guest. If this is dropped, the guest finds its channel closed and exits.
+    pub async fn hatch(&self) -> Result<Blank, GuestError> {
+        let mut may_retry = true;
+        loop {
+            let zygote = self.zygote().await.map_err(unavailable)?;
+            let why = match tokio::time::timeout(HATCH_LIMIT, zygote.hatch()).await {
+                Ok(Ok(blank)) => return Ok(blank),
+                Ok(Err(Miscarriage::Refused(error))) => return Err(error),
+                Ok(Err(Miscarriage::Silence(why))) => why,
+                Err(_) => format!("no answer in {HATCH_LIMIT:?}"),
+            };
+            if self.zygote.lock().await.take_if(|held| Arc::ptr_eq(held, &zygote)).is_some() {
+                tracing::warn!(why, "the zygote made no guest, and is being replaced");
+            }
+            if !std::mem::take(&mut may_retry) {
+                return Err(unavailable(format!("the zygote made no guest: {why}")));
+            }
+        }
+    }
+
+    async fn zygote(&self) -> io::Result<Arc<Zygote>> {
+        let mut held = self.zygote.lock().await;
+        if let Some(zygote) = &*held {
+            return Ok(zygote.clone());
+        }
+        let (ours, theirs) = socket_pair(SocketType::SEQPACKET)?;
+        rustix::io::ioctl_fionbio(&theirs, false)?;
+        let (reply, pidfd) = oneshot::channel();
+        self.keeper.send((theirs, reply)).map_err(io::Error::other)?;
+        let process = Process::new(pidfd.await.map_err(io::Error::other)??)?;
+        metrics::counter!("roost_guest_zygote_starts_total").increment(1);
+        Ok(held.insert(Arc::new(Zygote { orders: Channel::new(ours)?, _process: process })).clone())
+    }
+}
+
+impl Zygote {
+    async fn hatch(&self) -> Result<Blank, Miscarriage> {
+        let (ours, theirs) = socket_pair(SocketType::STREAM)?;
+        let ordered = self.orders.send_bytes(&[0], Some(theirs.as_fd())).await;
+        ordered.map_err(|error| Miscarriage::Silence(error.to_string()))?;
+        drop(theirs);
+
+        // This first message can be believed: the guest has not yet seen a byte of any machine's.
+        let (channel, mut inbox) = (Channel::new(ours)?, Inbox::default());
+        let mut descriptors = Vec::with_capacity(3);
+        let birth = match channel.receive(&mut inbox, Some(&mut descriptors)).await {
+            Ok(ToHost::Born(birth)) => birth,
+            Ok(ToHost::Stillborn { step, errno }) => {
+                return Err(Miscarriage::Refused(explain(step, errno)));
+            }
+            Ok(_) => return Err(Miscarriage::Silence("a message out of turn".into())),
+            Err(Failure::System(error)) => return Err(error.into()),
+            Err(failure) => return Err(Miscarriage::Silence(failure.to_string())),
+        };
+        // The kernel leaves out those that this process has no room for.
+        let [pidfd, userfaultfd, connection] =
+            descriptors.try_into().map_err(|_| io::Error::from(Errno::MFILE))?;
+        Ok(Blank {
+            process: Process::new(pidfd)?,
+            memory: GuestMemory::new(birth, userfaultfd)?,
+            channel,
+            inbox,
+            connection: UnixStream::from_std(connection.into())?,
+        })
+    }
+}
+
+/// Says what the kernel refused, and what to do about it.
+fn explain(step: Step, errno: i32) -> GuestError {
+    let error = io::Error::from_raw_os_error(errno);
+    let advice = match step {
+        Step::Map if errno == libc::ENOMEM => {
+            "each guest reserves address space, which `ulimit -v` or vm.overcommit_memory=2 forbids"
+        }
+        _ if is_shortage(&error) => return unavailable(error),
+        Step::Process => "a process cannot be made",
+        Step::PageSize => "the kernel's pages must have 4,096 bytes",
+        Step::Map => "a guest's memory cannot be mapped",
+        Step::Userfaultfd => {
+            "userfaultfd is refused; the kernel needs CONFIG_USERFAULTFD, and a container's \
+             seccomp profile must allow the call"
+        }
+        Step::WriteTracking => {
+            "userfaultfd lacks asynchronous write-protection; Roost needs Linux 6.7 or later"
+        }
+    };
+    GuestError::Unsupported(format!("{advice} ({error})"))
+}
+
+/// The keeper's whole life.
+fn keep(orders: &mpsc::Receiver<ZygoteOrder>) {
+    loop {
+        match orders.recv_timeout(SWEEP_EVERY) {
+            // A zygote that nobody wants any more finds its socket closed, and exits.
+            Ok((socket, reply)) => drop(reply.send(start_zygote(socket))),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return reap(WaitIdOptions::empty()),
+        }
+        reap(WaitIdOptions::NOHANG);
+    }
+}
+
+/// Reaps this thread's children, and not those of the rest of the process.
+fn reap(options: WaitIdOptions) {
+    let ours_only = WaitIdOptions::from_bits_retain(libc::__WNOTHREAD as u32);
+    let options = options | ours_only | WaitIdOptions::EXITED;
+    while let Ok(Some(_)) | Err(Errno::INTR) = rustix::process::waitid(WaitId::All, options) {}
+}
+
+fn start_zygote(socket: OwnedFd) -> io::Result<OwnedFd> {
+    // This names the running binary even if its file has been replaced since.
+    let zygote = Command::new("/proc/self/exe")
+        .arg0(roost_probe::ZYGOTE_NAME)
+        .env_clear()
+        .current_dir("/")
+        .stdin(socket)
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        // Ctrl-C is for the host, which wants its guests alive until it has saved them.
+        .process_group(0)
+        .spawn()?;
+    Ok(rustix::process::pidfd_open(Pid::from_child(&zygote), PidfdFlags::empty())?)
+}

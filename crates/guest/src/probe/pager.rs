@@ -1,0 +1,286 @@
+//! Moves pages between a machine's saved memory and its running guest: the working set before it
+//! runs, other pages when it faults, and the written ones back when it is captured.
+
+use std::convert::Infallible;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use roost_chunks::{PageRun, ReadError, Space};
+use roost_model::PAGE_BYTES;
+
+use super::kernel::{Fault, GuestMemory};
+use super::{Failure, unavailable};
+use crate::GuestError;
+use crate::pages::PageSet;
+use crate::working_set::{History, Placement, WorkingSet};
+
+/// Pages moved at a time. Other tasks get the thread between batches.
+const BATCH_PAGES: usize = 256;
+/// Pages brought in around a fault that follows no pattern. They cost a fraction of the fault.
+const AROUND_PAGES: u64 = 8;
+/// Scanning this many empty page-table entries costs about as much as another system call.
+const SCAN_GAP_PAGES: u64 = 256;
+/// The pause before a read that failed for a passing reason is made again.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+static AHEAD: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_ahead_total"));
+static FAULTS: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_faults_total"));
+static SAVED: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_saved_total"));
+
+/// Buffers of one batch each, shared by all guests. A fresh one would cost a fault for each page.
+#[derive(Default)]
+pub struct Buffers(Mutex<Vec<Vec<u8>>>);
+
+/// Goes back to its pool when dropped.
+struct Buffer(Vec<u8>, Arc<Buffers>);
+
+impl Buffers {
+    const MAX_SPARE: usize = 8;
+
+    fn lend(self: &Arc<Self>) -> Buffer {
+        let spare = self.0.lock().pop();
+        Buffer(spare.unwrap_or_else(|| vec![0; BATCH_PAGES * PAGE_BYTES]), self.clone())
+    }
+}
+
+impl Buffer {
+    fn pages(&mut self, count: usize) -> &mut [u8] {
+        &mut self.0[..count * PAGE_BYTES]
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        let mut spare = self.1.0.lock();
+        if spare.len() < Buffers::MAX_SPARE {
+            spare.push(std::mem::take(&mut self.0));
+        }
+    }
+}
+
+/// All of a wake's paging that can be done before there is a process.
+pub struct Preload {
+    space: Space,
+    working_set: WorkingSet,
+    plan: Vec<(u64, Placement)>,
+    /// Holds the plan's first batch.
+    buffer: Buffer,
+}
+
+/// Fetches the working set, and reads its first batch.
+pub async fn preload(
+    space: Space,
+    history: &History,
+    buffers: Arc<Buffers>,
+) -> Result<Preload, GuestError> {
+    let fetched = forgive(space.prefetch().await)?;
+    let runs = if fetched { space.working_set() } else { Vec::new() };
+    let working_set = WorkingSet::load(&runs, history, space.pages());
+    let mut plan: Vec<_> = working_set.plan().collect();
+    let mut buffer = buffers.lend();
+    if !read_batch(&space, &plan[..plan.len().min(BATCH_PAGES)], &mut buffer).await? {
+        plan.clear();
+    }
+    Ok(Preload { space, working_set, plan, buffer })
+}
+
+async fn read_batch(
+    space: &Space,
+    batch: &[(u64, Placement)],
+    buffer: &mut Buffer,
+) -> Result<bool, GuestError> {
+    let runs = runs_of(batch.iter().map(|(page, _)| *page));
+    forgive(space.read(&runs, buffer.pages(batch.len())).await)
+}
+
+/// Whether a read ahead succeeded. A lost page is no reason to refuse a guest that may never want it.
+fn forgive(read: Result<(), ReadError>) -> Result<bool, GuestError> {
+    match read {
+        Ok(()) => Ok(true),
+        Err(error) if error.is_retryable() => Err(unavailable(error)),
+        Err(error) => {
+            tracing::warn!(%error, "a working set cannot be read; its guest starts without it");
+            Ok(false)
+        }
+    }
+}
+
+fn runs_of(pages: impl Iterator<Item = u64>) -> Vec<PageRun> {
+    let mut runs: Vec<PageRun> = Vec::new();
+    for page in pages {
+        match runs.last_mut() {
+            Some(run) if run.end() == page => run.count += 1,
+            _ => runs.push(PageRun { first: page, count: 1 }),
+        }
+    }
+    runs
+}
+
+/// What the host has done to a guest's memory.
+#[derive(Default)]
+struct Ledger {
+    /// The pages that the guest has been given. It can have no others.
+    given: PageSet,
+    /// The pages that it is known to have used, beyond those that its page tables now show.
+    used: PageSet,
+    /// The pages brought in for the last fault.
+    window: Range<u64>,
+}
+
+impl Ledger {
+    /// The pages to bring in for a fault on `page`: some around it, and twice as many each time
+    /// that the guest runs off their end. None but `page` itself has been given before.
+    fn window_for(&self, page: u64, memory_pages: u64) -> Range<u64> {
+        let doubled = (2 * (self.window.end - self.window.start)).clamp(1, BATCH_PAGES as u64);
+        let (below, above) = if page == self.window.end {
+            (0, doubled.max(AROUND_PAGES) - 1)
+        } else if page + 1 == self.window.start {
+            (doubled.max(AROUND_PAGES) - 1, 0)
+        } else {
+            (0, AROUND_PAGES - 1)
+        };
+        let missing = |page: &u64| !self.given.contains(*page);
+        let below = (page.saturating_sub(below)..page).rev().take_while(missing).count();
+        let above = (page + 1..memory_pages.min(page + 1 + above)).take_while(missing).count();
+        page - below as u64..page + 1 + above as u64
+    }
+}
+
+/// The pages that a capture has saved, and what it has learnt.
+pub struct Saved {
+    written: PageSet,
+    pub history: History,
+}
+
+/// Pages one guest's memory.
+pub struct Pager {
+    memory: GuestMemory,
+    space: Space,
+    working_set: WorkingSet,
+    buffers: Arc<Buffers>,
+    /// Faults and captures take turns in one task; the lock is never contended.
+    ledger: Mutex<Ledger>,
+}
+
+impl Pager {
+    /// Installs the working set in a blank guest.
+    pub async fn start(memory: GuestMemory, preload: Preload) -> Result<Self, GuestError> {
+        let Preload { space, working_set, plan, mut buffer } = preload;
+        let mut given = PageSet::default();
+        for (index, batch) in plan.chunks(BATCH_PAGES).enumerate() {
+            if index > 0 {
+                tokio::task::yield_now().await;
+                if !read_batch(&space, batch, &mut buffer).await? {
+                    continue;
+                }
+            }
+            let mut data = &*buffer.pages(batch.len());
+            for run in batch.chunk_by(|a, b| a.0 + 1 == b.0 && a.1 == b.1) {
+                let (first, placement) = run[0];
+                let (pages, rest) = data.split_at(run.len() * PAGE_BYTES);
+                data = rest;
+                memory.supply(placement, first, pages).map_err(unavailable)?;
+                given.insert(first..first + run.len() as u64);
+            }
+        }
+        AHEAD.increment(plan.len() as u64);
+        let ledger = Mutex::new(Ledger { given, ..Ledger::default() });
+        Ok(Self { memory, space, working_set, buffers: buffer.1.clone(), ledger })
+    }
+
+    /// Supplies each page that the guest finds missing, until one cannot be had.
+    pub async fn serve_faults(&self) -> Result<Infallible, Failure> {
+        loop {
+            let fault = self.memory.fault().await?;
+            if fault.page >= self.space.pages() {
+                return Err(Failure::Misbehaved("it reached outside its memory".into()));
+            }
+            FAULTS.increment(1);
+            self.serve(fault).await?;
+        }
+    }
+
+    async fn serve(&self, Fault { page, write }: Fault) -> Result<(), Failure> {
+        let wanted = self.ledger.lock().window_for(page, self.space.pages());
+        let (window, mut buffer) = loop {
+            match self.read(page, &wanted).await {
+                // The bucket is away. The guest stalls until it is back, or until it is killed.
+                Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_AFTER).await,
+                read => break read?,
+            }
+        };
+        // A guest that writes will show which neighbours it used by writing them too.
+        let placement = if write { Placement::Mapped } else { Placement::Staged };
+        let data = buffer.pages((window.end - window.start) as usize);
+        self.memory.supply(placement, window.start, data)?;
+        self.memory.wake(page)?;
+
+        let mut ledger = self.ledger.lock();
+        ledger.given.insert(window.clone());
+        ledger.used.insert(page..page + 1);
+        ledger.window = window;
+        Ok(())
+    }
+
+    /// Reads `page`, and with it the rest of `window` unless that would delay or fail the guest.
+    async fn read(
+        &self,
+        page: u64,
+        window: &Range<u64>,
+    ) -> Result<(Range<u64>, Buffer), ReadError> {
+        let count = (window.end - window.start) as usize;
+        let all = [PageRun { first: window.start, count: count as u32 }];
+        let one = [PageRun { first: page, count: 1 }];
+        let mut buffer = self.buffers.lend();
+        if self.space.read_cached(&all, buffer.pages(count)) {
+            return Ok((window.clone(), buffer));
+        }
+        if !self.space.read_cached(&one, buffer.pages(1)) {
+            match self.space.read(&all, buffer.pages(count)).await {
+                Ok(()) => return Ok((window.clone(), buffer)),
+                Err(error) if error.is_retryable() => return Err(error),
+                Err(_) => self.space.read(&one, buffer.pages(1)).await?,
+            }
+        }
+        Ok((page..page + 1, buffer))
+    }
+
+    /// Writes a paused guest's changed pages, and its next working set, to its space. They go on
+    /// counting as changed until [`Pager::forget`], so this may be dropped or repeated.
+    pub async fn save(&self) -> io::Result<Saved> {
+        let spans = self.ledger.lock().given.spans(SCAN_GAP_PAGES);
+        let usage = self.memory.usage(&spans)?;
+        let mut buffer = self.buffers.lend();
+        let mut pages = usage.written.runs().into_iter().flatten().peekable();
+        while pages.peek().is_some() {
+            let runs = runs_of(pages.by_ref().take(BATCH_PAGES));
+            let count = runs.iter().map(|run| run.count as usize).sum();
+            self.memory.read(&runs, buffer.pages(count))?;
+            let mut data = &*buffer.pages(count);
+            for run in runs {
+                let (changed, rest) = data.split_at(run.count as usize * PAGE_BYTES);
+                self.space.write(run.first, changed);
+                data = rest;
+            }
+            SAVED.increment(count as u64);
+            if pages.peek().is_some() {
+                tokio::task::yield_now().await;
+            }
+        }
+
+        let mut ledger = self.ledger.lock();
+        usage.used.runs().into_iter().for_each(|run| ledger.used.insert(run));
+        let (runs, history) = self.working_set.learn(&ledger.used, self.space.pages()).save();
+        self.space.set_working_set(runs);
+        Ok(Saved { written: usage.written, history })
+    }
+
+    /// Makes saved pages count as unchanged. Only a guest that is to run on needs this.
+    pub fn forget(&self, saved: &Saved) -> io::Result<()> {
+        saved.written.runs().iter().try_for_each(|run| self.memory.protect(run))
+    }
+}

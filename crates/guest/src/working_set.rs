@@ -1,0 +1,186 @@
+//! Which pages to bring in before a guest runs, learnt from wake to wake. There is no I/O here.
+//!
+//! A page that is *mapped* ahead costs the guest nothing, and gives no sign of being read. A page
+//! that is *staged* costs it a quick fault inside the kernel, and does. So pages that have proved
+//! themselves are mapped, but for a different quarter at each wake, and all others are staged.
+
+use std::ops::Range;
+
+use roost_chunks::PageRun;
+use serde::{Deserialize, Serialize};
+
+use crate::pages::PageSet;
+
+/// The most pages that are brought in ahead: 64 MiB.
+const MAX_PAGES: usize = 16_384;
+/// A trusted page is staged at one wake in this many.
+const AUDIT_EVERY_WAKES: u64 = 4;
+/// Neighbours are audited together, which saves system calls.
+const AUDIT_GROUP_PAGES: u64 = 8;
+/// A wake that uses less than one in this many of the staged pages says little about them.
+const QUIET_ONE_IN: usize = 8;
+/// Neighbours are worth staging if one in this many gets used: a fault costs that much more.
+const DRIFT_ONE_IN: usize = 16;
+/// For how many wakes neighbours are staged after the set was last seen to drift.
+const DRIFT_MEMORY_WAKES: u8 = 4;
+
+/// What is known of a page in the working set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    /// Not used, but next to a page that was.
+    Guess = 0,
+    /// Used at the last wake, for the first time.
+    New = 1,
+    /// Trusted until it went unused.
+    Doubted = 2,
+    /// Used at two wakes, and whenever it has been watched since.
+    Trusted = 3,
+}
+
+/// What has been learnt besides the set itself. It is only ever a hint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    wakes: u8,
+    drift_wakes: u8,
+    /// Of the pages that `standings` describes, since those are stored elsewhere.
+    fingerprint: u64,
+    /// Two bits for each page, in order.
+    standings: Vec<u8>,
+}
+
+/// How a page is brought in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    Mapped,
+    Staged,
+}
+
+/// The pages to bring in at one wake.
+#[derive(Clone, Debug, Default)]
+pub struct WorkingSet {
+    /// Ascending.
+    pages: Vec<(u64, Standing)>,
+    wakes: u8,
+    drift_wakes: u8,
+}
+
+impl WorkingSet {
+    /// Puts together what was saved, leaving out whatever does not fit a memory of `memory_pages`.
+    pub fn load(runs: &[PageRun], history: &History, memory_pages: u64) -> Self {
+        let end = |run: &PageRun| run.end().min(memory_pages);
+        let mut pages: Vec<u64> =
+            runs.iter().flat_map(|run| run.first..end(run)).take(MAX_PAGES).collect();
+        pages.sort_unstable();
+        pages.dedup();
+        let known = fingerprint(pages.iter().copied()) == history.fingerprint;
+        let standing = |index: usize| match history.standings.get(index / 4).filter(|_| known) {
+            None => Standing::New,
+            Some(bits) => [Standing::Guess, Standing::New, Standing::Doubted, Standing::Trusted]
+                [usize::from(bits >> (index % 4 * 2) & 3)],
+        };
+        let pages = pages.into_iter().enumerate().map(|(at, page)| (page, standing(at))).collect();
+        Self { pages, wakes: history.wakes, drift_wakes: history.drift_wakes }
+    }
+
+    /// What [`WorkingSet::load`] takes.
+    pub fn save(&self) -> (Vec<PageRun>, History) {
+        let pack = |four: &[(u64, Standing)]| {
+            four.iter().rev().fold(0, |bits, &(_, standing)| bits << 2 | standing as u8)
+        };
+        let history = History {
+            wakes: self.wakes,
+            drift_wakes: self.drift_wakes,
+            fingerprint: fingerprint(self.pages.iter().map(|(page, _)| *page)),
+            standings: self.pages.chunks(4).map(pack).collect(),
+        };
+        let runs = self.pages.chunk_by(|a, b| a.0 + 1 == b.0);
+        (runs.map(|run| PageRun { first: run[0].0, count: run.len() as u32 }).collect(), history)
+    }
+
+    /// Every page, ascending, with how to bring it in.
+    pub fn plan(&self) -> impl Iterator<Item = (u64, Placement)> {
+        self.pages.iter().map(|&(page, standing)| (page, self.placement(page, standing)))
+    }
+
+    /// The set for the next wake, given the pages that were seen to be `used` at this one.
+    pub fn learn(&self, used: &PageSet, memory_pages: u64) -> Self {
+        let mut pages = self.survivors(used);
+        let believed = self.pages.iter().filter(|(_, standing)| *standing != Standing::Guess);
+        let believed: PageSet = believed.map(|(page, _)| *page).collect();
+        let mut fresh = used.clone();
+        fresh.subtract(&believed);
+        let mut fresh = fresh.runs();
+
+        let beside = |run: &&Range<u64>| {
+            believed.contains(run.end) || believed.contains(run.start.wrapping_sub(1))
+        };
+        let drifted = fresh.iter().filter(beside).count();
+        let drifting = drifted > 0 && drifted * DRIFT_ONE_IN >= 2 * believed.runs().len();
+        let drift_wakes =
+            if drifting { DRIFT_MEMORY_WAKES } else { self.drift_wakes.saturating_sub(1) };
+
+        // Long runs are the first to be left out: reading ahead brings them in at little cost.
+        fresh.sort_by_key(|run| run.end - run.start);
+        for run in fresh {
+            if pages.len() as u64 + (run.end - run.start) <= MAX_PAGES as u64 {
+                pages.extend(run.map(|page| (page, Standing::New)));
+            }
+        }
+        if drift_wakes > 0 {
+            add_neighbours(&mut pages, memory_pages);
+        }
+        pages.sort_unstable_by_key(|(page, _)| *page);
+        Self { pages, wakes: self.wakes.wrapping_add(1), drift_wakes }
+    }
+
+    /// The pages that stay, with their new standings. A guess that was used comes back as new.
+    fn survivors(&self, used: &PageSet) -> Vec<(u64, Standing)> {
+        let staged = || self.plan().filter(|(_, placement)| *placement == Placement::Staged);
+        let hits = staged().filter(|(page, _)| used.contains(*page)).count();
+        // A health check between two real wakes must not make the machine forget its set.
+        let quiet = hits * QUIET_ONE_IN < staged().count();
+        let next = |page, standing| match standing {
+            Standing::Guess => None,
+            _ if used.contains(page) => Some(Standing::Trusted),
+            Standing::Trusted if self.is_audited(page) => Some(Standing::Doubted),
+            Standing::Trusted => Some(Standing::Trusted),
+            Standing::Doubted if quiet && !self.is_audited(page) => Some(Standing::Doubted),
+            Standing::Doubted | Standing::New => None,
+        };
+        self.pages.iter().filter_map(|&(page, was)| Some((page, next(page, was)?))).collect()
+    }
+
+    fn placement(&self, page: u64, standing: Standing) -> Placement {
+        let sure = standing == Standing::Trusted && !self.is_audited(page);
+        if sure { Placement::Mapped } else { Placement::Staged }
+    }
+
+    fn is_audited(&self, page: u64) -> bool {
+        // Scattered, or a set with a regular stride would be audited all at once.
+        let turn = scatter(page / AUDIT_GROUP_PAGES) >> 40;
+        (turn + u64::from(self.wakes)).is_multiple_of(AUDIT_EVERY_WAKES)
+    }
+}
+
+fn add_neighbours(pages: &mut Vec<(u64, Standing)>, memory_pages: u64) {
+    let members: PageSet = pages.iter().map(|(page, _)| *page).collect();
+    let in_use = pages.iter().filter(|(_, standing)| *standing != Standing::Doubted);
+    let runs = in_use.map(|(page, _)| *page).collect::<PageSet>().runs();
+    let mut edges: Vec<u64> =
+        runs.iter().flat_map(|run| [run.start.wrapping_sub(1), run.end]).collect();
+    edges.dedup();
+    edges.retain(|&page| page < memory_pages && !members.contains(page));
+    edges.truncate(MAX_PAGES - pages.len());
+    pages.extend(edges.into_iter().map(|page| (page, Standing::Guess)));
+}
+
+fn scatter(number: u64) -> u64 {
+    (number ^ number >> 7).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}
+
+fn fingerprint(pages: impl Iterator<Item = u64>) -> u64 {
+    pages.fold(1, |print, page| scatter(print ^ page))
+}
+
+#[cfg(test)]
+mod tests;
