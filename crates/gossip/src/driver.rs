@@ -110,7 +110,7 @@ impl Driver {
         let reply = match Request::decode(request) {
             Ok(Request::Page(versions)) => self.read().page(&versions),
             Ok(Request::Join(newcomer)) => self.step(|protocol, now| {
-                protocol.on_join(newcomer, now);
+                protocol.on_members(vec![newcomer], now);
                 if protocol.caught_up { Reply::Fleet(protocol.fleet()) } else { Reply::Declined }
             }),
             Err(_) => self.step(|protocol, _| {

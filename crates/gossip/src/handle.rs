@@ -31,7 +31,7 @@ pub struct Stats {
     pub live_members: usize,
     /// Messages and rows that could not be read.
     pub skipped: u64,
-    /// How often this run was wrongly declared dead, and came back.
+    /// How often this host was wrongly declared dead, and came back.
     pub rejoins: u64,
 }
 
@@ -147,6 +147,13 @@ impl Gossip {
     /// and never takes them again.
     pub fn retire(&self, run: RunId) {
         self.0.step(|protocol, now| protocol.announce(run, Fate::Retired, now));
+    }
+
+    /// Takes the next key whose row left with a retired author, and that no other row has replaced
+    /// for some seconds. Whoever retired the run may never have seen it, say across a partition:
+    /// look it up in the bucket, and publish what is there.
+    pub fn take_lost(&self) -> Option<LogName> {
+        self.0.step(|protocol, now| protocol.replica.take_lost(now))
     }
 
     /// Every run that is a member here or has written anything. Each stays until it is retired.

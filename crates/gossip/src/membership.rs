@@ -118,6 +118,13 @@ impl Membership {
         }
     }
 
+    /// Starts afresh as another run, which knows the same members.
+    pub fn begin_run(&mut self, run: Run, seed: u64, now: Instant) {
+        let old = std::mem::replace(self, Self::new(run, seed));
+        self.requests.rejoins = old.rejoins();
+        self.adopt(old.others(), now);
+    }
+
     /// Takes a packet in, and says whether it could be read.
     pub fn on_packet(&mut self, packet: &[u8], now: Instant) -> bool {
         self.foca.handle_data(packet, self.requests.at(now)).is_ok()
@@ -209,7 +216,7 @@ impl Membership {
         std::mem::take(&mut self.requests.verdicts)
     }
 
-    /// How often this run has been declared down and has come back.
+    /// How often this host has been declared down and has come back.
     pub fn rejoins(&self) -> u64 {
         self.requests.rejoins
     }

@@ -10,7 +10,7 @@ use super::Protocol;
 use super::push::SMALL_FLEET;
 use crate::Status;
 use crate::fates::{Fact, Fate};
-use crate::membership::{Membership, Rumour};
+use crate::membership::Rumour;
 use crate::message::{Fleet, Message};
 
 /// How many dead members are called on in a round: about ten a second, which heals a split fast.
@@ -119,12 +119,10 @@ impl Protocol {
             return;
         }
         self.flush_all(now);
-        let fresh = Membership::new(run.clone(), self.random.random());
-        let old_membership = std::mem::replace(&mut self.membership, fresh);
+        self.membership.begin_run(run.clone(), self.random.random(), now);
         let old_run = std::mem::replace(&mut self.me, run);
         self.roster.set(&self.me, Status::Alive, now);
         self.on_verdict(old_run.clone(), Status::Dead, now);
-        self.membership.adopt(old_membership.others(), now);
         self.membership.bury(old_run, true, now);
         self.outbox.begin_run();
         self.knock(FIRST_KNOCKS, now);
@@ -140,7 +138,7 @@ impl Protocol {
         if is_last_word {
             self.flush_all(now);
         }
-        let gone = if fate == Fate::Retired { self.replica.retire(run) } else { Vec::new() };
+        let gone = if fate == Fate::Retired { self.replica.retire(run, now) } else { Vec::new() };
         self.on_facts(vec![self.fates.stamp(run, fate)], true, now);
         // A retired author's entries are sent no more, so its deletions need a new one.
         for row in gone {
@@ -164,7 +162,7 @@ impl Protocol {
                 }
             }
             if fact.fate == Fate::Retired {
-                self.replica.retire(run);
+                self.replica.retire(run, now);
                 if run != self.me.id {
                     self.roster.remove(run);
                 }
@@ -196,10 +194,5 @@ impl Protocol {
         self.introduce(&fleet.dead, now);
         // What this host said of itself before, it said to nobody.
         self.outbox.pulse_soon();
-    }
-
-    /// Takes a newcomer in. Its call on this host would do that too, but may be lost.
-    pub fn on_join(&mut self, newcomer: Rumour, now: Instant) {
-        self.on_members(vec![newcomer], now);
     }
 }

@@ -27,6 +27,9 @@ const KEEP_HINTS: Duration = Duration::from_secs(600);
 const MAX_HINTS: usize = 1 << 18;
 /// Past this many, the oldest Gone rows expire early.
 const MAX_GONE: usize = 1 << 18;
+/// How long a key that left with its author waits for another author's row, before it is lost.
+const LOST_AFTER: Duration = Duration::from_secs(5);
+const MAX_DROPPED: usize = 1 << 16;
 /// How many rows one step of housekeeping handles, to keep it short.
 const SWEEP_ROWS: usize = 4096;
 
@@ -49,6 +52,8 @@ pub struct Replica {
     gone: VecDeque<(Instant, LogName, Position)>,
     /// Entries that an audit showed to be superseded, and when to drop them.
     doomed: BTreeMap<(RunId, Seq), Instant>,
+    /// Keys whose rows were dropped with a retired author, and when.
+    dropped: VecDeque<(Instant, LogName)>,
     machines: usize,
     machines_sum: u64,
 }
@@ -130,7 +135,9 @@ impl Replica {
     pub fn write(&mut self, row: Row, may_replace: impl FnOnce(RunId) -> bool) -> bool {
         let queued = self.local.get(&row.key).is_some_and(|local| local.unsent);
         let is_news = match (self.local.get(&row.key), self.table.get(&row.key)) {
-            (Some(local), _) => row.stamp > local.row.stamp || (row == local.row && !queued),
+            (Some(local), _) => {
+                row.stamp > local.row.stamp || (row.stamp == local.row.stamp && !queued)
+            }
             (None, Some(held)) if row.stamp == held.stamp => may_replace(held.author),
             (None, Some(held)) => row.stamp > held.stamp,
             (None, None) => true,
@@ -244,11 +251,14 @@ impl Replica {
 
     /// Drops an author and its rows, but for the Gone ones: those see their time out, and are
     /// returned.
-    pub fn retire(&mut self, author: RunId) -> Vec<Row> {
+    pub fn retire(&mut self, author: RunId, now: Instant) -> Vec<Row> {
         let mut gone = Vec::new();
         for item in self.streams.remove(&author).unwrap_or_default().items() {
             match item {
-                Item::Row(index) => self.drop_at(index),
+                Item::Row(index) => {
+                    let key = self.drop_at(index).filter(|_| self.dropped.len() < MAX_DROPPED);
+                    self.dropped.extend(key.map(|key| (now, key)));
+                }
                 Item::Gone(index) => gone.extend(self.table.at(index).map(Held::row)),
                 Item::Pulse | Item::Unreadable => {}
             }
@@ -256,10 +266,18 @@ impl Replica {
         gone
     }
 
-    fn drop_at(&mut self, index: table::Index) {
-        if let Some(key) = self.table.at(index).map(Held::key) {
-            self.drop_row(&key);
+    fn drop_at(&mut self, index: table::Index) -> Option<LogName> {
+        self.table.at(index).map(Held::key).inspect(|key| self.drop_row(key))
+    }
+
+    /// Takes the next key that was dropped with its author, and that no row has come for since.
+    pub fn take_lost(&mut self, now: Instant) -> Option<LogName> {
+        while let Some((_, key)) = self.dropped.pop_front_if(|it| now - it.0 >= LOST_AFTER) {
+            if self.table.get(&key).is_none() && !self.local.get(&key).is_some_and(|it| it.unsent) {
+                return Some(key);
+            }
         }
+        None
     }
 
     /// Drops doomed entries, old hints, and the Gone rows first seen before `horizon`.
@@ -268,7 +286,7 @@ impl Replica {
         for ((author, seq), _) in due.collect::<Vec<_>>() {
             let Some(stream) = self.streams.get_mut(&author) else { continue };
             match stream.get(seq) {
-                Some(Item::Row(index)) => self.drop_at(index),
+                Some(Item::Row(index)) => drop(self.drop_at(index)),
                 Some(Item::Unreadable) => stream.remove(seq),
                 _ => {}
             }

@@ -56,8 +56,9 @@ impl Held {
 pub struct Table {
     slots: Vec<Option<Held>>,
     free: Vec<Index>,
-    /// For looking a key up, which every request does.
-    by_hash: HashTable<Index>,
+    /// For looking a key up, which every request does. With each name's hash at hand, growing does
+    /// not visit every row while the requests wait.
+    by_hash: HashTable<(u32, Index)>,
     /// For listing, by kind. Gone rows are left out, so that a list never wades through them.
     by_name: [BTreeMap<Name, Index>; Kind::ALL.len()],
     /// Machines made alike share their settings.
@@ -82,10 +83,12 @@ impl Table {
     }
 
     fn find(&self, key: &LogName) -> Option<Index> {
-        let is_it = |&index: &Index| {
-            self.at(index).is_some_and(|held| held.kind == key.kind && held.name == key.name)
+        let hash = name_hash(&key.name);
+        let is_it = |&(other, index): &(u32, Index)| {
+            other == hash
+                && self.at(index).is_some_and(|held| held.kind == key.kind && held.name == key.name)
         };
-        self.by_hash.find(hash::text(key.name.as_str()), is_it).copied()
+        self.by_hash.find(widen(hash), is_it).map(|&(_, index)| index)
     }
 
     /// The rows of one kind that are not Gone, by name.
@@ -113,17 +116,15 @@ impl Table {
         if !held.is_gone() {
             self.by_name[kind as usize].insert(held.name.clone(), index);
         }
+        let hash = name_hash(&held.name);
+        self.by_hash.insert_unique(widen(hash), (hash, index), |&(hash, _)| widen(hash));
         self.slots[index as usize] = Some(held);
-        let hash_of = |&index: &Index| {
-            self.slots[index as usize].as_ref().map_or(0, |held| hash::text(held.name.as_str()))
-        };
-        self.by_hash.insert_unique(hash_of(&index), index, hash_of);
         index
     }
 
     pub fn remove(&mut self, key: &LogName) -> Option<Held> {
         let index = self.find(key)?;
-        self.by_hash.find_entry(hash::text(key.name.as_str()), |&it| it == index).ok()?.remove();
+        self.by_hash.find_entry(widen(name_hash(&key.name)), |it| it.1 == index).ok()?.remove();
         self.by_name[key.kind as usize].remove(&key.name);
         self.free.push(index);
         let held = self.slots[index as usize].take()?;
@@ -142,4 +143,13 @@ impl Table {
         let shared = self.settings.entry(hash, |it| **it == settings, |it| hash::settings(it));
         shared.or_insert_with(|| Arc::new(settings)).get().clone()
     }
+}
+
+fn name_hash(name: &Name) -> u32 {
+    hash::text(name.as_str()) as u32
+}
+
+/// The hash table reads both ends of a hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
