@@ -25,6 +25,8 @@ enum Command {
     /// Run a small fleet on this computer, until Ctrl-C
     Dev(dev::Args),
     Bucket(roost_bucket::Args),
+    /// Run the reference load, check every answer, and report waits and costs
+    Bench(Box<roost_load::Args>),
     #[command(flatten)]
     Call(client::Call),
     /// Print a shell's completion script
@@ -53,6 +55,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Dev(args) => dev::run(args),
         Command::Bucket(args) => roost_bucket::run(args),
+        Command::Bench(args) => roost_load::run(*args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();

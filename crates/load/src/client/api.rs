@@ -165,12 +165,12 @@ impl Metrics {
         Self(samples.collect())
     }
 
-    /// The sum of a metric's series whose labels contain `label` (say `class="lease"`, or nothing
-    /// for all of them). `None` if there is no such series.
-    pub fn sum(&self, name: &str, label: &str) -> Option<f64> {
+    /// The sum of a metric's series that have all of `wanted` (say `a="x",b="y"`, or nothing
+    /// for every series). `None` if there is no such series.
+    pub fn sum(&self, name: &str, wanted: &str) -> Option<f64> {
         let matching = self.0.iter().filter(|(series, _)| {
             let (found, labels) = series.split_once('{').unwrap_or((series, ""));
-            found == name && labels.contains(label)
+            found == name && wanted.split(',').all(|label| labels.contains(label))
         });
         matching.map(|(_, value)| *value).reduce(|sum, value| sum + value)
     }

@@ -110,7 +110,10 @@ impl Lane {
         }
         let owner = machine.state.lock().owner.clone();
         let exchange = machine.exchange(work, &self.entries, due, load.patience).await;
-        picker.lock().finished(index, exchange.served.is_some(), Instant::now());
+        let awake = picker.lock().finished(index, exchange.served.is_some(), Instant::now());
+        if due >= self.schedule.measured_from() {
+            self.tally.lock().awake_s += awake.as_secs_f64();
+        }
         self.record(intent, due, owner, &exchange);
     }
 

@@ -28,6 +28,8 @@ struct Tracked {
     phase: Phase,
     in_flight: u32,
     last_used: Instant,
+    /// When its idle timeout runs out, going by its last answer.
+    awake_until: Instant,
 }
 
 pub(super) struct Picker {
@@ -37,6 +39,7 @@ pub(super) struct Picker {
     awake: Vec<u32>,
     /// When to look again at each machine that is awake or falling asleep.
     reviews: BinaryHeap<Reverse<(Instant, u32)>>,
+    idle_timeout: Duration,
     surely_awake: Duration,
     surely_asleep: Duration,
 }
@@ -44,11 +47,13 @@ pub(super) struct Picker {
 impl Picker {
     /// Every machine is asleep at first.
     pub fn new(load: &Workload, now: Instant) -> Self {
-        let asleep = Tracked { phase: Phase::Asleep, in_flight: 0, last_used: now };
+        let asleep =
+            Tracked { phase: Phase::Asleep, in_flight: 0, last_used: now, awake_until: now };
         Self {
             machines: vec![asleep; load.machines],
             awake: Vec::new(),
             reviews: BinaryHeap::new(),
+            idle_timeout: load.idle_timeout,
             // A request sent at the last moment would race the timeout.
             surely_awake: load.idle_timeout.mul_f64(0.95),
             surely_asleep: load.idle_timeout + load.sleep_margin,
@@ -62,7 +67,8 @@ impl Picker {
         let is_asleep = |machine: &usize| self.machines[*machine].phase == Phase::Asleep;
         let drawn = (0..DRAWS).filter_map(|_| zipf(count, rng)).find(is_asleep);
         let machine = drawn.or_else(|| (0..count).rev().find(is_asleep))?;
-        self.machines[machine] = Tracked { phase: Phase::Waking, in_flight: 1, last_used: now };
+        self.machines[machine] =
+            Tracked { phase: Phase::Waking, in_flight: 1, last_used: now, awake_until: now };
         Some(machine)
     }
 
@@ -75,8 +81,8 @@ impl Picker {
         Some(machine)
     }
 
-    /// The request that `machine` was picked for is over.
-    pub fn finished(&mut self, machine: usize, served: bool, now: Instant) {
+    /// The request that `machine` was picked for is over. Gives how much longer that keeps it awake.
+    pub fn finished(&mut self, machine: usize, served: bool, now: Instant) -> Duration {
         let tracked = &mut self.machines[machine];
         tracked.in_flight -= 1;
         tracked.last_used = now;
@@ -85,6 +91,8 @@ impl Picker {
             self.awake.extend(served.then_some(machine as u32));
             self.reviews.push(Reverse((now + self.surely_awake, machine as u32)));
         }
+        let until = if served { now + self.idle_timeout } else { tracked.awake_until };
+        until - std::mem::replace(&mut tracked.awake_until, until)
     }
 
     fn review(&mut self, now: Instant) {

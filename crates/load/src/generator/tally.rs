@@ -62,6 +62,8 @@ pub struct Tally {
     pub steps: BTreeMap<Wake, BTreeMap<String, Vec<u32>>>,
     /// Pages of memory and root disks written, each counted once between two sleeps.
     pub changed_pages: u64,
+    /// The time that machines were within their idle timeout, summed over them.
+    pub awake_s: f64,
     /// Requests that were dropped for want of a machine in the right state.
     pub unplaced: u64,
 }
@@ -86,6 +88,7 @@ impl Tally {
             }
         }
         self.changed_pages = self.changed_pages.saturating_add(other.changed_pages);
+        self.awake_s += other.awake_s;
         self.unplaced = self.unplaced.saturating_add(other.unplaced);
     }
 }

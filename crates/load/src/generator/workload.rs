@@ -99,9 +99,12 @@ impl Workload {
 
     /// The bytes of data in one machine that is not a fork.
     pub fn bytes_per_machine(&self) -> u64 {
-        let pages =
-            if self.fill_mib > 0 { self.arena_pages() } else { self.runs() * self.plot_pages() };
-        pages * PAGE_BYTES as u64
+        let pages = if self.fill_mib > 0 {
+            self.arena_pages()
+        } else {
+            self.runs().saturating_mul(self.plot_pages())
+        };
+        pages.saturating_mul(PAGE_BYTES as u64)
     }
 
     /// Says what is impossible about it, if anything is.
@@ -139,12 +142,12 @@ impl Workload {
     }
 
     pub(super) fn runs(&self) -> u64 {
-        self.working_set_pages / self.run_pages
+        self.working_set_pages / self.run_pages.max(1)
     }
 
     /// A plot is a run and the neighbouring pages that it can move to.
     pub(super) fn plot_pages(&self) -> u64 {
-        self.run_pages + self.run_pages.div_ceil(2)
+        self.run_pages.saturating_add(self.run_pages.div_ceil(2))
     }
 
     pub(super) fn plots(&self) -> u64 {
