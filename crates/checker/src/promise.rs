@@ -1,0 +1,72 @@
+//! The list of promises. Their ids are stable: records and `docs/promises.md` use them.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! promises {
+    ($($variant:ident $id:literal $summary:literal,)*) => {
+        /// Something that Roost promises and a trial can see broken.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum Promise {
+            $(#[doc = $summary] #[serde(rename = $id)] $variant,)*
+        }
+
+        impl Promise {
+            /// Every promise, in the order of the documents.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// The short stable name.
+            pub fn id(self) -> &'static str {
+                match self { $(Self::$variant => $id,)* }
+            }
+
+            /// The promise in one line.
+            pub fn summary(self) -> &'static str {
+                match self { $(Self::$variant => $summary,)* }
+            }
+        }
+    };
+}
+
+promises! {
+    OneHost "one-host" "one epoch has one host",
+    EpochOrder "epoch-order" "once an epoch has answered, no lower one does",
+    NothingLost "nothing-lost" "within an epoch nothing is lost, not even memory",
+    BackOnlyOnCrash "back-only-on-crash" "state goes back only on a crash, a fence or a restore",
+    VolumeDurable "volume-durable" "a volume keeps every acknowledged write",
+    DiskMoment "disk-moment" "the root disk is from one moment",
+    DiskFlushed "disk-flushed" "the root disk is no older than its last acknowledged save",
+    DiskMinute "disk-minute" "the root disk is at most 60 s older than the last answer",
+    MemoryResumed "memory-resumed" "saved memory is resumed if its disks are unchanged",
+    MemoryWithDisks "memory-with-disks" "memory is resumed only with the disks it was saved with",
+    AtMostOnce "at-most-once" "a request that changes something is delivered at most once",
+    Delivery "delivery" "a request reaches the guest within 10 s or never",
+    RefusalNoEffect "refusal-no-effect" "a refused request had no effect",
+    AnswerInTime "answer-in-time" "requests and calls are answered within 10 s",
+    Failover "failover" "a dead host's machines answer within 10 s",
+    AnswerShape "answer-shape" "answers and errors have the documented form",
+    Address "address" "an address reaches its own machine, and never changes",
+    Never404 "never-404" "an acknowledged machine is never unknown",
+    Private "private" "a private machine answers only with a token",
+    OwnWrites "own-writes" "a host shows the effect of every call that it answered",
+    UniqueName "unique-name" "a name is given out once",
+    UniqueAttachment "unique-attachment" "a volume has one machine, and outlives it",
+    DeletedStays "deleted-stays" "a deleted machine never comes back",
+    Idempotency "idempotency" "a repeated key gets the first answer again",
+    IfEpoch "if-epoch" "a conditional call acts only on the epoch that it names",
+    SuspendSleeps "suspend-sleeps" "after a suspend the guest is gone",
+    Restore "restore" "a restore brings back the checkpoint's memory and root disk",
+    Fork "fork" "a fork starts from its parent's memory and root disk",
+    Drain "drain" "drain and SIGTERM hand machines over, refusing nothing",
+    AllAnswer "all-answer" "after healing, every machine answers",
+    Converge "converge" "after healing, the replicas agree and list every machine",
+    HostSurvives "host-survives" "a host exits only when it is told to",
+    GuestsDie "guests-die" "guests die with their host",
+    BucketSound "bucket-sound" "no chunk in the bucket is missing or damaged",
+    TwoRescuers "two-rescuers" "of rescuers with different views, exactly one wins",
+    Stampede "stampede" "a mass rescue swamps neither the bucket nor the survivors",
+    LazyRescue "lazy-rescue" "a rescued machine that nobody asks for is not read",
+    BucketOutage "bucket-outage" "a bucket outage only pauses the fleet",
+    Minority "minority" "a side without a majority takes nothing from a live host",
+    QuickFailover "quick-failover" "failover takes at most 5 s at p99, with no refusal",
+    NoFalseTakeover "no-false-takeover" "a busy host that is alive keeps its machines",
+}
