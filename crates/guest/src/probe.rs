@@ -40,9 +40,9 @@ impl ProbeDriver {
     /// now and not at the first request.
     pub async fn new() -> Result<Self, GuestError> {
         let nursery = Arc::new(Nursery::new()?);
-        let Blank { process, memory, .. } = nursery.hatch().await?;
-        let tried = memory.try_out();
-        process.kill().await;
+        let blank = nursery.hatch().await?;
+        let tried = blank.memory.try_out();
+        blank.process.kill().await;
         tried.map_err(|error| {
             GuestError::Unsupported(format!(
                 "a guest's memory cannot be inspected ({error}); Roost needs Linux 6.7 or later, \
