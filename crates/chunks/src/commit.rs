@@ -149,7 +149,8 @@ impl Commit<'_> {
     fn plan(&self, fresh: usize) -> Plan {
         let (layout, log) = (&self.packer.layout, &self.packer.draft.entry.log);
         let (hot_pages, hot_places) = (self.hot.len(), self.hot_places());
-        Survey { layout, log, fresh: fresh as u64, hot_pages, hot_places }.plan()
+        let shared = self.packer.draft.packs().collect();
+        Survey { layout, log, shared, fresh: fresh as u64, hot_pages, hot_places }.plan()
     }
 
     /// The unchanged pages that the plan moves.
@@ -240,7 +241,6 @@ impl Commit<'_> {
             stored.insert(hash, chunk);
             self.delta.insert(page, Some(chunk));
         }
-        self.superseded.retain(|hash| !stored.contains_key(hash));
         Ok(())
     }
 
@@ -285,7 +285,6 @@ impl Commit<'_> {
         for chunk in std::mem::take(&mut self.packer.layout.working_set) {
             self.supersede(chunk);
         }
-        self.superseded.retain(|hash| !hashes.contains(hash));
         for (bytes, hash) in list.iter().zip(hashes) {
             let chunk = self.packer.push(hash, bytes).await?;
             self.packer.layout.working_set.push(chunk);
@@ -293,9 +292,17 @@ impl Commit<'_> {
         Ok(())
     }
 
-    async fn finish(self, changed: usize) -> Outcome {
+    async fn finish(mut self, changed: usize) -> Outcome {
+        // A merge writes many nodes again just as they were, and pages may share a chunk.
+        let pages =
+            self.hot.iter().map(|&page| self.current(page)).chain(self.delta.values().copied());
+        let mut needed: Vec<Hash> = pages.flatten().map(|chunk| chunk.hash).collect();
+        needed.extend(&self.packer.pushed);
+        needed.sort_unstable();
+        self.superseded.retain(|hash| needed.binary_search(hash).is_err());
+
         let (hot_places, hot_pages) = (self.hot_places(), self.hot.len());
-        let written = self.packer.written;
+        let written = self.packer.pushed.len() as u64;
         counter!("roost_chunks_written_bytes_total").increment(written * PAGE_BYTES as u64);
         let mut layout = self.packer.finish().await;
         layout.wake_reads = compaction::wake_reads(&layout, hot_places, hot_pages);

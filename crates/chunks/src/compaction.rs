@@ -3,35 +3,37 @@
 //! There is no compactor: each commit is one bucket write anyway, and takes the live chunks of some
 //! older packs with it. Three rules say which.
 //!
-//! 1. **Space.** When the packs weigh too much for what is live in them, the sparsest are emptied.
-//! 2. **Count.** When there are too many small packs, the smallest are emptied.
-//! 3. **Wake.** When a cold wake would take too many reads, the hot chunks of the least useful
+//! 1. **Wake.** When a cold wake would take too many reads, the hot chunks of the least useful
 //!    reads are gathered.
+//! 2. **Space.** When the packs weigh too much for what is live in them, the sparsest are emptied.
+//! 3. **Count.** When there are too many small packs, those of the commonest size are emptied.
 //!
-//! The first two pay for themselves, and touch only the log's own packs. The third could cost any
-//! amount if the working set keeps moving, so it runs only while the allowance is not in debt.
+//! The first could cost any amount if the working set keeps moving, so it runs only while the
+//! allowance is not in debt. The others pay for themselves, and touch only the log's own packs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use roost_model::LogName;
 
+use crate::PackId;
 use crate::fetch::{GAP_CHUNKS, READ_CHUNKS};
 use crate::manifest::{Layer, Layout, Pack};
 use crate::node::FANOUT;
 use crate::pack::{Extent, PackNumber, Place};
 
-/// Rule 1 starts when packs weigh this much for each 100 live chunks, and stops at the second.
+/// Rule 2 starts when packs weigh this much for each 100 live chunks, and stops at the second.
 const SPACE_HIGH_PERCENT: u64 = 175;
 const SPACE_LOW_PERCENT: u64 = 155;
-/// Garbage that is not worth a thought (256 KiB).
-const SPACE_SLACK_CHUNKS: u64 = 64;
-/// A pack is small if it has fewer live chunks than this.
-const SMALL_PACK_CHUNKS: u32 = 256;
-const MAX_SMALL_PACKS: usize = 24;
-/// Rules 1 and 2 carry at most this much (3 MiB), or twice what changed. This bounds how long a
+/// Garbage that is not worth a thought (64 KiB).
+const SPACE_SLACK_CHUNKS: u64 = 16;
+/// Rule 3's sizes, in live chunks. A pack with more is large enough to be left alone.
+const TIERS: [Range<u32>; 3] = [0..4, 4..32, 32..256];
+const MAX_SMALL_PACKS: usize = 36;
+/// Rules 2 and 3 carry at most this much (3 MiB), or twice what changed. This bounds how long a
 /// commit takes, and lets a small one stay one bucket write.
 const CARRY_CHUNKS: u64 = 768;
-/// How many reads rule 3 lets a cold wake take, besides those that its sheer size calls for.
+/// How many reads rule 1 lets a cold wake take, besides those that its sheer size calls for.
 const WAKE_READS: usize = 12;
 /// Each 100 changed chunks earn this many for maps and compaction.
 const ALLOWANCE_PERCENT: i64 = 135;
@@ -64,6 +66,8 @@ pub(crate) struct Survey<'a> {
     /// With the references of overwritten pages already dropped.
     pub layout: &'a Layout,
     pub log: &'a LogName,
+    /// The packs that the spaces added to the draft before this one go on referring to.
+    pub shared: BTreeSet<&'a PackId>,
     /// How many chunks the commit writes in any case.
     pub fresh: u64,
     /// How many pages are hot, and where the unchanged ones are.
@@ -75,20 +79,26 @@ impl Survey<'_> {
     pub fn plan(self) -> Plan {
         let mut plan = Plan::default();
         let mut room = CARRY_CHUNKS.max(2 * self.fresh);
-        self.reclaim_space(&mut plan, &mut room);
+        let gathered =
+            if self.layout.allowance >= 0 { self.gather(&mut plan) } else { Default::default() };
+        self.reclaim_space(&gathered, &mut plan, &mut room);
         self.limit_small_packs(&mut plan, room);
-        for &number in &plan.emptied {
-            plan.layers = plan.layers.max(self.layers_through(|extent| extent.pack == number));
-        }
-        if self.layout.allowance >= 0 {
-            self.gather(&mut plan);
-        }
+        let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
+        let deepest = eager.iter().rposition(|layer| layer.places().any(|it| plan.gathers(it)));
+        let emptied = self.layers_through(|extent| plan.emptied.contains(&extent.pack));
+        plan.layers = emptied.max(deepest.map_or(0, |depth| depth + 1));
         plan
     }
 
     fn own_packs(&self) -> impl Iterator<Item = (PackNumber, &Pack)> {
         let packs = self.layout.packs.iter().map(|(&number, pack)| (number, pack));
         packs.filter(|(_, pack)| pack.references > 0 && pack.id.log == *self.log)
+    }
+
+    /// How many chunks stay in the bucket only because this space refers to the pack.
+    fn weight(&self, pack: &Pack) -> u64 {
+        let others = if self.shared.contains(&pack.id) { 0 } else { pack.start };
+        u64::from(others + pack.slots)
     }
 
     /// How many top layers it takes to include every one that has such an extent.
@@ -104,20 +114,47 @@ impl Survey<'_> {
         u64::from(pack.live()) + elsewhere.map(|extent| u64::from(extent.count)).sum::<u64>()
     }
 
-    fn reclaim_space(&self, plan: &mut Plan, room: &mut u64) {
-        let (mut live, mut weight) = (self.fresh, self.fresh);
-        for (_, pack) in self.own_packs() {
+    /// Returns how many chunks it takes out of each pack.
+    fn gather(&self, plan: &mut Plan) -> BTreeMap<PackNumber, u64> {
+        let mut gathered = BTreeMap::new();
+        if self.hot_places.is_empty() {
+            return gathered;
+        }
+        let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
+        let places = eager.iter().flat_map(Layer::places).chain(self.hot_places.iter().copied());
+        let limit = WAKE_READS + self.hot_pages / READ_CHUNKS as usize * 2;
+        for (extent, count) in least_useful(cover(self.layout, places.collect()), limit, self.fresh)
+        {
+            plan.gathered.push(extent);
+            *gathered.entry(extent.pack).or_default() += count as u64;
+        }
+        plan.gathered.sort_unstable_by_key(|extent| (extent.pack, extent.first));
+        // A few cold chunks come along, rather than keep a whole pack in the bucket.
+        let is_spent = |(number, pack): &(PackNumber, &Pack)| {
+            gathered.get(number).is_some_and(|count| self.cost(*number, pack) <= 2 * count)
+        };
+        plan.emptied.extend(self.own_packs().filter(is_spent).map(|(number, _)| number));
+        gathered
+    }
+
+    fn reclaim_space(&self, gathered: &BTreeMap<PackNumber, u64>, plan: &mut Plan, room: &mut u64) {
+        let (mut live, mut weight, mut packs) = (self.fresh, self.fresh, Vec::new());
+        for (number, pack) in self.own_packs() {
             live += u64::from(pack.live());
-            weight += u64::from(pack.weight());
+            if plan.emptied.contains(&number) {
+                weight += u64::from(pack.live());
+                continue;
+            }
+            let moved = gathered.get(&number).copied().unwrap_or(0);
+            let cost = self.cost(number, pack).saturating_sub(moved);
+            weight += self.weight(pack) + moved;
+            packs.push((cost, self.weight(pack), number));
         }
         let limit = |percent: u64| (live * percent / 100).max(live + SPACE_SLACK_CHUNKS);
         if weight <= limit(SPACE_HIGH_PERCENT) {
             return;
         }
-        let mut packs: Vec<_> = (self.own_packs())
-            .map(|(number, pack)| (self.cost(number, pack), u64::from(pack.weight()), number))
-            .filter(|(cost, weight, _)| cost * 3 <= weight * 2)
-            .collect();
+        packs.retain(|(cost, weight, _)| cost * 3 <= weight * 2);
         packs.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
         for (cost, pack_weight, number) in packs {
             if weight > limit(SPACE_LOW_PERCENT) && cost <= *room {
@@ -128,49 +165,43 @@ impl Survey<'_> {
         }
     }
 
-    fn limit_small_packs(&self, plan: &mut Plan, room: u64) {
-        let small: Vec<_> = (self.own_packs())
-            .filter(|(it, pack)| pack.live() < SMALL_PACK_CHUNKS && !plan.emptied.contains(it))
-            .map(|(number, pack)| (self.cost(number, pack), number))
-            .collect();
-        plan.emptied.extend(cheapest_tier(small, MAX_SMALL_PACKS, self.fresh, room));
-    }
-
-    fn gather(mut self, plan: &mut Plan) {
-        let mut places = std::mem::take(&mut self.hot_places);
-        if places.is_empty() {
+    /// Packs of about one size are merged, so a chunk is copied at most once for each tier.
+    fn limit_small_packs(&self, plan: &mut Plan, mut room: u64) {
+        let tiers = TIERS.map(|tier| -> Vec<(u64, PackNumber)> {
+            (self.own_packs())
+                .filter(|(it, pack)| tier.contains(&pack.live()) && !plan.emptied.contains(it))
+                .map(|(number, pack)| (self.cost(number, pack), number))
+                .filter(|(cost, _)| *cost <= room / 2)
+                .collect()
+        });
+        if tiers.iter().map(Vec::len).sum::<usize>() < MAX_SMALL_PACKS {
             return;
         }
-        let eager = eager_layers(&self.layout.layers, self.hot_pages);
-        let layers = self.layout.layers[..eager].iter().skip(plan.layers);
-        places.extend(layers.flat_map(Layer::places));
-        places.retain(|place| !plan.emptied.contains(&place.pack));
-        let reads = cover(self.layout, places).into_iter().map(|(it, count)| (count as u64, it));
-        let limit = WAKE_READS + self.hot_pages / READ_CHUNKS as usize * 2;
-        plan.gathered = cheapest_tier(reads.collect(), limit, self.fresh, u64::MAX);
-        plan.gathered.sort_unstable_by_key(|extent| (extent.pack, extent.first));
-        let mut layers = self.layout.layers[..eager].iter();
-        let deepest = layers.rposition(|layer| layer.places().any(|place| plan.gathers(place)));
-        plan.layers = plan.layers.max(deepest.map_or(0, |depth| depth + 1));
+        let mut fullest = tiers.into_iter().max_by_key(Vec::len).unwrap_or_default();
+        fullest.sort_unstable();
+        for (cost, number) in fullest {
+            let Some(left) = room.checked_sub(cost) else { return };
+            plan.emptied.insert(number);
+            room = left;
+        }
     }
 }
 
-/// If there are `limit` items or more, takes the cheapest to make room for one, and then any that
-/// are small beside what has been taken. So whatever is copied lands in something several times its
-/// size, and a chunk that never changes is copied only a few times in its life.
-fn cheapest_tier<T>(mut items: Vec<(u64, T)>, limit: usize, fresh: u64, room: u64) -> Vec<T> {
-    let Some(excess) = items.len().checked_sub(limit) else { return Vec::new() };
-    items.sort_by_key(|(cost, _)| *cost);
-    let (mut taken, mut total) = (Vec::new(), 0);
-    for (cost, item) in items {
-        let wanted = taken.len() <= excess + limit / 4 || 3 * cost <= total + fresh;
-        if !wanted || total + cost > room {
-            break;
-        }
-        taken.push(item);
-        total += cost;
+/// If there are `limit` reads or more, takes those that bring least until there is room for a few
+/// new ones, and then any that are small beside what has been taken. So whatever is copied lands in
+/// something several times its size, and a chunk that never changes is seldom copied.
+fn least_useful(mut reads: Vec<(Extent, usize)>, limit: usize, fresh: u64) -> Vec<(Extent, usize)> {
+    let Some(excess) = reads.len().checked_sub(limit) else { return Vec::new() };
+    reads.sort_by_key(|(_, count)| *count);
+    let (mut taken, mut total) = (0, fresh as usize);
+    while let Some(&(_, count)) = reads.get(taken)
+        && (taken <= excess + limit / 4 || 3 * count <= total)
+    {
+        taken += 1;
+        total += count;
     }
-    taken
+    reads.truncate(taken);
+    reads
 }
 
 /// The reads that fetch these places. A small pack is never worth two reads.

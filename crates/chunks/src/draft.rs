@@ -93,6 +93,11 @@ impl Draft {
         Ok((self.body, Staged { chunks: self.chunks, advances: self.advances }))
     }
 
+    /// The packs that the spaces added so far refer to.
+    pub(crate) fn packs(&self) -> impl Iterator<Item = &PackId> {
+        self.advances.iter().flat_map(|it| it.manifest.0.packs.values().map(|pack| &pack.id))
+    }
+
     /// Puts chunks into the entry itself, and says how many are there before them.
     pub(crate) async fn append(&mut self, batch: Batch) -> u32 {
         let start = self.body_chunks;

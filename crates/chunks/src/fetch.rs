@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::cache::Admission;
 use crate::hash::{Hash, INLINE_PAGES, hash_pages};
+use crate::hedge::Hedger;
 use crate::manifest::{Layout, Pack};
 use crate::pack::{Chunk, Extent};
 use crate::{Cache, PackId, Page, ReadError};
@@ -29,6 +30,8 @@ pub(crate) const GAP_CHUNKS: u32 = 16;
 const NEIGHBOUR_CHUNKS: u32 = 8;
 /// How many reads one caller has in flight.
 const PARALLEL_READS: usize = 64;
+/// A read's task ends without a word only when the host is stopping.
+const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
 
 /// A host's way to chunks: its cache, its bucket, and the reads in flight. Clones share it.
 #[derive(Clone)]
@@ -38,6 +41,7 @@ pub(crate) struct Parts {
     pub env: Env,
     pub bucket: Bucket,
     pub cache: Cache,
+    hedger: Hedger,
     flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
 }
 
@@ -90,7 +94,13 @@ pub(crate) async fn read_slots(
 impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
-        Self(Arc::new(Parts { env, bucket, cache, flights: Mutex::default() }))
+        Self(Arc::new(Parts {
+            env,
+            bucket,
+            cache,
+            hedger: Hedger::new(),
+            flights: Mutex::default(),
+        }))
     }
 
     /// Does work on that many pages, on another thread if they are many.
@@ -146,7 +156,16 @@ impl Chunks {
         slots: &Range<u32>,
         class: Class,
     ) -> Result<Arc<Fetched>, ReadError> {
-        let bytes = read_slots(&self.0.bucket, id, slots, class).await?;
+        let read = || {
+            let (bucket, id, slots) = (self.0.bucket.clone(), id.clone(), slots.clone());
+            async move { read_slots(&bucket, &id, &slots, class).await }
+        };
+        let bytes = if class == Class::Waiting {
+            let length = (slots.len() * PAGE_BYTES) as u64;
+            self.0.hedger.run(&self.0.env, length, read).await.unwrap_or(Err(STOPPING))?
+        } else {
+            read().await?
+        };
         counter!("roost_chunks_fetches_total").increment(1);
         counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
         let (first, cache) = (slots.start, self.0.cache.clone());
@@ -243,7 +262,6 @@ impl Source<'_> {
             pack.start + start.saturating_sub(margin)..pack.start + pack.slots.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
         let arrival = self.chunks.join_or_start(&pack.id, needed, wanted, self.class);
-        // The read's task ends without a word only when the host is stopping.
-        arrival.await.unwrap_or(Err(ReadError::Unavailable(StoreError::Busy)))
+        arrival.await.unwrap_or(Err(STOPPING))
     }
 }

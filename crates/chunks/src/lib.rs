@@ -18,6 +18,7 @@ mod draft;
 mod error;
 mod fetch;
 mod hash;
+mod hedge;
 mod manifest;
 mod map;
 mod node;

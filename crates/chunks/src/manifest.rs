@@ -57,11 +57,6 @@ impl Pack {
     pub fn live(&self) -> u32 {
         self.references.min(self.slots)
     }
-
-    /// How many chunks stay in the bucket for as long as this is referred to.
-    pub fn weight(&self) -> u32 {
-        self.start + self.slots
-    }
 }
 
 /// A sorted run of the page map: a tree of chunks, written leaves first and root last.

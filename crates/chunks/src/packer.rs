@@ -12,8 +12,7 @@ pub(crate) struct Packer<'a> {
     /// Starts as the old manifest and ends as the new. No pack leaves it before the end, so a
     /// number means one pack in both.
     pub layout: Layout,
-    /// How many chunks were pushed.
-    pub written: u64,
+    pub pushed: Vec<Hash>,
     /// The pack being filled. It is taken for the entry itself until it overflows.
     open: PackNumber,
     batch: Batch,
@@ -21,7 +20,7 @@ pub(crate) struct Packer<'a> {
 
 impl<'a> Packer<'a> {
     pub fn new(draft: &'a mut Draft, old: &Layout) -> Self {
-        Self { draft, layout: old.clone(), written: 0, open: 0, batch: Batch::default() }
+        Self { draft, layout: old.clone(), pushed: Vec::new(), open: 0, batch: Batch::default() }
     }
 
     /// Makes room for about this many chunks, and a little map.
@@ -46,7 +45,7 @@ impl<'a> Packer<'a> {
         pack.references += 1;
         self.batch.pages.extend_from_slice(std::slice::from_ref(bytes));
         self.batch.hashes.push(hash);
-        self.written += 1;
+        self.pushed.push(hash);
         Ok(Chunk { place, hash })
     }
 

@@ -1,1 +1,157 @@
+//! The cache keeps what matters within its bound, and survives anything done to its directory.
 
+use std::fs;
+use std::path::Path;
+
+use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, Space};
+use roost_model::PAGE_BYTES;
+
+use crate::rig::{Rig, buffer_for, fill, page, read, run};
+
+const WORKING_SET: [PageRun; 1] = [PageRun { first: 0, count: 200 }];
+
+async fn sleeper(rig: &mut Rig, host: &Chunks, name: &str, seed: u64) -> Space {
+    let space = Space::open(host, Manifest::default(), 1 << 16);
+    fill(&space, 0..200, seed);
+    space.set_working_set(WORKING_SET.to_vec());
+    rig.commit(host, name, &space).await;
+    space.rest();
+    space
+}
+
+/// Wakes a machine, checks the pages that nothing rewrites, and says whether the wake was warm.
+async fn wakes_warm(space: &Space, seed: u64) -> bool {
+    let before = space.fetches();
+    space.prefetch().await.unwrap();
+    let bytes = read(space, &WORKING_SET).await;
+    assert!(bytes.chunks(PAGE_BYTES).zip(seed..).skip(50).all(|(it, seed)| it == page(seed)));
+    space.rest();
+    space.fetches() == before
+}
+
+fn pages(count: u64) -> u64 {
+    count * PAGE_BYTES as u64
+}
+
+#[test]
+fn whatever_is_done_to_the_directory_costs_one_cold_wake() {
+    let harms: [fn(&Path, &Path); 7] = [
+        |dir, _| fs::remove_dir_all(dir).unwrap(),
+        |_, file| fs::remove_file(file).unwrap(),
+        |_, file| fs::write(file, b"").unwrap(),
+        |_, file| fs::File::options().write(true).open(file).unwrap().set_len(100_000).unwrap(),
+        |_, file| fs::write(file, vec![0x5A; fs::read(file).unwrap().len()]).unwrap(),
+        |dir, file| {
+            fs::copy(file, dir.join("copy")).unwrap();
+            fs::rename(dir.join("copy"), file).unwrap();
+        },
+        |_, file| {
+            fs::remove_file(file).unwrap();
+            fs::create_dir_all(file.join("junk")).unwrap();
+        },
+    ];
+    run(async {
+        let (mut rig, scratch) = (Rig::new(), tempfile::tempdir().unwrap());
+        let dir = scratch.path().join("cache");
+        let host = rig.host_with(Cache::on_disk(&dir, 1 << 24).unwrap());
+        let space = sleeper(&mut rig, &host, "vole", 1).await;
+        for (at, harm) in harms.into_iter().enumerate() {
+            assert!(wakes_warm(&space, 1).await, "before harm {at}");
+            harm(&dir, &dir.join("chunks"));
+            assert!(!wakes_warm(&space, 1).await, "after harm {at}");
+        }
+        assert!(wakes_warm(&space, 1).await);
+    });
+}
+
+#[test]
+fn a_directory_that_cannot_be_made_is_only_slow_and_only_while_that_lasts() {
+    run(async {
+        let (mut rig, scratch) = (Rig::new(), tempfile::tempdir().unwrap());
+        let dir = scratch.path().join("cache");
+        let host = rig.host_with(Cache::on_disk(&dir, 1 << 24).unwrap());
+        fs::remove_dir_all(&dir).unwrap();
+        fs::write(&dir, b"in the way").unwrap();
+        let space = sleeper(&mut rig, &host, "vole", 1).await;
+        assert!(!wakes_warm(&space, 1).await && !wakes_warm(&space, 1).await);
+        fs::remove_file(&dir).unwrap();
+        assert!(!wakes_warm(&space, 1).await && wakes_warm(&space, 1).await);
+    });
+}
+
+#[test]
+fn a_full_disk_makes_a_smaller_cache() {
+    run(async {
+        let (mut rig, medium) = (Rig::new(), MemoryMedium::default());
+        let host = rig.host_with(Cache::in_memory(medium.clone(), 1 << 30));
+        for seed in [1000, 2000, 3000] {
+            sleeper(&mut rig, &host, &format!("old-{seed}"), seed).await;
+        }
+        medium.set_full(true);
+        let space = sleeper(&mut rig, &host, "vole", 1).await;
+        assert!(!wakes_warm(&space, 1).await && wakes_warm(&space, 1).await);
+    });
+}
+
+#[test]
+fn neither_a_scan_nor_rewriting_evicts_a_sleeping_machine() {
+    run(async {
+        let (mut rig, dir) = (Rig::new(), tempfile::tempdir().unwrap());
+        let host = rig.host_with(Cache::on_disk(dir.path(), pages(3000)).unwrap());
+        let (quiet, busy) = (
+            sleeper(&mut rig, &host, "quiet", 1).await,
+            sleeper(&mut rig, &host, "busy", 1000).await,
+        );
+        // Enough for merges of its map, which write most nodes again unchanged.
+        for round in 1..=6 {
+            fill(&quiet, 0..50, round << 40);
+            rig.commit(&host, "quiet", &quiet).await;
+            quiet.rest();
+            for turn in 1..=300 {
+                fill(&busy, 0..50, (round << 32) + (turn << 16));
+                rig.commit(&host, "busy", &busy).await;
+            }
+            assert!(wakes_warm(&quiet, 1).await, "round {round}");
+        }
+
+        let bulky = Space::open(&host, Manifest::default(), 1 << 16);
+        fill(&bulky, 0..20_000, 1 << 20);
+        rig.commit(&host, "bulky", &bulky).await;
+        assert!(wakes_warm(&quiet, 1).await && wakes_warm(&busy, 1000).await);
+        assert!(fs::metadata(dir.path().join("chunks")).unwrap().len() <= pages(3000));
+    });
+}
+
+#[test]
+fn a_cache_too_small_for_everyone_keeps_those_that_wake_often() {
+    run(async {
+        let mut rig = Rig::new();
+        let cache = Cache::in_memory(MemoryMedium::default(), pages(1400));
+        let host = rig.host_with(cache.clone());
+        let mut spaces = Vec::new();
+        for seed in (1..=20).map(|machine| machine * 1000) {
+            spaces.push((sleeper(&mut rig, &host, &format!("vole-{seed}"), seed).await, seed));
+        }
+        let ((popular, popular_seed), others) = spaces.split_first().unwrap();
+        wakes_warm(popular, *popular_seed).await;
+        for (space, seed) in others.iter().cycle().take(60) {
+            wakes_warm(space, *seed).await;
+            assert!(wakes_warm(popular, *popular_seed).await);
+            assert!(cache.used_bytes() <= pages(1400));
+        }
+    });
+}
+
+#[test]
+fn unsaved_pages_do_not_depend_on_the_cache() {
+    run(async {
+        let rig = Rig::new();
+        let host = rig.host_with(Cache::in_memory(MemoryMedium::default(), 0));
+        let space = Space::open(&host, Manifest::default(), 200);
+        fill(&space, 0..200, 1);
+        drop(rig.stage(&host, "vole", &[space.freeze()]).await.unwrap());
+        let mut out = buffer_for(&WORKING_SET);
+        assert!(space.read_cached(&WORKING_SET, &mut out));
+        assert!(out.chunks(PAGE_BYTES).zip(1..).all(|(it, seed)| it == page(seed)));
+    });
+}

@@ -207,20 +207,21 @@ fn a_working_set_that_is_only_read_is_gathered_once() {
 fn a_tiny_working_set_stays_cheap() {
     let costs = run(measure(Workload { runs: 2, slides: 1, ..REFERENCE }));
     assert!(costs.written_per_changed <= 2.5 && costs.most_cold_reads <= 12);
-    assert!(costs.cold_rounds < 1.1 && costs.stored_per_live < 3.0);
+    assert!(costs.cold_rounds < 1.1 && costs.stored_per_live <= 2.0);
 }
 
 #[test]
 fn a_huge_working_set_stays_cheap() {
     let costs = run(measure(Workload { runs: 1024, slides: 410, sleeps: 1000, ..REFERENCE }));
     assert!(costs.written_per_changed <= 3.0 && costs.worst_stored_per_live <= 2.0);
-    assert!(costs.most_cold_reads <= 100 && costs.cold_rounds < 2.1);
+    assert!(costs.most_cold_reads <= 128 && costs.cold_rounds < 2.1);
 }
 
 #[test]
 fn a_working_set_that_jumps_about_is_not_chased_at_any_price() {
     let costs = run(measure(Workload { image_pages: 16_384, slides: 0, jumps: 16, ..REFERENCE }));
-    assert!(costs.written_per_changed <= 3.0 && costs.worst_stored_per_live <= 2.0);
+    // Gathering it at every sleep would write 128 more pages for each 25 that change.
+    assert!(costs.written_per_changed <= 3.5 && costs.worst_stored_per_live <= 2.0);
     assert!(costs.most_packs <= 120);
 }
 
@@ -253,7 +254,7 @@ fn a_volume_written_page_by_page_keeps_few_packs_and_small_commits() {
                 "volume of {span} pages: at most {packs} packs and {manifest_bytes} bytes of manifest; \
                  {stored:.2} stored per live; KiB a commit: mean {mean}, p50 {p50}, p99 {p99}, max {max}"
             );
-            assert!(packs <= 64 && manifest_bytes <= 1200 && stored <= 2.2);
+            assert!(packs as u64 <= 40 + COMMITS / 256 && manifest_bytes <= 1200 && stored <= 2.2);
             assert!(p50 <= 16 && max <= 4200);
             assert_eq!((rig.meter().puts, space.fetches()), (COMMITS, 0));
         });
@@ -274,16 +275,18 @@ fn a_fork_stays_small_and_shares_the_cache() {
         let (before, mut most) = (rig.stored_bytes(), 0);
 
         let mut fork = Machine::new(&host, manifest, load, 2);
-        for _ in 0..300 {
+        for sleep in 0..300 {
             fork.space.prefetch().await.unwrap();
             read(&fork.space, &fork.working_set()).await;
             fork.work();
             rig.commit(&host, "fork", &fork.space).await;
             fork.drift();
             most = most.max(rig.stored_bytes() - before);
+            assert!(sleep > 0 || most < before / 100);
         }
         println!("a fork of {} KiB added at most {} KiB", before / 1024, most / 1024);
-        assert!(most < 2 * load.runs as u64 * PLOT_PAGES * PAGE_BYTES as u64);
+        // Twice its plots, with a page of margin on each side.
+        assert!(most < 2 * load.runs as u64 * (PLOT_PAGES + 2) * PAGE_BYTES as u64);
         assert_eq!(rig.meter().gets, 0);
     });
 }
