@@ -165,6 +165,7 @@ impl Fleet {
 
     async fn newcomer(&self) {
         let (leases, old) = (self.world.runs(), self.world.host(0));
+        self.time_page(&old).await;
         let host = self.world.start(leases.len());
         let (start, real_start) = (self.world.env.now(), real_time());
         self.world.take_traffic();
@@ -178,6 +179,15 @@ impl Fleet {
         self.world.kill(leases.len());
         old.gossip.retire(host.run.id);
         self.world.env.sleep(secs(3)).await;
+    }
+
+    /// Makes a newcomer's first call for rows on `source`.
+    async fn time_page(&self, source: &Host) {
+        // Version 1, a request for a page, and no versions yet.
+        let request = bytes::Bytes::from_static(&[1, 1, 0]);
+        let start = real_time();
+        let kilobytes = source.gossip.on_call(request).await.len() / 1000;
+        println!("building a page of {kilobytes} kB took {:.1?} real", real_time() - start);
     }
 
     async fn split(&mut self, side: usize) {

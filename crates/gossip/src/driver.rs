@@ -13,7 +13,7 @@ use roost_model::codec::Format;
 use roost_model::{Env, Instant, Network, Run, RunId, Service};
 use tokio::sync::Notify;
 
-use crate::message::{Fleet, Reply, Request, Seq};
+use crate::message::{Fleet, Id, Reply, Request, Seq, size_of};
 use crate::meters::Meters;
 use crate::protocol::Protocol;
 
@@ -23,6 +23,7 @@ const MAX_ASKED: usize = 24;
 /// How long it waits for an answer before it asks another host as well.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(60);
 const MAX_SOURCES: usize = 3;
+const PAGE_BYTES: usize = 64 << 10;
 const PAGE_TIME: Duration = Duration::from_secs(2);
 /// Enough for ten million rows.
 const MAX_PAGES: usize = 4096;
@@ -106,9 +107,12 @@ impl Driver {
         outcome
     }
 
-    pub fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {
+    pub async fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {
         let reply = match Request::decode(request) {
-            Ok(Request::Page(versions)) => self.read().page(&versions),
+            Ok(Request::Page(versions)) => {
+                let driver = self.clone();
+                self.env.offload(move || driver.page(&versions)).await
+            }
             Ok(Request::Join(newcomer)) => self.step(|protocol, now| {
                 protocol.on_members(vec![newcomer], now);
                 if protocol.caught_up { Reply::Fleet(protocol.fleet()) } else { Reply::Declined }
@@ -121,6 +125,27 @@ impl Driver {
         let reply = reply.encode();
         self.meters.sent_bytes.increment(reply.len() as u64);
         reply.into()
+    }
+
+    /// The next page for a host that has these versions. A page takes milliseconds to build, so the
+    /// lock, which requests take too, is held for a few dozen rows at a time.
+    fn page(&self, theirs: &[(Id, Seq)]) -> Reply {
+        let theirs: BTreeMap<RunId, Seq> = theirs.iter().map(|&(id, it)| (id.into(), it)).collect();
+        let authors: Vec<RunId> = self.read().replica.authors().collect();
+        let next_delta = |author, after| self.read().replica.deltas(author, after, Seq::MAX).next();
+        let (mut deltas, mut bytes) = (Vec::new(), 0);
+        for author in authors {
+            let mut after = theirs.get(&author).copied().unwrap_or(0);
+            while let Some(delta) = next_delta(author, after) {
+                after = delta.after + delta.span;
+                bytes += size_of(&delta);
+                deltas.push(delta);
+                if bytes >= PAGE_BYTES {
+                    return Reply::Page { deltas, more: true };
+                }
+            }
+        }
+        Reply::Page { deltas, more: false }
     }
 
     async fn call(&self, to: SocketAddr, request: Request, deadline: Instant) -> Option<Reply> {

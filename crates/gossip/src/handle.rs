@@ -53,7 +53,7 @@ impl Gossip {
 
     /// Answers another host's call for [`roost_model::Service::Gossip`].
     pub async fn on_call(&self, request: Bytes) -> Bytes {
-        self.0.on_call(&request)
+        self.0.on_call(&request).await
     }
 
     /// Calls on runs whose leases were found in the bucket. Those that were not known are dead

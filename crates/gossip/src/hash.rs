@@ -1,6 +1,6 @@
 //! Hashes that hosts compare with each other. They must never change: the tests pin their values.
 
-use roost_model::{Row, RunId, Settings};
+use roost_model::{MachineRow, Row, RunId, Settings, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How many parts a set is summed in, so that a difference costs only its part to repair.
@@ -30,8 +30,7 @@ pub fn toggle(sums: &mut Sums, run: RunId, detail: u64) {
     *sum = (u32::from_le_bytes(*sum) ^ pair(run.0, detail) as u32).to_le_bytes();
 }
 
-/// The hash of a machine's settings.
-pub fn settings(settings: &Settings) -> u64 {
+fn settings(settings: &Settings) -> u64 {
     let fields = [
         u64::from(settings.memory_mib) << 32 | u64::from(settings.disk_mib),
         settings.idle_timeout_ms,
@@ -41,10 +40,21 @@ pub fn settings(settings: &Settings) -> u64 {
     fields.into_iter().fold(text(settings.image.as_str()), pair)
 }
 
+/// The hash of what a row says.
+pub fn value(value: &Value) -> u64 {
+    match value {
+        Value::Gone => 0,
+        Value::Volume { size_mib } => pair(0, (*size_mib).into()),
+        Value::Machine(machine) => fold_machine(0, machine),
+    }
+}
+
 /// The hash of a machine's name, owner, epoch and settings; none for any other row.
 pub fn machine(row: &Row) -> Option<u64> {
-    let machine = row.machine()?;
+    row.machine().map(|machine| fold_machine(text(row.name().as_str()), machine))
+}
+
+fn fold_machine(start: u64, machine: &MachineRow) -> u64 {
     let owner = machine.owner.map_or(0, |owner| pair(1, owner.0));
-    let fields = [machine.epoch.0, owner, settings(&machine.settings)];
-    Some(fields.into_iter().fold(text(row.name().as_str()), pair))
+    [machine.epoch.0, owner, settings(&machine.settings)].into_iter().fold(start, pair)
 }

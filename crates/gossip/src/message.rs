@@ -62,8 +62,8 @@ pub enum Message {
     Versions(Vec<(Id, Seq)>),
     /// The same without the ids, for a host that follows the same authors: from the `first`.
     DenseVersions { authors: u64, first: u32, versions: Vec<Seq> },
-    /// Asks for what follows these versions.
-    Want(Vec<(Id, Seq)>),
+    /// Asks for stretches of authors' entries: after the first number, up to the second.
+    Want(Vec<(Id, Seq, Seq)>),
     /// What the sender still holds of some authors. The receiver answers where it differs.
     Audit(Vec<Holding>),
     /// Answers an audit.

@@ -12,7 +12,7 @@ use roost_model::{Instant, Name, Row, RunId};
 
 use super::Protocol;
 use crate::fates::Fact;
-use crate::message::{Delta, Message, PAYLOAD_BYTES, batches, size_of};
+use crate::message::{Delta, Message, PAYLOAD_BYTES, Seq, batches, size_of};
 use crate::replica::Pulse;
 use crate::{Status, Summary, hash};
 
@@ -187,7 +187,8 @@ impl Protocol {
         }
         self.outbox.next_entries = now + self.push_gap();
         let (groups, targets) = self.first_hop();
-        for deltas in batches(self.replica.deltas(self.me.id, pushed)).collect::<Vec<_>>() {
+        for deltas in batches(self.replica.deltas(self.me.id, pushed, Seq::MAX)).collect::<Vec<_>>()
+        {
             match groups {
                 None => self.send(&targets, Message::Deltas(deltas)),
                 Some(groups) => self.send(&targets, Message::Relay { groups, deltas }),

@@ -4,7 +4,6 @@
 //! peer answers with the members and facts that may be missing, with its versions, from which the
 //! host works out what to ask for, and with an audit. Every answer is bounded.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rand::RngExt;
@@ -12,7 +11,7 @@ use roost_model::{Instant, RunId};
 
 use super::Protocol;
 use crate::hash::{self, PARTS, Sums};
-use crate::message::{Digest, Id, Message, Reply, Seq, batches, size_of};
+use crate::message::{Digest, Id, Message, Seq, batches};
 
 /// How many datagrams answer one question.
 const MAX_ANSWERS: usize = 24;
@@ -20,8 +19,6 @@ const MAX_ANSWERS: usize = 24;
 const MAX_LISTS: usize = 8;
 /// A host that lacks more entries than this copies them by calls.
 const MAX_WANTED_ENTRIES: u64 = 1000;
-/// A page is built under the lock that requests take too: this size takes about a millisecond.
-const PAGE_BYTES: usize = 64 << 10;
 
 impl Protocol {
     pub(super) fn open_round(&mut self) {
@@ -53,7 +50,9 @@ impl Protocol {
                 self.on_versions(peer, theirs)
             }
             Message::Want(wants) => {
-                let deltas = wants.iter().flat_map(|&(id, at)| self.replica.deltas(id.into(), at));
+                let deltas = wants
+                    .iter()
+                    .flat_map(|&(id, after, last)| self.replica.deltas(id.into(), after, last));
                 batches(deltas).take(MAX_ANSWERS).map(Message::Deltas).collect()
             }
             Message::Audit(holdings) => {
@@ -116,10 +115,12 @@ impl Protocol {
         }
         let (mut wants, mut lacking) = (Vec::new(), 0u64);
         for (author, version) in theirs {
-            let ours = self.replica.version(author);
-            if version > ours && author != self.me.id && !self.fates.is_retired(author) {
-                wants.push((Id::from(author), ours));
-                lacking = lacking.saturating_add(version - ours);
+            if author == self.me.id || self.fates.is_retired(author) {
+                continue;
+            }
+            for (after, last) in self.replica.gaps(author, version) {
+                wants.push((Id::from(author), after, last));
+                lacking = lacking.saturating_add(last - after);
             }
         }
         if lacking > MAX_WANTED_ENTRIES {
@@ -131,21 +132,5 @@ impl Protocol {
 
     pub fn versions(&self) -> impl Iterator<Item = (Id, Seq)> {
         self.replica.versions().map(|(author, version)| (author.into(), version))
-    }
-
-    /// The next page for a host that has these versions.
-    pub fn page(&self, theirs: &[(Id, Seq)]) -> Reply {
-        let theirs: BTreeMap<RunId, Seq> = theirs.iter().map(|&(id, it)| (id.into(), it)).collect();
-        let (mut deltas, mut bytes) = (Vec::new(), 0);
-        for author in self.replica.authors() {
-            for delta in self.replica.deltas(author, theirs.get(&author).copied().unwrap_or(0)) {
-                bytes += size_of(&delta);
-                deltas.push(delta);
-                if bytes >= PAGE_BYTES {
-                    return Reply::Page { deltas, more: true };
-                }
-            }
-        }
-        Reply::Page { deltas, more: false }
     }
 }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Summary;
 
+/// How often a row has been written again, under the same stamp, by another author.
+pub type Claim = u16;
+
 /// One numbered item of an author's. Its version is that of the message that carries it. A host
 /// that cannot read an entry still hands it on, so new kinds may be added at the end.
 #[derive(Debug, Serialize, Deserialize)]
@@ -13,7 +16,7 @@ enum Encoded {
     Pulse(Pulse),
     Row {
         row: Row,
-        claim: u32,
+        claim: Claim,
     },
     /// Nearly every row is a machine that its author owns, so that has a short form.
     Owned {
@@ -41,11 +44,7 @@ pub struct Pulse {
 /// An entry that has been read.
 pub enum Entry {
     Pulse(Pulse),
-    /// `claim` counts how often the same stamp has been written again by another author.
-    Row {
-        row: Row,
-        claim: u32,
-    },
+    Row { row: Row, claim: Claim },
 }
 
 impl Entry {

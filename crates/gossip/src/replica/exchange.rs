@@ -40,13 +40,22 @@ impl Replica {
         })
     }
 
-    /// All that follows `after` of one author, in deltas that each fit a datagram.
-    pub fn deltas(&self, author: RunId, mut after: Seq) -> impl Iterator<Item = Delta> {
+    /// The stretches of one author's entries, up to `last`, that have not arrived here.
+    pub fn gaps(&self, author: RunId, last: Seq) -> Vec<(Seq, Seq)> {
+        match self.streams.get(&author) {
+            Some(stream) => stream.gaps(last).collect(),
+            None => Stream::default().gaps(last).collect(),
+        }
+    }
+
+    /// One author's entries in `after + 1 ..= until`, in deltas that each fit a datagram.
+    pub fn deltas(&self, author: RunId, mut after: Seq, until: Seq) -> impl Iterator<Item = Delta> {
         std::iter::from_fn(move || {
-            let stream = self.streams.get(&author).filter(|stream| stream.version > after)?;
+            let stream =
+                self.streams.get(&author).filter(|stream| stream.version.min(until) > after)?;
             let encode = |seq, item| self.encode(author, stream, seq, item);
             let (entries, last) =
-                stretch(stream, after, |seq, gap, item| Some((gap, encode(seq, item)?)));
+                stretch(stream, after, until, |seq, gap, item| Some((gap, encode(seq, item)?)));
             let delta = Delta { author: author.into(), after, span: last - after, entries };
             after = last;
             Some(delta)
@@ -111,7 +120,8 @@ impl Replica {
         let stream = stream.filter(|it| it.version == theirs.version && it.sum != theirs.sum);
         std::iter::from_fn(move || {
             let stream = stream.filter(|stream| stream.version > after)?;
-            let (gaps, last) = stretch(stream, after, |_, gap, it| it.is_audited().then_some(gap));
+            let (gaps, last) =
+                stretch(stream, after, Seq::MAX, |_, gap, it| it.is_audited().then_some(gap));
             let survivors = Survivors { author, after, span: last - after, gaps };
             after = last;
             Some(survivors)
@@ -138,10 +148,12 @@ impl Replica {
 fn stretch<T: serde::Serialize>(
     stream: &Stream,
     after: Seq,
+    until: Seq,
     describe: impl Fn(Seq, u64, Item) -> Option<T>,
 ) -> (Vec<T>, Seq) {
     let (mut described, mut bytes, mut previous) = (Vec::new(), HEADER_BYTES, after);
-    for (seq, item) in stream.between(after, stream.version) {
+    let until = until.min(stream.version);
+    for (seq, item) in stream.between(after, until) {
         let Some(next) = describe(seq, seq - previous, item) else { continue };
         bytes += size_of(&next);
         if bytes > PAYLOAD_BYTES && !described.is_empty() {
@@ -150,5 +162,5 @@ fn stretch<T: serde::Serialize>(
         described.push(next);
         previous = seq;
     }
-    (described, stream.version)
+    (described, until)
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use roost_model::{Instant, Kind, LogName, Name, Position, Row, RunId, Value};
 
+use self::entry::Claim;
 pub use self::entry::Pulse;
 use self::stream::{Item, Stream};
 use self::table::{Held, Table};
@@ -138,8 +139,8 @@ impl Replica {
             (Some(local), _) => {
                 row.stamp > local.row.stamp || (row.stamp == local.row.stamp && !queued)
             }
-            (None, Some(held)) if row.stamp == held.stamp => may_replace(held.author),
-            (None, Some(held)) => row.stamp > held.stamp,
+            (None, Some(held)) if row.stamp == held.stamp() => may_replace(held.author),
+            (None, Some(held)) => row.stamp > held.stamp(),
             (None, None) => true,
         };
         if is_news {
@@ -178,7 +179,7 @@ impl Replica {
             };
             local.unsent = false;
             let row = local.row.clone();
-            let same = self.table.get(&key).filter(|held| held.stamp == row.stamp);
+            let same = self.table.get(&key).filter(|held| held.stamp() == row.stamp);
             let claim = same.map_or(0, |held| held.claim.saturating_add(1));
             let seq = self.next_seq(me);
             self.merge(row, claim, me, seq, now);
@@ -200,9 +201,9 @@ impl Replica {
 
     /// Keeps whichever is the later of an author's row and the table's. The order is the same on
     /// every host and at every time, or two hosts could each drop the row that the other kept.
-    fn merge(&mut self, row: Row, claim: u32, author: RunId, seq: Seq, now: Instant) {
+    fn merge(&mut self, row: Row, claim: Claim, author: RunId, seq: Seq, now: Instant) {
         let (key, stamp, is_gone) = (row.key.clone(), row.stamp, row.value == Value::Gone);
-        let held = self.table.get(&key).map(|it| (it.stamp, it.claim, it.author, it.seq));
+        let held = self.table.get(&key).map(|it| (it.stamp(), it.claim, it.author, it.seq));
         if held >= Some((stamp, claim, author, seq)) {
             return;
         }
@@ -297,7 +298,7 @@ impl Replica {
             else {
                 break;
             };
-            if self.table.get(&key).is_some_and(|held| held.stamp == stamp && held.is_gone()) {
+            if self.table.get(&key).is_some_and(|held| held.stamp() == stamp && held.is_gone()) {
                 self.drop_row(&key);
             }
         }

@@ -90,11 +90,24 @@ impl Stream {
         }
     }
 
+    /// The stretches up to `last` that have not arrived, each as `after` to `last`.
+    pub fn gaps(&self, last: Seq) -> impl Iterator<Item = (Seq, Seq)> {
+        let arrived = self.ahead.iter().map(|(&after, &end)| (after, end)).chain([(last, last)]);
+        let gaps = arrived.scan(self.version, move |seen, (after, end)| {
+            Some((std::mem::replace(seen, end.max(*seen)), after.min(last)))
+        });
+        gaps.filter(|(after, last)| after < last)
+    }
+
     /// Notes that all of `after + 1 ..= last` has arrived.
     pub fn cover(&mut self, after: Seq, last: Seq) {
         if after > self.version {
-            if self.ahead.len() < MAX_AHEAD {
-                self.ahead.insert(after, last);
+            match self.ahead.range_mut(..=after).next_back() {
+                Some((_, end)) if *end >= after => *end = last.max(*end),
+                _ => _ = self.ahead.insert(after, last),
+            }
+            if self.ahead.len() > MAX_AHEAD {
+                self.ahead.pop_last();
             }
             return;
         }
@@ -102,5 +115,23 @@ impl Stream {
         while let Some(next) = self.ahead.first_entry().filter(|next| *next.key() <= self.version) {
             self.version = self.version.max(next.remove());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_version_waits_for_gaps_and_only_they_are_asked_for() {
+        let mut stream = Stream::default();
+        for (after, last) in [(0, 2), (4, 5), (5, 7), (9, 12)] {
+            stream.cover(after, last);
+        }
+        assert_eq!(stream.version, 2);
+        assert_eq!(stream.gaps(15).collect::<Vec<_>>(), [(2, 4), (7, 9), (12, 15)]);
+        assert_eq!(stream.gaps(8).collect::<Vec<_>>(), [(2, 4), (7, 8)]);
+        stream.cover(1, 4);
+        assert_eq!(stream.version, 7);
     }
 }

@@ -5,29 +5,27 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use roost_model::{Epoch, Kind, LogName, MachineRow, Name, Position, Row, RunId, Settings, Value};
+use roost_model::{Epoch, Kind, LogName, Name, Position, Row, RunId, Value};
 
+use super::entry::Claim;
 use crate::hash;
 use crate::message::Seq;
 
 /// Where a row is in the table. It is used again once the row is removed.
 pub type Index = u32;
 
-/// A row, and which entry of which author it came in.
+/// A row, and which entry of which author it came in, in 64 bytes.
 pub struct Held {
     name: Name,
     kind: Kind,
-    pub stamp: Position,
-    pub claim: u32,
+    generation: u32,
+    index: u64,
+    pub claim: Claim,
     pub author: RunId,
     pub seq: Seq,
-    body: Body,
-}
-
-enum Body {
-    Gone,
-    Machine { epoch: Epoch, owner: Option<RunId>, settings: Arc<Settings> },
-    Volume { size_mib: u32 },
+    epoch: Epoch,
+    /// With the epoch taken out, so that one host's machines that were made alike share it.
+    value: Arc<Value>,
 }
 
 impl Held {
@@ -35,19 +33,20 @@ impl Held {
         LogName { kind: self.kind, name: self.name.clone() }
     }
 
+    pub fn stamp(&self) -> Position {
+        Position { generation: self.generation, index: self.index }
+    }
+
     pub fn is_gone(&self) -> bool {
-        matches!(self.body, Body::Gone)
+        matches!(*self.value, Value::Gone)
     }
 
     pub fn row(&self) -> Row {
-        let value = match self.body {
-            Body::Gone => Value::Gone,
-            Body::Volume { size_mib } => Value::Volume { size_mib },
-            Body::Machine { epoch, owner, ref settings } => {
-                Value::Machine(MachineRow { epoch, owner, settings: Settings::clone(settings) })
-            }
-        };
-        Row { key: self.key(), stamp: self.stamp, value }
+        let mut value = Value::clone(&self.value);
+        if let Value::Machine(machine) = &mut value {
+            machine.epoch = self.epoch;
+        }
+        Row { key: self.key(), stamp: self.stamp(), value }
     }
 }
 
@@ -61,8 +60,8 @@ pub struct Table {
     by_hash: HashTable<(u32, Index)>,
     /// For listing, by kind. Gone rows are left out, so that a list never wades through them.
     by_name: [BTreeMap<Name, Index>; Kind::ALL.len()],
-    /// Machines made alike share their settings.
-    settings: HashTable<Arc<Settings>>,
+    /// Every value that a row has.
+    values: HashTable<Arc<Value>>,
 }
 
 impl Table {
@@ -99,20 +98,27 @@ impl Table {
     }
 
     /// Adds a row whose key is not in the table.
-    pub fn insert(&mut self, row: Row, claim: u32, author: RunId, seq: Seq) -> Index {
-        let Row { key: LogName { kind, name }, stamp, value } = row;
-        let body = match value {
-            Value::Gone => Body::Gone,
-            Value::Volume { size_mib } => Body::Volume { size_mib },
-            Value::Machine(MachineRow { epoch, owner, settings }) => {
-                Body::Machine { epoch, owner, settings: self.share(settings) }
-            }
+    pub fn insert(&mut self, row: Row, claim: Claim, author: RunId, seq: Seq) -> Index {
+        let Row { key: LogName { kind, name }, stamp, mut value } = row;
+        let epoch = match &mut value {
+            Value::Machine(machine) => std::mem::take(&mut machine.epoch),
+            _ => Epoch::default(),
+        };
+        let held = Held {
+            name,
+            kind,
+            generation: stamp.generation,
+            index: stamp.index,
+            claim,
+            author,
+            seq,
+            epoch,
+            value: self.share(value),
         };
         let index = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
             (self.slots.len() - 1) as Index
         });
-        let held = Held { name, kind, stamp, claim, author, seq, body };
         if !held.is_gone() {
             self.by_name[kind as usize].insert(held.name.clone(), index);
         }
@@ -128,20 +134,19 @@ impl Table {
         self.by_name[key.kind as usize].remove(&key.name);
         self.free.push(index);
         let held = self.slots[index as usize].take()?;
-        if let Body::Machine { settings, .. } = &held.body
-            && Arc::strong_count(settings) == 2
+        if Arc::strong_count(&held.value) == 2
             && let Ok(last) =
-                self.settings.find_entry(hash::settings(settings), |it| Arc::ptr_eq(it, settings))
+                self.values.find_entry(hash::value(&held.value), |it| Arc::ptr_eq(it, &held.value))
         {
             last.remove();
         }
         Some(held)
     }
 
-    fn share(&mut self, settings: Settings) -> Arc<Settings> {
-        let hash = hash::settings(&settings);
-        let shared = self.settings.entry(hash, |it| **it == settings, |it| hash::settings(it));
-        shared.or_insert_with(|| Arc::new(settings)).get().clone()
+    fn share(&mut self, value: Value) -> Arc<Value> {
+        let shared =
+            self.values.entry(hash::value(&value), |it| **it == value, |it| hash::value(it));
+        shared.or_insert_with(|| Arc::new(value)).get().clone()
     }
 }
 

@@ -51,6 +51,8 @@ async fn a_row_that_nobody_had_seen_does_not_outlast_the_gone_row() {
     world.heal();
     stays_deleted(&world, 1..5).await;
     assert!(world.agree_on(0));
+    // The row could have been slower in coming.
+    assert!(world.all(|gossip| gossip.get(&key(1)) == Some(gone(1, 2))));
     let is_forgotten = || world.all(|gossip| gossip.stats().rows == 0);
     world.until(secs(4 * 3600), "the Gone row expires", is_forgotten).await;
 }
