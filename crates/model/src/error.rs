@@ -86,3 +86,10 @@ impl Code {
         Error { code: self, message: message.to_string() }
     }
 }
+
+impl Error {
+    /// The same error, for a request of which an earlier attempt may have had effect.
+    pub fn after_possible_effect(self) -> Self {
+        if self.code.status() < 503 { self } else { Self { code: Code::Interrupted, ..self } }
+    }
+}

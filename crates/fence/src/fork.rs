@@ -1,0 +1,94 @@
+//! How a fork keeps its parent's packs from being collected.
+//!
+//! The parent commits a [`Share`] through its own fence: a list of packs that it will not delete.
+//! Each fork then writes a *pin*, an empty object under that share. Neither side locks the other:
+//!
+//! - a fork writes its pin, *then* checks that the share is still open, and only then is born;
+//! - the parent closes the share, *then* lists the pins, and drops the share if there are none.
+//!
+//! Whichever way the two race, one of them sees the other. Pins are separate objects so that the
+//! parent's record, written at every sleep, does not grow with its number of forks.
+
+use std::collections::BTreeSet;
+
+use roost_model::{LogName, Name, Position};
+use roost_store::{Class, Condition};
+
+use crate::index::Marker;
+use crate::record::{Birth, Origin, Share, Snapshot};
+use crate::{Fence, FenceError};
+
+/// An open share, made by the entry at `id`, of a snapshot of what had its `birth` in `log`.
+pub fn share_of(snapshot: &Snapshot, birth: Birth, log: &LogName, id: Position) -> Share {
+    let packs: BTreeSet<_> = snapshot.packs().collect();
+    let (own, inherited): (Vec<_>, Vec<_>) = packs.iter().partition(|pack| birth.owns(log, pack));
+    let packs = own.iter().map(|pack| (pack.position, pack.side)).collect();
+    Share { id, open: true, packs, inherits: !inherited.is_empty() }
+}
+
+fn pins_prefix(parent: &Name, share: Position) -> String {
+    format!("forks/{parent}/{share}/")
+}
+
+/// The key of the pin that `child` holds on its `origin`.
+pub fn pin_key(origin: &Origin, child: &Name, birth: Birth) -> String {
+    let prefix = pins_prefix(&origin.parent, origin.share);
+    format!("{prefix}{child}.{}.{:016x}", birth.position, birth.nonce)
+}
+
+fn parse_pin(key: &str) -> Option<(Name, Birth)> {
+    let mut parts = key.rsplit('/').next()?.split('.');
+    let child = parts.next()?.parse().ok()?;
+    let position = Position::parse(parts.next()?)?;
+    Some((child, Birth { position, nonce: u64::from_str_radix(parts.next()?, 16).ok()? }))
+}
+
+impl Fence {
+    /// Pins `origin` for a `child` that is about to be born. False if the share has closed.
+    pub async fn pin(
+        &self,
+        origin: &Origin,
+        child: &Name,
+        birth: Birth,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        self.bucket.put(&pin_key(origin, child, birth), Vec::new(), Condition::None, class).await?;
+        let parent = self.log(LogName::machine(&origin.parent)).tail(class).await?;
+        let shares = parent.as_ref().and_then(|tail| tail.record.machine()).map(|m| &m.shares);
+        Ok(shares.into_iter().flatten().any(|share| share.id == origin.share && share.open))
+    }
+
+    /// Removes the pin of a `child` that will never read an ancestor's pack again.
+    pub async fn unpin(
+        &self,
+        origin: &Origin,
+        child: &Name,
+        birth: Birth,
+    ) -> Result<(), FenceError> {
+        Ok(self.bucket.delete(&[pin_key(origin, child, birth)], Class::Background).await?)
+    }
+
+    /// Whether any fork holds, or may come to hold, a pin on a share of `parent`.
+    ///
+    /// Removes the pins of forks that lost their position. One that was born removes its own, and
+    /// one still pending is left for the reader of the index to forestall.
+    pub async fn is_pinned(&self, parent: &Name, share: Position) -> Result<bool, FenceError> {
+        let class = Class::Background;
+        let page = self.bucket.list(&pins_prefix(parent, share), None, class).await?;
+        for pin in page.objects {
+            let Some((child, birth)) = parse_pin(&pin.key) else { return Ok(true) };
+            let log = self.log(LogName::machine(&child));
+            match log.read(birth.position, class).await? {
+                Some(record) if record.birth() == Some(birth) => return Ok(true),
+                Some(_) => self.bucket.delete(&[pin.key], class).await?,
+                None => {
+                    // Its creator may have died before writing the marker.
+                    self.mark(&Marker { log: log.name().clone(), position: birth.position }, class)
+                        .await?;
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(page.more)
+    }
+}

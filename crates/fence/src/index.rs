@@ -1,0 +1,122 @@
+//! The index of births, and what became of each.
+//!
+//! A marker is written before every birth and removed only when nothing but sealed entries is left
+//! of that life. So listing the index finds every machine and volume, whether or not a replica has
+//! heard of it, and every grave that still has something to collect.
+
+use roost_model::{Epoch, Kind, LogName, Position};
+use roost_store::{Class, Condition};
+
+use crate::log::{Fenced, Tail};
+use crate::record::{Birth, Grave, Record, State};
+use crate::{Fence, FenceError};
+
+/// Says that something was, or is about to be, born at a position of a log.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Marker {
+    /// The log.
+    pub log: LogName,
+    /// Where the birth goes.
+    pub position: Position,
+}
+
+/// A 256th of the index, so that hosts can divide the reading of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shard(pub u8);
+
+impl Shard {
+    /// What the keys of its markers start with.
+    pub fn prefix(self) -> String {
+        format!("index/{:x}/{:x}/", self.0 >> 4, self.0 & 15)
+    }
+}
+
+impl Marker {
+    /// The shard that has every marker of this name.
+    pub fn shard(&self) -> Shard {
+        Shard(blake3::hash(self.log.name.as_str().as_bytes()).as_bytes()[0])
+    }
+
+    /// Its key.
+    pub fn key(&self) -> String {
+        let LogName { kind, name } = &self.log;
+        format!("{}{}.{name}.{}", self.shard().prefix(), kind.as_str(), self.position)
+    }
+
+    fn parse(key: &str) -> Option<Self> {
+        let mut parts = key.rsplit('/').next()?.split('.');
+        let word = parts.next()?;
+        let kind = Kind::ALL.into_iter().find(|kind| kind.as_str() == word)?;
+        let log = LogName { kind, name: parts.next()?.parse().ok()? };
+        Some(Self { log, position: Position::parse(parts.next()?)? })
+    }
+}
+
+/// What became of a birth.
+#[derive(Debug)]
+pub enum Fate {
+    /// It has not landed, but still could.
+    Pending,
+    /// It landed, and this is the log's tail.
+    Alive(Tail),
+    /// It was deleted, or lost its position for good. This is the log's tail.
+    Over(Tail),
+}
+
+impl Fence {
+    /// Writes the marker that must exist before a birth is attempted.
+    pub async fn mark(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
+        self.bucket.put(&marker.key(), Vec::new(), Condition::None, class).await?;
+        Ok(())
+    }
+
+    /// The markers of one shard, or of all.
+    pub async fn markers(
+        &self,
+        shard: Option<Shard>,
+        class: Class,
+    ) -> Result<Vec<Marker>, FenceError> {
+        let prefix = shard.map_or_else(|| "index/".to_owned(), Shard::prefix);
+        let listed = self.bucket.list_all(&prefix, class).await?;
+        Ok(listed.iter().filter_map(|object| Marker::parse(&object.key)).collect())
+    }
+
+    /// What became of whichever birth was attempted at `marker`.
+    pub async fn fate(&self, marker: &Marker, class: Class) -> Result<Fate, FenceError> {
+        Ok(match self.log(marker.log.clone()).tail(class).await? {
+            Some(tail) if tail.record.birth().is_some_and(|b| b.position == marker.position) => {
+                Fate::Alive(tail)
+            }
+            Some(tail) if tail.record.position >= marker.position => Fate::Over(tail),
+            _ => Fate::Pending,
+        })
+    }
+
+    /// What became of one particular `birth` in `log`.
+    pub async fn fate_of(
+        &self,
+        log: LogName,
+        birth: Birth,
+        class: Class,
+    ) -> Result<Fate, FenceError> {
+        Ok(match self.fate(&Marker { log, position: birth.position }, class).await? {
+            Fate::Alive(tail) if tail.record.birth() != Some(birth) => Fate::Over(tail),
+            fate => fate,
+        })
+    }
+
+    /// Makes sure that a birth at `marker` is no longer pending, by putting a grave in its place
+    /// unless it has landed meanwhile. A creator that was only slow tries the next position.
+    pub async fn forestall(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
+        let log = self.log(marker.log.clone());
+        let last = log.tail(class).await?.map(|tail| tail.record);
+        let vacant = last.as_ref().is_none_or(|record| record.birth().is_none());
+        if vacant && last.as_ref().map(Record::next).unwrap_or_default() == marker.position {
+            let epoch = last.as_ref().map_or(Epoch::default(), |record| record.epoch);
+            let grave = State::Grave(Grave::default());
+            // Whoever wins, the position is settled.
+            let (Ok(_) | Err(Fenced)) = log.claim(last.as_ref(), epoch, grave, class).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! The bucket's side of ownership. Gossip says where to look and hashing says who should try; the
+//! code here lets the bucket say who won.
+//!
+//! | key | what | module |
+//! | --- | --- | --- |
+//! | `leases/<run>` | one run of one host; stops stale *answers* | [`lease`], [`watch`] |
+//! | `<kind>s/<name>/<position>` | an entry of a numbered log; stops stale *writes* | [`log`] |
+//! | `index/<x>/<y>/<kind>.<name>.<position>` | something was, or is being, born there | [`index`] |
+//! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
+//!
+//! [`collect`] removes what none of them needs any longer.
+
+pub mod collect;
+mod entry;
+pub mod fork;
+pub mod index;
+pub mod lease;
+pub mod log;
+pub mod record;
+pub mod watch;
+
+use std::time::Duration;
+
+use roost_model::codec::DecodeError;
+use roost_model::{Code, Env};
+use roost_store::{Bucket, StoreError};
+
+/// A host's handle on the leases and logs in the bucket.
+#[derive(Clone)]
+pub struct Fence {
+    env: Env,
+    bucket: Bucket,
+}
+
+impl Fence {
+    /// The leases and logs in `bucket`.
+    pub fn new(env: Env, bucket: Bucket) -> Self {
+        Self { env, bucket }
+    }
+
+    /// Waits before trying the bucket again, for longer after more `failures`.
+    async fn back_off(&self, failures: u32) {
+        let pause = Duration::from_millis(20 << failures.min(4));
+        self.env.sleep(self.env.jitter(pause)).await;
+    }
+}
+
+/// Why the bucket could not say what was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FenceError {
+    /// The call failed, and may be tried again.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The object is damaged or from another version of Roost. Nothing is done on a guess.
+    #[error("{key} cannot be read: {cause}")]
+    Unreadable {
+        /// The object.
+        key: String,
+        /// What is wrong with it.
+        cause: DecodeError,
+    },
+}
+
+impl From<FenceError> for roost_model::Error {
+    fn from(error: FenceError) -> Self {
+        match error {
+            FenceError::Store(StoreError::Busy) => Code::Overloaded.because(error),
+            _ => Code::Unavailable.because(error),
+        }
+    }
+}

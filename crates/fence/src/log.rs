@@ -1,0 +1,239 @@
+//! The fence: a numbered log for each name, written with `If-None-Match`.
+//!
+//! After any entry there is exactly one position at which the log can go on. The owner's next
+//! commit and a taker's claim both try to create that object, and the bucket lets one of them.
+//!
+//! Old entries get deleted, which frees their positions again. Two rules keep a writer that was
+//! paused from creating one of those and believing that it won:
+//!
+//! 1. An entry that changes the writer is never deleted. It sits exactly where the old writer's
+//!    next commit would go, and so refuses that commit for ever.
+//! 2. A taker, who may have aimed at an ordinary entry's position, confirms afterwards that what it
+//!    created is the end of the log. So does whoever reads such a claim.
+
+use bytes::Bytes;
+use roost_chunks::PackId;
+use roost_model::codec::{DecodeError, Format};
+use roost_model::{Epoch, LogName, Position, Safeguard};
+use roost_store::{Class, Condition, Part, StoreError};
+
+use crate::entry::{self, Suffix};
+use crate::record::{Record, State};
+use crate::{Fence, FenceError};
+
+/// Holds a usual record whole, and stops short of the pages before it.
+const FIRST_READ_BYTES: u64 = 2048;
+
+/// How often to look for the tail again when its writer has moved on and deleted it meanwhile.
+const TAIL_ATTEMPTS: usize = 4;
+
+/// One name's log.
+#[derive(Clone)]
+pub struct Log {
+    fence: Fence,
+    name: LogName,
+}
+
+/// The last entry of a log.
+#[derive(Clone, Debug)]
+pub struct Tail {
+    /// What it says.
+    pub record: Record,
+    /// Every object that the log had when it was read.
+    pub objects: Vec<PackId>,
+}
+
+/// Someone else has the log now.
+///
+/// The entry that got this answer did not land, or else it landed and was then superseded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("another host has taken over")]
+pub struct Fenced;
+
+impl Fence {
+    /// The log of `name`.
+    pub fn log(&self, name: LogName) -> Log {
+        Log { fence: self.clone(), name }
+    }
+}
+
+impl Log {
+    /// Whose log it is.
+    pub fn name(&self) -> &LogName {
+        &self.name
+    }
+
+    /// The entry at `position`, as the pack that it also is.
+    pub fn entry(&self, position: Position) -> PackId {
+        PackId { log: self.name.clone(), position, side: None }
+    }
+
+    /// Every entry and side pack, in order.
+    pub async fn objects(&self, class: Class) -> Result<Vec<PackId>, FenceError> {
+        let listed = self.fence.bucket.list_all(&self.name.prefix(), class).await?;
+        Ok(listed.iter().filter_map(|object| PackId::parse(&object.key)).collect())
+    }
+
+    /// The last entry as of some moment during the call, unless the log is empty.
+    ///
+    /// An entry is deleted only once a later one exists, so an ascending listing cannot miss both.
+    pub async fn tail(&self, class: Class) -> Result<Option<Tail>, FenceError> {
+        for _ in 0..TAIL_ATTEMPTS {
+            let objects = self.objects(class).await?;
+            let Some(last) = last_entry(&objects) else { return Ok(None) };
+            let Some(record) = self.read(last, class).await? else { continue };
+            // Since the listing, that entry may have been collected and its position taken by a
+            // paused taker's doomed claim. Nothing may be built on one of those.
+            let is_doubtful = record.seals && last != Position::default();
+            if !is_doubtful || last_entry(&self.objects(class).await?) == Some(last) {
+                return Ok(Some(Tail { record, objects }));
+            }
+        }
+        Err(StoreError::Busy.into())
+    }
+
+    /// The record at `position`, if there is one.
+    pub async fn read(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<Option<Record>, FenceError> {
+        let key = self.entry(position).key();
+        let mut wanted = FIRST_READ_BYTES;
+        let cause = loop {
+            let object = match self.fence.bucket.get(&key, Part::Suffix(wanted), class).await {
+                Err(StoreError::NotFound) => return Ok(None),
+                object => object?,
+            };
+            match entry::parse(&object.bytes) {
+                Ok(Suffix::Record(record)) if record.position == position => {
+                    return Ok(Some(record));
+                }
+                Ok(Suffix::Needs(more)) if more > wanted && more <= object.size => wanted = more,
+                Ok(_) => break DecodeError::Malformed(Record::NAME),
+                Err(cause) => break cause,
+            }
+        };
+        Err(FenceError::Unreadable { key, cause })
+    }
+
+    /// Becomes the log's writer by sealing it after `last`, the record that was read as its tail.
+    ///
+    /// The caller must know that any earlier writer has stopped answering. Like every write here,
+    /// this returns only once the outcome is certain, however long the bucket is away.
+    pub async fn claim(
+        &self,
+        last: Option<&Record>,
+        epoch: Epoch,
+        state: State,
+        class: Class,
+    ) -> Result<Writer, Fenced> {
+        let position = last.map(Record::next).unwrap_or_default();
+        let nonce = self.fence.env.random();
+        let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
+        self.create(Vec::new(), &record, class).await?;
+        // Where the log had no writer, only a seal can have come next, and none is ever deleted.
+        if last.is_some_and(Record::has_writer) {
+            self.confirm_is_last(position, class).await?;
+        }
+        Ok(Writer { log: self.clone(), last: record })
+    }
+
+    /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
+    async fn create(&self, pack: Vec<Bytes>, record: &Record, class: Class) -> Result<(), Fenced> {
+        let key = self.entry(record.position).key();
+        let mut body = pack;
+        body.push(entry::trailer(record));
+        let fenced = self.fence.env.upholds(Safeguard::Fence);
+        let condition = if fenced { Condition::Absent } else { Condition::None };
+        let mut failures = 0;
+        loop {
+            let error =
+                match self.fence.bucket.put(&key, body.clone(), condition.clone(), class).await {
+                    Ok(_) => return Ok(()),
+                    Err(StoreError::Refused) => match self.read(record.position, class).await {
+                        Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
+                        Ok(_) | Err(FenceError::Unreadable { .. }) => {
+                            metrics::counter!("roost_fence_refused_total").increment(1);
+                            return Err(Fenced);
+                        }
+                        Err(FenceError::Store(error)) => error,
+                    },
+                    Err(error) => error,
+                };
+            tracing::debug!(key, %error, failures, "writing a log entry again");
+            self.fence.back_off(failures).await;
+            failures += 1;
+        }
+    }
+
+    async fn confirm_is_last(&self, position: Position, class: Class) -> Result<(), Fenced> {
+        let mut failures = 0;
+        while self.fence.env.upholds(Safeguard::Fence) {
+            match self.objects(class).await {
+                Ok(objects) if last_entry(&objects) == Some(position) => break,
+                Ok(_) => return Err(Fenced),
+                Err(_) => self.fence.back_off(failures).await,
+            }
+            failures += 1;
+        }
+        Ok(())
+    }
+}
+
+fn last_entry(objects: &[PackId]) -> Option<Position> {
+    objects.iter().filter(|object| object.side.is_none()).map(|entry| entry.position).max()
+}
+
+/// The right to append to a log, until someone claims it.
+pub struct Writer {
+    log: Log,
+    last: Record,
+}
+
+impl Writer {
+    /// The log.
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// The last entry that this writer committed.
+    pub fn last(&self) -> &Record {
+        &self.last
+    }
+
+    /// Commits `state`, and the `pack` that it refers to, in one write at `self.last().next()`.
+    ///
+    /// Returns the objects that were needed before and never will be again.
+    pub async fn append(
+        &mut self,
+        pack: Vec<Bytes>,
+        epoch: Epoch,
+        state: State,
+        class: Class,
+    ) -> Result<Vec<PackId>, Fenced> {
+        let position = self.last.next();
+        let stamp = if epoch == self.last.epoch { self.last.stamp } else { position };
+        let nonce = self.log.fence.env.random();
+        let record = Record { position, nonce, seals: false, stamp, epoch, state };
+        self.log.create(pack, &record, class).await?;
+        let before = std::mem::replace(&mut self.last, record);
+
+        let name = &self.log.name;
+        let mut dropped = before.packs(name);
+        dropped.extend((!before.seals).then(|| self.log.entry(before.position)));
+        let kept = self.last.packs(name);
+        let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
+        Ok(dropped.into_iter().filter(|pack| owns(pack) && !kept.contains(pack)).collect())
+    }
+
+    /// Gives the log up, leaving `state`, which has no writer, as its last word.
+    pub async fn resign(self, state: State, class: Class) -> Result<Record, Fenced> {
+        let position = self.last.next();
+        let nonce = self.log.fence.env.random();
+        let epoch = self.last.epoch;
+        let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
+        self.log.create(Vec::new(), &record, class).await?;
+        Ok(record)
+    }
+}

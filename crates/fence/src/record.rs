@@ -1,0 +1,316 @@
+//! What a log entry says. Each record is whole: the last entry of a log is all that a reader needs.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use roost_chunks::{Manifest, PackId};
+use roost_model::codec::Format;
+use roost_model::{
+    Epoch, HostName, LogName, MachineRow, Name, Position, Row, Run, Settings, Value,
+};
+use serde::{Deserialize, Serialize};
+
+/// One entry of a log, without the chunks that it carries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Where it is.
+    pub position: Position,
+    /// Lets a writer tell its own entry from a rival's, after a write with no clear answer.
+    pub nonce: u64,
+    /// Whether the writer changed with this entry. Such an entry ends its generation, carries no
+    /// chunks, and is never deleted.
+    pub seals: bool,
+    /// The last entry that changed what the replica shows.
+    pub stamp: Position,
+    /// The epoch of the machine, or of the machine that holds the volume.
+    pub epoch: Epoch,
+    /// What is there.
+    pub state: State,
+}
+
+impl Format for Record {
+    const NAME: &'static str = "a log entry";
+    const VERSION: u8 = 1;
+}
+
+/// What a log holds as of one entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum State {
+    /// Nothing, any more.
+    Grave(Grave),
+    /// A machine.
+    Machine(Box<Machine>),
+    /// A volume.
+    Volume(Box<Volume>),
+}
+
+/// Tells one life of a name from the others, and from rivals that tried for the same position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    /// The entry that claims the name.
+    pub position: Position,
+    /// Chosen by the creator, before anything that refers to the birth is written.
+    pub nonce: u64,
+}
+
+/// A machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Which life of the name this is.
+    pub birth: Birth,
+    /// How it was asked for and answered.
+    pub receipt: Receipt,
+    /// The only run that may append to the log while its lease lasts; none between two owners.
+    pub owner: Option<Run>,
+    /// What it was created with.
+    pub settings: Settings,
+    /// What it goes back to if its guest is lost.
+    pub saved: Snapshot,
+    /// Oldest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// What its forks may still read.
+    pub shares: Vec<Share>,
+    /// The share that it was forked from, while it may still read those packs.
+    pub origin: Option<Origin>,
+}
+
+/// Enough to give a repeated create its first answer again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The request.
+    pub request: RequestId,
+    /// The first epoch.
+    pub epoch: Epoch,
+    /// The first owner.
+    pub host: HostName,
+}
+
+/// Equal for two requests only if one repeats the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId(pub [u8; 16]);
+
+/// A machine's memory and root disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Its memory. A running guest pages from this even after `resume` has been withdrawn.
+    pub memory: Manifest,
+    /// Its device state, if that is large.
+    pub devices: Manifest,
+    /// Its root disk.
+    pub disk: Manifest,
+    /// Present while `disk` is the very disk that `memory` was saved with.
+    pub resume: Option<Resume>,
+}
+
+/// The terms on which a snapshot's memory may be resumed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    /// What the driver needs besides memory.
+    pub devices: DeviceState,
+    /// The [`Volume::writes`] that the memory was saved with; 0 without a volume.
+    pub volume_writes: u64,
+}
+
+/// Where a guest's device state is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceState {
+    /// Here: it is too small to be worth a page.
+    Inline(Bytes),
+    /// In [`Snapshot::devices`].
+    Paged {
+        /// Its length.
+        bytes: u32,
+    },
+}
+
+/// A snapshot that is kept until it is deleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Its name in the API.
+    pub id: String,
+    /// When it was made, by the owner's wall clock.
+    pub created_unix_ms: u64,
+    /// What it holds.
+    pub snapshot: Snapshot,
+}
+
+/// Packs that are kept for forks. See [`crate::fork`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The entry that made it.
+    pub id: Position,
+    /// Whether new forks may still be made from it. A closed share never opens again.
+    pub open: bool,
+    /// The packs in this machine's own log: position and side tag.
+    pub packs: Vec<(Position, Option<u64>)>,
+    /// Whether it needs packs from the machine's [`Origin`] too.
+    pub inherits: bool,
+}
+
+/// The share that a fork came from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The parent's name.
+    pub parent: Name,
+    /// Which life of that name.
+    pub parent_birth: Position,
+    /// The [`Share::id`].
+    pub share: Position,
+}
+
+/// A volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Volume {
+    /// Which life of the name this is.
+    pub birth: Birth,
+    /// The request that made it.
+    pub request: RequestId,
+    /// Its size.
+    pub size_mib: u32,
+    /// The machine that it was last reserved for. It is attached only while that machine lives.
+    pub holder: Option<Holder>,
+    /// Its contents.
+    pub data: Manifest,
+    /// How many writes `data` includes. It never goes back, so it tells one state from all others.
+    pub writes: u64,
+}
+
+/// The machine that a volume is reserved for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Its name.
+    pub machine: Name,
+    /// Which life of that name.
+    pub birth: Birth,
+}
+
+/// A tombstone: of something deleted, or put where a birth might otherwise still land.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grave {
+    /// What was deleted.
+    pub birth: Option<Birth>,
+    /// Its shares, which count as closed.
+    pub shares: Vec<Share>,
+    /// Where it was forked from.
+    pub origin: Option<Origin>,
+}
+
+impl Record {
+    /// The one position at which the log can go on, whoever writes it.
+    pub fn next(&self) -> Position {
+        let Position { generation, index } = self.position;
+        if self.seals {
+            Position { generation: generation + 1, index: 0 }
+        } else {
+            Position { generation, index: index + 1 }
+        }
+    }
+
+    /// The machine, if one lives here.
+    pub fn machine(&self) -> Option<&Machine> {
+        match &self.state {
+            State::Machine(machine) => Some(machine),
+            _ => None,
+        }
+    }
+
+    /// The volume, if one lives here.
+    pub fn volume(&self) -> Option<&Volume> {
+        match &self.state {
+            State::Volume(volume) => Some(volume),
+            _ => None,
+        }
+    }
+
+    /// The birth of what lives here.
+    pub fn birth(&self) -> Option<Birth> {
+        match &self.state {
+            State::Grave(_) => None,
+            State::Machine(machine) => Some(machine.birth),
+            State::Volume(volume) => Some(volume.birth),
+        }
+    }
+
+    /// Whether someone may be appending ordinary entries after this one.
+    pub(crate) fn has_writer(&self) -> bool {
+        match &self.state {
+            State::Grave(_) => false,
+            State::Machine(machine) => machine.owner.is_some(),
+            State::Volume(volume) => volume.holder.is_some(),
+        }
+    }
+
+    /// Every pack that the record refers to, in `log` or elsewhere.
+    pub fn packs(&self, log: &LogName) -> BTreeSet<PackId> {
+        match &self.state {
+            State::Grave(grave) => grave.shares.iter().flat_map(|share| share.packs(log)).collect(),
+            State::Machine(machine) => (machine.snapshots().flat_map(Snapshot::packs))
+                .chain(machine.shares.iter().flat_map(|share| share.packs(log)))
+                .collect(),
+            State::Volume(volume) => volume.data.packs().collect(),
+        }
+    }
+
+    /// What the replica should show.
+    pub fn row(&self, log: &LogName) -> Row {
+        let value = match &self.state {
+            State::Grave(_) => Value::Gone,
+            State::Machine(machine) => Value::Machine(MachineRow {
+                epoch: self.epoch,
+                owner: machine.owner.as_ref().map(|run| run.id),
+                settings: machine.settings.clone(),
+            }),
+            State::Volume(volume) => Value::Volume { size_mib: volume.size_mib },
+        };
+        Row { key: log.clone(), stamp: self.stamp, value }
+    }
+}
+
+impl Birth {
+    /// Whether `pack` was written in this life of `log`, as opposed to by an ancestor.
+    pub fn owns(&self, log: &LogName, pack: &PackId) -> bool {
+        pack.log == *log && pack.position > self.position
+    }
+}
+
+impl Machine {
+    /// The saved state and every checkpoint.
+    pub fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        std::iter::once(&self.saved).chain(self.checkpoints.iter().map(|kept| &kept.snapshot))
+    }
+
+    /// Whether it, or a fork of it, may still read an ancestor's packs. Once false, always false.
+    pub fn inherits(&self, log: &LogName) -> bool {
+        self.shares.iter().any(|share| share.inherits)
+            || self.snapshots().flat_map(Snapshot::packs).any(|pack| !self.birth.owns(log, &pack))
+    }
+
+    /// Its tombstone.
+    pub fn grave(&self) -> Grave {
+        Grave { birth: Some(self.birth), shares: self.shares.clone(), origin: self.origin.clone() }
+    }
+}
+
+impl Snapshot {
+    /// Every pack needed to read it.
+    pub fn packs(&self) -> impl Iterator<Item = PackId> {
+        self.memory.packs().chain(self.devices.packs()).chain(self.disk.packs())
+    }
+
+    /// As much of it as a new guest could use.
+    pub fn usable(&self) -> Self {
+        if self.resume.is_some() { self.clone() } else { self.without_memory() }
+    }
+
+    /// The root disk alone, to boot from.
+    pub fn without_memory(&self) -> Self {
+        Self { disk: self.disk.clone(), ..Self::default() }
+    }
+}
+
+impl Share {
+    /// The packs of `log` that it keeps.
+    pub fn packs(&self, log: &LogName) -> impl Iterator<Item = PackId> {
+        self.packs.iter().map(|&(position, side)| PackId { log: log.clone(), position, side })
+    }
+}

@@ -1,0 +1,121 @@
+//! Watching another run's lease. Suspicion starts a watch; only the bucket ends a lease.
+
+use std::time::Duration;
+
+use roost_model::{Instant, RunId};
+use roost_store::{Class, StoreError};
+
+use crate::lease::{Lease, RENEW_EVERY, Sighting, Standing, TERM};
+use crate::{Fence, FenceError};
+
+/// A little longer than a healthy holder takes to renew.
+const LOOK_EVERY: Duration = RENEW_EVERY.saturating_add(Duration::from_millis(200));
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// A revocation races with renewals, and loses about one time in eight.
+const REVOKE_ATTEMPTS: usize = 4;
+
+/// What a watch has seen so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing yet.
+    Unknown,
+    /// The lease changed between the last two looks.
+    Renewing,
+    /// It did not, or it has been revoked.
+    Silent,
+    /// It was revoked and has run out. This is final.
+    Ended,
+}
+
+/// One host's watch on the lease of another run.
+pub struct Watch {
+    fence: Fence,
+    own: Lease,
+    run: RunId,
+    /// The latest version, and when this watch first had it in hand.
+    seen: Option<(Sighting, Instant)>,
+    next_look: Instant,
+}
+
+impl Watch {
+    /// A watch on `run`, by the holder of `own`.
+    pub fn new(fence: Fence, own: Lease, run: RunId) -> Self {
+        Self { fence, own, run, seen: None, next_look: Instant::default() }
+    }
+
+    /// Takes the next look when it is due, and ends the lease if it has been silent for a term.
+    pub async fn step(&mut self) -> Verdict {
+        self.fence.env.sleep_until(self.next_look).await;
+        let outcome = match (&self.seen, self.runs_out_at()) {
+            (Some((seen, _)), Some(end)) if end <= self.fence.env.now() => self.end(seen).await,
+            _ => self.look().await,
+        };
+        let now = self.fence.env.now();
+        match outcome {
+            Ok(verdict) => {
+                let regular = now + LOOK_EVERY;
+                // No look is begun so late that it could hold up the end of the term.
+                let end = self.runs_out_at().filter(|&end| end < regular + LOOK_EVERY / 2);
+                self.next_look = end.unwrap_or(regular);
+                verdict
+            }
+            Err(error) => {
+                // If the bucket failed us it may have failed the holder too: count again.
+                if error != FenceError::Store(StoreError::Busy) {
+                    self.seen = None;
+                }
+                tracing::debug!(run = %self.run, %error, "cannot look at a lease");
+                self.next_look = now + self.fence.env.jitter(LOOK_AGAIN_AFTER);
+                Verdict::Unknown
+            }
+        }
+    }
+
+    /// When the lease will have been unchanged for a term in which the bucket was there for us.
+    fn runs_out_at(&self) -> Option<Instant> {
+        let (_, first_seen) = self.seen.as_ref()?;
+        Some((*first_seen).max(self.own.live_since()?) + TERM)
+    }
+
+    async fn end(&self, seen: &Sighting) -> Result<Verdict, FenceError> {
+        self.fence.swap_lease(seen, Standing::Ended).await?;
+        metrics::counter!("roost_leases_ended_total").increment(1);
+        tracing::warn!(host = %seen.record.run.host, run = %self.run, "ended a silent lease");
+        Ok(Verdict::Ended)
+    }
+
+    async fn look(&mut self) -> Result<Verdict, FenceError> {
+        let found = match self.fence.read_lease(self.run, Class::Waiting).await? {
+            Some(found) if found.record.standing != Standing::Ended => found,
+            _ => return Ok(Verdict::Ended),
+        };
+        let verdict = match &self.seen {
+            Some((seen, _)) if *seen == found => return Ok(Verdict::Silent),
+            _ if found.record.standing == Standing::Revoked => Verdict::Silent,
+            Some(_) => Verdict::Renewing,
+            None => Verdict::Unknown,
+        };
+        self.seen = Some((found, self.fence.env.now()));
+        Ok(verdict)
+    }
+}
+
+impl Fence {
+    /// Revokes a lease that is still being renewed. Its machines can be taken a term later.
+    ///
+    /// Only a host that reaches a majority of the unrevoked leases may do this, or the two sides of
+    /// a partition would rob each other.
+    pub async fn revoke(&self, run: RunId) -> Result<(), FenceError> {
+        for _ in 0..REVOKE_ATTEMPTS {
+            let seen = self.read_lease(run, Class::Waiting).await?;
+            let Some(seen) = seen.filter(|seen| seen.record.standing == Standing::Held) else {
+                return Ok(());
+            };
+            match self.swap_lease(&seen, Standing::Revoked).await {
+                Err(StoreError::Refused) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+        Err(StoreError::Busy.into())
+    }
+}
