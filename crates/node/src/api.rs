@@ -1,0 +1,356 @@
+//! The API's calls on machines and hosts, as any host carries them out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_gossip::{Member, Status};
+use roost_model::{Code, Epoch, HostName, Instant, Kind, LogName, Name, Result, Row, Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::{Answer, Call, Courier};
+use crate::machine::{Detail, Order, Report};
+use crate::this_run::ThisRun;
+use crate::{Node, PATIENCE};
+
+/// How long a call may go on while its machine's data is being uploaded.
+const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
+/// How long an owner is given to say how a machine is, before the bucket is asked instead.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The machine that a call is on.
+#[derive(Clone, Copy, Debug)]
+pub struct Target<'a> {
+    /// Its name.
+    pub name: &'a Name,
+    /// The call is refused unless this is its epoch.
+    pub if_epoch: Option<Epoch>,
+}
+
+impl<'a> From<&'a Name> for Target<'a> {
+    fn from(name: &'a Name) -> Self {
+        Self { name, if_epoch: None }
+    }
+}
+
+/// A machine, as the API shows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MachineInfo {
+    /// Its name.
+    pub name: Name,
+    /// What it was created with.
+    pub settings: Settings,
+    /// What it is doing.
+    pub state: MachineState,
+    /// Its owner, or its last one, if that is known.
+    pub host: Option<HostName>,
+    /// Its epoch.
+    pub epoch: Epoch,
+}
+
+/// What a machine is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MachineState {
+    /// It has a guest, or its last one's state is still being uploaded.
+    Running,
+    /// Its guest is gone and its state is in the bucket.
+    Asleep,
+    /// It has no live owner.
+    Orphaned,
+}
+
+/// A checkpoint, as the API shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointInfo {
+    /// What to restore or fork from.
+    pub id: String,
+    /// When it was made, by its host's wall clock.
+    pub created_unix_ms: u64,
+}
+
+/// A host, as this one sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HostInfo {
+    /// Its name.
+    pub name: HostName,
+    /// How it is.
+    pub status: HostStatus,
+    /// How many machines it may own.
+    pub slots: u32,
+    /// How many it does.
+    pub machines: u32,
+    /// How many of those have a guest.
+    pub running: u32,
+}
+
+/// How a host is, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HostStatus {
+    /// It answers.
+    Alive,
+    /// It answers, and is giving its machines away.
+    Draining,
+    /// It has not answered lately.
+    Suspect,
+    /// It has not answered for long, or its lease has ended.
+    Dead,
+}
+
+impl Node {
+    /// A machine, from its owner if that can be reached. This is not activity, and moves nothing.
+    pub async fn machine(&self, target: Target<'_>) -> Result<MachineInfo> {
+        let (run, log) = (self.this_run(), LogName::machine(target.name));
+        let deadline = run.env.now() + PATIENCE - STATUS_TIMEOUT;
+        let known = run.gossip().get(&log).filter(|row| row.machine().is_some());
+        let mut info = run.ask_owner(known.as_ref()).await;
+        if info.is_none() {
+            let row = match (run.look_up(&log, deadline).await, known.clone()) {
+                (Ok(record), _) => record.row(&log),
+                (Err(error), Some(known)) if error.code != Code::NotFound => known,
+                (Err(error), _) => return Err(error),
+            };
+            let is_news = known.is_none_or(|known| known.stamp != row.stamp);
+            info = run.ask_owner(is_news.then_some(&row)).await.or_else(|| run.describe(&row));
+        }
+        let info = info.ok_or_else(|| crate::route::not_found(&log))?;
+        if target.if_epoch.is_some_and(|expected| expected != info.epoch) {
+            return Err(Code::EpochMismatch.because(format!("{log} is in epoch {}", info.epoch)));
+        }
+        Ok(info)
+    }
+
+    /// Up to `limit` machines by name, from this host's replica.
+    pub fn machines(&self, after: Option<&Name>, limit: usize) -> Vec<MachineInfo> {
+        let run = self.this_run();
+        let rows = run.gossip().list(Kind::Machine, after, limit);
+        rows.iter().filter_map(|row| run.describe(row)).collect()
+    }
+
+    /// How many machines this host's replica has, and a digest of their settings, owners and epochs.
+    pub fn replica(&self) -> (usize, String) {
+        self.host.gossip.digest()
+    }
+
+    /// Returns once the machine's guest runs.
+    pub async fn wake(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.order_and_describe(target, Order::Wake).await
+    }
+
+    /// Returns once memory and disks are durable and the guest is gone.
+    pub async fn suspend(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.order_and_describe(target, Order::Suspend).await
+    }
+
+    /// Returns once the root disk is durable.
+    pub async fn flush(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.order_and_describe(target, Order::Flush).await
+    }
+
+    /// Takes memory and root disk back to a checkpoint, in a new epoch.
+    pub async fn restore(&self, target: Target<'_>, checkpoint: String) -> Result<MachineInfo> {
+        self.order_and_describe(target, Order::Restore { id: checkpoint }).await
+    }
+
+    /// Deletes a machine. Its volume is detached and kept.
+    pub async fn delete(&self, target: Target<'_>) -> Result<Epoch> {
+        Ok(self.order(target, Order::Delete).await?.epoch)
+    }
+
+    /// Keeps memory and root disk as they are now.
+    pub async fn checkpoint(
+        &self,
+        target: Target<'_>,
+        idempotency_key: Option<&str>,
+    ) -> Result<(CheckpointInfo, Epoch)> {
+        let request = self.request_id(idempotency_key, &("checkpoint", target.name));
+        let id = hex::encode(&request.0[..8]);
+        let (mut made, epoch) = self.order_checkpoints(target, Order::Checkpoint { id }).await?;
+        Ok((made.pop().ok_or_else(strange_answer)?, epoch))
+    }
+
+    /// A machine's checkpoints, oldest first.
+    pub async fn checkpoints(&self, target: Target<'_>) -> Result<(Vec<CheckpointInfo>, Epoch)> {
+        self.order_checkpoints(target, Order::ListCheckpoints).await
+    }
+
+    /// Drops a checkpoint. Forks that were made from it are unharmed.
+    pub async fn delete_checkpoint(&self, target: Target<'_>, id: String) -> Result<Epoch> {
+        Ok(self.order(target, Order::DropCheckpoint { id }).await?.epoch)
+    }
+
+    /// Every host by name, each as its healthiest run.
+    pub fn hosts(&self) -> Vec<HostInfo> {
+        self.this_run().hosts().into_values().map(|(_, info)| info).collect()
+    }
+
+    /// Has a host give its machines away and take none, or take them again.
+    pub async fn drain(&self, name: &HostName, draining: bool) -> Result<()> {
+        let run = self.this_run();
+        let no_such_host = || Code::NotFound.because(format!("there is no host {name}"));
+        let (member, _) = run.hosts().remove(name).ok_or_else(no_such_host)?;
+        match run.call_on(&member.run, Call::Drain(draining), run.env.now() + PATIENCE).await {
+            Ok(_) => {
+                self.host.hints.draining.note(member.run.id, draining, run.env.now());
+                Ok(())
+            }
+            Err(crate::Bounce::Unanswered) => {
+                Err(Code::Interrupted.because(format!("host {name} did not answer")))
+            }
+            Err(_) => Err(Code::Unavailable.because(format!("host {name} cannot be reached"))),
+        }
+    }
+
+    /// Has a machine's owner carry out `order`.
+    pub(crate) async fn order(&self, target: Target<'_>, order: Order) -> Result<Report> {
+        let Target { name, if_epoch } = target;
+        let began = self.env().now();
+        let mut is_under_way = false;
+        while self.env().now() - began < LONGEST_UPLOAD {
+            let deadline = self.env().now() + PATIENCE;
+            let mut courier = Courier { node: self, name, order: &order, if_epoch, deadline };
+            match self.dispatch(name, deadline, &mut courier).await {
+                Ok(Answer::Report(report)) => {
+                    self.host.gossip.learn(report.row.clone());
+                    return Ok(*report);
+                }
+                Ok(Answer::Working) => is_under_way = true,
+                Ok(_) => return Err(strange_answer()),
+                Err(error) if is_under_way => return Err(error.after_possible_effect()),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Code::Interrupted.because(format!("machine {name} is still being uploaded")))
+    }
+
+    async fn order_and_describe(&self, target: Target<'_>, order: Order) -> Result<MachineInfo> {
+        let report = self.order(target, order).await?;
+        self.host.hints.awake.note(target.name.clone(), report.is_awake, self.env().now());
+        from_report(report).ok_or_else(strange_answer)
+    }
+
+    async fn order_checkpoints(
+        &self,
+        target: Target<'_>,
+        order: Order,
+    ) -> Result<(Vec<CheckpointInfo>, Epoch)> {
+        match self.order(target, order).await? {
+            Report { detail: Detail::Checkpoints(list), epoch, .. } => Ok((list, epoch)),
+            _ => Err(strange_answer()),
+        }
+    }
+}
+
+pub(crate) fn strange_answer() -> roost_model::Error {
+    Code::Interrupted.because("the machine's host gave an answer that does not fit the call")
+}
+
+fn from_report(report: Report) -> Option<MachineInfo> {
+    Some(MachineInfo {
+        name: report.row.name().clone(),
+        settings: report.row.machine()?.settings.clone(),
+        state: if report.is_awake { MachineState::Running } else { MachineState::Asleep },
+        host: report.host,
+        epoch: report.epoch,
+    })
+}
+
+impl ThisRun {
+    async fn ask_owner(self: &std::sync::Arc<Self>, row: Option<&Row>) -> Option<MachineInfo> {
+        let (name, owner) = (row?.name().clone(), row?.machine()?.owner?);
+        let owner = self.gossip().member(owner).filter(|member| member.status != Status::Dead)?;
+        let deadline = self.env.now() + STATUS_TIMEOUT;
+        let Ok(Answer::Report(report)) =
+            self.call_on(&owner.run, Call::Status { name }, deadline).await
+        else {
+            self.suspect(owner.run.id);
+            return None;
+        };
+        self.gossip().learn(report.row.clone());
+        from_report(*report)
+    }
+
+    /// A machine as far as this host knows without asking.
+    fn describe(&self, row: &Row) -> Option<MachineInfo> {
+        let (name, machine) = (row.name(), row.machine()?);
+        if let Some(report) = self.machines.report(name) {
+            return from_report(report);
+        }
+        let owner = machine.owner.and_then(|owner| self.gossip().member(owner));
+        let state = match owner.as_ref().filter(|owner| owner.status != Status::Dead) {
+            None => MachineState::Orphaned,
+            Some(owner) => match self.host.hints.awake.get(name, self.env.now()) {
+                Some(true) => MachineState::Running,
+                None if self.gossip().is_awake(owner.run.id, name) => MachineState::Running,
+                _ => MachineState::Asleep,
+            },
+        };
+        let (name, settings) = (name.clone(), machine.settings.clone());
+        let host = owner.map(|owner| owner.run.host);
+        Some(MachineInfo { name, settings, state, host, epoch: machine.epoch })
+    }
+
+    fn hosts(&self) -> BTreeMap<HostName, (Member, HostInfo)> {
+        let mut hosts: Vec<_> =
+            self.gossip().members().into_iter().map(|m| self.host_info(m)).collect();
+        // Of the runs with one name, the last to be inserted stays.
+        hosts.sort_by_key(|(_, info)| std::cmp::Reverse(info.status));
+        hosts.into_iter().map(|host| (host.1.name.clone(), host)).collect()
+    }
+
+    fn host_info(&self, member: Member) -> (Member, HostInfo) {
+        let mut summary = member.summary;
+        if member.run.id == self.id() {
+            summary = self.machines.summary();
+        } else if let Some(draining) = self.host.hints.draining.get(&member.run.id, self.env.now())
+        {
+            summary.draining = draining;
+        }
+        if self.gossip().has_ended(member.run.id) {
+            summary.machines =
+                self.gossip().rows_by(member.run.id).iter().filter_map(Row::machine).count() as u32;
+            summary.running = 0;
+        }
+        let status = match member.status {
+            Status::Alive if summary.draining => HostStatus::Draining,
+            Status::Alive => HostStatus::Alive,
+            Status::Suspect => HostStatus::Suspect,
+            Status::Dead => HostStatus::Dead,
+        };
+        let roost_gossip::Summary { slots, machines, running, .. } = summary;
+        let info = HostInfo { name: member.run.host.clone(), status, slots, machines, running };
+        (member, info)
+    }
+}
+
+/// The effects of calls that this host has answered, shown until gossip has had time to bring them.
+#[derive(Default)]
+pub(crate) struct Hints {
+    awake: Recent<Name>,
+    draining: Recent<roost_model::RunId>,
+}
+
+struct Recent<K>(Mutex<BTreeMap<K, (bool, Instant)>>);
+
+impl<K> Default for Recent<K> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord> Recent<K> {
+    const LASTS: Duration = Duration::from_secs(8);
+    const PRUNE_EVERY: usize = 256;
+
+    fn note(&self, key: K, value: bool, now: Instant) {
+        let mut notes = self.0.lock();
+        if notes.insert(key, (value, now)).is_none()
+            && notes.len().is_multiple_of(Self::PRUNE_EVERY)
+        {
+            notes.retain(|_, (_, noted)| now - *noted < Self::LASTS);
+        }
+    }
+
+    fn get(&self, key: &K, now: Instant) -> Option<bool> {
+        self.0.lock().get(key).filter(|(_, noted)| now - *noted < Self::LASTS).map(|note| note.0)
+    }
+}

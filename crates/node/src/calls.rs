@@ -1,0 +1,161 @@
+//! What hosts ask of each other, besides gossip and forwarded requests.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_model::codec::Format;
+use roost_model::{CallError, Code, Epoch, Instant, Name, RunId, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::machine::{Order, Report};
+use crate::route::{Bounce, Errand, Route};
+use crate::this_run::ThisRun;
+
+/// How much earlier than its caller a host gives up, so that its reason gets back in time.
+const WAY_BACK: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// Has the machine's owner, or its next owner, do something.
+    Order {
+        name: Name,
+        order: Order,
+        if_epoch: Option<Epoch>,
+    },
+    /// Asks the owner about a machine. Nobody becomes the owner for this.
+    Status {
+        name: Name,
+    },
+    Drain(bool),
+    Ping,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Report(Box<Report>),
+    /// The order is not finished, but data is moving. Giving it again waits on.
+    Working,
+    Done,
+    /// Who is there, if its lease is live.
+    Pong(Option<RunId>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    pass_on_to: Option<SocketAddr>,
+    call: Call,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Response(Result<Answer, Bounce>);
+
+impl Format for Request {
+    const NAME: &'static str = "a call between hosts";
+    const VERSION: u8 = 1;
+}
+
+impl Format for Response {
+    const NAME: &'static str = "an answer between hosts";
+    const VERSION: u8 = 1;
+}
+
+/// Answers a call from another host.
+pub(crate) async fn answer(run: &Arc<ThisRun>, request: &[u8], deadline: Instant) -> Bytes {
+    let outcome = match Request::decode(request) {
+        Ok(Request { pass_on_to: Some(to), call }) => run.call(Route::to(to), call, deadline).await,
+        Ok(Request { pass_on_to: None, call }) => run.obey(call, deadline - WAY_BACK).await,
+        Err(error) => Err(Bounce::Failed(Code::Unavailable.because(error))),
+    };
+    Response(outcome).encode().into()
+}
+
+impl ThisRun {
+    /// Makes a call on another host.
+    pub async fn call(
+        &self,
+        route: Route,
+        call: Call,
+        deadline: Instant,
+    ) -> Result<Answer, Bounce> {
+        let request = Request { pass_on_to: route.via.map(|_| route.owner), call }.encode().into();
+        let to = route.via.unwrap_or(route.owner);
+        match self.host.parts.network.call(to, Service::Node, request, deadline).await {
+            Ok(response) => match Response::decode(&response) {
+                Ok(Response(outcome)) => outcome,
+                Err(error) => Err(Bounce::Failed(Code::Interrupted.because(error))),
+            },
+            Err(CallError::NotDelivered) => Err(Bounce::Unreachable),
+            Err(CallError::Unanswered) => Err(Bounce::Unanswered),
+        }
+    }
+
+    /// Makes a call on `peer`, which may be this host.
+    pub async fn call_on(
+        self: &Arc<Self>,
+        peer: &roost_model::Run,
+        call: Call,
+        deadline: Instant,
+    ) -> Result<Answer, Bounce> {
+        if peer.id == self.id() {
+            return self.obey(call, deadline).await;
+        }
+        self.unless_ended(peer.id, self.call(Route::to(peer.address), call, deadline)).await
+    }
+
+    /// Carries out a call on this host.
+    pub async fn obey(self: &Arc<Self>, call: Call, deadline: Instant) -> Result<Answer, Bounce> {
+        match call {
+            Call::Order { name, order, if_epoch } => {
+                self.order(&name, order, if_epoch, deadline).await
+            }
+            Call::Status { name } => {
+                let report = self.machines.report(&name).filter(|_| self.lease.is_live());
+                report.map(|report| Answer::Report(Box::new(report))).ok_or(Bounce::Moved(None))
+            }
+            Call::Drain(draining) => {
+                self.machines.set_draining(draining);
+                self.advertise();
+                Ok(Answer::Done)
+            }
+            Call::Ping => Ok(Answer::Pong(self.lease.is_live().then(|| self.id()))),
+        }
+    }
+}
+
+/// An order on its way to a machine's owner.
+pub(crate) struct Courier<'a> {
+    pub node: &'a crate::Node,
+    pub name: &'a Name,
+    pub order: &'a Order,
+    pub if_epoch: Option<Epoch>,
+    pub deadline: Instant,
+}
+
+impl Courier<'_> {
+    fn call(&self) -> Call {
+        Call::Order { name: self.name.clone(), order: self.order.clone(), if_epoch: self.if_epoch }
+    }
+}
+
+impl Errand for Courier<'_> {
+    type Output = Answer;
+
+    async fn here(&mut self) -> Result<Answer, Bounce> {
+        self.node.this_run().obey(self.call(), self.deadline).await
+    }
+
+    async fn there(&mut self, route: Route) -> Result<Answer, Bounce> {
+        self.node.this_run().call(route, self.call(), self.deadline).await
+    }
+
+    /// A second try under a new epoch would be told that it changed nothing, which may be untrue.
+    fn may_repeat(&self) -> bool {
+        self.order.may_repeat() && self.if_epoch.is_none()
+    }
+
+    fn needs_slot(&self) -> bool {
+        self.order.needs_slot()
+    }
+}

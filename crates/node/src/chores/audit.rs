@@ -1,0 +1,190 @@
+//! Reading the bucket's index: to rebuild the replica from nothing, to find what a host created but
+//! died before telling anyone, and to clear graves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_fence::FenceError;
+use roost_fence::index::{Fate, Marker, Shard};
+use roost_model::{Instant, LogName, Position, Value};
+use roost_store::Class;
+
+use super::Pace;
+use crate::this_run::ThisRun;
+
+const AUDIT_EVERY: Duration = Duration::from_secs(20);
+/// Up to this many hosts, one listing of the whole index is cheaper than one for each shard.
+const SMALL_FLEET: usize = 16;
+/// A grave that forks still read is looked at less often. The last of them clears it anyway.
+const REVISIT_AFTER: Duration = Duration::from_secs(120);
+/// How long a birth may be pending before it is made impossible.
+const PENDING_FOR: Duration = Duration::from_secs(15);
+/// A look is two or three bucket calls.
+const FLEET_LOOKS_PER_S: usize = 2000;
+const LEAST_LOOKS_PER_S: usize = 10;
+const LOOKS_AT_ONCE: usize = 64;
+/// How long others are given to report their shards, when a small fleet starts together.
+const AWAIT_OTHERS_FOR: Duration = Duration::from_millis(500);
+/// A chain of deleted parents is followed this far at once.
+const MAX_ANCESTORS: usize = 1000;
+
+/// Audits this host's shards for as long as it runs.
+pub async fn keep(run: Arc<ThisRun>) {
+    let audit = Audit::new(&run, Class::Background);
+    loop {
+        run.env.sleep(run.env.jitter(AUDIT_EVERY)).await;
+        if run.gossip().is_caught_up() && run.lease.is_live() {
+            match audit.markers().await {
+                Ok((own, _)) => audit.look_at(own).await,
+                Err(error) => tracing::debug!(%error, "cannot read the index"),
+            }
+        }
+    }
+}
+
+/// Brings the replica up to the bucket, when no peer has done so yet. In a large fleet each host
+/// reads only its own shards, and gossip brings the rest.
+pub async fn rebuild(run: &Arc<ThisRun>) -> Result<(), FenceError> {
+    let audit = Audit::new(run, Class::Suspend);
+    let (own, others) = audit.markers().await?;
+    audit.look_at(own).await;
+    if !audit.unexplained(others.clone()).is_empty() {
+        run.env.sleep(AWAIT_OTHERS_FOR).await;
+        audit.look_at(others).await;
+    }
+    audit.failure.into_inner().map_or(Ok(()), Err)
+}
+
+struct Audit<'a> {
+    run: &'a Arc<ThisRun>,
+    class: Class,
+    /// Markers that were looked at and had to be left, and when.
+    left: Mutex<BTreeMap<Marker, (Left, Instant)>>,
+    failure: Mutex<Option<FenceError>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Left {
+    Pending,
+    Pinned,
+}
+
+impl<'a> Audit<'a> {
+    fn new(run: &'a Arc<ThisRun>, class: Class) -> Self {
+        Self { run, class, left: Mutex::default(), failure: Mutex::default() }
+    }
+
+    /// This host's markers, and any others that were listed along with them.
+    async fn markers(&self) -> Result<(Vec<Marker>, Vec<Marker>), FenceError> {
+        let Self { run, class, .. } = *self;
+        let shards: BTreeSet<_> = (0..=u8::MAX)
+            .map(Shard)
+            .filter(|shard| run.gossip().is_first(&shard.prefix()))
+            .collect();
+        let mut markers = Vec::new();
+        if run.live_hosts() <= SMALL_FLEET {
+            markers = run.fence.markers(None, class).await?;
+        } else {
+            for &shard in &shards {
+                markers.extend(run.fence.markers(Some(shard), class).await?);
+            }
+        }
+        markers.sort();
+        self.left.lock().retain(|marker, _| markers.binary_search(marker).is_ok());
+        Ok(markers.into_iter().partition(|marker| shards.contains(&marker.shard())))
+    }
+
+    /// Of `markers`, in order, those that are not the birth of something in the replica.
+    fn unexplained(&self, markers: Vec<Marker>) -> Vec<Marker> {
+        let now = self.run.env.now();
+        let left = self.left.lock();
+        let mut unexplained = Vec::new();
+        for lives in markers.chunk_by(|a, b| a.log == b.log) {
+            let row = self.run.gossip().get(&lives[0].log).filter(|row| row.value != Value::Gone);
+            let living =
+                row.as_ref().and_then(|row| lives.iter().rfind(|m| m.position <= row.stamp));
+            // It may be known only from an answer, and so be in no author's care.
+            let is_orphan = row.as_ref().is_some_and(|row| self.run.is_orphan(row));
+            row.filter(|_| is_orphan).into_iter().for_each(|row| self.run.gossip().publish(row));
+            unexplained.extend(lives.iter().filter(|&marker| Some(marker) != living).cloned());
+        }
+        unexplained.retain(|marker| match left.get(marker) {
+            Some((Left::Pinned, since)) => now - *since > REVISIT_AFTER,
+            _ => true,
+        });
+        unexplained
+    }
+
+    async fn look_at(&self, markers: Vec<Marker>) {
+        let pace = Pace::new(self.run, FLEET_LOOKS_PER_S, LEAST_LOOKS_PER_S);
+        let look = |marker: Marker| async move {
+            match self.look(&marker).await {
+                Ok(()) => {}
+                Err(error @ FenceError::Unreadable { .. }) => tracing::error!(%error, "skipped"),
+                Err(error) => *self.failure.lock() = Some(error),
+            }
+        };
+        self.run.paced(self.unexplained(markers), pace, LOOKS_AT_ONCE, look).await;
+    }
+
+    async fn look(&self, marker: &Marker) -> Result<(), FenceError> {
+        let run = self.run;
+        match run.fence.fate(marker, self.class).await? {
+            Fate::Alive(tail) => {
+                // A live owner will have written the same row; a dead one never will.
+                run.gossip().publish(tail.record.row(&marker.log));
+            }
+            Fate::Over(tail) => {
+                run.observe(&marker.log, &tail.record);
+                if run.gossip().is_caught_up() && !run.clear_graves(marker.clone(), tail).await? {
+                    self.left.lock().insert(marker.clone(), (Left::Pinned, run.env.now()));
+                }
+            }
+            Fate::Pending => {
+                let now = run.env.now();
+                let since =
+                    self.left.lock().entry(marker.clone()).or_insert((Left::Pending, now)).1;
+                if now - since > PENDING_FOR {
+                    run.fence.forestall(marker, self.class).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ThisRun {
+    /// Begins to collect what was just deleted. If that is cut short, an audit finishes it.
+    pub fn bury(self: &Arc<Self>, log: LogName, birth: Position) {
+        let (run, marker) = (self.clone(), Marker { log, position: birth });
+        self.env.spawn(async move {
+            if let Ok(Fate::Over(tail)) = run.fence.fate(&marker, Class::Background).await {
+                let _ = run.clear_graves(marker, tail).await;
+            }
+        });
+    }
+
+    /// Clears a grave, and those of the ancestors that only it was keeping. Returns whether the
+    /// first is finished.
+    async fn clear_graves(
+        &self,
+        marker: Marker,
+        tail: roost_fence::log::Tail,
+    ) -> Result<bool, FenceError> {
+        let mut cleared = self.fence.clear_grave(&marker, &tail).await?;
+        let is_done = cleared.done;
+        for _ in 0..MAX_ANCESTORS {
+            let Some(parent) = cleared.parent.take() else { break };
+            let is_alive =
+                self.gossip().get(&parent.log).is_some_and(|row| row.value != Value::Gone);
+            if !is_alive
+                && let Fate::Over(tail) = self.fence.fate(&parent, Class::Background).await?
+            {
+                cleared = self.fence.clear_grave(&parent, &tail).await?;
+            }
+        }
+        Ok(is_done)
+    }
+}

@@ -1,0 +1,88 @@
+//! Work that no request is waiting for. Where one actor is enough, hashing picks it; two hosts that
+//! pick differently only waste a little effort, because the bucket settles every race.
+
+mod audit;
+mod moves;
+mod rescue;
+mod roster;
+mod shares;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use moves::leave;
+use roost_gossip::Status;
+use roost_model::Instant;
+
+use crate::Node;
+use crate::this_run::ThisRun;
+
+/// Starts the chores of `run`. They end with it.
+pub(crate) fn start(node: &Node, run: &Arc<ThisRun>) {
+    run.env.spawn(roster::keep(run.clone()));
+    run.env.spawn(roster::serve_probation(run.clone()));
+    run.env.spawn(rescue::watch_the_missing(run.clone()));
+    run.env.spawn(rescue::adopt_orphans(node.clone(), run.clone()));
+    run.env.spawn(moves::drain_or_balance(run.clone()));
+    run.env.spawn(audit::keep(run.clone()));
+    run.env.spawn(shares::let_go(run.clone()));
+    run.env.spawn(tell_who_is_awake(run.clone()));
+}
+
+async fn tell_who_is_awake(run: Arc<ThisRun>) {
+    loop {
+        run.env.sleep(Duration::from_secs(1)).await;
+        let awake = run.machines.owned().into_iter().filter(|(_, _, is_awake)| *is_awake);
+        run.gossip().set_awake(&awake.map(|(name, ..)| name).collect::<Vec<_>>());
+    }
+}
+
+/// Spaces out background work so that the fleet as a whole, each host doing its share, does not
+/// swamp the bucket.
+struct Pace {
+    every: Duration,
+    next: Instant,
+}
+
+impl Pace {
+    /// `fleet_per_s` divided among the hosts, but never less than `least_per_s` for this one.
+    fn new(run: &ThisRun, fleet_per_s: usize, least_per_s: usize) -> Self {
+        let per_s = (fleet_per_s / run.live_hosts()).max(least_per_s);
+        Self { every: Duration::from_secs(1) / per_s as u32, next: run.env.now() }
+    }
+
+    /// When the next piece of work may begin.
+    fn turn(&mut self, now: Instant) -> Instant {
+        let turn = self.next.max(now);
+        self.next = turn + self.every;
+        turn
+    }
+}
+
+impl ThisRun {
+    fn live_hosts(&self) -> usize {
+        self.gossip().members().iter().filter(|m| m.status != Status::Dead).count().max(1)
+    }
+
+    /// Does `work` for each of `items`, at `pace` and at most `at_once` at a time.
+    async fn paced<T, F: Future<Output = ()>>(
+        &self,
+        items: Vec<T>,
+        mut pace: Pace,
+        at_once: usize,
+        work: impl Fn(T) -> F,
+    ) {
+        let mut running = futures::stream::FuturesUnordered::new();
+        for item in items {
+            if running.len() >= at_once {
+                futures::StreamExt::next(&mut running).await;
+            }
+            let (turn, work) = (self.env.sleep_until(pace.turn(self.env.now())), work(item));
+            running.push(async move {
+                turn.await;
+                work.await;
+            });
+        }
+        while futures::StreamExt::next(&mut running).await.is_some() {}
+    }
+}

@@ -1,0 +1,207 @@
+//! Creating and forking: choosing a name and a host, and answering a repeated request as before.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_fence::record::{Receipt, RequestId};
+use roost_gossip::Status;
+use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Result, Settings};
+use serde::Serialize;
+
+use crate::calls::{Answer, Call};
+use crate::machine::{Create, Detail, Order};
+use crate::route::Bounce;
+use crate::this_run::{ThisRun, has_room};
+use crate::{MachineInfo, MachineState, Node, PATIENCE, Target, names};
+
+/// How many hosts that were last heard to be full are asked all the same.
+const FULL_HOSTS_ASKED: usize = 4;
+/// The least time that a fork is given once its parent has been saved.
+const PLACE_WITHIN: Duration = Duration::from_millis(800);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// The name, or names, that a request for a new machine may take.
+struct Naming {
+    request: RequestId,
+    /// In order of preference.
+    names: Vec<Name>,
+    /// Whether the request may have been made before.
+    may_be_repeat: bool,
+}
+
+impl Node {
+    /// Creates a machine, asleep. It is durable when this returns.
+    pub async fn create(
+        &self,
+        name: Option<Name>,
+        settings: Settings,
+        idempotency_key: Option<&str>,
+    ) -> Result<MachineInfo> {
+        settings.validate()?;
+        if settings.image.as_str() != Settings::PROBE_IMAGE {
+            return Err(
+                Code::Unprocessable.because(format!("there is no image {}", settings.image))
+            );
+        }
+        let deadline = self.env().now() + PATIENCE;
+        let naming = self.naming(name, idempotency_key, &("create", &settings));
+        // The first choice may have been taken at the time, and have come free since.
+        if let Some(made) = self.already_made(&naming, &naming.names[1..], deadline).await? {
+            return Ok(made);
+        }
+        let create = Create { request: naming.request, settings, forked: None };
+        self.place_under_a_name(&naming, create, deadline).await
+    }
+
+    /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.
+    ///
+    /// Also returns the parent's epoch.
+    pub async fn fork(
+        &self,
+        parent: Target<'_>,
+        name: Option<Name>,
+        checkpoint: Option<String>,
+        idempotency_key: Option<&str>,
+    ) -> Result<(MachineInfo, Epoch)> {
+        let began = self.env().now();
+        let naming = self.naming(name, idempotency_key, &("fork", parent.name, &checkpoint));
+        if let Some(made) = self.already_made(&naming, &naming.names, began + PATIENCE).await? {
+            let row = self.host.gossip.get(&LogName::machine(parent.name));
+            let epoch = row.and_then(|row| Some(row.machine()?.epoch)).unwrap_or_default();
+            return Ok((made, epoch));
+        }
+        let report = self.order(parent, Order::Share { checkpoint }).await?;
+        let (Some(row), Detail::Shared(forked)) = (report.row.machine(), report.detail) else {
+            return Err(crate::api::strange_answer());
+        };
+        let settings = Settings { volume: None, ..row.settings.clone() };
+        let create = Create { request: naming.request, settings, forked: Some(*forked) };
+        // A large parent may have used up the time in moving data, which is allowed for.
+        let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
+        Ok((self.place_under_a_name(&naming, create, deadline).await?, report.epoch))
+    }
+
+    /// The same for the same key and `request`; with no key, never the same.
+    pub(crate) fn request_id(&self, key: Option<&str>, request: &impl Serialize) -> RequestId {
+        let fresh = key.is_none().then(|| [self.env().random(), self.env().random()]);
+        let bytes = postcard::to_stdvec(&(key, fresh, request)).expect("a request is plain data");
+        RequestId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    fn naming(&self, name: Option<Name>, key: Option<&str>, what: &impl Serialize) -> Naming {
+        let request = self.request_id(key, &(&name, what));
+        let names = name.map_or_else(|| names::for_request(request).to_vec(), |name| vec![name]);
+        Naming { request, names, may_be_repeat: key.is_some() }
+    }
+
+    async fn already_made(
+        &self,
+        naming: &Naming,
+        among: &[Name],
+        deadline: Instant,
+    ) -> Result<Option<MachineInfo>> {
+        for name in among.iter().filter(|_| naming.may_be_repeat) {
+            let record = match self.this_run().read(&LogName::machine(name), deadline).await {
+                Err(error) if error.code == Code::NotFound => continue,
+                record => record?,
+            };
+            if let Some(made) = record.machine().filter(|m| m.receipt.request == naming.request) {
+                return Ok(Some(first_answer(name, &made.settings, made.receipt.clone())));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn place_under_a_name(
+        &self,
+        naming: &Naming,
+        create: Create,
+        deadline: Instant,
+    ) -> Result<MachineInfo> {
+        let (last, preferred) = naming.names.split_last().expect("there is always a name");
+        for name in preferred {
+            match self.place(name, &create, deadline).await {
+                Err(error) if error.code == Code::NameTaken => {}
+                outcome => return outcome,
+            }
+        }
+        self.place(last, &create, deadline).await
+    }
+
+    /// Goes down the name's ranking until a host has created the machine.
+    async fn place(&self, name: &Name, create: &Create, deadline: Instant) -> Result<MachineInfo> {
+        let mut may_have_acted = false;
+        let refusal = loop {
+            let run = self.this_run();
+            match run.offer(name, create, deadline, &mut may_have_acted).await {
+                Ok(made) => return Ok(made),
+                Err(Bounce::Later(_)) if run.env.now() + 2 * RETRY_AFTER < deadline => {
+                    run.env.sleep(run.env.jitter(RETRY_AFTER)).await;
+                }
+                Err(Bounce::Later(error) | Bounce::Failed(error)) => break error,
+                Err(_) => break Code::FleetFull.because("no host has a free slot"),
+            }
+        };
+        Err(if may_have_acted { refusal.after_possible_effect() } else { refusal })
+    }
+}
+
+impl ThisRun {
+    /// Offers a new machine to each host once. `Bounce::Full` means that none can have room.
+    async fn offer(
+        self: &Arc<Self>,
+        name: &Name,
+        create: &Create,
+        deadline: Instant,
+        may_have_acted: &mut bool,
+    ) -> Result<MachineInfo, Bounce> {
+        let (mut hosts, full): (Vec<_>, Vec<_>) =
+            self.willing(name).partition(|member| has_room(&member.summary));
+        // A slot may have come free; and even a full host can say whether the name is taken.
+        hosts.extend(full.into_iter().take(FULL_HOSTS_ASKED));
+        let is_unsure = !self.gossip().is_caught_up()
+            || self.machines.is_on_probation()
+            || self
+                .gossip()
+                .members()
+                .iter()
+                .any(|m| m.status == Status::Suspect && has_room(&m.summary));
+        let unreachable = || Code::Unavailable.because("no host with a free slot can be reached");
+        let mut outcome = if is_unsure { Bounce::Later(unreachable()) } else { Bounce::Full };
+
+        for host in hosts {
+            let order = Order::Create(Box::new(create.clone()));
+            let call = Call::Order { name: name.clone(), order, if_epoch: None };
+            match self.call_on(&host.run, call, deadline).await {
+                Ok(Answer::Report(report)) => {
+                    if let (Some(row), Detail::Created(receipt)) =
+                        (report.row.machine(), &report.detail)
+                    {
+                        self.gossip().learn(report.row.clone());
+                        return Ok(first_answer(name, &row.settings, receipt.clone()));
+                    }
+                }
+                Err(Bounce::Full) => continue,
+                Err(bounce @ (Bounce::Failed(_) | Bounce::Later(_))) => return Err(bounce),
+                Err(Bounce::Unreachable | Bounce::Moved(_)) => self.suspect(host.run.id),
+                Ok(_) | Err(Bounce::Unanswered) => *may_have_acted = true,
+            }
+            outcome = Bounce::Later(unreachable());
+        }
+        Err(outcome)
+    }
+}
+
+fn first_answer(name: &Name, settings: &Settings, receipt: Receipt) -> MachineInfo {
+    MachineInfo {
+        name: name.clone(),
+        settings: settings.clone(),
+        state: MachineState::Asleep,
+        host: Some(receipt.host),
+        epoch: receipt.epoch,
+    }
+}
+
+pub(crate) fn name_taken(log: &LogName) -> Error {
+    Code::NameTaken.because(format!("there is already a {log}"))
+}

@@ -1,0 +1,31 @@
+//! A host's decisions. Its clock, network, bucket and guests are parameters, so this very code runs
+//! both in `roost host` and under the simulator.
+//!
+//! | module | decides |
+//! | --- | --- |
+//! | `route` | where a request should go, and what to do when that fails |
+//! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
+//! | `lookout` | whether another host is dead, slow or cut off |
+//! | `api`, `create`, `volumes` | what the API's calls do |
+//! | `chores` | what nobody is waiting for: rescue, balance, collection |
+
+mod api;
+mod calls;
+mod chores;
+mod create;
+mod lookout;
+mod machine;
+mod names;
+mod node;
+mod route;
+mod this_run;
+mod volumes;
+
+pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
+pub use machine::{Admission, Pass, Wake};
+pub use node::{Config, Node, Parts};
+pub use route::{Bounce, Errand, Route};
+pub use volumes::VolumeInfo;
+
+/// How long a request or call may take to start having effect. Clients are promised 10 s.
+pub const PATIENCE: std::time::Duration = std::time::Duration::from_secs(9);

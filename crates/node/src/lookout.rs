@@ -1,0 +1,226 @@
+//! What this host makes of peers that do not answer.
+//!
+//! Suspicion takes nothing: it starts a watch on the peer's lease. A silent lease is ended after a
+//! term. A lease that is still renewed means that the peer is cut off, so requests go round by a
+//! third host; only if that fails too, and this host reaches a majority, is the lease revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use roost_fence::FenceError;
+use roost_fence::lease::{Standing, TERM};
+use roost_fence::watch::{Verdict, Watch};
+use roost_gossip::Status;
+use roost_model::{Instant, RunId};
+use roost_store::Class;
+use tokio::sync::Notify;
+
+use crate::calls::{Answer, Call};
+use crate::route::Route;
+use crate::this_run::ThisRun;
+
+/// After a mass failure, hosts hear of most endings by gossip rather than each watching for all.
+const MAX_WATCHES: usize = 64;
+/// How long a renewing lease is watched after the last suspicion.
+const WATCH_FOR: Duration = Duration::from_secs(2);
+/// How long a way round is used before the direct way is tried again.
+const DETOUR_FOR: Duration = Duration::from_secs(5);
+/// How long requests must have failed to reach a live host before it may be revoked.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+const CENSUS_LASTS: Duration = Duration::from_secs(1);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+const PINGS_AT_ONCE: usize = 256;
+/// How soon a waiting request notices an ending that came by gossip.
+const GOSSIP_POLL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct Lookout {
+    concerns: Mutex<BTreeMap<RunId, Concern>>,
+    verdicts: Notify,
+    census: tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>,
+}
+
+struct Concern {
+    verdict: Verdict,
+    watch_until: Instant,
+    /// Since when no request has got through to it.
+    unreachable_since: Option<Instant>,
+    detour: Option<SocketAddr>,
+}
+
+/// Who answered, out of those that hold an unrevoked lease.
+pub(crate) struct Census {
+    reached: BTreeSet<RunId>,
+    unrevoked: usize,
+}
+
+impl Census {
+    pub fn is_majority(&self) -> bool {
+        self.reached.len() * 2 > self.unrevoked
+    }
+}
+
+impl ThisRun {
+    /// Starts or prolongs a watch on the lease of `peer`.
+    pub fn suspect(self: &Arc<Self>, peer: RunId) {
+        if peer == self.id() || self.gossip().has_ended(peer) {
+            return;
+        }
+        let watch_until = self.env.now() + WATCH_FOR;
+        let mut concerns = self.lookout.concerns.lock();
+        if let Some(concern) = concerns.get_mut(&peer) {
+            concern.watch_until = concern.watch_until.max(watch_until);
+        } else if concerns.len() < MAX_WATCHES {
+            let verdict = Verdict::Unknown;
+            let concern = Concern { verdict, watch_until, unreachable_since: None, detour: None };
+            concerns.insert(peer, concern);
+            drop(concerns);
+            self.env.spawn(self.clone().watch(peer));
+        }
+    }
+
+    /// Notes that a request could not be got to `peer`.
+    pub fn failed_to_reach(self: &Arc<Self>, peer: RunId) {
+        self.suspect(peer);
+        if let Some(concern) = self.lookout.concerns.lock().get_mut(&peer) {
+            concern.unreachable_since.get_or_insert(self.env.now());
+            concern.detour = None;
+        }
+    }
+
+    /// Notes that `peer` answered, by way of `via` if that is given.
+    pub fn reached(&self, peer: RunId, via: Option<SocketAddr>) {
+        if let Some(concern) = self.lookout.concerns.lock().get_mut(&peer) {
+            concern.unreachable_since = None;
+            if via.is_some() && concern.detour.is_none() {
+                concern.detour = via;
+                concern.watch_until = self.env.now() + DETOUR_FOR;
+            }
+        }
+    }
+
+    /// What the watch on `peer` has seen, and the way round to it if one is in use.
+    pub fn concern(&self, peer: RunId) -> (Verdict, Option<SocketAddr>) {
+        let concerns = self.lookout.concerns.lock();
+        concerns.get(&peer).map_or((Verdict::Unknown, None), |known| (known.verdict, known.detour))
+    }
+
+    /// Whether `peer` has missed a renewal. What is sent to it now would probably go unanswered.
+    pub fn is_silent(&self, peer: RunId) -> bool {
+        self.concern(peer).0 == Verdict::Silent
+    }
+
+    /// Waits a moment, or until some watch has a new verdict.
+    pub async fn await_verdict(&self) {
+        let _ = self.env.timeout(GOSSIP_POLL, self.lookout.verdicts.notified()).await;
+    }
+
+    /// Whether `peer` is known to have ended, asking the bucket if gossip has not said so.
+    pub async fn has_ended(&self, peer: RunId, class: Class) -> Result<bool, FenceError> {
+        if !self.gossip().has_ended(peer) {
+            let lease = self.fence.read_lease(peer, class).await?;
+            if lease.is_some_and(|lease| lease.record.standing != Standing::Ended) {
+                return Ok(false);
+            }
+            self.gossip().announce_ended(peer);
+        }
+        Ok(true)
+    }
+
+    async fn watch(self: Arc<Self>, peer: RunId) {
+        let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer);
+        loop {
+            let verdict = watch.step().await;
+            if verdict == Verdict::Ended {
+                self.gossip().announce_ended(peer);
+            }
+            let Some(is_cut_off) = self.weigh(peer, verdict) else { break };
+            self.lookout.verdicts.notify_waiters();
+            if is_cut_off && let Err(error) = self.revoke_from_majority(peer).await {
+                tracing::debug!(%peer, %error, "cannot revoke a host that is cut off");
+            }
+        }
+        self.lookout.verdicts.notify_waiters();
+    }
+
+    /// Records a verdict. Returns whether `peer` is alive but cut off, or None to end the watch.
+    fn weigh(&self, peer: RunId, verdict: Verdict) -> Option<bool> {
+        let now = self.env.now();
+        let has_ended = self.gossip().has_ended(peer);
+        let gossip_agrees = self.gossip().member(peer).is_none_or(|m| m.status != Status::Alive);
+        let mut concerns = self.lookout.concerns.lock();
+        let concern = concerns.get_mut(&peer)?;
+        concern.verdict = verdict;
+        let grace = if verdict == Verdict::Renewing { Duration::ZERO } else { 2 * TERM };
+        if has_ended || verdict == Verdict::Ended || now > concern.watch_until + grace {
+            concerns.remove(&peer);
+            return None;
+        }
+        let is_unreachable = concern.unreachable_since.is_some_and(|t| now - t > CUT_OFF_AFTER);
+        Some(verdict == Verdict::Renewing && is_unreachable && gossip_agrees)
+    }
+
+    async fn revoke_from_majority(&self, peer: RunId) -> Result<(), FenceError> {
+        let census = self.census().await?;
+        if census.is_majority() && !census.reached.contains(&peer) && self.lease.is_live() {
+            tracing::warn!(%peer, "revoking the lease of a host that is cut off from the majority");
+            self.fence.revoke(peer).await?;
+            metrics::counter!("roost_leases_revoked_total").increment(1);
+        }
+        Ok(())
+    }
+
+    /// Calls everyone that has a lease in the bucket. Gossip's view will not do: it lags, so just
+    /// after a split both sides would believe that they had the majority.
+    pub async fn census(&self) -> Result<Arc<Census>, FenceError> {
+        let mut last = self.lookout.census.lock().await;
+        if let Some((taken, census)) = &*last
+            && self.env.now() - *taken < CENSUS_LASTS
+        {
+            return Ok(census.clone());
+        }
+        let leases = self.fence.leases(Class::Waiting).await?;
+        let mut answers = stream::iter(leases)
+            .map(|peer| async move { (peer, self.roll_call(peer).await) })
+            .buffered(PINGS_AT_ONCE);
+        let mut census = Census { reached: BTreeSet::new(), unrevoked: 0 };
+        while let Some((peer, answer)) = answers.next().await {
+            let answer = answer?;
+            census.unrevoked += usize::from(answer.is_some());
+            census.reached.extend((answer == Some(true)).then_some(peer));
+        }
+        Ok(last.insert((self.env.now(), Arc::new(census))).1.clone())
+    }
+
+    /// Whether `peer` can be reached, or None if its lease is revoked.
+    async fn roll_call(&self, peer: RunId) -> Result<Option<bool>, FenceError> {
+        if peer == self.id() {
+            return Ok(Some(true));
+        }
+        if self.gossip().has_ended(peer) {
+            return Ok(None);
+        }
+        let member = self.gossip().member(peer);
+        if let Some(member) = &member
+            && self.ping(peer, member.run.address).await
+        {
+            return Ok(Some(true));
+        }
+        let lease = self.fence.read_lease(peer, Class::Waiting).await?;
+        Ok(match lease.filter(|lease| lease.record.standing == Standing::Held) {
+            Some(lease) => {
+                Some(member.is_none() && self.ping(peer, lease.record.run.address).await)
+            }
+            None => None,
+        })
+    }
+
+    async fn ping(&self, peer: RunId, address: SocketAddr) -> bool {
+        let answer = self.call(Route::to(address), Call::Ping, self.env.now() + PING_TIMEOUT).await;
+        matches!(answer, Ok(Answer::Pong(Some(run))) if run == peer)
+    }
+}

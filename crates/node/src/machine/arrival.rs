@@ -1,0 +1,274 @@
+//! How a machine comes to be this host's: by being created here, or taken over.
+
+use std::sync::Arc;
+
+use roost_fence::collect::strays;
+use roost_fence::index::Marker;
+use roost_fence::log::{Fenced, Log, Writer};
+use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
+use roost_model::{Code, Epoch, Instant, LogName, Name, Run};
+use roost_store::Class;
+use tokio::sync::mpsc;
+
+use super::orders::{Create, Detail, Order, Report};
+use super::owner::Owner;
+use super::registry::{Mail, Notice, Slot, Terms};
+use crate::calls::{Answer, Call};
+use crate::route::Bounce;
+use crate::this_run::ThisRun;
+
+/// How often to aim at a log again after someone else has written the position first.
+const CLAIM_ATTEMPTS: usize = 4;
+
+/// What the actor of one name works with, whether or not it owns a machine of that name.
+pub(super) struct Desk {
+    pub run: Arc<ThisRun>,
+    pub name: Name,
+    pub notice: Arc<Notice>,
+    pub mailbox: mpsc::Receiver<Box<Mail>>,
+    pub slot: Option<Slot>,
+}
+
+/// How an attempt to get the machine ended, short of a bounce.
+enum Arrival {
+    /// It is this host's now.
+    Claimed { machine: Writer, volume: Option<Box<Writer>> },
+    /// It had been created by this very request before.
+    Repeated(Report),
+}
+
+impl Desk {
+    /// The actor: works through `mail` and all that follows it, and ends when it owns nothing.
+    pub async fn act(mut self, mut mail: Box<Mail>) {
+        loop {
+            if !mail.is_abandoned() {
+                self.take_on(mail).await;
+                self.slot = None;
+            }
+            match self.run.machines.next_or_retire(&self.name, &mut self.mailbox) {
+                Some(next) => mail = next,
+                None => return,
+            }
+        }
+    }
+
+    async fn take_on(&mut self, mail: Box<Mail>) {
+        let is_create = matches!(*mail, Mail::Order { order: Order::Create(_), .. });
+        let class = self.class_for(&mail);
+        match (Box::pin(self.arrive(&mail)).await, *mail) {
+            (Ok(Arrival::Claimed { machine, volume }), mail) => {
+                let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
+                // If this fails, the first wake tries again.
+                let _ = Box::pin(owner.claim_volume(class)).await;
+                owner.serve(Box::new(mail)).await;
+            }
+            (Ok(Arrival::Repeated(report)), Mail::Order { reply, .. }) => {
+                drop(reply.send(Ok(report)))
+            }
+            (Ok(Arrival::Repeated(_)), Mail::Request { .. }) => {
+                unreachable!("requests create nothing")
+            }
+            (Err(bounce), mail) => {
+                // A herd that came to the wrong host is sent on after one look at the bucket.
+                let is_for_all = !is_create && matches!(bounce, Bounce::Moved(Some(_)));
+                while is_for_all && let Ok(queued) = self.mailbox.try_recv() {
+                    queued.bounce(bounce.clone());
+                }
+                mail.bounce(bounce);
+            }
+        }
+    }
+
+    fn class_for(&self, mail: &Mail) -> Class {
+        match mail {
+            Mail::Order { order: Order::Take { from: None, .. } | Order::Tidy(_), .. }
+                if self.mailbox.is_empty() =>
+            {
+                Class::Background
+            }
+            _ => Class::Waiting,
+        }
+    }
+
+    async fn arrive(&mut self, mail: &Mail) -> Result<Arrival, Bounce> {
+        let log = self.run.fence.log(LogName::machine(&self.name));
+        let needs_slot = match mail {
+            Mail::Order { order: Order::Create(create), terms, .. } => {
+                return self.create(&log, create, terms).await;
+            }
+            Mail::Order { order: Order::Release { .. } | Order::Tidy(_), .. } => {
+                return Err(Bounce::Moved(None));
+            }
+            Mail::Order {
+                order: Order::Take { from: Some(from), even_if_awake }, terms, ..
+            } => {
+                self.invite(from, *even_if_awake, terms.deadline).await?;
+                true
+            }
+            Mail::Order { order, .. } => order.needs_slot(),
+            Mail::Request { .. } => true,
+        };
+        for _ in 0..CLAIM_ATTEMPTS {
+            if let Ok(machine) = self.take_over(&log, mail, needs_slot).await? {
+                return Ok(Arrival::Claimed { machine, volume: None });
+            }
+        }
+        Err(Bounce::Moved(None))
+    }
+
+    fn take_slot(&mut self, is_needed: bool) -> Result<(), Bounce> {
+        if self.slot.is_none() {
+            self.slot = Some(Slot::take(&self.run, is_needed)?);
+        }
+        Ok(())
+    }
+
+    /// Has a live owner release the machine, once there is a slot for it here.
+    async fn invite(
+        &mut self,
+        from: &Run,
+        even_if_awake: bool,
+        deadline: Instant,
+    ) -> Result<(), Bounce> {
+        self.take_slot(true)?;
+        let order = Order::Release { even_if_awake };
+        let call = Call::Order { name: self.name.clone(), order, if_epoch: None };
+        if let Answer::Report(report) = self.run.call_on(from, call, deadline).await? {
+            self.run.gossip().learn(report.row);
+        }
+        Ok(())
+    }
+
+    /// Claims the machine if nobody may be answering for it.
+    async fn take_over(
+        &mut self,
+        log: &Log,
+        mail: &Mail,
+        needs_slot: bool,
+    ) -> Result<Result<Writer, Fenced>, Bounce> {
+        let run = self.run.clone();
+        let tail = log.tail(self.class_for(mail)).await?.ok_or(Bounce::Moved(None))?;
+        let last = &tail.record;
+        let moved = || Bounce::Moved(Some(run.observe(log.name(), last)));
+        let machine = last.machine().ok_or_else(moved)?;
+        if let Some(owner) = machine.owner.as_ref().filter(|owner| owner.id != run.id())
+            && !run.has_ended(owner.id, self.class_for(mail)).await?
+        {
+            return Err(moved());
+        }
+        self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
+        if !run.lease.is_live() {
+            return Err(Bounce::Later(
+                Code::Unavailable.because("the new host's lease has lapsed"),
+            ));
+        }
+
+        let (owner, saved) = (Some(run.lease.run().clone()), machine.saved.usable());
+        let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
+        let claimed = log.claim(Some(last), last.epoch.next(), state, self.class_for(mail)).await;
+        if let Ok(writer) = &claimed {
+            run.host.bin.discard(strays(log.name(), writer.last(), &tail.objects));
+            let how = if machine.owner.is_some() { "rescue" } else { "move" };
+            metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
+            tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
+        }
+        Ok(claimed)
+    }
+
+    async fn create(
+        &mut self,
+        log: &Log,
+        create: &Create,
+        terms: &Terms,
+    ) -> Result<Arrival, Bounce> {
+        let has_slot = self.take_slot(true);
+        // Most names are new. Nothing but a marker is written if that guess is wrong.
+        let mut is_guessing = has_slot.is_ok()
+            && create.settings.volume.is_none()
+            && self.run.gossip().get(log.name()).is_none();
+        let mut volume_refusal = None;
+        for _ in 0..CLAIM_ATTEMPTS {
+            let last = match std::mem::take(&mut is_guessing) {
+                true => None,
+                false => log.tail(Class::Waiting).await?.map(|tail| tail.record),
+            };
+            if let Some(last) = last.as_ref().filter(|last| last.machine().is_some()) {
+                self.run.observe(log.name(), last);
+                return answer_repeated_create(self, last, create).map(Arrival::Repeated);
+            }
+            volume_refusal.take().map_or(has_slot.clone(), Err)?;
+            match self.give_birth(log, last.as_ref(), create, terms).await {
+                Ok(Ok(arrival)) => return Ok(arrival),
+                Ok(Err(Fenced)) => {}
+                // The volume may have gone to an earlier copy of this very request.
+                Err(Bounce::Failed(error)) if error.code == Code::VolumeAttached => {
+                    volume_refusal = Some(Bounce::Failed(error));
+                }
+                Err(bounce) => return Err(bounce),
+            }
+        }
+        Err(Bounce::Later(Code::Unavailable.because(format!("{} is contended", log.name()))))
+    }
+
+    /// Writes all that must exist before a birth, and then the birth.
+    async fn give_birth(
+        &self,
+        log: &Log,
+        last: Option<&Record>,
+        create: &Create,
+        terms: &Terms,
+    ) -> Result<Result<Arrival, Fenced>, Bounce> {
+        let (run, class) = (&self.run, Class::Waiting);
+        let position = last.map(Record::next).unwrap_or_default();
+        let birth = Birth { position, nonce: run.env.random() };
+        let epoch = last.map_or(Epoch::default(), |last| last.epoch).next();
+
+        let marker = Marker { log: log.name().clone(), position };
+        let marked = async { Ok(run.fence.mark(&marker, class).await?) };
+        let pinned = async {
+            match &create.forked {
+                Some(fork) if !run.fence.pin(&fork.origin, &self.name, birth, class).await? => Err(
+                    Bounce::Failed(Code::Unavailable.because("the parent changed during the fork")),
+                ),
+                _ => Ok(()),
+            }
+        };
+        futures::try_join!(marked, pinned)?;
+        let mut volume = None;
+        if let Some(name) = &create.settings.volume {
+            let holder = Holder { machine: self.name.clone(), birth };
+            volume = Some(Box::new(run.reserve_volume(name, holder, epoch).await?));
+        }
+        if !terms.begin(run.env.now()) {
+            return Err(Bounce::Failed(Code::Unavailable.because("the bucket was too slow")));
+        }
+
+        let owner = run.lease.run().clone();
+        let machine = Machine {
+            birth,
+            receipt: Receipt { request: create.request, epoch, host: owner.host.clone() },
+            owner: Some(owner),
+            settings: create.settings.clone(),
+            saved: create.forked.as_ref().map(|fork| fork.snapshot.clone()).unwrap_or_default(),
+            checkpoints: Vec::new(),
+            shares: Vec::new(),
+            origin: create.forked.as_ref().map(|fork| fork.origin.clone()),
+        };
+        let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
+        Ok(claimed.map(|machine| Arrival::Claimed { machine, volume }))
+    }
+}
+
+/// The first answer again if `create` is what made the machine in `record`, or else a refusal.
+pub(super) fn answer_repeated_create(
+    desk: &Desk,
+    record: &Record,
+    create: &Create,
+) -> Result<Report, Bounce> {
+    match record.machine().map(|machine| &machine.receipt) {
+        Some(receipt) if receipt.request == create.request => {
+            Ok(desk.notice.report(&desk.name, record, Detail::Created(receipt.clone())))
+        }
+        _ => Err(Bounce::Failed(crate::create::name_taken(&LogName::machine(&desk.name)))),
+    }
+}

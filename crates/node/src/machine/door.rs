@@ -1,0 +1,287 @@
+//! How requests get to a running guest, and how its answers get out.
+
+use std::any::Any;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_fence::lease::Lease;
+use roost_guest::Guest;
+use roost_model::{Code, Env, Epoch, HostName, Instant, Result};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use super::disks::Spaces;
+use crate::PATIENCE;
+use crate::route::Bounce;
+
+/// How often an answer that is held for a late flush looks again.
+const FLUSH_POLL: Duration = Duration::from_millis(50);
+
+/// The terms on which a request asks for a machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Admission {
+    /// After this the request must not reach the guest.
+    pub deadline: Instant,
+    /// It came without a token.
+    pub public_only: bool,
+}
+
+impl Admission {
+    pub(super) fn check(self, is_public: bool) -> Result<(), Bounce> {
+        if self.public_only && !is_public {
+            return Err(Bounce::Failed(
+                Code::Unauthorized.because("this machine needs a Roost-Token"),
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// What a request waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wake {
+    /// Nothing: the guest was there.
+    None,
+    /// A new guest resumed from this host's cache alone.
+    Warm,
+    /// A new guest resumed, with chunks from elsewhere.
+    Cold,
+    /// A new guest started from its disks, with fresh memory.
+    Boot,
+}
+
+impl Wake {
+    /// The `Roost-Wake` header's value.
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::None => "none",
+            Self::Warm => "warm",
+            Self::Cold => "cold",
+            Self::Boot => "boot",
+        }
+    }
+}
+
+/// This host's right to answer for a machine in one epoch.
+pub(super) struct Tenure {
+    pub env: Env,
+    pub lease: Lease,
+    pub epoch: Epoch,
+    pub is_public: bool,
+    /// Set *before* the write that ends the epoch is sent.
+    pub is_over: AtomicBool,
+}
+
+/// One guest, from its wake to its end.
+pub(super) struct Door {
+    pub guest: Arc<dyn Guest>,
+    pub opened: Instant,
+    tenure: Arc<Tenure>,
+    spaces: Spaces,
+    /// How many bucket reads the spaces had made before the wake; none for a boot.
+    fetches_before: Option<u64>,
+    activity: Mutex<Activity>,
+    went_quiet: Notify,
+    closed: CancellationToken,
+    attachment: OnceLock<Arc<dyn Any + Send + Sync>>,
+}
+
+struct Activity {
+    is_open: bool,
+    passes: u32,
+    /// Passes that may never end by themselves, such as a WebSocket's.
+    lingering: u32,
+    last: Instant,
+}
+
+impl Door {
+    pub fn open(
+        guest: Arc<dyn Guest>,
+        tenure: Arc<Tenure>,
+        spaces: Spaces,
+        fetches_before: Option<u64>,
+    ) -> Arc<Self> {
+        let opened = tenure.env.now();
+        Arc::new(Self {
+            guest,
+            opened,
+            tenure,
+            spaces,
+            fetches_before,
+            activity: Mutex::new(Activity { is_open: true, passes: 0, lingering: 0, last: opened }),
+            went_quiet: Notify::new(),
+            closed: CancellationToken::new(),
+            attachment: OnceLock::new(),
+        })
+    }
+
+    /// Lets in a request that `waited` for the wake or not, unless the door has been shut.
+    pub fn enter(
+        self: &Arc<Self>,
+        admission: Admission,
+        waited: Option<Duration>,
+    ) -> Option<Result<Pass, Bounce>> {
+        if let Err(bounce) = admission.check(self.tenure.is_public) {
+            return Some(Err(bounce));
+        }
+        let mut activity = self.activity.lock();
+        activity.is_open.then(|| {
+            activity.passes += 1;
+            let deadline = admission.deadline;
+            Ok(Pass { door: self.clone(), deadline, waited, lingers: AtomicBool::new(false) })
+        })
+    }
+
+    /// Counts as activity.
+    pub fn touch(&self) {
+        self.activity.lock().last = self.tenure.env.now();
+    }
+
+    /// Shuts the door if nothing has happened for `timeout`, or else says when that could next be.
+    pub fn shut_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
+        let now = self.tenure.env.now();
+        let mut activity = self.activity.lock();
+        let idle_at = if activity.passes > 0 { now } else { activity.last } + timeout;
+        if idle_at > now {
+            return Err(idle_at);
+        }
+        activity.is_open = false;
+        Ok(())
+    }
+
+    /// Shuts the door, and gives the requests inside up to `grace` to finish.
+    pub async fn shut(&self, grace: Duration) {
+        self.activity.lock().is_open = false;
+        let quiet = async {
+            loop {
+                let went_quiet = self.went_quiet.notified();
+                if self.activity.lock().is_quiet() {
+                    break;
+                }
+                went_quiet.await;
+            }
+        };
+        let _ = self.tenure.env.timeout(grace, quiet).await;
+    }
+
+    /// Ends the guest and everything that is talking to it.
+    pub async fn slam(&self) {
+        self.activity.lock().is_open = false;
+        self.closed.cancel();
+        self.guest.kill().await;
+    }
+
+    fn change_activity(&self, change: impl FnOnce(&mut Activity)) {
+        let mut activity = self.activity.lock();
+        change(&mut activity);
+        activity.last = self.tenure.env.now();
+        if !activity.is_open && activity.is_quiet() {
+            self.went_quiet.notify_waiters();
+        }
+    }
+}
+
+impl Activity {
+    fn is_quiet(&self) -> bool {
+        self.passes == self.lingering
+    }
+}
+
+/// One request's hold on a running guest. The machine stays awake until it is dropped.
+pub struct Pass {
+    door: Arc<Door>,
+    deadline: Instant,
+    waited: Option<Duration>,
+    lingers: AtomicBool,
+}
+
+impl Pass {
+    /// The guest.
+    pub fn guest(&self) -> &Arc<dyn Guest> {
+        &self.door.guest
+    }
+
+    /// A value that lives as long as this guest, such as connections to it. Always the same type.
+    pub fn attachment<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
+        let attachment = self.door.attachment.get_or_init(|| Arc::new(T::default()));
+        attachment.clone().downcast().expect("a guest has one type of attachment")
+    }
+
+    /// The epoch that answers.
+    pub fn epoch(&self) -> Epoch {
+        self.door.tenure.epoch
+    }
+
+    /// The host that answers.
+    pub fn host(&self) -> &HostName {
+        &self.door.tenure.lease.run().host
+    }
+
+    /// What the request waited for. Ask once the guest has answered: pages are fetched lazily.
+    pub fn wake(&self) -> Wake {
+        match (self.waited, self.door.fetches_before) {
+            (None, _) => Wake::None,
+            (_, None) => Wake::Boot,
+            (_, Some(before)) if self.door.spaces.fetches() == before => Wake::Warm,
+            _ => Wake::Cold,
+        }
+    }
+
+    /// How long it waited on this host for the guest to start.
+    pub fn wake_time(&self) -> Duration {
+        self.waited.unwrap_or_default()
+    }
+
+    /// Says that this may never end by itself, as a WebSocket: a suspend will not wait for it.
+    pub fn linger(&self) {
+        if !self.lingers.swap(true, SeqCst) {
+            self.door.change_activity(|activity| activity.lingering += 1);
+        }
+    }
+
+    /// Whether bytes that the guest has *already* produced may leave the host now.
+    pub fn is_clear(&self) -> bool {
+        let tenure = &self.door.tenure;
+        !tenure.is_over.load(SeqCst)
+            && tenure.lease.is_live()
+            && !self.door.spaces.disk.is_overdue(tenure.env.now())
+    }
+
+    /// Waits until [`Pass::is_clear`], through a short lapse of the lease or a late flush.
+    pub async fn cleared(&self) -> Result<()> {
+        let Tenure { env, lease, is_over, .. } = &*self.door.tenure;
+        let wait = async {
+            while !self.is_clear() {
+                if is_over.load(SeqCst) || !lease.until_live().await {
+                    return Err(Code::Interrupted.because("the machine has moved on meanwhile"));
+                }
+                if !self.is_clear() {
+                    env.sleep(FLUSH_POLL).await;
+                }
+            }
+            Ok(())
+        };
+        let now = env.now();
+        let deadline = if now < self.deadline { self.deadline } else { now + PATIENCE };
+        let late = |_| Code::Interrupted.because("the machine's host cannot reach the bucket");
+        env.timeout_at(deadline, wait).await.map_err(late)?
+    }
+
+    /// Completes when the guest is being stopped.
+    pub async fn closed(&self) {
+        self.door.closed.cancelled().await;
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        let lingered = *self.lingers.get_mut();
+        self.door.change_activity(|activity| {
+            activity.passes -= 1;
+            activity.lingering -= u32::from(lingered);
+        });
+    }
+}

@@ -1,0 +1,20 @@
+//! The machines that this host owns. Each has one task that owns its state, the *actor*:
+//!
+//! ```text
+//!             arrival                  owner                     scribe
+//! mailbox ─► create it, or  ─►  wake, sleep, obey orders  ─►  commit, in order
+//!            take it over                │
+//! requests for a running guest ──────► door  (they never touch the mailbox)
+//! ```
+
+mod arrival;
+mod disks;
+mod door;
+mod orders;
+mod owner;
+mod registry;
+mod scribe;
+
+pub use door::{Admission, Pass, Wake};
+pub(crate) use orders::{Create, Detail, Order, Report, Tidy};
+pub(crate) use registry::Machines;

@@ -1,0 +1,96 @@
+//! What a machine's actor can be told to do, and what it reports.
+
+use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
+use roost_model::{HostName, Position, Row, Run, Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::CheckpointInfo;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Claim the name, and own the new machine.
+    Create(Box<Create>),
+    /// Own the machine if it is an orphan, or if `from` will release it. Nobody is waiting.
+    Take {
+        from: Option<Run>,
+        even_if_awake: bool,
+    },
+    /// Save the machine and leave it without an owner.
+    Release {
+        even_if_awake: bool,
+    },
+    Wake,
+    Suspend,
+    Flush,
+    Delete,
+    Checkpoint {
+        id: String,
+    },
+    ListCheckpoints,
+    DropCheckpoint {
+        id: String,
+    },
+    Restore {
+        id: String,
+    },
+    /// Keep a checkpoint's packs, or the present's, for a fork.
+    Share {
+        checkpoint: Option<String>,
+    },
+    Tidy(Tidy),
+}
+
+/// A step in letting go of what was kept for forks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Tidy {
+    CloseShare(Position),
+    DropShare(Position),
+    /// The machine born at this position has removed its pin.
+    ForgetOrigin(Position),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Create {
+    pub request: RequestId,
+    pub settings: Settings,
+    pub forked: Option<Forked>,
+}
+
+/// What a fork starts from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forked {
+    pub snapshot: Snapshot,
+    pub origin: Origin,
+}
+
+impl Order {
+    /// Whether doing it twice is as good as doing it once, and answers the same.
+    pub fn may_repeat(&self) -> bool {
+        !matches!(self, Self::Delete | Self::Restore { .. } | Self::DropCheckpoint { .. })
+    }
+
+    /// An orphan can be deleted even when the fleet is full.
+    pub fn needs_slot(&self) -> bool {
+        !matches!(self, Self::Delete)
+    }
+}
+
+/// A machine as its owner sees it, after an order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub row: Row,
+    pub epoch: roost_model::Epoch,
+    pub host: Option<HostName>,
+    /// False only if the guest is gone and its state is in the bucket.
+    pub is_awake: bool,
+    pub detail: Detail,
+}
+
+/// What some orders answer besides.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Detail {
+    None,
+    Created(Receipt),
+    Checkpoints(Vec<CheckpointInfo>),
+    Shared(Box<Forked>),
+}

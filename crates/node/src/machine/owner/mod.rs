@@ -1,0 +1,336 @@
+//! A machine's life on its owner: waking, sleeping, and going back.
+
+mod obey;
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use roost_fence::log::Writer;
+use roost_fence::record::{Machine, Record, Resume};
+use roost_guest::{Disk, GuestError, Launch};
+use roost_model::{Code, Error, Instant, Settings, Task};
+use roost_store::Class;
+
+use super::arrival::Desk;
+use super::disks::{Spaces, Volume};
+use super::door::{Admission, Door, Pass, Tenure};
+use super::orders::{Detail, Report};
+use super::registry::Mail;
+use super::scribe::{Capture, Contents, Edit, Scribe, Trouble};
+use crate::route::Bounce;
+
+/// How long requests in flight are given to finish when a machine is told to sleep.
+const GRACE: Duration = Duration::from_secs(3);
+/// A guest that takes longer than this to pause has hung. Large guests get longer to be copied.
+const CAPTURE_TIMEOUT: Duration = Duration::from_secs(4);
+const CAPTURE_TIMEOUT_PER_MIB: Duration = Duration::from_millis(10);
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a running machine is looked at, at the least and at the most.
+const LONGEST_NAP: Duration = Duration::from_secs(4);
+const SHORTEST_NAP: Duration = Duration::from_millis(5);
+/// While this many sleeps are waiting for the bucket, an idle guest is left running.
+const MAX_SLEEPS_IN_FLIGHT: u32 = 2;
+
+/// Whether the machine is still this host's.
+type Step = ControlFlow<()>;
+
+pub(super) struct Owner<'a> {
+    desk: &'a mut Desk,
+    settings: Settings,
+    scribe: Scribe,
+    tenure: Arc<Tenure>,
+    spaces: Spaces,
+    volume_task: Option<Task>,
+    guest: Guest,
+}
+
+enum Guest {
+    /// Asleep, with memory that can be resumed on these terms, or none.
+    Gone(Option<Resume>),
+    Running {
+        door: Arc<Door>,
+        look_at: Instant,
+        has_new_memory: bool,
+    },
+}
+
+enum Event {
+    Trouble(Trouble),
+    Crashed,
+    Due,
+    Mail(Box<Mail>),
+}
+
+impl<'a> Owner<'a> {
+    /// Takes charge of the machine that `writer` has claimed, and of its volume if that has been.
+    pub fn new(desk: &'a mut Desk, writer: Writer, volume: Option<Writer>) -> Self {
+        let machine = machine_of(writer.last());
+        let settings = machine.settings.clone();
+        let mut owner = Self {
+            tenure: tenure(desk, writer.last()),
+            spaces: Spaces::open(&desk.run, &settings, &machine.saved),
+            guest: Guest::Gone(machine.saved.resume.clone()),
+            scribe: Scribe::start(&desk.run, desk.notice.clone(), writer),
+            volume_task: None,
+            settings,
+            desk,
+        };
+        volume.into_iter().for_each(|volume| owner.attach(volume));
+        owner
+    }
+
+    /// Serves, beginning with `first`, until the machine is no longer this host's.
+    pub async fn serve(mut self, first: Box<Mail>) {
+        let mut event = Event::Mail(first);
+        while self.handle(event).await.is_continue() {
+            event = self.next_event().await;
+        }
+        self.stop_answering().await;
+        *self.desk.notice.record.lock() = None;
+    }
+
+    async fn next_event(&mut self) -> Event {
+        let running = async {
+            let Guest::Running { door, look_at, .. } = &self.guest else {
+                return std::future::pending().await;
+            };
+            tokio::select! {
+                biased;
+                () = door.guest.exited() => Event::Crashed,
+                () = self.spaces.disk.filling() => Event::Due,
+                () = self.desk.run.env.sleep_until(*look_at) => Event::Due,
+            }
+        };
+        tokio::select! {
+            biased;
+            trouble = self.scribe.trouble() => Event::Trouble(trouble),
+            event = running => event,
+            Some(mail) = self.desk.mailbox.recv() => Event::Mail(mail),
+        }
+    }
+
+    /// The larger steps are boxed, so that a sleeping machine's task stays small.
+    async fn handle(&mut self, event: Event) -> Step {
+        match event {
+            Event::Trouble(Trouble::Fenced) => Break(()),
+            Event::Trouble(Trouble::Unsaved) => Box::pin(self.recover("unsaved")).await,
+            Event::Crashed => Box::pin(self.recover("crashed")).await,
+            Event::Due => Box::pin(self.look_after()).await,
+            Event::Mail(mail) if mail.is_abandoned() => Continue(()),
+            Event::Mail(mail) => match *mail {
+                Mail::Request { admission, arrived, reply } => {
+                    drop(reply.send(Box::pin(self.admit(admission, arrived)).await));
+                    Continue(())
+                }
+                Mail::Order { order, terms, reply } => {
+                    Box::pin(self.obey(order, terms, reply)).await
+                }
+            },
+        }
+    }
+
+    async fn admit(&mut self, admission: Admission, arrived: Instant) -> Result<Pass, Bounce> {
+        admission.check(self.settings.public)?;
+        let door = self.wake().await?;
+        let waited = (arrived <= door.opened).then(|| door.opened - arrived);
+        door.enter(admission, waited).expect("only the owner shuts the door")
+    }
+
+    async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
+        let resume = match &self.guest {
+            Guest::Running { door, .. } => return Ok(door.clone()),
+            Guest::Gone(resume) => resume.clone(),
+        };
+        let run = self.desk.run.clone();
+        if run.machines.is_closing() {
+            return Err(Bounce::Later(Code::Unavailable.because("its host is shutting down")));
+        }
+        self.claim_volume(Class::Waiting).await?;
+        let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
+        if resume.is_none() {
+            let fresh = Spaces::open(&run, &self.settings, &Default::default());
+            (self.spaces.memory, self.spaces.devices) = (fresh.memory, fresh.devices);
+            self.guest = Guest::Gone(None);
+        }
+        let fetches_before = resume.as_ref().map(|_| self.spaces.fetches());
+        let started = run.env.timeout(START_TIMEOUT, self.start_guest(resume.as_ref())).await;
+        let guest = started.unwrap_or_else(|late| Err(Bounce::Later(self.cannot_start(late))))?;
+
+        let door = Door::open(guest, self.tenure.clone(), self.spaces.clone(), fetches_before);
+        run.machines.set_door(&self.desk.notice, Some(door.clone()));
+        let first_look = self.settings.idle_timeout().map_or(LONGEST_NAP, |t| t.min(LONGEST_NAP));
+        let (look_at, has_new_memory) = (door.opened + first_look, resume.is_none());
+        self.guest = Guest::Running { door: door.clone(), look_at, has_new_memory };
+        Ok(door)
+    }
+
+    async fn start_guest(
+        &self,
+        resume: Option<&Resume>,
+    ) -> Result<Arc<dyn roost_guest::Guest>, Bounce> {
+        let run = &self.desk.run;
+        let resume = match resume {
+            Some(resume) => Some(self.spaces.load_devices(&run.env, &resume.devices).await),
+            None => None,
+        };
+        let resume =
+            resume.transpose().map_err(|error| Bounce::Failed(self.cannot_start(error)))?;
+        let launch = Launch {
+            name: self.desk.name.clone(),
+            settings: self.settings.clone(),
+            memory: self.spaces.memory.clone(),
+            disk: self.spaces.disk.clone(),
+            volume: self.spaces.volume.clone().map(|volume| volume as Arc<dyn Disk>),
+            resume,
+        };
+        let (started, ()) =
+            futures::join!(run.host.parts.driver.start(launch), self.spaces.prefetch_disks());
+        started.map_err(|error| {
+            tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
+            let bounce = if matches!(error, GuestError::Unavailable(_)) {
+                Bounce::Later
+            } else {
+                Bounce::Failed
+            };
+            bounce(self.cannot_start(error))
+        })
+    }
+
+    fn cannot_start(&self, why: impl std::fmt::Display) -> Error {
+        Code::Unavailable.because(format!("machine {} cannot start: {why}", self.desk.name))
+    }
+
+    /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
+    pub async fn claim_volume(&mut self, class: Class) -> Result<(), Bounce> {
+        let is_held = self.spaces.volume.as_ref().is_some_and(|volume| !volume.has_failed());
+        if let Some(volume) = self.settings.volume.as_ref().filter(|_| !is_held) {
+            let record = self.record();
+            let birth = machine_of(&record).birth;
+            let writer = self.desk.run.claim_volume(volume, birth, record.epoch, class).await?;
+            self.attach(writer);
+        }
+        Ok(())
+    }
+
+    fn attach(&mut self, writer: Writer) {
+        let (volume, task) = Volume::open(&self.desk.run, writer);
+        (self.spaces.volume, self.volume_task) = (Some(volume), Some(task));
+    }
+
+    /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
+    async fn look_after(&mut self) -> Step {
+        let run = &self.desk.run;
+        let Guest::Running { door, look_at, .. } = &mut self.guest else { return Continue(()) };
+        let now = run.env.now();
+        *look_at = now + LONGEST_NAP;
+        // With the bucket away, a sleep would only move the guest's pages into this process.
+        let can_sleep = run.lease.is_live()
+            && self.desk.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
+        match self.settings.idle_timeout() {
+            Some(timeout) if can_sleep => match door.shut_if_idle(timeout) {
+                Ok(()) => return self.sleep().await,
+                Err(idle_at) => *look_at = idle_at.clamp(now + SHORTEST_NAP, *look_at),
+            },
+            Some(_) => *look_at = now + LONGEST_NAP / 16,
+            None => {}
+        }
+        if self.spaces.disk.needs_flush(now) && !self.scribe.has_pages() {
+            self.scribe.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
+        }
+        Continue(())
+    }
+
+    /// Pauses the guest and takes its state, which is committed when its turn comes.
+    async fn capture(&mut self) -> Option<Box<Capture>> {
+        let Guest::Running { door, has_new_memory, .. } = &mut self.guest else { return None };
+        let run = &self.desk.run;
+        let limit = CAPTURE_TIMEOUT + CAPTURE_TIMEOUT_PER_MIB * self.settings.memory_mib;
+        let mut capturing = std::pin::pin!(door.guest.capture());
+        let devices = loop {
+            let began = run.env.now();
+            let traffic = self.spaces.bucket_traffic();
+            match run.env.timeout(limit, &mut capturing).await {
+                Ok(captured) => break captured.ok()?,
+                // A guest that is waiting for the bucket has not hung.
+                Err(_) if run.lease.live_since().is_none_or(|since| since > began) => {}
+                Err(_) if traffic.is_none() || traffic != self.spaces.bucket_traffic() => {}
+                Err(_) => return None,
+            }
+        };
+        let devices = self.spaces.store_devices(devices)?;
+        let resume = Resume { devices, volume_writes: self.spaces.volume_writes() };
+        Some(Capture::new(&self.spaces, resume, std::mem::take(has_new_memory)))
+    }
+
+    /// Ends the guest, if there is one, and queues its state.
+    async fn sleep(&mut self) -> Step {
+        let Guest::Running { door, .. } = &self.guest else { return Continue(()) };
+        let door = door.clone();
+        door.shut(GRACE).await;
+        let Some(mut capture) = self.capture().await else { return self.recover("hung").await };
+        capture.mark_as_sleep(&self.desk.notice);
+        self.guest = Guest::Gone(Some(capture.resume.clone()));
+        door.slam().await;
+        self.desk.run.machines.set_door(&self.desk.notice, None);
+        self.scribe.submit(Contents::All(capture), Edit::None, None);
+        metrics::counter!("roost_sleeps_total").increment(1);
+        Continue(())
+    }
+
+    /// Nothing more leaves this host in the present epoch.
+    async fn stop_answering(&mut self) {
+        self.tenure.is_over.store(true, SeqCst);
+        if let Guest::Running { door, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
+            door.slam().await;
+            self.desk.run.machines.set_door(&self.desk.notice, None);
+        }
+    }
+
+    async fn recover(&mut self, why: &'static str) -> Step {
+        tracing::warn!(machine = %self.desk.name, why, "lost a guest; going back to saved state");
+        metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
+        if self.go_back(None).await.is_ok() { Continue(()) } else { Break(()) }
+    }
+
+    /// Begins a new epoch, from a checkpoint or else from the last commit.
+    async fn go_back(&mut self, checkpoint: Option<String>) -> Result<Report, Bounce> {
+        self.stop_answering().await;
+        let (report, ()) = futures::join!(
+            self.scribe.commit(Edit::GoBack(checkpoint)),
+            self.spaces.settle_volume()
+        );
+        let report = report?;
+        self.scribe.clear_trouble();
+        let record = self.record();
+        let saved = &machine_of(&record).saved;
+        let volume = self.spaces.volume.take();
+        self.spaces = Spaces { volume, ..Spaces::open(&self.desk.run, &self.settings, saved) };
+        self.guest = Guest::Gone(saved.resume.clone());
+        self.tenure = tenure(self.desk, &record);
+        Ok(report)
+    }
+
+    fn record(&self) -> Arc<Record> {
+        self.desk.notice.record.lock().clone().expect("an owner has a record")
+    }
+
+    fn report(&self) -> Report {
+        self.desk.notice.report(&self.desk.name, &self.record(), Detail::None)
+    }
+}
+
+fn machine_of(record: &Record) -> &Machine {
+    record.machine().expect("an owner's record holds a machine")
+}
+
+fn tenure(desk: &Desk, record: &Record) -> Arc<Tenure> {
+    Arc::new(Tenure {
+        env: desk.run.env.clone(),
+        lease: desk.run.lease.clone(),
+        epoch: record.epoch,
+        is_public: machine_of(record).settings.public,
+        is_over: AtomicBool::new(false),
+    })
+}

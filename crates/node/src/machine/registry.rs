@@ -1,0 +1,327 @@
+//! The way in to the actors, and the slots that they take up.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use roost_fence::record::Record;
+use roost_gossip::Summary;
+use roost_model::{Code, Epoch, Instant, LogName, Name, Safeguard};
+use tokio::sync::{mpsc, oneshot};
+
+use super::arrival;
+use super::door::{Admission, Door, Pass};
+use super::orders::{Detail, Order, Report};
+use crate::calls::Answer;
+use crate::route::Bounce;
+use crate::this_run::ThisRun;
+
+const MAX_MAIL: usize = 4096;
+/// How many names a host may be working on beyond the machines that it has slots for.
+const MAX_ARRIVALS: usize = 2048;
+
+pub(crate) struct Machines {
+    slots: u32,
+    inner: Mutex<Inner>,
+}
+
+#[derive(Default)]
+struct Inner {
+    actors: BTreeMap<Name, Handle>,
+    slots_taken: u32,
+    running: u32,
+    on_probation: bool,
+    draining: bool,
+    /// The process is about to exit: nothing may be woken.
+    closing: bool,
+}
+
+struct Handle {
+    mailbox: mpsc::Sender<Box<Mail>>,
+    notice: Arc<Notice>,
+}
+
+/// What an actor shows to the rest of the host.
+#[derive(Default)]
+pub(super) struct Notice {
+    /// The last commit, for as long as this host owns the machine.
+    pub record: Mutex<Option<Arc<Record>>>,
+    pub door: Mutex<Option<Arc<Door>>>,
+    /// Sleeps that are not in the bucket yet.
+    pub sleeps_in_flight: AtomicU32,
+    /// Whether a large commit is being uploaded.
+    pub is_uploading: AtomicBool,
+}
+
+pub(super) type Reply<T> = oneshot::Sender<Result<T, Bounce>>;
+
+pub(super) enum Mail {
+    Request { admission: Admission, arrived: Instant, reply: Reply<Pass> },
+    Order { order: Order, terms: Terms, reply: Reply<Report> },
+}
+
+/// The conditions that come with an order.
+pub(super) struct Terms {
+    pub if_epoch: Option<Epoch>,
+    pub deadline: Instant,
+    /// Set once, by whoever is first: to true by the actor as it begins to have effect, or to false
+    /// by the caller as it gives up.
+    has_begun: Arc<OnceLock<bool>>,
+}
+
+impl Terms {
+    /// False if it is too late: the caller may have been told that the order had no effect.
+    pub fn begin(&self, now: Instant) -> bool {
+        *self.has_begun.get_or_init(|| now < self.deadline)
+    }
+}
+
+impl Mail {
+    pub fn is_abandoned(&self) -> bool {
+        match self {
+            Self::Request { reply, .. } => reply.is_closed(),
+            Self::Order { reply, .. } => reply.is_closed(),
+        }
+    }
+
+    pub fn bounce(self, bounce: Bounce) {
+        match self {
+            Self::Request { reply, .. } => drop(reply.send(Err(bounce))),
+            Self::Order { reply, .. } => drop(reply.send(Err(bounce))),
+        }
+    }
+}
+
+impl Notice {
+    fn is_awake(&self) -> bool {
+        // In this order: a sleep is counted before its door goes.
+        let has_guest = self.door.lock().is_some();
+        has_guest || self.sleeps_in_flight.load(SeqCst) > 0
+    }
+
+    pub fn report(&self, name: &Name, record: &Record, detail: Detail) -> Report {
+        Report {
+            row: record.row(&LogName::machine(name)),
+            epoch: record.epoch,
+            host: record.machine().and_then(|m| m.owner.as_ref()).map(|owner| owner.host.clone()),
+            is_awake: self.is_awake(),
+            detail,
+        }
+    }
+}
+
+/// One of this host's slots, until it is dropped.
+pub(super) struct Slot(Arc<ThisRun>);
+
+impl Slot {
+    /// Takes a slot. Unless `is_needed`, the host gives one that it does not have, for a moment.
+    pub fn take(run: &Arc<ThisRun>, is_needed: bool) -> Result<Self, Bounce> {
+        let mut inner = run.machines.inner.lock();
+        let has_room = inner.slots_taken < run.machines.slots && !inner.draining;
+        if inner.on_probation || inner.closing || (is_needed && !has_room) {
+            return Err(Bounce::Full);
+        }
+        inner.slots_taken += 1;
+        drop(inner);
+        run.advertise();
+        Ok(Self(run.clone()))
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.0.machines.inner.lock().slots_taken -= 1;
+        if self.0.lease.is_live() {
+            self.0.advertise();
+        }
+    }
+}
+
+impl Machines {
+    pub fn new(slots: u32, on_probation: bool) -> Self {
+        Self { slots, inner: Mutex::new(Inner { on_probation, ..Inner::default() }) }
+    }
+
+    pub fn summary(&self) -> Summary {
+        let inner = self.inner.lock();
+        Summary {
+            slots: if inner.on_probation { 0 } else { self.slots },
+            machines: inner.slots_taken,
+            running: inner.running,
+            draining: inner.draining,
+            drivers: 0,
+        }
+    }
+
+    pub fn is_on_probation(&self) -> bool {
+        self.inner.lock().on_probation
+    }
+
+    pub fn end_probation(&self) {
+        self.inner.lock().on_probation = false;
+    }
+
+    pub fn set_draining(&self, draining: bool) {
+        let mut inner = self.inner.lock();
+        inner.draining = draining || inner.closing;
+    }
+
+    pub fn close(&self) {
+        let mut inner = self.inner.lock();
+        (inner.draining, inner.closing) = (true, true);
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.inner.lock().closing
+    }
+
+    fn notice(&self, name: &Name) -> Option<Arc<Notice>> {
+        self.inner.lock().actors.get(name).map(|handle| handle.notice.clone())
+    }
+
+    /// The machine, if this host owns it.
+    pub fn report(&self, name: &Name) -> Option<Report> {
+        let notice = self.notice(name)?;
+        let record = notice.record.lock().clone()?;
+        Some(notice.report(name, &record, Detail::None))
+    }
+
+    /// Each machine that this host owns: its name, its last commit, and whether it is awake.
+    pub fn owned(&self) -> Vec<(Name, Arc<Record>, bool)> {
+        let inner = self.inner.lock();
+        let owned = inner.actors.iter().filter_map(|(name, Handle { notice, .. })| {
+            let record = notice.record.lock().clone()?;
+            Some((name.clone(), record, notice.is_awake()))
+        });
+        owned.collect()
+    }
+
+    /// Shows or withdraws a machine's running guest.
+    pub(super) fn set_door(&self, notice: &Notice, door: Option<Arc<Door>>) {
+        let is_running = door.is_some();
+        let was_running = std::mem::replace(&mut *notice.door.lock(), door).is_some();
+        let mut inner = self.inner.lock();
+        inner.running = inner.running + u32::from(is_running) - u32::from(was_running);
+    }
+
+    /// The actor's next mail. If there is none the actor is forgotten, so none can come any more.
+    pub(super) fn next_or_retire(
+        &self,
+        name: &Name,
+        mailbox: &mut mpsc::Receiver<Box<Mail>>,
+    ) -> Option<Box<Mail>> {
+        let mut inner = self.inner.lock();
+        let mail = mailbox.try_recv().ok();
+        if mail.is_none() {
+            inner.actors.remove(name);
+        }
+        mail
+    }
+
+    /// Kills every guest, once the actors have been stopped.
+    pub async fn abandon(&self) {
+        let actors = std::mem::take(&mut self.inner.lock().actors);
+        let doors = actors.values().filter_map(|handle| handle.notice.door.lock().clone());
+        futures::future::join_all(doors.map(|door| async move { door.slam().await })).await;
+    }
+}
+
+impl ThisRun {
+    pub fn owns(&self, name: &Name) -> bool {
+        let notice = self.machines.notice(name);
+        notice.is_some_and(|notice| notice.record.lock().is_some())
+    }
+
+    pub async fn admit(
+        self: &Arc<Self>,
+        name: &Name,
+        admission: Admission,
+    ) -> Result<Pass, Bounce> {
+        let arrived = self.env.now();
+        self.await_lease(admission.deadline).await?;
+        if !self.env.upholds(Safeguard::QuietActivity) {
+            self.gossip_activity(name);
+        }
+        let door = self.machines.notice(name).and_then(|notice| notice.door.lock().clone());
+        if let Some(pass) = door.and_then(|door| door.enter(admission, None)) {
+            return pass;
+        }
+        let (reply, replied) = oneshot::channel();
+        self.post(name, Mail::Request { admission, arrived, reply })?;
+        match self.env.timeout_at(admission.deadline, replied).await {
+            Ok(reply) => reply.unwrap_or(Err(Bounce::Moved(None))),
+            Err(_) => {
+                let late = format!("machine {name} did not wake in time");
+                Err(Bounce::Failed(Code::Unavailable.because(late)))
+            }
+        }
+    }
+
+    /// What Roost must not do, so that a test build can show why: write a row for each request.
+    fn gossip_activity(&self, name: &Name) {
+        if let Some(mut row) = self.gossip().get(&LogName::machine(name)) {
+            row.stamp.index += 1;
+            self.gossip().publish(row);
+        }
+    }
+
+    pub async fn order(
+        self: &Arc<Self>,
+        name: &Name,
+        order: Order,
+        if_epoch: Option<Epoch>,
+        deadline: Instant,
+    ) -> Result<Answer, Bounce> {
+        self.await_lease(deadline).await?;
+        let may_repeat = order.may_repeat();
+        let decided = Arc::new(OnceLock::new());
+        let terms = Terms { if_epoch, deadline, has_begun: decided.clone() };
+        let (reply, replied) = oneshot::channel();
+        self.post(name, Mail::Order { order, terms, reply })?;
+
+        let outcome = self.env.timeout_at(deadline, replied).await;
+        let has_begun = *decided.get_or_init(|| false);
+        let is_uploading =
+            || self.machines.notice(name).is_some_and(|n| n.is_uploading.load(SeqCst));
+        let late = || format!("machine {name} is waiting for the bucket or for its guest");
+        match outcome {
+            Ok(Ok(Ok(report))) if self.await_lease(deadline).await.is_ok() => {
+                Ok(Answer::Report(Box::new(report)))
+            }
+            Ok(Ok(Err(bounce))) => Err(bounce),
+            Ok(Err(_)) if !has_begun => Err(Bounce::Moved(None)),
+            Ok(_) => Err(Bounce::Unanswered),
+            Err(_) if (may_repeat || !has_begun) && self.lease.is_live() && is_uploading() => {
+                Ok(Answer::Working)
+            }
+            Err(_) if has_begun => Err(Bounce::Failed(Code::Interrupted.because(late()))),
+            Err(_) => Err(Bounce::Failed(Code::Unavailable.because(late()))),
+        }
+    }
+
+    /// Posts to the actor of `name`, starting one if there is none.
+    fn post(self: &Arc<Self>, name: &Name, mail: Mail) -> Result<(), Bounce> {
+        let overloaded = |what| Bounce::Failed(Code::Overloaded.because(what));
+        let mut inner = self.machines.inner.lock();
+        if let Some(handle) = inner.actors.get(name) {
+            return handle.mailbox.try_send(Box::new(mail)).map_err(|error| match error {
+                mpsc::error::TrySendError::Full(_) => {
+                    overloaded("too much is waiting for the machine")
+                }
+                mpsc::error::TrySendError::Closed(_) => Bounce::Moved(None),
+            });
+        }
+        if inner.actors.len() >= self.machines.slots as usize + MAX_ARRIVALS {
+            return Err(overloaded("too many machines are arriving at this host"));
+        }
+        let (sender, mailbox) = mpsc::channel(MAX_MAIL);
+        let notice = Arc::new(Notice::default());
+        inner.actors.insert(name.clone(), Handle { mailbox: sender, notice: notice.clone() });
+        drop(inner);
+        let desk =
+            arrival::Desk { run: self.clone(), name: name.clone(), notice, mailbox, slot: None };
+        self.env.spawn(desk.act(Box::new(mail)));
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! Names for machines that were given none.
+
+use roost_fence::record::RequestId;
+use roost_model::Name;
+
+const ADJECTIVES: &str = "agile amber ample azure balmy bold brave breezy bright brisk calm \
+    candid cheery chill civil clear clever cosy crisp dandy dapper deft dusky eager early earnest \
+    easy fair fancy fleet fond frank fresh frosty gentle giddy glad golden grand hale handy happy \
+    hardy hazel honest humble ivory jade jaunty jolly keen kind limber lively loyal lucid lucky \
+    mellow merry mild misty modest neat nifty nimble noble olive patient peppy perky placid plucky \
+    polite prime proud quick quiet rapid ready regal rosy royal ruby rustic sage sandy serene \
+    sharp shiny silent silver sleek smart snowy snug sober solid spry steady stout sturdy sunny \
+    swift tawny tidy trim true trusty upbeat velvet vivid warm wily wise witty young zany zesty";
+
+const ANIMALS: &str = "adder alpaca badger bat bear beaver bee bison bittern boar bunting camel \
+    carp cat cicada coot crab crane cricket crow curlew deer dingo dipper dove duck eagle eel \
+    egret eider elk emu falcon ferret finch fox frog gannet gecko gibbon goat goose grebe grouse \
+    gull hare hawk heron hoopoe horse ibex ibis jay kite kiwi koala lark lemur linnet llama loon \
+    lynx magpie marmot marten merlin mink mole moose moth mouse newt okapi oriole oryx osprey \
+    otter owl panda perch petrel pika pike pipit plover pony puffin puma quail rabbit raven robin \
+    rook seal serval shrew shrike siskin skink sloth snipe sparrow squid stoat stork swan tapir \
+    teal tern thrush tiger toad trout turtle vole walrus weasel whale wolf wombat wren yak zebra";
+
+/// The two names that a request may take: one like `brisk-vole`, and for when that is taken one
+/// like `brisk-vole-5f3a09c1`. A repeated request gets the same two, and so finds what it made.
+pub(crate) fn for_request(request: RequestId) -> [Name; 2] {
+    let pick = |words: &'static str, at: usize| {
+        let words: Vec<_> = words.split(' ').collect();
+        words[usize::from(u16::from_le_bytes([request.0[at], request.0[at + 1]])) % words.len()]
+    };
+    let short = format!("{}-{}", pick(ADJECTIVES, 0), pick(ANIMALS, 2));
+    let long = format!("{short}-{}", hex::encode(&request.0[4..8]));
+    [short, long].map(|name| name.parse().expect("the words are lower-case letters"))
+}

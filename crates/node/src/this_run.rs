@@ -1,0 +1,137 @@
+//! One run of a host: a lease, and what is owned under it. All of it ends with the lease.
+
+use std::sync::Arc;
+
+use roost_fence::Fence;
+use roost_fence::lease::Lease;
+use roost_fence::record::Record;
+use roost_gossip::{Gossip, Member, Status, Summary};
+use roost_model::{Code, Env, Instant, LogName, Name, Result, Row, RunId, Value};
+
+use crate::lookout::Lookout;
+use crate::machine::Machines;
+use crate::node::Host;
+use crate::route::{Bounce, LookupBudget};
+
+pub(crate) struct ThisRun {
+    pub host: Arc<Host>,
+    /// Its tasks end with the run.
+    pub env: Env,
+    pub fence: Fence,
+    pub lease: Lease,
+    pub machines: Machines,
+    pub lookout: Lookout,
+    pub lookups: LookupBudget,
+}
+
+impl ThisRun {
+    /// `on_probation` is for a host whose last run was revoked. It may still be cut off, so it
+    /// takes nothing until it has reached a majority; it would only be robbed again.
+    pub fn new(host: Arc<Host>, lease: Lease, on_probation: bool) -> Arc<Self> {
+        let env = host.parts.env.scoped();
+        let run = Self {
+            fence: Fence::new(env.clone(), host.parts.bucket.clone()),
+            machines: Machines::new(host.config.slots, on_probation),
+            lookout: Lookout::default(),
+            lookups: LookupBudget::default(),
+            host,
+            env,
+            lease,
+        };
+        run.advertise();
+        Arc::new(run)
+    }
+
+    pub fn id(&self) -> RunId {
+        self.lease.run().id
+    }
+
+    pub fn gossip(&self) -> &Gossip {
+        &self.host.gossip
+    }
+
+    /// Stops everything that was done under the lease.
+    pub async fn end(&self) {
+        self.env.cancel();
+        self.machines.abandon().await;
+    }
+
+    /// Tells the fleet how full this host is.
+    pub fn advertise(&self) {
+        let summary = self.machines.summary();
+        metrics::gauge!("roost_machines").set(summary.machines);
+        metrics::gauge!("roost_machines_running").set(summary.running);
+        self.gossip().set_summary(summary);
+    }
+
+    /// Holds a request through a lapse of the lease.
+    pub async fn await_lease(&self, deadline: Instant) -> Result<(), Bounce> {
+        match self.env.timeout_at(deadline, self.lease.until_live()).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Bounce::Moved(None)),
+            Err(_) => Err(Bounce::Failed(Code::Unavailable.because(format!(
+                "host {} cannot renew its lease; the bucket may be unreachable",
+                self.host.config.host
+            )))),
+        }
+    }
+
+    /// Whether the machine in `row` is known to be free for anyone to take.
+    pub fn is_orphan(&self, row: &Row) -> bool {
+        row.machine().is_some_and(|m| m.owner.is_none_or(|owner| self.gossip().has_ended(owner)))
+    }
+
+    /// Brings the replica up to a record that was read from the bucket, and returns its row.
+    ///
+    /// A live owner speaks for itself. Otherwise whoever wrote the record may have died before
+    /// telling anyone, so this host does.
+    pub fn observe(&self, log: &LogName, record: &Record) -> Row {
+        let row = record.row(log);
+        let known = self.gossip().get(log);
+        let is_news = match (&known, &row.value) {
+            (None, Value::Gone) => false,
+            (None, _) => true,
+            (Some(known), _) => known.stamp < row.stamp && known.value != row.value,
+        };
+        if is_news && row.machine().is_some() && !self.is_orphan(&row) {
+            self.gossip().learn(row.clone());
+        } else if is_news {
+            self.gossip().publish(row.clone());
+        }
+        row
+    }
+
+    /// The hosts that seem able to take `name`, best first.
+    pub fn takers(&self, name: &Name) -> impl Iterator<Item = Member> {
+        self.willing(name).filter(|member| has_room(&member.summary))
+    }
+
+    /// The hosts that seem alive and not to be draining, in `name`'s rendezvous order.
+    pub fn willing(&self, name: &Name) -> impl Iterator<Item = Member> {
+        self.gossip().rank(name.as_str()).into_iter().filter_map(|mut member| {
+            if member.run.id == self.id() {
+                member.summary = self.machines.summary();
+            } else if member.status != Status::Alive || self.is_silent(member.run.id) {
+                return None;
+            }
+            (!member.summary.draining).then_some(member)
+        })
+    }
+
+    /// Runs writes to the bucket to their end, even if the caller cannot wait that long.
+    pub async fn see_through<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.env.spawn(async move { drop(sender.send(work.await)) });
+        match self.env.timeout(crate::PATIENCE, receiver).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err(Code::Interrupted.because("the bucket did not answer in time")),
+        }
+    }
+}
+
+pub(crate) fn has_room(summary: &Summary) -> bool {
+    summary.machines < summary.slots
+}
