@@ -165,7 +165,7 @@ impl Gossip {
 
     /// Writes one of this host's rows. It is seen here at once, and spreads as fast as the write
     /// budget allows. A row that loses or is known already is not written, unless its author is
-    /// dead: then this host becomes its author.
+    /// dead or this host owns the machine: then this host becomes its author.
     pub fn publish(&self, row: Row) {
         if self.0.step(|protocol, now| protocol.publish(row, now)) {
             self.0.meters.rows_written.increment(1);

@@ -13,7 +13,7 @@ use roost_model::{Instant, Name, Row, RunId};
 use super::Protocol;
 use crate::fates::Fact;
 use crate::message::{Delta, Message, PAYLOAD_BYTES, Seq, batches, size_of};
-use crate::replica::Pulse;
+use crate::replica::{Pulse, is_owned_by};
 use crate::{Status, Summary, hash};
 
 /// Up to this many hosts, each is sent to directly.
@@ -93,8 +93,10 @@ impl Protocol {
             self.replica.learn(row, now);
             return false;
         }
-        let may_replace =
-            |author| author != self.me.id && self.roster.status(author) == Status::Dead;
+        let is_mine = is_owned_by(&row.value, self.me.id);
+        let may_replace = |author| {
+            author != self.me.id && (is_mine || self.roster.status(author) == Status::Dead)
+        };
         self.replica.write(row, may_replace)
     }
 

@@ -19,6 +19,7 @@ use roost_model::{Instant, Kind, LogName, Name, Position, Row, RunId, Value};
 use self::entry::Claim;
 pub use self::entry::Pulse;
 use self::stream::{Item, Stream};
+pub use self::table::is_owned_by;
 use self::table::{Held, Table};
 use crate::hash;
 use crate::message::{Seq, follow_gaps};
@@ -203,8 +204,10 @@ impl Replica {
     /// every host and at every time, or two hosts could each drop the row that the other kept.
     fn merge(&mut self, row: Row, claim: Claim, author: RunId, seq: Seq, now: Instant) {
         let (key, stamp, is_gone) = (row.key.clone(), row.stamp, row.value == Value::Gone);
-        let held = self.table.get(&key).map(|it| (it.stamp(), it.claim, it.author, it.seq));
-        if held >= Some((stamp, claim, author, seq)) {
+        // Between equals the owner's copy stands, because its pulses name machines by its entries.
+        let order = |it: &Held| (it.stamp(), it.claim, it.is_by_owner(), it.author, it.seq);
+        let by_owner = is_owned_by(&row.value, author);
+        if self.table.get(&key).map(order) >= Some((stamp, claim, by_owner, author, seq)) {
             return;
         }
         self.changing(&key, |replica| {

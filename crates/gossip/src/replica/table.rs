@@ -41,6 +41,10 @@ impl Held {
         matches!(*self.value, Value::Gone)
     }
 
+    pub fn is_by_owner(&self) -> bool {
+        is_owned_by(&self.value, self.author)
+    }
+
     pub fn row(&self) -> Row {
         let mut value = Value::clone(&self.value);
         if let Value::Machine(machine) = &mut value {
@@ -48,6 +52,10 @@ impl Held {
         }
         Row { key: self.key(), stamp: self.stamp(), value }
     }
+}
+
+pub fn is_owned_by(value: &Value, run: RunId) -> bool {
+    matches!(value, Value::Machine(machine) if machine.owner == Some(run))
 }
 
 /// Rows by key.

@@ -160,6 +160,22 @@ async fn a_dead_authors_row_is_taken_over_under_the_same_stamp() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_owners_copy_of_a_row_beats_a_bystanders() {
+    let world = World::settled(14, 2).await;
+    for (number, pause) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
+        let (owner, bystander) = (world.host(number % 2), world.host(1 - number % 2).gossip);
+        bystander.publish(machine(number, 1, &owner));
+        if pause > 0 {
+            world.env.sleep(secs(pause)).await;
+        }
+        owner.take([number], 1);
+        owner.gossip.set_awake(&[key(number).name]);
+        world.env.sleep(secs(3)).await;
+        assert!(bystander.is_awake(owner.run.id, &key(number).name), "machine {number}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hint_stays_at_home_and_goes_once_gossip_has_caught_up() {
     let world = World::settled(10, 2).await;
     let (author, other) = (world.host(0), world.host(1).gossip);
