@@ -4,6 +4,7 @@ use futures::{SinkExt, StreamExt};
 use roost_guest::{Driver, Launch};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use crate::client::Client;
 use crate::rig::Machine;
@@ -85,7 +86,9 @@ pub async fn many_connections_are_served_and_a_slow_one_delays_nobody() {
 pub async fn websockets_echo() {
     let (guest, mut client) = Machine::new(256).await.wake().await;
     let stream = guest.connect(None).await.expect("a connection");
-    let opened = tokio_tungstenite::client_async("ws://vole/echo", stream).await;
+    let config = Some(WebSocketConfig::default().max_frame_size(None));
+    let opened =
+        tokio_tungstenite::client_async_with_config("ws://vole/echo", stream, config).await;
     let (mut sink, mut source) = opened.expect("a handshake").0.split();
     let small = (0..500).map(|number| Message::text(number.to_string()));
     let sent: Vec<_> = small.chain([Message::binary(vec![7; 20 << 20]), "".into()]).collect();
@@ -96,7 +99,10 @@ pub async fn websockets_echo() {
         source.by_ref().take(sent.len()).collect::<Vec<_>>()
     );
     sending.expect("all sent");
-    assert!(echoed.into_iter().map(|echo| echo.expect("an echo")).eq(sent));
+    assert_eq!(echoed.len(), sent.len());
+    for (number, (echo, sent)) in echoed.into_iter().zip(sent).enumerate() {
+        assert!(echo.expect("an echo") == sent, "message {number}");
+    }
     assert_eq!(client.status().await.counter, 0);
 
     guest.capture().await.expect("a capture");
