@@ -69,27 +69,6 @@ impl Wire {
         self.exchange(to, via, Purpose::Forward, parcel, deadline).await
     }
 
-    /// [`Network::call`], through a third host if `via` names one.
-    pub async fn call_via(
-        &self,
-        to: SocketAddr,
-        via: Option<SocketAddr>,
-        service: Service,
-        request: Bytes,
-        deadline: Instant,
-    ) -> Result<Bytes, CallError> {
-        if request.len() > MAX_CALL_BYTES {
-            return Err(NotDelivered);
-        }
-        let parcel = Parcel::message(request);
-        let response = self.exchange(to, via, Purpose::Call(service), &parcel, deadline).await?;
-        let answer = Limited::new(response.into_body(), MAX_CALL_BYTES).collect();
-        match self.env.timeout_at(deadline, answer).await {
-            Ok(Ok(answer)) => Ok(answer.to_bytes()),
-            _ => Err(Unanswered),
-        }
-    }
-
     pub(crate) async fn exchange(
         &self,
         to: SocketAddr,
@@ -180,6 +159,15 @@ impl Network for Wire {
         request: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, CallError> {
-        self.call_via(to, None, service, request, deadline).await
+        if request.len() > MAX_CALL_BYTES {
+            return Err(NotDelivered);
+        }
+        let parcel = Parcel::message(request);
+        let response = self.exchange(to, None, Purpose::Call(service), &parcel, deadline).await?;
+        let answer = Limited::new(response.into_body(), MAX_CALL_BYTES).collect();
+        match self.env.timeout_at(deadline, answer).await {
+            Ok(Ok(answer)) => Ok(answer.to_bytes()),
+            _ => Err(Unanswered),
+        }
     }
 }

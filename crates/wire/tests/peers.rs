@@ -66,7 +66,8 @@ impl Handler for Echo {
         request
     }
 
-    async fn on_forward(&self, request: Request<Incoming>, _: Instant) -> Response<Body> {
+    async fn on_forward(&self, request: Request<Incoming>, deadline: Instant) -> Response<Body> {
+        self.calls.lock().push((Bytes::new(), deadline));
         let answer = Response::builder();
         match request.uri().path() {
             "/decline" => answer.status(421).body(whole("")).unwrap(),
@@ -203,7 +204,8 @@ async fn a_deadline_arrives_on_the_receivers_clock_and_no_later() {
     let [a, relay, b] = &hosts;
     for via in [None, Some(relay.address)] {
         let deadline = a.env.now() + AMPLE;
-        a.wire.call_via(b.address, via, Service::Gossip, "hi".into(), deadline).await.unwrap();
+        let parcel = Parcel::receive(Request::default()).await.unwrap();
+        a.wire.forward(b.address, via, &parcel, deadline).await.unwrap();
         let exact = deadline - Duration::from_secs(3 * 86_400);
         let (_, given) = b.echo.calls.lock().pop().unwrap();
         assert!(given <= exact && given > exact - AMPLE / 10, "{given:?} for {exact:?}");

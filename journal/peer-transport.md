@@ -1,0 +1,73 @@
+# How hosts talk to each other
+
+## The problem
+
+Nearly every request enters at a host that does not own its machine: 399 in 400 at full size. So the
+hop between hosts is on the path of nearly every wake. It must be authenticated and encrypted, and
+yet cost about what a plain proxy hop does. A host has up to 400 peers, and 150 MB and 1% of a core to
+live in. And when a hop fails, the sender must know whether the request can have had an effect,
+because a POST may reach its guest only once.
+
+## HTTP/1.1 or HTTP/2
+
+`cargo bench -p roost-wire` runs both over the fleet's TLS, with a 200-byte request and a 120-byte
+answer. Both ends share one thread, so the time is CPU. Three runs each, on a shared 32-core machine:
+
+| | pooled HTTP/1.1 | one HTTP/2 connection |
+| --- | --- | --- |
+| one exchange at a time | 11.3 to 11.5 µs | 23.8 to 23.9 µs |
+| 32 at a time | 10.3 to 10.4 µs | 10.8 to 11.0 µs |
+| memory, both ends of one connection | 52 KiB | 66 KiB |
+
+At the reference load a host sends each peer one request in five seconds, so "one at a time" is the
+case that counts. HTTP/1.1 takes half the CPU there. It has three more things for it. A WebSocket is an
+ordinary upgrade. A slow download or a lost packet holds up nobody else. And giving up on a request
+is closing its socket.
+
+Its price is a connection for each request in flight. Making one took 2 ms of CPU in that benchmark,
+both ends and deriving the keys included. That is more than a warm wake should take, so:
+
+- Connections are opened ahead of need: four to each peer in a small fleet, one in a large one.
+- A request that finds none idle takes the first that is made *or comes free*. At most 16 are being made
+  at once, so a herd mostly shares.
+- `roost_peer_connection_waits_total` counts the requests that had to wait.
+
+QUIC and a framing of our own were not tried.
+
+## Never delivered, or unanswered
+
+A request is *never delivered* if no connection could be made, if a kept one was found closed before
+a byte was written, or if the receiver says that it arrived too late. It may then go elsewhere. All
+else is *unanswered*. These keep the second kind rare:
+
+- Only the host that opened a connection closes it when idle. So a close never crosses a request.
+- One unanswered request closes all idle connections to that peer. The next request then fails while
+  connecting, within 500 ms, and is still free to go round by a third host.
+- A request that TCP has not had acknowledged in 2 s ends its connection (`TCP_USER_TIMEOUT`). Left alone,
+  TCP backs off for minutes. Linux applies the same limit when the reader merely has no room, which
+  would cut slow uploads, so streams and WebSockets get 60 s.
+- A guest may take an hour over an answer, so a forwarded request has no time limit. From a second
+  before its deadline, the peer must instead answer a ping every few seconds. TCP keepalives that short
+  would cost packets on every idle connection.
+
+A body of up to 128 KiB is kept, so that it can be sent again. A larger one is held back with
+`Expect: 100-continue` until the owner has admitted the request and begins to read.
+
+## TLS without certificates
+
+Each host derives the same Ed25519 key from the cluster key, and both ends show it as a raw public
+key (RFC 7250). There is nothing to issue, and no date for a wall clock to get wrong. To rotate, restart
+the hosts three times: with the new key in `ROOST_CLUSTER_KEY_ALSO`, with the two keys swapped, and
+with the old one gone. Anyone who can connect sees the public key and can test guesses against it, so
+the cluster key must be random and not a phrase.
+
+## Datagrams without a clock
+
+| replay protection by | what is wrong with it |
+| --- | --- |
+| a timestamp | needs wall clocks that agree |
+| a counter and a window for each sender | a receiver that restarts has forgotten its windows |
+| that, and the receiver's random session number in every datagram | one more round trip at first contact |
+
+We took the third. A datagram that names the wrong session is answered with the right one, and sent
+again, so gossip does not see a loss. Sealing adds about 58 bytes over IPv4.
