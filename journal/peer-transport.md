@@ -24,8 +24,9 @@ case that counts. HTTP/1.1 takes half the CPU there. It has three more things fo
 ordinary upgrade. A slow download or a lost packet holds up nobody else. And giving up on a request
 is closing its socket.
 
-Its price is a connection for each request in flight. Making one took 2 ms of CPU in that benchmark,
-both ends and deriving the keys included. That is more than a warm wake should take, so:
+Its price is a connection for each request in flight. Making one first took 2 ms of CPU, both ends and
+deriving the keys included. We had assumed that rustls would agree on X25519, and a profile showed P-384.
+With X25519 alone it is 0.49 ms. That and three round trips is still too much for a warm wake, so:
 
 - Connections are opened ahead of need: four to each peer in a small fleet, one in a large one.
 - A request that finds none idle takes the first that is made *or comes free*. At most 16 are being made

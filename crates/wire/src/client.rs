@@ -89,12 +89,13 @@ impl Wire {
             }
             self.env.sleep_until(deadline).await;
         };
+        let mut so_far = NotDelivered;
         let outcome = tokio::select! {
             biased;
-            outcome = peer.exchange(envelope, parcel) => outcome,
-            () = given_up => Err(Unanswered),
+            outcome = peer.exchange(envelope, parcel, &mut so_far) => Some(outcome),
+            () = given_up => None,
         };
-        outcome.inspect_err(|error| {
+        outcome.unwrap_or(Err(so_far)).inspect_err(|error| {
             let kind = if *error == NotDelivered { "not_delivered" } else { "unanswered" };
             metrics::counter!("roost_peer_failures_total", "kind" => kind).increment(1);
         })

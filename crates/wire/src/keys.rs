@@ -80,7 +80,8 @@ impl Keys {
 // Deprecated for its lack of post-quantum key exchange; it needs no build tool but a C compiler.
 #[allow(deprecated)]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // The default would choose P-384, which makes a handshake several times dearer.
+    Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() })
 }
 
 /// Every host derives the same key pair, and shows its public half bare (RFC 7250). A certificate

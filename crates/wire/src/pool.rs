@@ -72,13 +72,16 @@ impl Peer {
     }
 
     /// Delivers `parcel` at most once, and waits for the head of the answer for as long as it takes.
+    /// `so_far` is kept up to date with what it would mean to drop the future.
     pub async fn exchange(
         self: &Arc<Self>,
         envelope: Envelope,
         parcel: &Parcel,
+        so_far: &mut CallError,
     ) -> Result<Response<Incoming>, CallError> {
         for _ in 0..MAX_OFFERS {
             let mut connection = self.connection(envelope.deadline).await?;
+            *so_far = Unanswered;
             let deadline = connection.clock.translate(envelope.deadline);
             let outcome =
                 self.send(&mut connection, Envelope { deadline, ..envelope }, parcel).await;
@@ -92,6 +95,7 @@ impl Peer {
             if !matches!(outcome, Err(NotDelivered)) || envelope.onward.is_some() {
                 return outcome;
             }
+            *so_far = NotDelivered;
         }
         Err(NotDelivered)
     }
