@@ -27,6 +27,8 @@ enum Command {
     Bucket(roost_bucket::Args),
     /// Run the reference load, check every answer, and report waits and costs
     Bench(Box<roost_load::Args>),
+    /// Run one host of a fleet
+    Host(roost_host::Args),
     #[command(flatten)]
     Call(client::Call),
     /// Print a shell's completion script
@@ -56,6 +58,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Dev(args) => dev::run(args),
         Command::Bucket(args) => roost_bucket::run(args),
         Command::Bench(args) => roost_load::run(*args),
+        Command::Host(args) => roost_host::run(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();

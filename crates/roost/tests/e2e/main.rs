@@ -16,6 +16,7 @@ mod collection;
 mod command_line;
 mod dev;
 mod forks;
+mod front_door;
 mod guests;
 mod moves;
 mod rescue;

@@ -1,0 +1,273 @@
+//! The parts of a call, checked. Whatever is wrong with one is told in Roost's own error shape.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::response::{IntoResponse, Response};
+use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use http::request::Parts;
+use http::{Extensions, HeaderMap, HeaderValue};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use roost_model::{Code, Epoch, Error, Instant, Name};
+use roost_node::{Node, PATIENCE, Target};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::IntoParams;
+
+use super::Api;
+use crate::access::Caller;
+use crate::front::{Arrival, starting};
+use crate::refusal::refusal;
+
+const MAX_BODY_BYTES: usize = 64 << 10;
+const MAX_KEY_BYTES: usize = 255;
+const MAX_PAGE: usize = 1000;
+
+/// What a handler gives when it does not succeed.
+pub struct Refused(Error);
+
+/// A handler's result.
+pub type Reply<T> = Result<T, Refused>;
+
+impl From<Error> for Refused {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refused {
+    fn into_response(self) -> Response {
+        let mut response = refusal(&self.0);
+        if self.0.code == Code::Unauthorized {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response.into_response()
+    }
+}
+
+fn bad(why: impl std::fmt::Display) -> Refused {
+    Code::BadRequest.because(why).into()
+}
+
+fn deadline(api: &Api, extensions: &Extensions) -> Instant {
+    extensions.get::<Arrival>().map_or_else(|| api.env.now(), |arrival| arrival.0) + PATIENCE
+}
+
+/// A call by the operator. It is the only way for a handler to get at the node.
+pub struct Call {
+    pub node: Node,
+}
+
+impl FromRequestParts<Arc<Api>> for Call {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
+        match api.tokens.identify(bearer(&parts.headers)) {
+            Caller::Operator => {}
+            Caller::Stranger => {
+                let why = "send a good token as `Authorization: Bearer <token>`";
+                return Err(Code::Unauthorized.because(why).into());
+            }
+        }
+        if api.env.now() >= deadline(api, &parts.extensions) {
+            return Err(Code::Unavailable.because("the call waited too long for this host").into());
+        }
+        Ok(Self { node: api.node.get().ok_or_else(starting)?.clone() })
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    let (scheme, token) =
+        headers.get(AUTHORIZATION)?.as_bytes().split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii())
+}
+
+/// A call on the machine that its path names.
+pub struct MachineCall {
+    pub node: Node,
+    name: Name,
+    if_epoch: Option<Epoch>,
+}
+
+impl MachineCall {
+    pub fn target(&self) -> Target<'_> {
+        Target { name: &self.name, if_epoch: self.if_epoch }
+    }
+}
+
+/// How the document describes a [`MachineCall`], and how its path is read.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Named {
+    /// A DNS label.
+    #[param(value_type = String, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+    pub name: Name,
+}
+
+/// The header that makes a call on a machine conditional.
+#[derive(IntoParams)]
+#[into_params(names("Roost-If-Epoch"), parameter_in = Header)]
+pub struct IfEpoch(
+    /// The call gets 409, and does nothing, unless this is the machine's epoch.
+    #[param(nullable = false)]
+    Option<u64>,
+);
+
+impl IfEpoch {
+    fn read(headers: &HeaderMap) -> Reply<Self> {
+        let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+        let epoch = headers.get("roost-if-epoch").map(parse);
+        epoch
+            .map(|epoch| epoch.ok_or_else(|| bad("Roost-If-Epoch must be a number")))
+            .transpose()
+            .map(Self)
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for MachineCall {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
+        let InPath(Named { name }) = InPath::from_request_parts(parts, api).await?;
+        let Call { node } = Call::from_request_parts(parts, api).await?;
+        let if_epoch = IfEpoch::read(&parts.headers)?.0.map(Epoch);
+        Ok(Self { node, name, if_epoch })
+    }
+}
+
+/// The variable parts of a call's path.
+pub struct InPath<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for InPath<T> {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Reply<Self> {
+        Path::from_request_parts(parts, state).await.map(|Path(value)| Self(value)).map_err(bad)
+    }
+}
+
+/// The header that makes a call safe to repeat.
+#[derive(IntoParams)]
+#[into_params(names("Idempotency-Key"), parameter_in = Header)]
+pub struct IdempotencyKey(
+    /// A repeat with the same key, on any host, gets the first answer while what it made exists.
+    #[param(nullable = false, min_length = 1, max_length = 255)]
+    pub Option<String>,
+);
+
+impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        let Some(key) = parts.headers.get("idempotency-key") else { return Ok(Self(None)) };
+        match key.to_str() {
+            Ok(key) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Self(Some(key.to_owned()))),
+            _ => Err(bad(format!("Idempotency-Key must be 1 to {MAX_KEY_BYTES} ASCII characters"))),
+        }
+    }
+}
+
+/// Which part of a list is wanted.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// How many at most. More than 1,000 counts as 1,000.
+    #[param(minimum = 1, default = 1000)]
+    limit: Option<usize>,
+    /// Only names after this one: the `next` of the page before.
+    after: Option<String>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Page {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        Query::try_from_uri(&parts.uri).map(|Query(page)| page).map_err(bad)
+    }
+}
+
+impl Page {
+    /// The page's items, and the next `after` if there are more.
+    pub async fn of<T>(
+        &self,
+        list: impl AsyncFnOnce(Option<Name>, usize) -> Vec<T>,
+        name: impl FnOnce(&T) -> &Name,
+    ) -> Reply<(Vec<T>, Option<String>)> {
+        let limit = self.limit.unwrap_or(MAX_PAGE).min(MAX_PAGE);
+        if limit == 0 {
+            return Err(bad("limit must be at least 1"));
+        }
+        let after = self.after.as_deref().filter(|after| !after.is_empty());
+        let mut items = list(after.map(str::parse).transpose()?, limit + 1).await;
+        let next = (items.len() > limit).then(|| name(&items[limit - 1]).to_string());
+        items.truncate(limit);
+        Ok((items, next))
+    }
+}
+
+/// A JSON body, whatever its `Content-Type` says. No body counts as `{}`.
+pub struct Input<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Arc<Api>> for Input<T> {
+    type Rejection = Refused;
+
+    async fn from_request(request: Request, api: &Arc<Api>) -> Reply<Self> {
+        let deadline = deadline(api, request.extensions());
+        let body = Limited::new(request.into_body(), MAX_BODY_BYTES).collect();
+        match api.env.timeout_at(deadline, body).await {
+            Ok(Ok(body)) => parse(&body.to_bytes()).map(Self),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Code::TooLarge
+                .because(format!("a body may have {MAX_BODY_BYTES} bytes"))
+                .into()),
+            Ok(Err(_)) => Err(bad("the body ended early")),
+            Err(_) => Err(Code::Unavailable.because("the body did not arrive in time").into()),
+        }
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Reply<T> {
+    let body = match body.trim_ascii() {
+        [] => b"{}",
+        object @ [b'{', ..] => object,
+        // serde would take an array for the fields in order.
+        _ => return Err(bad("the body must be a JSON object")),
+    };
+    let mut json = serde_json::Deserializer::from_slice(body);
+    let value = serde_path_to_error::deserialize(&mut json).map_err(bad)?;
+    json.end().map(|()| value).map_err(bad)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::api::machines::NewMachine;
+
+    fn complaint(body: &str) -> Option<String> {
+        parse::<NewMachine>(body.as_bytes()).err().map(|refused| refused.0.message)
+    }
+
+    #[test]
+    fn a_bad_body_is_refused_with_the_field_at_fault() {
+        assert_eq!(complaint(""), None);
+        assert!(complaint(r#"{"memory_mib": -1}"#).unwrap().starts_with("memory_mib: "));
+        assert!(complaint(r#"{"name": "No"}"#).unwrap().starts_with("name: "));
+        assert!(complaint(r#"{"memory": 1}"#).unwrap().contains("unknown field `memory`"));
+        for junk in ["[]", "null", "{", "{} {}"] {
+            assert!(complaint(junk).is_some(), "{junk}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_mutated_body_is_read_or_is_the_callers_mistake(place: usize, junk: Vec<u8>) {
+            let mut body = br#"{"name": "vole", "memory_mib": 64, "public": true}"#.to_vec();
+            let place = place % body.len();
+            body.splice(place..=place, junk);
+            if let Err(Refused(error)) = parse::<NewMachine>(&body) {
+                prop_assert_eq!(error.code, Code::BadRequest);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The first look at a client's request: is it for a machine, or for the API?
+
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use http::{Request, Response};
+use hyper::body::Incoming;
+use roost_model::{Code, Env, Error, Instant};
+use roost_wire::{Body, boxed, whole};
+use tower_service::Service;
+
+use crate::ingress::{Ingress, machine_addressed};
+use crate::refusal::refusal;
+use crate::stall::Stalls;
+
+/// When a request counts as having arrived.
+#[derive(Clone, Copy)]
+pub struct Arrival(pub Instant);
+
+/// What is behind `--listen`. It answers from the start, before the host has a lease.
+pub struct Front {
+    pub env: Env,
+    pub domain: String,
+    pub stalls: Stalls,
+    pub api: Router,
+    pub ingress: OnceLock<Arc<Ingress>>,
+}
+
+impl Front {
+    /// Answers any request.
+    pub async fn answer(&self, mut request: Request<Incoming>) -> Response<Body> {
+        let arrived = self.stalls.arrival(self.env.now());
+        let Some(machine) = machine_addressed(&request, &self.domain) else {
+            request.extensions_mut().insert(Arrival(arrived));
+            // A task of its own, so that a client that hangs up cannot stop a call halfway.
+            return match tokio::spawn(self.api.clone().call(request)).await {
+                Ok(Ok(response)) => response.map(boxed),
+                Err(error) => refusal(&Code::Interrupted.because(error)).map(whole),
+            };
+        };
+        match self.ingress.get() {
+            Some(ingress) => ingress.enter(machine, request, arrived).await,
+            None => refusal(&starting()).map(whole),
+        }
+    }
+}
+
+/// The answer of a host that cannot give another yet.
+pub fn starting() -> Error {
+    Code::Unavailable.because("this host is starting")
+}

@@ -1,0 +1,22 @@
+//! `roost host`: the real world around a [`roost_node::Node`].
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `process` | starts everything in order, and stops it in order |
+//! | `listener`, `front` | take clients' connections, and sort their requests |
+//! | `ingress` | carries requests to guests, and their answers back |
+//! | `api` | everything else that a client can ask |
+
+mod access;
+mod api;
+mod args;
+mod front;
+mod ingress;
+mod listener;
+mod meters;
+mod process;
+mod refusal;
+mod stall;
+
+pub use args::Args;
+pub use process::run;

@@ -1,0 +1,97 @@
+//! Clients' connections: HTTP/1.1 and HTTP/2, bounded in number, and closed when slow or unused.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::front::Front;
+
+const MAX_HEAD_BYTES: usize = 64 << 10;
+const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+/// How long a new connection may take over the head of its first request.
+const FIRST_REQUEST: Duration = Duration::from_secs(10);
+/// A connection that begins no request in one such period is closed, once its answers have ended.
+/// It is longer than most load balancers keep theirs, so that they are the ones to close.
+const UNUSED: Duration = Duration::from_secs(75);
+/// How long requests in flight have to finish when the host stops.
+const FINISHING: Duration = Duration::from_secs(10);
+
+/// Serves clients until `stop`, and then until their requests are answered.
+pub async fn serve(
+    listener: TcpListener,
+    front: Arc<Front>,
+    max_connections: usize,
+    stop: CancellationToken,
+) {
+    let http = Arc::new(http_settings());
+    let connections = TaskTracker::new();
+    while let Some((stream, _)) =
+        stop.run_until_cancelled(roost_wire::socket::accept(&listener)).await
+    {
+        if connections.len() >= max_connections {
+            metrics::counter!("roost_connections_refused_total").increment(1);
+            continue;
+        }
+        connections.spawn(converse(stream, http.clone(), front.clone(), stop.child_token()));
+    }
+    drop(listener);
+    connections.close();
+    if tokio::time::timeout(FINISHING, connections.wait()).await.is_err() {
+        tracing::warn!(connections = connections.len(), "cutting off unfinished answers");
+    }
+}
+
+fn http_settings() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(MAX_HEAD_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(UNUSED)
+        .max_header_list_size(MAX_HEAD_BYTES as u32)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    builder
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    http: Arc<Builder<TokioExecutor>>,
+    front: Arc<Front>,
+    stop: CancellationToken,
+) {
+    // A flag that is looked at now and then is cheaper than a timer for every request.
+    let used = AtomicBool::new(false);
+    let service = service_fn(|request| {
+        used.store(true, Relaxed);
+        let front = front.clone();
+        async move { Ok::<_, Infallible>(front.answer(request).await) }
+    });
+    let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
+    let ever_used = async {
+        stop.run_until_cancelled(tokio::time::sleep(FIRST_REQUEST)).await;
+        let ever_used = used.load(Relaxed);
+        while used.swap(false, Relaxed) && !stop.is_cancelled() {
+            stop.run_until_cancelled(tokio::time::sleep(UNUSED)).await;
+        }
+        ever_used
+    };
+    tokio::select! {
+        biased;
+        _ = &mut connection => {}
+        ever_used = ever_used => if ever_used {
+            connection.as_mut().graceful_shutdown();
+            // How a client's connection ends is the client's business.
+            drop(connection.await);
+        },
+    }
+}

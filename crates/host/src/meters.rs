@@ -1,0 +1,46 @@
+//! The host's metrics, as Prometheus reads them.
+
+use std::time::Duration;
+
+use http::HeaderValue;
+use metrics::Histogram;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+
+const WAIT: &str = "roost_request_wait_seconds";
+const WAKES: [&str; 4] = ["none", "warm", "cold", "boot"];
+
+/// From a request to a running guest up to the deadline.
+const SECONDS: [f64; 18] = [
+    0.000_1, 0.000_25, 0.000_5, 0.001, 0.001_5, 0.002_5, 0.005, 0.007_5, 0.01, 0.025, 0.05, 0.1,
+    0.25, 0.5, 1.0, 2.5, 5.0, 10.0,
+];
+
+/// Starts recording for the whole process. A metric that is named before this is lost.
+pub fn install() -> anyhow::Result<PrometheusHandle> {
+    let builder = PrometheusBuilder::new();
+    let handle = builder
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS)?
+        .install_recorder()?;
+    metrics::describe_histogram!(
+        WAIT,
+        "From a request's arrival at this host to the head of the guest's answer, by kind of wake"
+    );
+    Ok(handle)
+}
+
+/// How long answered requests waited, by what they waited for.
+pub struct Waits([Histogram; WAKES.len()]);
+
+impl Waits {
+    /// Names the histograms, so that they show before the first request.
+    pub fn register() -> Self {
+        Self(WAKES.map(|wake| metrics::histogram!(WAIT, "wake" => wake)))
+    }
+
+    /// Notes an answer whose `Roost-Wake` is `wake`.
+    pub fn record(&self, wake: Option<&HeaderValue>, waited: Duration) {
+        if let Some(kind) = WAKES.iter().position(|kind| wake.is_some_and(|wake| wake == kind)) {
+            self.0[kind].record(waited);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! The host process, from its flags to its exit.
+
+use std::num::NonZero;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use http::{Request, Response};
+use hyper::body::Incoming;
+use metrics_exporter_prometheus::PrometheusHandle;
+use roost_chunks::{Cache, Chunks};
+use roost_model::{Env, Instant, Service, SystemRuntime};
+use roost_node::{Config, Node, Parts};
+use roost_store::{Bucket, ConditionsError, S3Backend};
+use roost_wire::{Body, Handler, PeerPort, Wire};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+use crate::api::Api;
+use crate::args::{Args, Secrets};
+use crate::front::Front;
+use crate::ingress::Ingress;
+use crate::stall::{BEAT, Stalls};
+use crate::{api, listener, meters};
+
+/// Handing work to another thread costs more than most requests do, so more would be slower.
+const DEFAULT_THREADS: usize = 2;
+const MAX_CLIENT_CONNECTIONS: u64 = 32_768;
+/// How long a bucket that is only just starting is waited for.
+const BUCKET_PATIENCE: Duration = Duration::from_secs(15);
+const BUCKET_RETRY: Duration = Duration::from_millis(200);
+const TENDING: Duration = Duration::from_secs(1);
+/// How long a host that has left the fleet goes on answering its peers, so that none of their
+/// requests crosses with its exit. It is time for the news to reach them.
+const FAREWELL: Duration = Duration::from_millis(500);
+
+/// Runs a host until SIGTERM or SIGINT.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.check_advertised()?;
+    let secrets = Secrets::from_environment()?;
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let threads = args.threads.map_or(DEFAULT_THREADS.min(cores), |threads| threads.get().into());
+    let mut builder = if threads == 1 {
+        tokio::runtime::Builder::new_current_thread()
+    } else {
+        tokio::runtime::Builder::new_multi_thread()
+    };
+    let runtime = builder
+        .worker_threads(threads)
+        .max_blocking_threads(cores.clamp(2, 8))
+        .thread_name("roost-host")
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve(args, secrets));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(args: Args, secrets: Secrets) -> anyhow::Result<()> {
+    let mut signals = Signals::catch()?;
+    // The other half is for peers, guests and the bucket.
+    let max_connections = MAX_CLIENT_CONNECTIONS.min(raise_descriptor_limit() / 2) as usize;
+    let metrics = meters::install()?;
+    let env = Env::new(SystemRuntime::current());
+    let clients = roost_wire::socket::listen(args.listen)
+        .with_context(|| format!("cannot listen on {} (--listen)", args.listen))?;
+    let port = PeerPort::bind(env.clone(), &secrets.keys, args.peer_listen, args.peer_advertise)
+        .with_context(|| format!("cannot listen on {} (--peer-listen)", args.peer_listen))?;
+    let parts = assemble(&args, &env, port.wire()).await?;
+    tracing::info!(host = %args.name, listen = %clients.local_addr()?, peers = %port.address(), "starting");
+
+    let tokens = Arc::new(secrets.tokens);
+    let api = Arc::new(Api::new(env.clone(), args.domain.clone(), tokens.clone(), metrics.clone()));
+    let front = Arc::new(Front {
+        env: env.clone(),
+        domain: args.domain,
+        stalls: Stalls::new(env.now()),
+        api: api::router(api.clone()),
+        ingress: OnceLock::new(),
+    });
+    let stop = CancellationToken::new();
+    let serving =
+        tokio::spawn(listener::serve(clients, front.clone(), max_connections, stop.clone()));
+    env.spawn(keep_pulse(front.clone()));
+
+    let config = Config { host: args.name, address: port.address(), slots: args.slots };
+    let node = tokio::select! {
+        node = join(config, parts) => node.with_context(|| format!("cannot use {}", args.bucket))?,
+        () = signals.next() => return Ok(()),
+    };
+    let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), port.wire(), tokens));
+    env.spawn(tend(node.clone(), port.wire(), ingress.clone(), metrics));
+    env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
+    front.ingress.get_or_init(|| ingress);
+    api.open(node.clone());
+
+    signals.next().await;
+    // Further signals are ignored. A terminal and a supervisor may well send one each, and to
+    // obey the second would lose the memory of every machine that had not yet been saved.
+    tracing::info!("handing over every machine");
+    api.leave();
+    node.shut_down().await;
+    env.sleep(FAREWELL).await;
+    stop.cancel();
+    serving.await?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+async fn assemble(args: &Args, env: &Env, network: Arc<Wire>) -> anyhow::Result<Parts> {
+    let backend = S3Backend::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
+    let bucket = Bucket::new(env.clone(), Arc::new(backend));
+    let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)
+        .with_context(|| format!("cannot keep a cache in {}", args.cache.display()))?;
+    let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
+    let driver = Arc::new(roost_guest::ProbeDriver::new().await?);
+    Ok(Parts { env: env.clone(), bucket, network, chunks, driver })
+}
+
+/// Tests the bucket, and takes a lease in it.
+async fn join(config: Config, parts: Parts) -> anyhow::Result<Node> {
+    let Parts { env, bucket, .. } = &parts;
+    let give_up = env.now() + BUCKET_PATIENCE;
+    let mut has_warned = false;
+    while let Err(error) = bucket.test_conditions().await {
+        if matches!(error, ConditionsError::Unfit(_)) || env.now() >= give_up {
+            return Err(error.into());
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(%error, "waiting for the bucket");
+        }
+        env.sleep(env.jitter(BUCKET_RETRY)).await;
+    }
+    Ok(Node::start(config, parts).await)
+}
+
+async fn keep_pulse(front: Arc<Front>) {
+    loop {
+        tokio::time::sleep(BEAT).await;
+        front.stalls.beat(front.env.now());
+    }
+}
+
+async fn tend(node: Node, wire: Arc<Wire>, ingress: Arc<Ingress>, metrics: PrometheusHandle) {
+    let held = metrics::gauge!("roost_requests_held");
+    loop {
+        wire.tend(&node.peers());
+        held.set(ingress.held() as f64);
+        // Without this, samples would pile up for as long as nobody reads `/metrics`.
+        metrics.run_upkeep();
+        tokio::time::sleep(TENDING).await;
+    }
+}
+
+/// Raises the limit on open files as far as is allowed, and returns it.
+fn raise_descriptor_limit() -> u64 {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    fn catch() -> std::io::Result<Self> {
+        let terminate = signal(SignalKind::terminate())?;
+        Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
+/// Where what arrives on the peer port goes.
+struct Peers {
+    node: Node,
+    ingress: Arc<Ingress>,
+}
+
+impl Handler for Peers {
+    fn on_datagram(&self, datagram: &[u8]) {
+        self.node.on_datagram(datagram);
+    }
+
+    async fn on_call(&self, service: Service, request: Bytes, deadline: Instant) -> Bytes {
+        self.node.on_call(service, request, deadline).await
+    }
+
+    async fn on_forward(&self, request: Request<Incoming>, deadline: Instant) -> Response<Body> {
+        self.ingress.receive(request, deadline).await
+    }
+}

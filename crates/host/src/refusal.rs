@@ -1,0 +1,52 @@
+//! Roost's own errors as HTTP, the same on addresses and on the API.
+
+use http::header::{CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderValue, Response, StatusCode};
+use roost_model::Error;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+const RETRY_AFTER_S: u16 = 1;
+
+/// The body of one of Roost's own errors. The `Roost-Error` header repeats its code.
+#[derive(Serialize, ToSchema)]
+pub struct ErrorBody<'a> {
+    #[schema(inline)]
+    error: Details<'a>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Details<'a> {
+    /// What kind of error it is, such as `not_found`.
+    code: &'a str,
+    /// What happened, for a person.
+    message: &'a str,
+    /// Whether the same request may succeed later.
+    retryable: bool,
+}
+
+/// The answer that tells a client of `error`.
+pub fn refusal(error: &Error) -> Response<String> {
+    let status = StatusCode::from_u16(error.code.status()).expect("every code has a valid status");
+    refusal_as(status, error.code.as_str(), &error.message, error.code.is_retryable())
+}
+
+/// The same, for an error that only HTTP has.
+pub fn refusal_as(
+    status: StatusCode,
+    code: &'static str,
+    message: &str,
+    retryable: bool,
+) -> Response<String> {
+    metrics::counter!("roost_errors_total", "code" => code).increment(1);
+    let body = ErrorBody { error: Details { code, message, retryable } };
+    let mut response = Response::new(serde_json::to_string(&body).expect("it is plain data"));
+    *response.status_mut() = status;
+    let headers = response.headers_mut();
+    headers.insert("roost-error", HeaderValue::from_static(code));
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    if retryable {
+        headers.insert(RETRY_AFTER, RETRY_AFTER_S.into());
+    }
+    response
+}
