@@ -29,6 +29,8 @@ enum Command {
     Bench(Box<roost_load::Args>),
     /// Run one host of a fleet
     Host(roost_host::Args),
+    /// Run a fleet under load and faults, and check the record against every promise
+    Trial(Box<roost_trial::Args>),
     #[command(flatten)]
     Call(client::Call),
     /// Print a shell's completion script
@@ -59,6 +61,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bucket(args) => roost_bucket::run(args),
         Command::Bench(args) => roost_load::run(*args),
         Command::Host(args) => roost_host::run(args),
+        Command::Trial(args) => roost_trial::run(*args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();

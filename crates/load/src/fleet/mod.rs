@@ -261,6 +261,16 @@ impl Fleet {
         self.with(host.into(), |slot| slot.name = name.to_owned());
     }
 
+    /// Replaces the extra flags that a member takes when it next starts.
+    pub fn set_args(
+        &self,
+        member: impl Into<Member>,
+        args: impl IntoIterator<Item = impl ToString>,
+    ) {
+        let args = args.into_iter().map(|arg| arg.to_string()).collect();
+        self.with(member.into(), |slot| slot.spec.args = args);
+    }
+
     /// Starts a member without waiting for it to be healthy, killing it first if it runs.
     pub fn spawn(&self, member: impl Into<Member>) -> Result<(), FleetError> {
         let member = member.into();

@@ -1,0 +1,179 @@
+//! Faults of hosts and guests.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use rand::seq::IndexedRandom;
+use roost_checker::Promise;
+use roost_checker::record::{Entry, Fault, FaultKind, Role};
+use roost_load::client::{Method, Request};
+use roost_load::fleet::Signal;
+use roost_load::probe::Status;
+use rustix::process::{Pid, kill_process};
+use tokio::time::{Instant, sleep};
+
+use crate::doors::Door;
+use crate::rig::Rig;
+
+/// What a load balancer would give requests that it had already sent on their way.
+const CLOSING_TIME: Duration = Duration::from_millis(300);
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(90);
+const GUEST_DEATH_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Rig {
+    /// Kills `hosts`, does `meanwhile`, and starts them again once they have been `down` that long.
+    pub async fn crash<T>(
+        &self,
+        hosts: &[usize],
+        down: Duration,
+        meanwhile: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let mut turns = Vec::new();
+        for host in hosts {
+            turns.push(self.host_turns[*host].lock().await);
+        }
+        let guests = descendants(hosts.iter().filter_map(|host| self.fleet.pid(*host)).collect());
+        let (start_us, back) = (self.recorder.now_us(), Instant::now() + down);
+        hosts.iter().for_each(|host| self.doors.set(*host, Door::Closed));
+        join_all(hosts.iter().map(|host| self.fleet.kill(*host))).await;
+        self.recorder.fault(FaultKind::Kill, self.names(hosts), start_us, "kill -9");
+        let (result, ()) = tokio::join!(meanwhile, self.expect_dead(guests));
+        tokio::time::sleep_until(back).await;
+        try_join_all(hosts.iter().map(|host| self.revive(*host))).await?;
+        result
+    }
+
+    async fn expect_dead(&self, mut guests: Vec<u32>) {
+        let (began, count) = (Instant::now(), guests.len());
+        while !guests.is_empty() && began.elapsed() < GUEST_DEATH_PATIENCE {
+            sleep(Duration::from_millis(50)).await;
+            guests.retain(|pid| parent_of(*pid).is_some());
+        }
+        let detail = format!("of a killed host's {count} descendants, these live on: {guests:?}");
+        self.recorder.find(Promise::GuestsDie, guests.is_empty(), detail);
+    }
+
+    /// The first of `hosts` comes back under a new name.
+    pub(super) async fn crash_and_wipe(
+        &self,
+        hosts: &[usize],
+        down: Duration,
+        seed: u64,
+    ) -> anyhow::Result<()> {
+        let wipe = async {
+            for host in hosts {
+                // Another fault may be at work on the same files.
+                let _ = tokio::task::block_in_place(|| self.fleet.wipe_cache(*host));
+            }
+            self.fleet.rename(hosts[0], &format!("host-{}-{:03x}", hosts[0], seed % 4096));
+            Ok(())
+        };
+        self.crash(hosts, down, wipe).await
+    }
+
+    pub(super) async fn pause(&self, host: usize, lasts: Duration) -> anyhow::Result<()> {
+        let _turn = self.host_turns[host].lock().await;
+        let start_us = self.recorder.now_us();
+        self.doors.set(host, Door::Stuck);
+        self.fleet.signal(host, Signal::STOP);
+        sleep(lasts).await;
+        self.fleet.signal(host, Signal::CONT);
+        self.doors.set(host, Door::Open);
+        self.recorder.fault(FaultKind::Pause, self.names(&[host]), start_us, "SIGSTOP");
+        Ok(())
+    }
+
+    pub(super) async fn terminate(&self, host: usize) -> anyhow::Result<()> {
+        let _turn = self.host_turns[host].lock().await;
+        self.doors.set(host, Door::Closed);
+        sleep(CLOSING_TIME).await;
+        let (start_us, names) = (self.recorder.now_us(), self.names(&[host]));
+        let status = self.fleet.terminate(host, HANDOVER_PATIENCE).await;
+        let detail = format!("{names:?} after SIGTERM: {status:?}");
+        self.recorder.find(Promise::Drain, status.is_some_and(|it| it.code().is_some()), detail);
+        self.recorder.fault(FaultKind::Terminate, names, start_us, "SIGTERM");
+        self.revive(host).await
+    }
+
+    /// Keeps a host drained for as long as `meanwhile` takes.
+    pub async fn drain<T>(
+        &self,
+        host: usize,
+        meanwhile: impl Future<Output = T>,
+    ) -> anyhow::Result<T> {
+        let _turn = self.host_turns[host].lock().await;
+        let (start_us, names) = (self.recorder.now_us(), self.names(&[host]));
+        let path = format!("/v1/hosts/{}/drain", names[0]);
+        let _ = self.doors.any(Role::Other).send(&Request::api(Method::POST, &path)).await;
+        let result = meanwhile.await;
+        let (undo, began) = (Request::api(Method::DELETE, &path), Instant::now());
+        while self
+            .doors
+            .client(host, Role::Other)
+            .call(&undo)
+            .await
+            .is_err_and(|it| it.is_retryable())
+            && began.elapsed() < HANDOVER_PATIENCE
+        {
+            sleep(Duration::from_millis(500)).await;
+        }
+        self.recorder.fault(FaultKind::Drain, names, start_us, "drain");
+        Ok(result)
+    }
+
+    /// Kills, four times a second, a guest that has just answered.
+    pub(super) async fn kill_guests(&self, lasts: Duration) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < lasts {
+            sleep(Duration::from_millis(250)).await;
+            let recent: Vec<Status> = self.recorder.read(|record| {
+                let answers = record.exchanges.iter().rev().take(20).filter_map(|it| it.success());
+                answers.filter_map(|answer| serde_json::from_str(&answer.body).ok()).collect()
+            });
+            let Some(Status { name, pid, .. }) = recent.choose(&mut rand::rng()).cloned() else {
+                continue;
+            };
+            // The id is only the guest's word. Nothing is killed that is not below one of our hosts.
+            let hosts: Vec<_> = self.hosts().iter().filter_map(|it| self.fleet.pid(*it)).collect();
+            let mut ancestors = std::iter::successors(parent_of(pid), |pid| parent_of(*pid));
+            let ours = ancestors.any(|ancestor| hosts.contains(&ancestor));
+            let start_us = self.recorder.now_us();
+            if let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw).filter(|_| ours)
+                && kill_process(pid, Signal::KILL).is_ok()
+            {
+                let (end_us, kind) = (self.recorder.now_us(), FaultKind::KillGuest);
+                let (hosts, note, machine) = (Vec::new(), format!("kill -9 {name}"), Some(name));
+                self.recorder.add(Entry::Fault(Fault {
+                    start_us,
+                    end_us,
+                    kind,
+                    hosts,
+                    machine,
+                    note,
+                }));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A process's parent; none if it is gone, or is dead and waits to be reaped.
+fn parent_of(pid: u32) -> Option<u32> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+    fields.next().filter(|state| !matches!(*state, "Z" | "X"))?;
+    fields.next()?.parse().ok()
+}
+
+fn descendants(roots: Vec<u32>) -> Vec<u32> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let parents: BTreeMap<u32, u32> = pids.filter_map(|pid| Some((pid, parent_of(pid)?))).collect();
+    let is_below = |pid: &&u32| {
+        let ancestors = std::iter::successors(parents.get(*pid), |pid| parents.get(*pid));
+        ancestors.take(parents.len()).any(|ancestor| roots.contains(ancestor))
+    };
+    parents.keys().filter(is_below).copied().collect()
+}
