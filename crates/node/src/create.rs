@@ -70,15 +70,24 @@ impl Node {
             let epoch = row.and_then(|row| Some(row.machine()?.epoch)).unwrap_or_default();
             return Ok((made, epoch));
         }
-        let report = self.order(parent, Order::Share { checkpoint }).await?;
-        let (Some(row), Detail::Shared(forked)) = (report.row.machine(), report.detail) else {
-            return Err(crate::api::strange_answer());
-        };
-        let settings = Settings { volume: None, ..row.settings.clone() };
-        let create = Create { request: naming.request, settings, forked: Some(*forked) };
-        // A large parent may have used up the time in moving data, which is allowed for.
-        let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
-        Ok((self.place_under_a_name(&naming, create, deadline).await?, report.epoch))
+        loop {
+            let report =
+                self.order(parent, Order::Share { checkpoint: checkpoint.clone() }).await?;
+            let (Some(row), Detail::Shared(forked)) = (report.row.machine(), report.detail) else {
+                return Err(crate::api::strange_answer());
+            };
+            let settings = Settings { volume: None, ..row.settings.clone() };
+            let create = Create { request: naming.request, settings, forked: Some(*forked) };
+            // A large parent may have used up the time in moving data, which is allowed for.
+            let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
+            match self.place_under_a_name(&naming, create, deadline).await {
+                // The share closed before it was pinned. The parent opens another, or is gone.
+                Err(error)
+                    if error.code == Code::Unavailable
+                        && self.env().now() - began < PATIENCE / 2 => {}
+                placed => return Ok((placed?, report.epoch)),
+            }
+        }
     }
 
     /// The same for the same key and `request`; with no key, never the same.
