@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::target::Target;
-use super::usage::{Processes, Usage};
+use super::usage::{Processes, Usage, computer_cpu_s};
 use crate::client::{BucketStats, Client, Metrics};
 
 const READING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -20,6 +20,7 @@ pub(super) struct Reading {
     hosts: Vec<Option<Usage>>,
     bucket: Option<Usage>,
     generator: Option<Usage>,
+    computer_cpu_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,8 +37,19 @@ pub(super) struct Costs {
     pub hosts_and_guests_cpu_s: Option<(f64, f64)>,
     pub bucket_cpu_s: Option<f64>,
     pub generator_cpu_s: Option<f64>,
+    /// Everything on the generator's computer, strangers too.
+    pub computer_cpu_s: Option<f64>,
     /// The living hosts at the end.
     pub hosts: Vec<Usage>,
+}
+
+impl Costs {
+    /// The CPU time of all that is no part of the benchmark, the kernel's own threads included.
+    pub fn others_cpu_s(&self) -> Option<f64> {
+        let (hosts, guests) = self.hosts_and_guests_cpu_s?;
+        let ours = hosts + guests + self.bucket_cpu_s? + self.generator_cpu_s?;
+        Some((self.computer_cpu_s? - ours).max(0.0))
+    }
 }
 
 impl Reading {
@@ -53,11 +65,11 @@ impl Reading {
             let usage = |pid: Option<u32>| processes.usage(pid?);
             (hosts.into_iter().map(usage).collect(), usage(bucket), usage(Some(std::process::id())))
         });
-        let at = Instant::now();
+        let (at, computer_cpu_s) = (Instant::now(), computer_cpu_s());
         let (metrics, bucket_stats, usage) =
             tokio::join!(join_all(target.clients.iter().map(metrics)), stats, usage);
         let (hosts, bucket, generator) = usage.unwrap_or_default();
-        Self { at, metrics, bucket_stats, hosts, bucket, generator }
+        Self { at, metrics, bucket_stats, hosts, bucket, generator, computer_cpu_s }
     }
 
     pub fn since(&self, start: &Self) -> Costs {
@@ -103,6 +115,10 @@ impl Reading {
             hosts_and_guests_cpu_s: cpu_s.filter(|_| !self.hosts.is_empty()),
             bucket_cpu_s: own_cpu_s(start.bucket, self.bucket),
             generator_cpu_s: own_cpu_s(start.generator, self.generator),
+            computer_cpu_s: self
+                .computer_cpu_s
+                .zip(start.computer_cpu_s)
+                .map(|(end, start)| end - start),
             hosts: self.hosts.iter().flatten().copied().collect(),
         }
     }

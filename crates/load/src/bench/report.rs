@@ -127,13 +127,15 @@ pub(super) struct Yardsticks {
     pub generator_lateness: Option<Spread>,
 }
 
-/// In a steady load there is one sleep to each wake, so figures for a sleep are divided by wakes.
+/// Each cost's rate over the measured time, divided by the rate of wakes or of sleeps.
 #[derive(Serialize)]
 pub(super) struct Spending {
     pub host_cpu_ms_per_wake: Option<f64>,
     pub guest_cpu_ms_per_wake: Option<f64>,
     pub bucket_cores: Option<f64>,
     pub generator_cores: Option<f64>,
+    /// What the computer spent on anything else. Waits mean little unless this is small.
+    pub other_cores: Option<f64>,
     /// The largest host, at the end and at its peak.
     pub host_resident_mib: Option<f64>,
     pub host_peak_resident_mib: Option<f64>,
@@ -345,6 +347,9 @@ impl Spending {
                     - counter(name, &[put, waiting])?,
             )
         };
+        // In a steady load there is one sleep to each wake, should the hosts not count them.
+        let sleeps = counter("roost_sleeps_total", &[]).filter(|sleeps| *sleeps > 0.0);
+        let per_sleep = |amount: f64| sleeps.map_or(per_wake(amount), |sleeps| amount / sleeps);
         let stats = costs.bucket_stats;
         Self {
             host_cpu_ms_per_wake: costs.hosts_and_guests_cpu_s.map(|cpu_s| per_wake(cpu_s.0) * 1e3),
@@ -353,6 +358,7 @@ impl Spending {
                 .map(|cpu_s| per_wake(cpu_s.1) * 1e3),
             bucket_cores: costs.bucket_cpu_s.map(per_s),
             generator_cores: costs.generator_cpu_s.map(per_s),
+            other_cores: costs.others_cpu_s().map(per_s),
             host_resident_mib: costs.hosts.iter().map(|host| host.resident_mib).reduce(f64::max),
             host_peak_resident_mib: costs
                 .hosts
@@ -373,8 +379,8 @@ impl Spending {
                 .map(|stats| stats.bytes_out as f64)
                 .or(counter(bytes, &[get]))
                 .map(|bytes| per_wake(bytes) / 1024.0),
-            writes_per_sleep: for_sleeps(calls).map(per_wake),
-            kib_written_per_sleep: for_sleeps(bytes).map(|bytes| per_wake(bytes) / 1024.0),
+            writes_per_sleep: for_sleeps(calls).map(per_sleep),
+            kib_written_per_sleep: for_sleeps(bytes).map(|bytes| per_sleep(bytes) / 1024.0),
             written_over_changed: for_sleeps(bytes).map(|bytes| per_s(bytes) / changed_bytes_per_s),
             lease_writes_per_host_s: counter(calls, &[put, lease]).map(per_host_s),
             volume_commits_per_s: counter(calls, &[put, waiting]).map(per_s),

@@ -4,6 +4,9 @@ use std::fmt::{self, Display, Formatter};
 
 use super::report::{Report, Spending, Spread};
 
+/// More than the kernel spends on the fleet's files and packets.
+const NOISY_CORES: f64 = 2.0;
+
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.load(f)?;
@@ -40,7 +43,7 @@ impl Report {
         )?;
         if let Some(load) = &self.workload {
             let (memory, pages, idle) =
-                (load.memory_mib, load.working_set_pages, load.idle_timeout);
+                (load.memory_mib, load.working_set_pages, load.idle_timeout.as_millis());
             let data = load.bytes_per_machine() as f64 / f64::from(1 << 20);
             let (moving, to) = (
                 load.moving_share * 100.0,
@@ -48,7 +51,7 @@ impl Report {
             );
             writeln!(
                 f,
-                "  {memory} MiB machines holding {data:.1} MiB, idle timeout {idle:.0?}, created at {:.0} a second",
+                "  {memory} MiB machines holding {data:.1} MiB, idle timeout {idle} ms, created at {:.0} a second",
                 self.created_per_s
             )?;
             writeln!(
@@ -101,6 +104,10 @@ impl Report {
         writeln!(f)?;
         for example in &answers.examples {
             writeln!(f, "WRONG {example}")?;
+        }
+        let other_cores = self.costs.as_ref().and_then(|costs| costs.other_cores);
+        if let Some(cores) = other_cores.filter(|cores| *cores > NOISY_CORES) {
+            writeln!(f, "NOISY: other programs kept {cores:.1} cores busy")?;
         }
         let median = |spread: Option<Spread>| spread.map(|spread| spread.p50_ms);
         let ratios = [
@@ -158,6 +165,7 @@ impl Display for Spending {
             ("guests' CPU", self.guest_cpu_ms_per_wake, "ms a wake, likewise"),
             ("bucket's CPU", self.bucket_cores, "cores"),
             ("generator's CPU", self.generator_cores, "cores"),
+            ("other programs' CPU", self.other_cores, "cores"),
             ("largest host", self.host_resident_mib, "MiB resident"),
             ("  at its peak", self.host_peak_resident_mib, "MiB resident"),
             ("bucket calls, all", self.bucket_calls_per_wake, "a wake"),

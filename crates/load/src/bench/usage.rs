@@ -60,6 +60,14 @@ impl Processes {
     }
 }
 
+/// The CPU time that the whole computer has spent other than idle, time stolen by a hypervisor included.
+pub(super) fn computer_cpu_s() -> Option<f64> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let fields: Vec<_> = stat.lines().next()?.split_whitespace().collect();
+    let busy = [1, 2, 3, 6, 7, 8].into_iter().map(|field| fields.get(field)?.parse::<u64>().ok());
+    Some(busy.sum::<Option<u64>>()? as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
 /// A process's parent, and the CPU time of the children that it has reaped.
 fn stat(pid: u32) -> Option<(u32, f64)> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;

@@ -132,7 +132,10 @@ impl Lane {
         let served = exchange.served.as_ref().map(|success| {
             tally.changed_pages += success.changed_pages;
             let steps = tally.steps.entry(success.wake).or_default();
-            for (step, ms) in success.answer.server_timing() {
+            // A volume write waits for the bucket, and would drown the rest.
+            for (step, ms) in
+                success.answer.server_timing().filter(|_| intent != Intent::VolumeWrite)
+            {
                 steps.entry(step.to_owned()).or_default().push((ms * 1e3) as u32);
             }
             let host = success.answer.host().unwrap_or_default();
