@@ -5,9 +5,9 @@ use futures::future::{join, join_all};
 
 use crate::{Bucket, Class, Condition, ETag, Part, StoreError};
 
-/// Enough to catch a store that checks and then writes, and few enough for a whole fleet at once.
-const RACERS: usize = 4;
-/// A write with no clear answer spoils a round, and the next uses a fresh key.
+/// Few, because SeaweedFS may keep each further racer waiting for another second.
+const RACERS: usize = 3;
+/// A write with no clear answer spoils a round, and the next uses fresh keys.
 const MAX_ROUNDS: usize = 3;
 
 /// Why a host must not start on this bucket.
@@ -34,9 +34,12 @@ impl Bucket {
     pub async fn test_conditions(&self) -> Result<(), ConditionsError> {
         let mut rounds = 0;
         loop {
-            let key = format!("selftest/{:016x}", self.env.random());
-            let verdict = self.test_on(&key).await;
-            let cleaned = self.delete(&[key], Class::Waiting).await;
+            let keys = [(); 2].map(|()| format!("selftest/{:016x}", self.env.random()));
+            let verdict = match join(self.test_create(&keys[0]), self.test_swap(&keys[1])).await {
+                (Err(Unavailable(_)), unfit @ Err(Unfit(_))) => unfit,
+                (create, swap) => create.and(swap),
+            };
+            let cleaned = self.delete(&keys, Class::Waiting).await;
             rounds += 1;
             match verdict.and(cleaned.map_err(Unavailable)) {
                 Err(Unavailable(StoreError::Unknown(_))) if rounds < MAX_ROUNDS => {}
@@ -45,13 +48,18 @@ impl Bucket {
         }
     }
 
-    async fn test_on(&self, key: &str) -> Result<(), ConditionsError> {
-        let first = match &self.race(key, "create", Condition::Absent).await?[..] {
-            [(etag, _)] => etag.clone(),
-            [] => return Err(Unfit("it refused to create an object that did not exist")),
-            _ => return Err(Unfit("it let several writers create one object (If-None-Match)")),
-        };
-        let second = match &self.race(key, "swap", Condition::Matches(first.clone())).await?[..] {
+    async fn test_create(&self, key: &str) -> Result<(), ConditionsError> {
+        match self.race(key, Condition::Absent).await?.len() {
+            0 => Err(Unfit("it refused to create an object that did not exist")),
+            1 => Ok(()),
+            _ => Err(Unfit("it let several writers create one object (If-None-Match)")),
+        }
+    }
+
+    async fn test_swap(&self, key: &str) -> Result<(), ConditionsError> {
+        let first = self.put(key, vec!["first".into()], Condition::None, Class::Waiting).await;
+        let first = first.map_err(Unavailable)?;
+        let second = match &self.race(key, Condition::Matches(first.clone())).await?[..] {
             [winner] => winner.clone(),
             [] => return Err(Unfit("it refused a write with the current ETag (If-Match)")),
             _ => return Err(Unfit("it let several writers replace one version (If-Match)")),
@@ -72,11 +80,10 @@ impl Bucket {
     async fn race(
         &self,
         key: &str,
-        label: &str,
         condition: Condition,
     ) -> Result<Vec<(ETag, Bytes)>, ConditionsError> {
         let racers = (0..RACERS).map(|racer| {
-            let (body, condition) = (Bytes::from(format!("{label} {racer}")), condition.clone());
+            let (body, condition) = (Bytes::from(format!("racer {racer}")), condition.clone());
             async move {
                 Ok((self.put(key, vec![body.clone()], condition, Class::Waiting).await?, body))
             }

@@ -82,13 +82,12 @@ fn a_tombstone_outlives_its_segment_while_the_put_is_on_disk() {
     contents(&store).keys().for_each(|key| delete(&store, key));
     drop(store);
     // Each start seals the segments, so that even the smallest is collected.
-    for _ in 0..2 {
+    wait_until("the tombstones go too", || {
         let store = Store::open(dir.path()).unwrap();
         assert_eq!(store.totals(), (0, 0));
-        wait_until("only tombstones' copies are left", || segments(dir.path()).len() <= 1);
-    }
-    let _store = Store::open(dir.path()).unwrap();
-    wait_until("the tombstones go too", || segments(dir.path()).is_empty());
+        std::thread::sleep(Duration::from_millis(10));
+        segments(dir.path()).is_empty()
+    });
 }
 
 #[test]

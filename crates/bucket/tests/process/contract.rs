@@ -12,7 +12,7 @@ use crate::server::{KEY_ID, SECRET, Server};
 
 struct Subject {
     store: Arc<S3Backend>,
-    _own: Option<(Server, tempfile::TempDir)>,
+    own: Option<(Server, tempfile::TempDir)>,
 }
 
 impl Subject {
@@ -20,12 +20,12 @@ impl Subject {
         let url = format!("s3://roost/contract/{:x}", rand::random::<u64>());
         if let Ok(address) = std::env::var("ROOST_TEST_S3") {
             let store = S3Backend::connect(&url, Some(&format!("http://{address}"))).unwrap();
-            return Self { store: store.into(), _own: None };
+            return Self { store: store.into(), own: None };
         }
         let dir = tempfile::tempdir().unwrap();
         let server = Server::start(dir.path(), &[]);
         let store = S3Backend::connect_with_keys(&url, Some(&server.endpoint), KEY_ID, SECRET);
-        Self { store: store.unwrap().into(), _own: Some((server, dir)) }
+        Self { store: store.unwrap().into(), own: Some((server, dir)) }
     }
 
     fn bucket(&self) -> Bucket {
@@ -69,15 +69,17 @@ async fn reads_give_the_part_asked_for() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_race_has_one_winner() {
     let subject = Subject::start();
-    for round in 0..25 {
+    // SeaweedFS can take a second for each racer.
+    let count = if subject.own.is_some() { 32 } else { 4 };
+    let round = async |round: u32| {
         let (key, mut condition) = (format!("race/{round}"), Condition::Absent);
         for heat in 0..2 {
             // Small bodies and large ones, which take different ways to the disk.
             let body = |racer: usize| {
                 Bytes::from(format!("{heat} {racer} ").repeat(1 + racer % 2 * 10_000))
             };
-            let racers =
-                (0..32).map(|racer| subject.store.put(&key, vec![body(racer)], condition.clone()));
+            let racers = (0..count)
+                .map(|racer| subject.store.put(&key, vec![body(racer)], condition.clone()));
             let mut outcomes: Vec<_> = join_all(racers).await.into_iter().enumerate().collect();
             outcomes.retain(|(_, outcome)| *outcome != Err(StoreError::Refused));
             let [(winner, Ok(etag))] = &outcomes[..] else {
@@ -87,7 +89,8 @@ async fn every_race_has_one_winner() {
             assert!(object.bytes == body(*winner) && object.etag == *etag);
             condition = Condition::Matches(object.etag);
         }
-    }
+    };
+    stream::iter(0..25).for_each_concurrent(9, round).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

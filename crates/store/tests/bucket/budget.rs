@@ -1,0 +1,115 @@
+//! One host's budget: order, bounds, retries and recovery.
+
+use futures::future::join_all;
+use roost_store::{Bucket, Class, Condition, Part, StoreError};
+
+use crate::distant::{Distant, Fault, ms};
+
+/// Keeps so many reads going, each of a key named after its class.
+fn flood(store: &Distant, bucket: &Bucket, class: Class, readers: usize) {
+    for _ in 0..readers {
+        let bucket = bucket.clone();
+        store.env.spawn(async move {
+            loop {
+                drop(bucket.get(&format!("{class:?}"), Part::Whole, class).await);
+            }
+        });
+    }
+}
+
+fn arrivals(store: &Distant, key: &str) -> usize {
+    store.weather().arrivals.iter().filter(|arrived| *arrived == key).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_what_is_safe_is_repeated() {
+    let store = Distant::new(1);
+    let bucket = store.bucket();
+    let put = async |key, class| bucket.put(key, vec![], Condition::Absent, class).await;
+    for (fault, keys) in [(Fault::LosesAnswers, ["a", "b"]), (Fault::Hangs, ["c", "d"])] {
+        store.weather().fault = fault;
+        assert!(matches!(put(keys[0], Class::Waiting).await, Err(StoreError::Unknown(_))));
+        bucket.list(keys[1], None, Class::Waiting).await.unwrap_err();
+        assert_eq!(keys.map(|key| arrivals(&store, key)), [1, 3]);
+    }
+
+    store.weather().fault = Fault::Answers(StoreError::Busy);
+    assert_eq!(put("lease", Class::Lease).await, Err(StoreError::Busy));
+    let start = store.env.now();
+    assert_eq!(put("busy", Class::Waiting).await, Err(StoreError::Busy));
+    assert!(store.env.now() - start <= ms(8010));
+    assert_eq!(arrivals(&store, "lease"), 1);
+    assert!((5..50).contains(&arrivals(&store, "busy")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_limit_waiting_calls_go_first_and_suspends_keep_a_share() {
+    let store = Distant::new(1);
+    store.weather().limit = Some((ms(5), ms(100)));
+    let bucket = store.bucket();
+    for class in [Class::Waiting, Class::Suspend, Class::Background] {
+        flood(&store, &bucket, class, 100);
+    }
+    store.env.sleep(ms(1000)).await;
+    store.weather().arrivals.clear();
+    store.env.sleep(ms(10_000)).await;
+    let [waiting, suspend, background] =
+        ["Waiting", "Suspend", "Background"].map(|key| arrivals(&store, key));
+    assert!(waiting > 1200 && suspend > 300 && background == 0, "{waiting} {suspend} {background}");
+    assert!(waiting > 3 * suspend);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_queues_refuse_at_once_and_hold_up_no_lease() {
+    let store = Distant::new(1);
+    let (bucket, start) = (store.bucket(), store.env.now());
+    let call = async |class| {
+        let outcome = bucket.list("k/", None, class).await;
+        (outcome.is_ok(), store.env.now() - start)
+    };
+    let mut outcomes = join_all(
+        [[Class::Waiting; 9000].to_vec(), vec![Class::Lease]].concat().into_iter().map(call),
+    )
+    .await;
+    let (served, took) = outcomes.pop().unwrap();
+    assert!(served && took < ms(45), "{took:?}");
+    outcomes.retain(|(served, _)| !served);
+    assert_eq!(outcomes, vec![(false, ms(0)); 9000 - 8192 - 256]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_calls_give_their_places_back() {
+    let store = Distant::new(1);
+    let bucket = store.bucket();
+    store.weather().fault = Fault::Hangs;
+    for round in 1..=3 {
+        let calls = join_all((0..2000).map(|_| bucket.get("k", Part::Whole, Class::Suspend)));
+        store.env.timeout(ms(10), calls).await.unwrap_err();
+        assert_eq!(arrivals(&store, "k"), 64 * round);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn service_is_back_soon_after_a_minute_of_any_outage() {
+    let refused = Fault::Answers(StoreError::Unreachable("refused".into()));
+    for (name, fault, within) in [
+        ("refused", refused, ms(300)),
+        ("hung", Fault::Hangs, ms(1200)),
+        ("throttled", Fault::Answers(StoreError::Busy), ms(2200)),
+    ] {
+        let store = Distant::new(1);
+        let bucket = store.bucket();
+        store.weather().fault = fault;
+        flood(&store, &bucket, Class::Waiting, 500);
+        store.env.sleep(ms(60_100)).await;
+        store.weather().fault = Fault::None;
+        let start = store.env.now();
+        for outcome in join_all((0..100).map(|_| bucket.list("k/", None, Class::Waiting))).await {
+            outcome.unwrap();
+        }
+        let took = store.env.now() - start;
+        println!("{name}: 100 new calls were served {took:?} after the outage");
+        assert!(took <= within, "{name}");
+        store.env.cancel();
+    }
+}
