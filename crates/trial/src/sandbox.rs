@@ -40,8 +40,8 @@ impl Sandbox {
             command.args(["--net", "--mount", "--"]).env("PATH", path).env(OUTSIDE, here.join(" "));
             command
         };
-        let rehearsal = "mount -t tmpfs trial /run && ip netns add x && ip link add b type bridge \
-            && ip link add v type veth peer name w && nsenter --net=/run/netns/x nft add table ip t";
+        let rehearsal = "mount -t tmpfs trial /run && ip netns add x && ip link add hub type bridge \
+            && ip link add h0 type veth peer name h1 && nsenter --net=/run/netns/x nft add table ip t";
         let allowed = unshare().args(["sh", "-c", rehearsal]).stderr(Stdio::null()).status();
         if !allowed.is_ok_and(|status| status.success()) {
             return Ok(None);
