@@ -1,0 +1,350 @@
+//! The races that the fence and the lease exist for, played out one bucket call at a time.
+#![allow(clippy::disallowed_methods, reason = "the tests run on tokio's paused clock")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proptest::prelude::*;
+use roost_fence::collect::strays;
+use roost_fence::index::{Fate, Marker};
+use roost_fence::lease::{Lease, TERM};
+use roost_fence::log::{Fenced, Log, Writer};
+use roost_fence::record::{Birth, Holder, Record, RequestId, State, Volume};
+use roost_fence::watch::{Verdict, Watch};
+use roost_fence::{Fence, FenceError};
+use roost_model::{Env, Epoch, LogName, Position, TokioTimeRuntime};
+use roost_store::{
+    Backend, Bucket, Class, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+const CLASS: Class = Class::Waiting;
+
+/// What happens to one host's calls.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Fault {
+    #[default]
+    None,
+    /// The next write lands, and reports failure.
+    LoseOneAnswer,
+    Unreachable,
+    /// Reads take a second, and happen at its end.
+    SlowReads,
+}
+
+struct Link {
+    store: MemoryBackend,
+    fault: Mutex<Fault>,
+}
+
+impl Link {
+    fn reach(&self) -> Result<(), StoreError> {
+        match *self.fault.lock() {
+            Fault::Unreachable => Err(StoreError::Unreachable("cut".into())),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for Link {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        self.reach()?;
+        if *self.fault.lock() == Fault::SlowReads {
+            sleep(Duration::from_secs(1)).await;
+        }
+        self.store.get(key, part).await
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, only: Condition) -> Result<ETag, StoreError> {
+        self.reach()?;
+        let outcome = self.store.put(key, body, only).await;
+        let mut fault = self.fault.lock();
+        if *fault == Fault::LoseOneAnswer {
+            *fault = Fault::None;
+            return Err(StoreError::Unknown("lost".into()));
+        }
+        outcome
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        self.reach()?;
+        self.store.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.store.delete(keys).await
+    }
+}
+
+struct Host {
+    fence: Fence,
+    log: Log,
+    link: Arc<Link>,
+}
+
+fn hosts<const N: usize>() -> [Host; N] {
+    let store = MemoryBackend::default();
+    std::array::from_fn(|index| {
+        let env = Env::new(TokioTimeRuntime::seeded(index as u64));
+        let link = Arc::new(Link { store: store.clone(), fault: Mutex::default() });
+        let fence = Fence::new(env.clone(), Bucket::new(env, link.clone()));
+        Host { log: fence.log(LogName::volume(&name())), fence, link }
+    })
+}
+
+fn name() -> roost_model::Name {
+    "data".parse().expect("a good name")
+}
+
+/// A volume that has a writer, told apart by its count of writes.
+fn state(writes: u64) -> State {
+    let birth = Birth { position: Position::default(), nonce: 1 };
+    let holder = Some(Holder { machine: name(), birth });
+    let request = RequestId([0; 16]);
+    State::Volume(
+        Volume { birth, request, size_mib: 1, holder, data: Default::default(), writes }.into(),
+    )
+}
+
+async fn commit(writer: &mut Writer, writes: u64) -> Result<(), Fenced> {
+    writer.append(Vec::new(), Epoch(1), state(writes), CLASS).await.map(drop)
+}
+
+impl Host {
+    fn suffer(&self, fault: Fault) {
+        *self.link.fault.lock() = fault;
+    }
+
+    async fn tail(&self) -> Record {
+        self.log.tail(CLASS).await.expect("a bucket").expect("a log").record
+    }
+
+    async fn claim(&self, last: Option<&Record>) -> Result<Writer, Fenced> {
+        let state = last.map_or(state(0), |last| last.state.clone());
+        self.log.claim(last, Epoch(1), state, CLASS).await
+    }
+
+    async fn take_over(&self) -> Writer {
+        self.claim(Some(&self.tail().await)).await.expect("no rival")
+    }
+
+    /// Deletes all that may be deleted, as of `record`.
+    async fn collect(&self, record: &Record) {
+        let objects = self.log.objects(CLASS).await.expect("a bucket");
+        let keys: Vec<_> =
+            strays(self.log.name(), record, &objects).iter().map(|p| p.key()).collect();
+        self.link.delete(&keys).await.expect("a bucket");
+    }
+
+    async fn lease(&self) -> Lease {
+        let (host, address) = ("host".parse(), "127.0.0.1:1".parse());
+        self.fence.acquire_lease(host.expect("a name"), address.expect("an address"), || {}).await
+    }
+
+    /// Watches `peer` until its lease has ended.
+    async fn outlast(&self, own: &Lease, peer: &Lease) {
+        let mut watch = Watch::new(self.fence.clone(), own.clone(), peer.run().id);
+        while watch.step().await != Verdict::Ended {}
+    }
+}
+
+fn writes(record: &Record) -> Option<u64> {
+    record.volume().map(|volume| volume.writes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_owner_is_refused_however_much_has_been_collected_since() {
+    let [old, new] = hosts();
+    let mut stale = old.claim(None).await.unwrap();
+    commit(&mut stale, 1).await.unwrap();
+    let mut owner = new.take_over().await;
+    for count in 2..5 {
+        commit(&mut owner, count).await.unwrap();
+    }
+    new.collect(owner.last()).await;
+
+    assert_eq!(commit(&mut stale, 99).await, Err(Fenced));
+    assert_eq!(writes(&old.tail().await), Some(4));
+    assert_eq!(new.log.objects(CLASS).await.unwrap().len(), 3, "two seals and the tail");
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_takers_with_one_view_exactly_one_wins() {
+    let [old, first, second] = hosts();
+    old.claim(None).await.unwrap();
+    let seen = old.tail().await;
+    assert!(first.claim(Some(&seen)).await.is_ok());
+    assert!(second.claim(Some(&seen)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_taker_does_not_win_a_position_that_was_collected() {
+    let [old, paused] = hosts();
+    let mut owner = old.claim(None).await.unwrap();
+    let seen = paused.tail().await;
+    commit(&mut owner, 1).await.unwrap();
+    commit(&mut owner, 2).await.unwrap();
+    old.collect(owner.last()).await;
+
+    assert!(paused.claim(Some(&seen)).await.is_err());
+    commit(&mut owner, 3).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_does_not_take_a_doomed_claim_for_the_tail() {
+    let [old, paused, reader] = hosts();
+    let mut owner = old.claim(None).await.unwrap();
+    let seen = paused.tail().await;
+    commit(&mut owner, 1).await.unwrap();
+
+    reader.suffer(Fault::SlowReads);
+    let between_its_list_and_its_read = async {
+        sleep(Duration::from_millis(500)).await;
+        commit(&mut owner, 2).await.unwrap();
+        old.collect(owner.last()).await;
+        assert!(paused.claim(Some(&seen)).await.is_err());
+    };
+    let (found, ()) = tokio::join!(reader.tail(), between_its_list_and_its_read);
+    assert_eq!(writes(&found), Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_landed_but_reported_failure_is_recognised() {
+    let [host] = hosts();
+    host.suffer(Fault::LoseOneAnswer);
+    let mut owner = host.claim(None).await.unwrap();
+    host.suffer(Fault::LoseOneAnswer);
+    commit(&mut owner, 1).await.unwrap();
+    assert_eq!(host.tail().await, *owner.last());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forestalled_birth_cannot_land() {
+    let [slow, other] = hosts();
+    let marker = Marker { log: slow.log.name().clone(), position: Position::default() };
+    assert!(matches!(other.fence.fate(&marker, CLASS).await, Ok(Fate::Pending)));
+    other.fence.forestall(&marker, CLASS).await.unwrap();
+    assert!(slow.claim(None).await.is_err());
+    assert!(matches!(other.fence.fate(&marker, CLASS).await, Ok(Fate::Over(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_that_is_renewed_is_never_ended_even_if_answers_are_lost() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    let lose_answers = async {
+        for _ in 0..60 {
+            holder.suffer(Fault::LoseOneAnswer);
+            sleep(Duration::from_secs(1)).await;
+            assert!(held.is_live());
+        }
+    };
+    tokio::select! {
+        biased;
+        () = watcher.outlast(&own, &held) => panic!("a healthy lease was ended"),
+        () = lose_answers => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_holder_has_stopped_before_its_lease_is_ended_and_then_finds_out() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    let began = Instant::now();
+    watcher.outlast(&own, &held).await;
+    assert!(!held.is_live());
+    assert!((TERM..TERM + Duration::from_millis(100)).contains(&began.elapsed()));
+
+    holder.suffer(Fault::None);
+    assert!(!held.until_live().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_lease_is_waited_out_for_a_whole_term() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    watcher.fence.revoke(held.run().id).await.unwrap();
+    assert!(held.is_live(), "it cannot know");
+    watcher.outlast(&own, &held).await;
+    assert!(!held.is_live());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_for_all_ends_no_lease() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    let outage = async {
+        sleep(Duration::from_secs(1)).await;
+        holder.suffer(Fault::Unreachable);
+        watcher.suffer(Fault::Unreachable);
+        sleep(Duration::from_secs(60)).await;
+        assert!(!held.is_live());
+        watcher.suffer(Fault::None);
+        sleep(Duration::from_secs(1)).await;
+        holder.suffer(Fault::None);
+        assert!(held.until_live().await);
+    };
+    let watching = timeout(Duration::from_secs(90), watcher.outlast(&own, &held));
+    assert!(tokio::join!(watching, outage).0.is_err());
+}
+
+/// Stores `change(bytes)` over the only object under `prefix`.
+async fn tamper(host: &Host, prefix: &str, change: impl FnOnce(&mut Vec<u8>)) {
+    let store = &host.link.store;
+    let key = store.list(prefix, None).await.expect("a bucket").objects.remove(0).key;
+    let mut bytes = store.get(&key, Part::Whole).await.expect("an object").bytes.to_vec();
+    change(&mut bytes);
+    store.put(&key, vec![bytes.into()], Condition::None).await.expect("a bucket");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_of_another_version_is_a_clear_error() {
+    let [host] = hosts();
+    host.claim(None).await.unwrap();
+    tamper(&host, "volumes/", |bytes| {
+        let record = bytes.len() - 40;
+        bytes[0] = 200;
+        let hash = blake3::hash(&bytes[..record]);
+        bytes[record..record + 32].copy_from_slice(hash.as_bytes());
+    })
+    .await;
+    let error = host.log.tail(CLASS).await.unwrap_err().to_string();
+    assert!(error.contains("format version 200"), "{error}");
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_time().start_paused(true).build().expect("a runtime").block_on(work)
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_entry_is_an_error(at: prop::sample::Index, flip in 1u8.., cut: bool) {
+        block_on(async {
+            let [host] = hosts();
+            host.claim(None).await.unwrap();
+            tamper(&host, "volumes/", |bytes| {
+                let at = at.index(bytes.len());
+                if cut { bytes.truncate(at) } else { bytes[at] ^= flip }
+            }).await;
+            assert!(matches!(host.log.tail(CLASS).await, Err(FenceError::Unreadable { .. })));
+        });
+    }
+
+    #[test]
+    fn junk_in_place_of_a_lease_is_an_error_and_not_an_ending(junk: Vec<u8>) {
+        block_on(async {
+            let [host] = hosts();
+            let run = host.lease().await.run().id;
+            tamper(&host, "leases/", |bytes| *bytes = junk).await;
+            let read = host.fence.read_lease(run, CLASS).await;
+            assert!(matches!(read, Err(FenceError::Unreadable { .. })));
+        });
+    }
+}
