@@ -82,7 +82,7 @@ fn unneeded(
 }
 
 /// The last entry of each generation: its seal, if it has one yet.
-fn seals(objects: &[PackId]) -> BTreeSet<Position> {
+pub fn seals(objects: &[PackId]) -> BTreeSet<Position> {
     let entries: BTreeSet<_> =
         objects.iter().filter(|object| object.side.is_none()).map(|entry| entry.position).collect();
     let mut generation = None;

@@ -68,6 +68,16 @@ impl Fence {
         Ok(self.bucket.delete(&[pin_key(origin, child, birth)], Class::Background).await?)
     }
 
+    /// Whether a share of `parent` has any pin at all. This changes nothing.
+    pub async fn has_pins(
+        &self,
+        parent: &Name,
+        share: Position,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        Ok(!self.bucket.list(&pins_prefix(parent, share), None, class).await?.objects.is_empty())
+    }
+
     /// Whether any fork holds, or may come to hold, a pin on a share of `parent`.
     ///
     /// Removes the pins of forks that lost their position. One that was born removes its own, and

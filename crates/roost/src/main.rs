@@ -31,6 +31,7 @@ enum Command {
     Host(roost_host::Args),
     /// Run a fleet under load and faults, and check the record against every promise
     Trial(Box<roost_trial::Args>),
+    Fsck(roost_fsck::Args),
     #[command(flatten)]
     Call(client::Call),
     /// Print a shell's completion script
@@ -62,6 +63,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bench(args) => roost_load::run(*args),
         Command::Host(args) => roost_host::run(args),
         Command::Trial(args) => roost_trial::run(*args),
+        Command::Fsck(args) => roost_fsck::run(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();

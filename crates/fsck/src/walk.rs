@@ -1,0 +1,234 @@
+//! The walk itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use roost_chunks::{Manifest, PackId, audit};
+use roost_fence::collect::seals;
+use roost_fence::fork::pin_key;
+use roost_fence::index::Marker;
+use roost_fence::log::Tail;
+use roost_fence::record::{Record, State};
+use roost_fence::{Fence, FenceError};
+use roost_model::{Env, Kind, LogName};
+use roost_store::{Bucket, Class, Part, StoreError};
+use serde::Serialize;
+use tokio::sync::OnceCell;
+
+const LOGS_AT_ONCE: usize = 48;
+/// How often to start on a log again when its owner has committed meanwhile.
+const ATTEMPTS: usize = 8;
+const CLASS: Class = Class::Waiting;
+
+/// What a walk found.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    /// How many machines there are.
+    pub machines: usize,
+    /// How many checkpoints they have.
+    pub checkpoints: usize,
+    /// How many volumes there are.
+    pub volumes: usize,
+    /// Packs that something refers to.
+    pub needed: Tally,
+    /// Entries that are kept as fences, tombstones or the last word of a log.
+    pub records: Tally,
+    /// What nothing needs, and collection has not removed yet.
+    pub garbage: Tally,
+    /// Empty if all is well.
+    pub problems: Vec<String>,
+}
+
+/// A number of objects, and their size.
+#[derive(Debug, Default, Serialize)]
+pub struct Tally {
+    /// How many.
+    pub objects: u64,
+    /// How large in all.
+    pub bytes: u64,
+}
+
+/// Checks every log in `bucket`, telling `progress` how many are done and of how many.
+pub async fn walk(
+    env: Env,
+    bucket: Bucket,
+    progress: impl Fn(usize, usize),
+) -> Result<Report, FenceError> {
+    let mut sizes = BTreeMap::new();
+    for kind in Kind::ALL {
+        let listed = bucket.list_all(&format!("{}s/", kind.as_str()), CLASS).await?;
+        sizes.extend(listed.iter().filter_map(|o| Some((PackId::parse(&o.key)?, o.size))));
+    }
+    let mut logs = BTreeMap::<LogName, Vec<PackId>>::new();
+    for pack in sizes.keys() {
+        logs.entry(pack.log.clone()).or_default().push(pack.clone());
+    }
+    let fence = Fence::new(env, bucket.clone());
+    let markers = fence.markers(None, CLASS).await?.into_iter().collect();
+    let walker = Walker { bucket, fence, markers, audits: Mutex::default() };
+
+    let mut report = Report::default();
+    let mut needed = BTreeSet::new();
+    let mut checks =
+        stream::iter(logs.keys()).map(|log| walker.check(log)).buffered(LOGS_AT_ONCE).enumerate();
+    while let Some((index, checked)) = checks.next().await {
+        match checked {
+            Ok(checked) => {
+                report.count(checked.record.as_ref());
+                report.problems.extend(checked.problems);
+                needed.extend(checked.needed);
+            }
+            Err(error @ FenceError::Unreadable { .. }) => report.problems.push(error.to_string()),
+            Err(error) => return Err(error),
+        }
+        progress(index + 1, logs.len());
+    }
+    for objects in logs.values() {
+        let seals = seals(objects);
+        for pack in objects {
+            let tally = match pack.side {
+                _ if needed.contains(pack) => &mut report.needed,
+                None if seals.contains(&pack.position) => &mut report.records,
+                _ => &mut report.garbage,
+            };
+            tally.objects += 1;
+            tally.bytes += sizes[pack];
+        }
+    }
+    Ok(report)
+}
+
+impl Report {
+    fn count(&mut self, record: Option<&Record>) {
+        let machine = record.and_then(Record::machine);
+        self.machines += usize::from(machine.is_some());
+        self.checkpoints += machine.map_or(0, |machine| machine.checkpoints.len());
+        self.volumes += usize::from(record.and_then(Record::volume).is_some());
+    }
+}
+
+/// What is wrong with one manifest, found once however many forks share it.
+type SharedAudit = Arc<OnceCell<Vec<String>>>;
+
+struct Walker {
+    bucket: Bucket,
+    fence: Fence,
+    markers: BTreeSet<Marker>,
+    audits: Mutex<BTreeMap<[u8; 32], SharedAudit>>,
+}
+
+#[derive(Default)]
+struct Checked {
+    record: Option<Record>,
+    needed: BTreeSet<PackId>,
+    problems: Vec<String>,
+}
+
+impl Walker {
+    /// A problem counts only if the record that has it is still the log's last afterwards.
+    async fn check(&self, name: &LogName) -> Result<Checked, FenceError> {
+        let log = self.fence.log(name.clone());
+        let mut checked = Checked::default();
+        for _ in 0..ATTEMPTS {
+            let Some(tail) = log.tail(CLASS).await? else { break };
+            if checked.record.as_ref() == Some(&tail.record) {
+                break;
+            }
+            checked = self.check_tail(name, tail).await?;
+            if checked.problems.is_empty() {
+                break;
+            }
+        }
+        Ok(checked)
+    }
+
+    async fn check_tail(&self, log: &LogName, tail: Tail) -> Result<Checked, FenceError> {
+        let record = &tail.record;
+        let mut problems = Vec::new();
+        for (what, manifest) in manifests(record) {
+            let found = self.audit(manifest).await?;
+            problems.extend(found.iter().map(|problem| format!("{log}, {what}: {problem}")));
+        }
+        if let Some(birth) = record.birth() {
+            let marker = Marker { log: log.clone(), position: birth.position };
+            if !self.markers.contains(&marker) && !self.exists(&marker.key()).await? {
+                problems.push(format!("{log} is not in the index, so a fleet may not find it"));
+            }
+        }
+        if let Some(machine) = record.machine().filter(|machine| machine.inherits(log)) {
+            let pin =
+                machine.origin.as_ref().map(|origin| pin_key(origin, &log.name, machine.birth));
+            let is_pinned = match pin {
+                Some(pin) => self.exists(&pin).await?,
+                None => false,
+            };
+            if !is_pinned {
+                problems.push(format!("{log} reads its parent's packs, but has no pin on them"));
+            }
+        }
+        let mut needed = if record.birth().is_some() { record.packs(log) } else { BTreeSet::new() };
+        needed.extend(self.kept_for_forks(log, &tail).await?);
+        Ok(Checked { record: Some(tail.record), needed, problems })
+    }
+
+    /// The packs of this name's earlier lives that some fork still has a pin on.
+    async fn kept_for_forks(&self, log: &LogName, tail: &Tail) -> Result<Vec<PackId>, FenceError> {
+        let first = Marker { log: log.clone(), position: Default::default() };
+        let living = tail.record.birth().map(|birth| birth.position);
+        let mut kept = Vec::new();
+        for marker in self.markers.range(first..).take_while(|marker| marker.log == *log) {
+            if Some(marker.position) != living
+                && let Some((_, _, grave)) = self.fence.find_grave(marker, tail).await?
+            {
+                for share in &grave.shares {
+                    if self.fence.has_pins(&log.name, share.id, CLASS).await? {
+                        kept.extend(share.packs(log));
+                    }
+                }
+            }
+        }
+        Ok(kept)
+    }
+
+    async fn audit(&self, manifest: &Manifest) -> Result<Vec<String>, StoreError> {
+        let bytes = postcard::to_stdvec(manifest).expect("a manifest is plain data");
+        let shared = self.audits.lock().entry(blake3::hash(&bytes).into()).or_default().clone();
+        let run = async || {
+            let audit = audit(&self.bucket, manifest).await?;
+            Ok(audit.problems.iter().map(ToString::to_string).collect())
+        };
+        shared.get_or_try_init(run).await.cloned()
+    }
+
+    async fn exists(&self, key: &str) -> Result<bool, StoreError> {
+        match self.bucket.get(key, Part::Whole, CLASS).await {
+            Err(StoreError::NotFound) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+}
+
+fn manifests(record: &Record) -> Vec<(String, &Manifest)> {
+    match &record.state {
+        State::Grave(_) => Vec::new(),
+        State::Volume(volume) => vec![("data".into(), &volume.data)],
+        State::Machine(machine) => {
+            let checkpoints = machine.checkpoints.iter();
+            let checkpoints =
+                checkpoints.map(|kept| (format!("checkpoint {}", kept.id), &kept.snapshot));
+            let snapshots =
+                std::iter::once(("saved".to_owned(), &machine.saved)).chain(checkpoints);
+            let spaces = snapshots.flat_map(|(what, snapshot)| {
+                [
+                    ("memory", &snapshot.memory),
+                    ("devices", &snapshot.devices),
+                    ("disk", &snapshot.disk),
+                ]
+                .map(|(space, manifest)| (format!("{what} {space}"), manifest))
+            });
+            spaces.collect()
+        }
+    }
+}
