@@ -12,6 +12,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal};
 
 use crate::channel::{self, Birth, Step, ToHost};
+use crate::http::Parser;
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::server;
@@ -28,6 +29,8 @@ pub fn run() -> ! {
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     let _ = rustix::thread::set_name(c"roost-zygote");
 
+    rehearse();
+
     let mut orders = Vec::with_capacity(1);
     while let Ok(1) = channel::receive(std::io::stdin(), &mut [0], &mut orders) {
         let Some(socket) = orders.pop() else { continue };
@@ -38,6 +41,13 @@ pub fn run() -> ! {
         }
     }
     exit()
+}
+
+/// Has the libraries look at the processor now, and not in every guest: inside a virtual machine
+/// each such look is a trap to the hypervisor.
+fn rehearse() {
+    let mut request = &b"GET / HTTP/1.1\r\nhost: zygote\r\n\r\n"[..];
+    std::hint::black_box((Parser::new(0).parse(&mut request), rustix::param::page_size()));
 }
 
 enum Side {
