@@ -4,6 +4,7 @@
 //! of any machine; meanwhile the [`pager`] reads the working set. Then one task, the
 //! [`supervisor`], looks after the guest until it is gone.
 
+mod buffers;
 mod channel;
 mod conversation;
 mod kernel;
@@ -20,9 +21,10 @@ use roost_model::codec::Format;
 use roost_probe::channel::{Assignment, MAPPED_PAGES, Sizes, ToGuest};
 use serde::{Deserialize, Serialize};
 
+use self::buffers::Buffers;
 use self::conversation::Disks;
 use self::nursery::{Blank, Nursery};
-use self::pager::{Buffers, Pager};
+use self::pager::Pager;
 use crate::working_set::History;
 use crate::{DiskError, Driver, Guest, GuestError, Launch};
 

@@ -12,14 +12,13 @@ use parking_lot::Mutex;
 use roost_chunks::{PageRun, ReadError, Space};
 use roost_model::PAGE_BYTES;
 
+use super::buffers::{BATCH_PAGES, Buffer, Buffers};
 use super::kernel::{Fault, GuestMemory};
 use super::{Failure, unavailable};
 use crate::GuestError;
 use crate::pages::PageSet;
 use crate::working_set::{History, Placement, WorkingSet};
 
-/// Pages moved at a time. Other tasks get the thread between batches.
-const BATCH_PAGES: usize = 256;
 /// Pages brought in around a fault that follows no pattern. They cost a fraction of the fault.
 const AROUND_PAGES: u64 = 8;
 /// Scanning this many empty page-table entries costs about as much as another system call.
@@ -31,44 +30,13 @@ static AHEAD: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_a
 static FAULTS: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_faults_total"));
 static SAVED: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_saved_total"));
 
-/// Buffers of one batch each, shared by all guests. A fresh one would cost a fault for each page.
-#[derive(Default)]
-pub struct Buffers(Mutex<Vec<Vec<u8>>>);
-
-/// Goes back to its pool when dropped.
-struct Buffer(Vec<u8>, Arc<Buffers>);
-
-impl Buffers {
-    const MAX_SPARE: usize = 8;
-
-    fn lend(self: &Arc<Self>) -> Buffer {
-        let spare = self.0.lock().pop();
-        Buffer(spare.unwrap_or_else(|| vec![0; BATCH_PAGES * PAGE_BYTES]), self.clone())
-    }
-}
-
-impl Buffer {
-    fn pages(&mut self, count: usize) -> &mut [u8] {
-        &mut self.0[..count * PAGE_BYTES]
-    }
-}
-
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        let mut spare = self.1.0.lock();
-        if spare.len() < Buffers::MAX_SPARE {
-            spare.push(std::mem::take(&mut self.0));
-        }
-    }
-}
-
 /// All of a wake's paging that can be done before there is a process.
 pub struct Preload {
     space: Space,
     working_set: WorkingSet,
+    buffers: Arc<Buffers>,
     plan: Vec<(u64, Placement)>,
-    /// Holds the plan's first batch.
-    buffer: Buffer,
+    first_batch: Option<Buffer>,
 }
 
 /// Fetches the working set, and reads its first batch.
@@ -80,21 +48,22 @@ pub async fn preload(
     let fetched = forgive(space.prefetch().await)?;
     let runs = if fetched { space.working_set() } else { Vec::new() };
     let working_set = WorkingSet::load(&runs, history, space.pages());
-    let mut plan: Vec<_> = working_set.plan().collect();
-    let mut buffer = buffers.lend();
-    if !read_batch(&space, &plan[..plan.len().min(BATCH_PAGES)], &mut buffer).await? {
-        plan.clear();
-    }
-    Ok(Preload { space, working_set, plan, buffer })
+    let plan: Vec<_> = working_set.plan().collect();
+    // In a herd of wakes, each would hold a full buffer while it queues for the zygote.
+    let first_batch = match plan.chunks(BATCH_PAGES).next() {
+        Some(batch) if !buffers.are_scarce() => read_batch(&space, batch, &buffers).await?,
+        _ => None,
+    };
+    Ok(Preload { space, working_set, buffers, plan, first_batch })
 }
 
 async fn read_batch(
     space: &Space,
     batch: &[(u64, Placement)],
-    buffer: &mut Buffer,
-) -> Result<bool, GuestError> {
-    let runs = runs_of(batch.iter().map(|(page, _)| *page));
-    forgive(space.read(&runs, buffer.pages(batch.len())).await)
+    buffers: &Arc<Buffers>,
+) -> Result<Option<Buffer>, GuestError> {
+    let (runs, mut buffer) = (runs_of(batch.iter().map(|(page, _)| *page)), buffers.lend());
+    Ok(forgive(space.read(&runs, buffer.pages(batch.len())).await)?.then_some(buffer))
 }
 
 /// Whether a read ahead succeeded. A lost page is no reason to refuse a guest that may never want it.
@@ -169,15 +138,17 @@ pub struct Pager {
 impl Pager {
     /// Installs the working set in a blank guest.
     pub async fn start(memory: GuestMemory, preload: Preload) -> Result<Self, GuestError> {
-        let Preload { space, working_set, plan, mut buffer } = preload;
+        let Preload { space, working_set, buffers, plan, mut first_batch } = preload;
         let mut given = PageSet::default();
         for (index, batch) in plan.chunks(BATCH_PAGES).enumerate() {
             if index > 0 {
                 tokio::task::yield_now().await;
-                if !read_batch(&space, batch, &mut buffer).await? {
-                    continue;
-                }
             }
+            let read = match first_batch.take() {
+                None => read_batch(&space, batch, &buffers).await?,
+                read => read,
+            };
+            let Some(mut buffer) = read else { continue };
             let mut data = &*buffer.pages(batch.len());
             for run in batch.chunk_by(|a, b| a.0 + 1 == b.0 && a.1 == b.1) {
                 let (first, placement) = run[0];
@@ -189,7 +160,7 @@ impl Pager {
         }
         AHEAD.increment(plan.len() as u64);
         let ledger = Mutex::new(Ledger { given, ..Ledger::default() });
-        Ok(Self { memory, space, working_set, buffers: buffer.1.clone(), ledger })
+        Ok(Self { memory, space, working_set, buffers, ledger })
     }
 
     /// Supplies each page that the guest finds missing, until one cannot be had.

@@ -209,3 +209,11 @@ pub async fn what_cannot_be_run_is_refused() {
     let (guest, _client) = machine.wake().await;
     assert_eq!(guest.connect(Some(22)).await.err(), Some(GuestError::NoSuchPort(22)));
 }
+
+pub async fn a_kernel_that_refuses_is_reported_at_once() {
+    let binary = std::env::current_exe().expect("a path");
+    let mut host = Command::new("sh");
+    host.args(["-c", r#"ulimit -v 16000000 && exec "$0""#]).arg(binary).env(BE_A_HOST, "1");
+    let complaint = String::from_utf8(host.output().expect("a run").stderr).expect("text");
+    assert!(complaint.contains("Unsupported") && complaint.contains("ulimit -v"), "{complaint}");
+}

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use libtest_mimic::{Arguments, Trial};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Only there to turn a hang into a failure.
 const TEST_LIMIT: Duration = Duration::from_secs(180);
@@ -36,6 +37,9 @@ fn main() -> ExitCode {
         block_on(life::be_a_host());
         return ExitCode::SUCCESS;
     }
+    // Every test holds its own runtime and driver, and some hold hundreds of guests or connections.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).expect("a limit");
     let trials = trials![
         disks::a_failed_disk_ends_the_guest,
         disks::large_transfers_arrive_whole_and_in_order,
@@ -46,12 +50,14 @@ fn main() -> ExitCode {
         life::a_guest_that_dies_during_a_capture_never_yields_half_of_one,
         life::a_stopped_guest_can_be_killed_or_captured_later,
         life::an_unprivileged_host_runs_guests_that_inherit_nothing_and_die_with_it,
+        life::a_kernel_that_refuses_is_reported_at_once,
         life::dropped_starts_and_guests_leave_no_process,
         life::the_zygote_is_replaced_when_killed_or_stopped,
         life::what_cannot_be_run_is_refused,
         memory::a_bucket_outage_stalls_a_guest_and_no_more,
         memory::a_capture_holds_exactly_the_written_pages,
         memory::a_fork_inherits_memory_but_not_the_name,
+        memory::a_herd_of_wakes_all_find_their_pages,
         memory::a_lost_page_ends_the_guest_and_never_reads_as_zeros,
         memory::a_sweep_of_a_large_memory_survives_a_sleep,
         memory::many_sleeps_match_a_model,

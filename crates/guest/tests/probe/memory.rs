@@ -173,3 +173,17 @@ pub async fn a_bucket_outage_stalls_a_guest_and_no_more() {
     machine.store.is_down.store(false, Ordering::SeqCst);
     assert_eq!(stalled.await.expect("an answer"), (200, page_bytes(3, 5000).into()));
 }
+
+pub async fn a_herd_of_wakes_all_find_their_pages() {
+    let mut machine = Machine::new(1024).await;
+    let (guest, mut client) = machine.wake().await;
+    client.work(Vec::new(), vec![write(100, 300, 4)]).await;
+    machine.sleep(guest).await;
+    let herd = futures::future::join_all((0..100).map(|_| machine.wake())).await;
+    let digest = digest_hex((100..400).map(|page| page_sum(4, page)));
+    for (number, (guest, mut client)) in (0..).zip(herd) {
+        let status = client.work(vec![read(100, 300)], vec![write(100, 300, number)]).await;
+        assert_eq!((status.digest.as_ref(), status.counter), (Some(&digest), 2));
+        guest.kill().await;
+    }
+}
