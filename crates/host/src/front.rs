@@ -3,9 +3,12 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use http::{Request, Response};
+use http::header::CONNECTION;
+use http::{HeaderValue, Request, Response, Version};
+use http_body::Body as _;
 use hyper::body::Incoming;
 use roost_model::{Code, Env, Error, Instant};
+use roost_node::PATIENCE;
 use roost_wire::{Body, boxed, whole};
 use tower_service::Service;
 
@@ -28,8 +31,19 @@ pub struct Front {
 
 impl Front {
     /// Answers any request.
-    pub async fn answer(&self, mut request: Request<Incoming>) -> Response<Body> {
+    pub async fn answer(&self, request: Request<Incoming>) -> Response<Body> {
         let arrived = self.stalls.arrival(self.env.now());
+        let may_dawdle = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
+        let mut response = self.sort(request, arrived).await;
+        // hyper would wait for the rest of a body that is not coming, and keep the connection.
+        if may_dawdle && response.status().is_server_error() && self.env.now() >= arrived + PATIENCE
+        {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    async fn sort(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
         let Some(machine) = machine_addressed(&request, &self.domain) else {
             request.extensions_mut().insert(Arrival(arrived));
             // A task of its own, so that a client that hangs up cannot stop a call halfway.

@@ -53,6 +53,22 @@ fn deadline(api: &Api, extensions: &Extensions) -> Instant {
     extensions.get::<Arrival>().map_or_else(|| api.env.now(), |arrival| arrival.0) + PATIENCE
 }
 
+/// A call that cannot have lain in the kernel, through a stall, until its client gave up.
+pub struct Timely;
+
+impl FromRequestParts<Arc<Api>> for Timely {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
+        if api.env.now() >= deadline(api, &parts.extensions) {
+            return Err(Code::Unavailable
+                .because("this host has only just come out of a stall")
+                .into());
+        }
+        Ok(Self)
+    }
+}
+
 /// A call by the operator. It is the only way for a handler to get at the node.
 pub struct Call {
     pub node: Node,
@@ -69,8 +85,8 @@ impl FromRequestParts<Arc<Api>> for Call {
                 return Err(Code::Unauthorized.because(why).into());
             }
         }
-        if api.env.now() >= deadline(api, &parts.extensions) {
-            return Err(Code::Unavailable.because("the call waited too long for this host").into());
+        if !parts.method.is_safe() {
+            Timely::from_request_parts(parts, api).await?;
         }
         Ok(Self { node: api.node.get().ok_or_else(starting)?.clone() })
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{Call, InPath, Reply};
+use super::extract::{Call, InPath, Reply, Timely};
 use crate::front::starting;
 use crate::refusal::ErrorBody;
 
@@ -114,8 +114,8 @@ pub async fn replica(call: Call) -> Json<Replica> {
 #[utoipa::path(get, path = "/healthz", tag = "host",
     responses(
         (status = 200, description = "It holds a lease, and has caught up", body = String),
-        (status = 503, description = "It is starting, stopping or cut off from the bucket", body = ErrorBody)))]
-pub async fn health(State(api): State<Arc<Api>>) -> Reply<&'static str> {
+        (status = 503, description = "It is starting, stopping, stalled or cut off from the bucket", body = ErrorBody)))]
+pub async fn health(State(api): State<Arc<Api>>, _: Timely) -> Reply<&'static str> {
     let node = api.node.get().ok_or_else(starting)?;
     let why_not = if api.is_leaving.load(Relaxed) {
         "this host is stopping"
