@@ -9,6 +9,7 @@ mod headers;
 mod holds;
 mod release;
 mod ticket;
+mod upload;
 mod visit;
 
 use std::sync::Arc;
@@ -16,7 +17,6 @@ use std::time::Duration;
 
 use http::header::UPGRADE;
 use http::{HeaderMap, HeaderValue, Method, Request, Response};
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::upgrade::OnUpgrade;
 use roost_model::{CallError, Code, Env, Instant, Name, Result};
@@ -28,6 +28,7 @@ use self::headers::{REQUEST_ID, SERVER_TIMING, TOKEN, WAKE};
 use self::holds::Holds;
 use self::release::Answer;
 use self::ticket::{RequestId, Ticket};
+use self::upload::Upload;
 use self::visit::{milliseconds, visit};
 use crate::access::{Caller, Tokens};
 use crate::meters::Waits;
@@ -93,7 +94,7 @@ impl Ingress {
         let hold = self.holds.take(machine)?;
         headers::prepare_request(&mut request)?;
         let upgrade = upgrade_of(&mut request);
-        let request = request.map(|body| boxed(body.map_frame(headers::strip_trailers)));
+        let request = request.map(|body| boxed(Upload::new(body)));
         let parcel = self.read(request, deadline).await?;
         let ticket = Ticket { id, machine: machine.clone(), public_only };
         let mut journey = Journey { ingress: self, ticket, parcel, deadline };
