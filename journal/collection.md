@@ -27,7 +27,7 @@ The parent's record grows with the number of *moments* that were forked, not of 
 forking and letting go is settled like Dekker's: the fork pins and then checks that the share is open;
 the parent closes it and then lists the pins.
 
-We first tried to do without "closed", with the parent's actor counting forks in flight. That fails
+A first design, on paper, did without "closed", with the parent's actor counting forks in flight. That fails
 when the child's host is paused past the parent's patience: nothing in memory can stand for a write
 that may still land.
 
