@@ -56,7 +56,9 @@ pub fn prepare_request<B>(request: &mut Request<B>) -> Result<()> {
     let is_websocket = version == Version::HTTP_11 && is_websocket(headers);
     let takes_trailers = lists(headers, TE, "trailers");
     strip(headers, is_websocket);
-    headers.extend(host.map(|host| (HOST, host)));
+    if let Some(host) = host {
+        headers.insert(HOST, host);
+    }
     if takes_trailers {
         headers.insert(TE, HeaderValue::from_static("trailers"));
     }
@@ -136,7 +138,7 @@ mod tests {
         let builder = Request::get(uri);
         headers
             .iter()
-            .fold(builder, |builder, (name, value)| builder.header(*name, *value))
+            .fold(builder, |builder, (name, value)| builder.header(*name, value.as_bytes()))
             .body(())
             .unwrap()
     }
