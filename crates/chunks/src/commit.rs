@@ -17,7 +17,7 @@ use crate::node::Entry;
 use crate::pack::{Chunk, Place};
 use crate::packer::Packer;
 use crate::working_set::WorkingSet;
-use crate::{Draft, DraftError, Frozen, Manifest, Page, ReadError, ZERO_PAGE};
+use crate::{Draft, DraftError, Frozen, Manifest, Page, ReadError};
 
 pub(crate) struct Outcome {
     pub manifest: Manifest,
@@ -31,6 +31,15 @@ struct Item<'a> {
     page: u64,
     hash: Hash,
     bytes: &'a Page,
+}
+
+/// Unchanged pages that compaction moves, in parallel lists.
+struct Moving {
+    pages: Vec<u64>,
+    chunks: Vec<Chunk>,
+    bytes: Vec<Page>,
+    /// The indexes of those whose bytes could not be had.
+    missed: BTreeSet<usize>,
 }
 
 /// Writes a space's part of `draft`.
@@ -75,18 +84,20 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
     }
 
     let plan = commit.plan(fresh);
-    let (carried, uncached) = commit.carry(&plan).await?;
-    if !uncached.is_empty() {
+    let moving = commit.load_moving(&plan).await?;
+    if source.class == Class::Waiting && !moving.missed.is_empty() {
+        let uncached = moving.missed.iter().map(|&at| moving.chunks[at]).collect();
         frozen.space.warm_later(base.clone(), uncached);
     }
-    items.extend(carried.iter().map(|&(page, hash, ref bytes)| Item { page, hash, bytes }));
+    items.extend(commit.carry(&moving));
+    let carried = items.len() - fresh;
     commit.store_pages(items, &plan).await?;
     commit.store_map(plan.layers).await?;
-    if !same_list || !carried.is_empty() || !plan.emptied.is_empty() {
+    if !same_list || carried > 0 || !plan.emptied.is_empty() {
         commit.store_working_set(&list, list_hashes).await?;
     }
     counter!("roost_chunks_changed_bytes_total").increment((changed * PAGE_BYTES) as u64);
-    counter!("roost_chunks_carried_bytes_total").increment((carried.len() * PAGE_BYTES) as u64);
+    counter!("roost_chunks_carried_bytes_total").increment((carried * PAGE_BYTES) as u64);
     Ok(commit.finish(changed).await)
 }
 
@@ -186,36 +197,34 @@ impl Commit<'_> {
         Ok(moving)
     }
 
-    /// Gets the pages that the plan moves. Those that cannot be had stay where they are; a commit
-    /// that someone waits for does not ask the bucket, and returns their chunks.
-    async fn carry(&mut self, plan: &Plan) -> Result<(Vec<Carried>, Vec<Chunk>), ReadError> {
+    /// Gets the pages that the plan moves. Those that cannot be had stay where they are, and a
+    /// commit that someone waits for does not ask the bucket for them.
+    async fn load_moving(&self, plan: &Plan) -> Result<Moving, ReadError> {
         let (pages, chunks): (Vec<u64>, Vec<Chunk>) =
             self.pages_to_move(plan).await?.into_iter().unzip();
-        let mut carried: Vec<Carried> =
-            pages.iter().zip(&chunks).map(|(&page, chunk)| (page, chunk.hash, ZERO_PAGE)).collect();
-        let mut buffers: Vec<_> = carried.iter_mut().map(|(.., bytes)| bytes).collect();
-        let mut missed: BTreeSet<usize> =
-            self.source.load_cached(&chunks, &mut buffers).into_iter().collect();
-
-        let mut uncached = Vec::new();
-        if self.source.class == Class::Waiting {
-            uncached.extend(missed.iter().map(|&at| chunks[at]));
-        } else {
+        let (mut bytes, missed) = self.source.take_cached(&chunks).await;
+        let mut missed = BTreeSet::from_iter(missed);
+        if self.source.class != Class::Waiting {
             let wanted = missed.iter().map(|&at| (chunks[at], at)).collect();
-            let deliver = |at: usize, bytes: &Page| {
-                *buffers[at] = *bytes;
+            let deliver = |at: usize, fetched: &Page| {
+                bytes[at] = *fetched;
                 missed.remove(&at);
             };
             if let Err(error) = self.source.fetch(wanted, deliver).await {
                 tracing::warn!(%error, "could not read chunks for compaction");
             }
         }
-        for &at in missed.iter().rev() {
-            carried.swap_remove(at);
-        }
-        let moved = chunks.iter().enumerate().filter(|(at, _)| !missed.contains(at));
-        moved.for_each(|(_, chunk)| self.packer.release(chunk.place));
-        Ok((carried, uncached))
+        Ok(Moving { pages, chunks, bytes, missed })
+    }
+
+    /// Takes the moving pages out of their old packs, to be stored like changed ones.
+    fn carry<'m>(&mut self, moving: &'m Moving) -> Vec<Item<'m>> {
+        let take = |at: usize| {
+            let Chunk { place, hash } = moving.chunks[at];
+            self.packer.release(place);
+            Item { page: moving.pages[at], hash, bytes: &moving.bytes[at] }
+        };
+        (0..moving.pages.len()).filter(|at| !moving.missed.contains(at)).map(take).collect()
     }
 
     async fn store_pages(
@@ -311,6 +320,3 @@ impl Commit<'_> {
         Outcome { manifest, changed: changed > 0, superseded: self.superseded }
     }
 }
-
-/// An unchanged page that moves.
-type Carried = (u64, Hash, Page);

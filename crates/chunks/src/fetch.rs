@@ -202,10 +202,23 @@ impl Source<'_> {
         self.fetch(missed, |at, bytes| *pages[at] = *bytes).await
     }
 
+    /// Like [`Source::load_cached`], into new memory, and on another thread if they are many.
+    pub async fn take_cached(&self, chunks: &[Chunk]) -> (Vec<Page>, Vec<usize>) {
+        let hashes: Vec<Hash> = chunks.iter().map(|chunk| chunk.hash).collect();
+        let cache = self.chunks.0.cache.clone();
+        let read = move || {
+            let mut pages = vec![crate::ZERO_PAGE; hashes.len()];
+            let missed = cache.read(&hashes, &mut pages.iter_mut().collect::<Vec<_>>());
+            (pages, missed)
+        };
+        self.chunks.compute(chunks.len(), read).await
+    }
+
     /// Like [`Source::load`], into new memory.
     pub async fn load_all(&self, chunks: &[Chunk]) -> Result<Vec<Page>, ReadError> {
-        let mut pages = vec![crate::ZERO_PAGE; chunks.len()];
-        self.load(chunks, &mut pages.iter_mut().collect::<Vec<_>>()).await?;
+        let (mut pages, missed) = self.take_cached(chunks).await;
+        let missed = missed.into_iter().map(|at| (chunks[at], at)).collect();
+        self.fetch(missed, |at, bytes| pages[at] = *bytes).await?;
         Ok(pages)
     }
 

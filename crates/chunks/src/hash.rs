@@ -5,6 +5,8 @@
 //! result is plain BLAKE3. The `platform` module that allows this is public but carries no promise
 //! of stability; the test below holds it to `blake3::hash`.
 
+use std::cmp::Ordering;
+
 use blake3::IncrementCounter;
 use blake3::platform::Platform;
 use serde::{Deserialize, Serialize};
@@ -12,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Page;
 
 /// A chunk's name.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Hash(pub [u8; 32]);
 
 impl Hash {
@@ -23,6 +25,19 @@ impl Hash {
     /// The first 64 bits.
     pub fn prefix(&self) -> u64 {
         u64::from_le_bytes(self.0.as_chunks().0[0])
+    }
+}
+
+/// Any order will do, and this one seldom needs more than one comparison of integers.
+impl Ord for Hash {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.prefix().cmp(&other.prefix()).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Hash {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

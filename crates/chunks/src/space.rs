@@ -83,6 +83,9 @@ impl Space {
     }
 
     /// Fills `out` with the pages of `runs`, in their order, as they were at one moment.
+    ///
+    /// Cached pages are verified on the caller's thread, some 2 µs each. Read many thousands in
+    /// several calls, or with [`Space::read_cached`] on a thread that may block.
     pub async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), ReadError> {
         loop {
             let Remainder { manifest, pages, buffers } = self.read_unsaved(runs, out)?;
