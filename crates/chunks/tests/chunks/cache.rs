@@ -24,7 +24,7 @@ async fn wakes_warm(space: &Space, seed: u64) -> bool {
     let before = space.fetches();
     space.prefetch().await.unwrap();
     let bytes = read(space, &WORKING_SET).await;
-    assert!(bytes.chunks(PAGE_BYTES).zip(seed..).skip(50).all(|(it, seed)| it == page(seed)));
+    assert!(bytes.chunks(PAGE_BYTES).zip(seed..).skip(70).all(|(it, seed)| it == page(seed)));
     space.rest();
     space.fetches() == before
 }
@@ -104,7 +104,7 @@ fn neither_a_scan_nor_rewriting_evicts_a_sleeping_machine() {
         );
         // Enough for merges of its map, which write most nodes again unchanged.
         for round in 1..=6 {
-            fill(&quiet, 0..50, round << 40);
+            fill(&quiet, 0..70, round << 40);
             rig.commit(&host, "quiet", &quiet).await;
             quiet.rest();
             for turn in 1..=300 {
