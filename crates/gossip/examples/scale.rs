@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p roost-gossip --example scale -- --hosts 400 --machines 180000
 //!
-//! Every host holds a full replica, so that needs about 15 GB. Bytes are gossip's own, before the
+//! Every host holds a full replica, so that needs about 16 GB. Bytes are gossip's own, before the
 //! network seals them. Times marked "real" are of one core; all others are virtual.
 
 #[allow(dead_code, reason = "the tests use the rest")]
