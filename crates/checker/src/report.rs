@@ -45,6 +45,8 @@ pub struct Tally {
 #[derive(Clone, Debug, Default)]
 pub struct Report {
     tallies: BTreeMap<Promise, Tally>,
+    /// Witnesses' machines that could not be replayed to the end, though nothing was seen broken.
+    pub unreplayed: Vec<String>,
 }
 
 impl Report {
@@ -98,6 +100,9 @@ impl fmt::Display for Report {
             Promise::ALL.iter().filter(|p| self.tested(**p) == 0).map(|p| p.id()).collect();
         if !untested.is_empty() {
             writeln!(f, "not put to the test: {}", untested.join(", "))?;
+        }
+        if !self.unreplayed.is_empty() {
+            writeln!(f, "too much in doubt to replay to the end: {}", self.unreplayed.join(", "))?;
         }
         for (promise, tally) in self.tallies() {
             for example in &tally.examples {

@@ -30,7 +30,10 @@ pub(super) fn check(lives: &[Life<'_>], faults: &Faults<'_>, report: &mut Report
     let mut inheritances = Inheritances::new();
     for life in lives.iter().filter(|life| life.birth.exchange.role == Role::Witness) {
         check_suspends(life, faults, report);
-        let Some(mut replay) = Replay::new(life, faults, &inheritances) else { continue };
+        let Some(mut replay) = Replay::new(life, faults, &inheritances) else {
+            report.unreplayed.push(life.name.to_owned());
+            continue;
+        };
         for (index, op) in life.ops.iter().enumerate() {
             let is_birth = op.claims() == Some(life.name);
             if !is_birth && !replay.step(op, &life.ops[index..], &mut inheritances, report) {
@@ -149,7 +152,9 @@ impl<'a, 'h> Replay<'a, 'h> {
             }
             _ => {}
         }
-        (1..MAX_WORLDS).contains(&self.worlds.len())
+        let can_go_on = (1..MAX_WORLDS).contains(&self.worlds.len());
+        report.unreplayed.extend((!can_go_on).then(|| self.life.name.to_owned()));
+        can_go_on
     }
 
     fn save(&mut self, op: &Op<'_>) {

@@ -33,6 +33,14 @@ pub fn schedule(seed: u64, harms: &[Harm], hosts: usize, rounds: u32) -> Vec<Epi
             episodes.push(Episode { injections, calm: millis(&mut rng, 4_000..8_000) });
         }
     }
+    // The 10 s of failover can be judged only of a kill that nothing else disturbs.
+    if harms.contains(&Harm::Kill) {
+        let mut order: Vec<_> = (0..hosts).collect();
+        order.shuffle(&mut rng);
+        let (after, lasts) = (Duration::ZERO, Duration::from_secs(12));
+        let kill = Injection { harm: Harm::Kill, after, lasts, hosts: order, seed: 0 };
+        episodes.push(Episode { injections: vec![kill], calm: Duration::ZERO });
+    }
     episodes
 }
 
@@ -54,6 +62,7 @@ mod tests {
         assert_ne!(episodes, schedule(8, all, 5, 1));
         let mut dealt: Vec<_> =
             episodes.iter().flat_map(|it| &it.injections).map(|it| it.harm).collect();
+        assert_eq!(dealt.pop(), Some(Harm::Kill));
         dealt.sort();
         assert_eq!(dealt, all);
     }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_checker::record::{Role, seconds};
+use roost_checker::record::{Exchange, Role, seconds};
 use roost_checker::{Promise, SECOND_US};
 use roost_load::client::{Method, Request};
 use tokio::time::{Instant, sleep};
 
-use super::observe::{count_and_first, failed, failed_badly, machine};
+use super::observe::{Owners, count_and_first, failed, failed_badly, machine};
 use crate::faults::{Harm, between};
 use crate::rig::Rig;
 use crate::traffic::replicas_agree;
@@ -115,18 +115,38 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
         let detail = format!("{note}: replicas agree: {agree}, after {:.2?}", healed.elapsed());
         rig.recorder.measure(Promise::Converge, agree, detail);
 
-        let mut taken = rig.requests(window_us.clone());
-        taken.retain(|it| {
-            let host = it.success().and_then(|answer| answer.host.as_ref());
-            let owner = before.0.get(machine(it)).map(|owner| &owner.0);
-            let by_the_weak = host.is_some_and(|host| weak.contains(host));
-            it.done_us < window_us.end && by_the_weak && owner.is_some() && host != owner
-        });
+        let mut requests = rig.requests(window_us.clone());
+        requests.retain(|it| it.done_us < window_us.end);
+        let taken = taken_by(&weak, few * 2 == hosts.len(), before, &requests);
         let detail = format!("{note}: answers for machines taken: {}", count_and_first(&taken));
         rig.recorder.measure(Promise::Minority, taken.is_empty(), detail);
         sleep(SETTLE).await;
     }
     Ok(())
+}
+
+/// The answers that show a `weak` host taking a machine from a live one. A majority may revoke the
+/// weak hosts, and a revoked host owns nothing; in an `even` split nobody may be revoked.
+fn taken_by<'r>(
+    weak: &[String],
+    even: bool,
+    mut owners: Owners,
+    requests: &'r [Exchange],
+) -> Vec<&'r Exchange> {
+    let answered = |it: &'r Exchange| Some((it.success()?.epoch?, it.success()?.host.clone()?, it));
+    let mut answers: Vec<_> = requests.iter().filter_map(answered).collect();
+    answers.sort_by_key(|answer| answer.0);
+    let mut taken = Vec::new();
+    for (epoch, host, exchange) in answers {
+        let Some(owner) = owners.0.get_mut(machine(exchange)).filter(|it| it.1 < epoch) else {
+            continue;
+        };
+        if host != owner.0 && weak.contains(&host) && (even || !weak.contains(&owner.0)) {
+            taken.push(exchange);
+        }
+        *owner = (host, epoch);
+    }
+    taken
 }
 
 pub async fn rolling_restart(rig: &Rig, drained: usize) -> anyhow::Result<()> {

@@ -16,6 +16,11 @@ const MOMENT: Duration = Duration::from_secs(2);
 /// that left a host before it died, and arrive after its rescue, meet the fence alone. Then every
 /// cache goes, so that what is read back is what the bucket kept.
 pub async fn late_writes(rig: &Rig, victim: usize) -> anyhow::Result<()> {
+    // Rival creates of one name may all be passed to one host, unless they cannot reach it.
+    if rig.sandbox.is_some() {
+        rig.harm(Harm::SplitEven, victim, PAST_RESCUE).await?;
+        sleep(3 * MOMENT).await;
+    }
     let dies = async {
         sleep(MOMENT / 2).await;
         rig.recorder.say(format_args!("killing {}, its writes held back", rig.fleet.name(victim)));

@@ -25,6 +25,8 @@ const BYSTANDER_WAKE_EVERY: Duration = Duration::from_millis(25);
 const IDLE_TIMEOUT_MS: u64 = 300;
 const WORKING_SET: Read = Read { space: Space::Memory, page: 16, count: 256 };
 const WORKING_SET_BYTES: u64 = WORKING_SET.count * PAGE_BYTES as u64;
+/// Twice what a map needs, at 64 bytes for a page's hash and place. Any more is the pages themselves.
+const MAX_MAP_BYTES: u64 = 2 * 64 * WORKING_SET.count;
 const PATIENCE: Duration = Duration::from_secs(90);
 const BASELINE: Duration = Duration::from_secs(20);
 
@@ -145,39 +147,38 @@ pub async fn whole(rig: &Rig, victim: usize, scale: f64) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The bucket's counter is the only view of what was read. It must rise by little more than the
-/// asked half holds, and later by all that the other half holds: so none of that had been fetched.
+/// The bucket's counter is the only view of what was read. While the rest are rescued it must rise
+/// by no more than their page maps, and when they are asked for later, by all that they hold.
 pub async fn half(rig: &Rig, victim: usize, scale: f64) -> anyhow::Result<()> {
     let name = rig.fleet.name(victim);
     let [orphans, _] = populate(rig, &name, scale).await?;
     let (asked, unasked) = orphans.split_at(orphans.len() / 2);
-    let bytes_out =
-        async || anyhow::Ok(rig.fleet.client(Member::Bucket).bucket_stats().await?.bytes_out);
+    let bucket = rig.fleet.client(Member::Bucket);
+    let bytes_out = async || anyhow::Ok(bucket.bucket_stats().await?.bytes_out);
+    let waiting = async || anyhow::Ok(rig.owners().await?.on(&name));
     let measure = |held, detail| rig.recorder.measure(Promise::LazyRescue, held, detail);
     let rush = async {
-        let (at_kill, began) = (bytes_out().await?, Instant::now());
+        let began = Instant::now();
         let served = ask_at_once(rig, asked).await;
         let detail = format!("{served} of {} served in {:.1?}", asked.len(), began.elapsed());
         rig.recorder.measure(Promise::Stampede, served == asked.len(), detail);
-        while !rig.owners().await?.on(&name).is_empty() && began.elapsed() < PATIENCE {
-            sleep(Duration::from_secs(1)).await;
+
+        let (count, before) = (waiting().await?.len() as u64, bytes_out().await?);
+        while !waiting().await?.is_empty() && began.elapsed() < PATIENCE {
+            sleep(Duration::from_millis(500)).await;
         }
-        let left = rig.owners().await?.on(&name);
-        measure(
-            left.is_empty(),
-            format!("not rescued in {:.0?}: {}", began.elapsed(), count_and_first(&left)),
-        );
-        let rescued = bytes_out().await?;
+        let (left, rescued) = (waiting().await?, bytes_out().await?);
+        let detail = format!("not rescued in {:.0?}: {}", began.elapsed(), count_and_first(&left));
+        measure(left.is_empty(), detail);
+        if let Some(each) = (rescued - before).checked_div(count) {
+            let detail = format!("{each} bytes were read for each of the last {count} rescued");
+            measure(each <= MAX_MAP_BYTES, detail);
+        }
+
         ask_at_once(rig, unasked).await;
-        let share =
-            |bytes: u64, of: &[String]| bytes as f64 / (of.len() as u64 * WORKING_SET_BYTES) as f64;
-        let (first, second) =
-            (share(rescued - at_kill, asked), share(bytes_out().await? - rescued, unasked));
-        let detail = format!(
-            "the rescue read {first:.3} times what the asked half holds; \
-             waking the rest later read {second:.3} times what they hold"
-        );
-        measure(second >= 1.0 && first <= second + 0.25, detail);
+        let each = (bytes_out().await? - rescued) / unasked.len() as u64;
+        let detail = format!("waking them later read {each} bytes each, of {WORKING_SET_BYTES}");
+        measure(each >= WORKING_SET_BYTES, detail);
         Ok(())
     };
     let killed = async {
