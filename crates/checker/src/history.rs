@@ -11,6 +11,7 @@ pub(crate) struct History<'r> {
     pub ops: Vec<Op<'r>>,
     pub faults: Faults<'r>,
     pub healed: Option<&'r Healed>,
+    pub roomy: bool,
 }
 
 /// Everything done under one name, in the order sent. The fork that makes it is included.
@@ -37,7 +38,12 @@ impl<'r> History<'r> {
             let repeat = exchange.request.key.as_ref().is_some_and(|key| !keys.insert(key));
             Op::new(exchange, repeat)
         });
-        Self { ops: ops.collect(), faults: Faults(&record.faults), healed: record.healed.as_ref() }
+        Self {
+            ops: ops.collect(),
+            faults: Faults(&record.faults),
+            healed: record.healed.as_ref(),
+            roomy: record.header.roomy,
+        }
     }
 
     pub fn names(&self) -> Vec<Name<'_>> {

@@ -50,6 +50,7 @@ promises! {
     OwnWrites "own-writes" "a host shows the effect of every call that it answered",
     UniqueName "unique-name" "a name is given out once",
     UniqueAttachment "unique-attachment" "a volume has one machine, and outlives it",
+    Slots "slots" "a new machine is refused with 507 only if no slot is free",
     DeletedStays "deleted-stays" "a deleted machine never comes back",
     Idempotency "idempotency" "a repeated key gets the first answer again",
     IfEpoch "if-epoch" "a conditional call acts only on the epoch that it names",

@@ -34,6 +34,9 @@ pub struct Header {
     pub version: u32,
     /// A line for people: scenario, seed, size.
     pub title: String,
+    /// Whether every host has a free slot throughout.
+    #[serde(default)]
+    pub roomy: bool,
     /// What this trial could not do, such as partitions where there are no network namespaces.
     #[serde(default)]
     pub left_out: Vec<String>,

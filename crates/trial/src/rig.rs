@@ -19,8 +19,8 @@ use crate::sandbox::Sandbox;
 
 /// Roughly S3.
 const BUCKET_DELAYS: [&str; 2] = ["--get-ms=25", "--put-ms=50"];
-/// Room for any host to take over from several others.
-const SLOTS: &str = "--slots=2500";
+/// So many that no host is ever full, whatever it takes over.
+const SLOTS: &str = "--slots=100000";
 /// A host may refuse to start while the bucket is away. No fault keeps it away for this long.
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -164,10 +164,6 @@ impl Rig {
         self.fleet.restart(Member::Bucket).await?;
         let output = fsck.output().await.context("running roost fsck")?;
         let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        if said.contains("unrecognized subcommand") {
-            self.recorder.say("this build has no `roost fsck`");
-            return Ok(());
-        }
         self.recorder.measure(
             Promise::BucketSound,
             output.status.success(),

@@ -23,6 +23,11 @@ pub(super) fn check(history: &History<'_>, report: &mut Report) {
                 Violation::shown_by("a request without a token did not get 401", &[op])
             });
         }
+        if history.roomy && op.claims().is_some() {
+            report.judge(Promise::Slots, answer.status != 507, || {
+                Violation::shown_by("every host has a free slot", &[op])
+            });
+        }
         if let Some(reply) = &op.reply {
             report.judge(Promise::Address, Some(&reply.name) == op.machine.as_ref(), || {
                 Violation::shown_by("another machine answered", &[op])

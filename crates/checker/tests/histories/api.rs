@@ -116,6 +116,16 @@ fn a_condition_fails_if_and_only_if_its_epoch_is_not_current() {
 }
 
 #[test]
+fn a_fleet_with_room_is_not_full() {
+    tells_apart(Promise::Slots, |bad| {
+        let mut s = machine();
+        s.record.header.roomy = bad;
+        s.create("next", None).outcome = error(507);
+        s
+    });
+}
+
+#[test]
 fn a_private_machine_wants_a_token() {
     tells_apart(Promise::Private, |bad| {
         let mut s = machine();

@@ -109,7 +109,12 @@ pub async fn run(
     let title =
         format!("roost trial --scenario {name} --seed {seed} --hosts {hosts} --scale {scale}");
     recorder.say(&title);
-    recorder.add(Entry::Header(Header { version: VERSION, title, left_out: left_out.collect() }));
+    recorder.add(Entry::Header(Header {
+        version: VERSION,
+        title,
+        roomy: true,
+        left_out: left_out.collect(),
+    }));
 
     let rig = Rig::start(hosts, scenario.tampers(), out, sandbox, recorder).await?;
     let trial = async {
@@ -163,7 +168,7 @@ async fn on_given_hosts(args: &Args, recorder: &Recorder) -> anyhow::Result<()> 
     let title =
         format!("roost trial on {} given hosts, for {} s", args.addresses.len(), args.seconds);
     let left_out = vec!["faults and `roost fsck`: the fleet is not the trial's own".to_owned()];
-    recorder.add(Entry::Header(Header { version: VERSION, title, left_out }));
+    recorder.add(Entry::Header(Header { version: VERSION, title, roomy: false, left_out }));
     let token = std::env::var("ROOST_TOKEN").context("--addresses needs ROOST_TOKEN")?;
     let client = |addr: &_| Client::new(*addr).with_token(&token).with_domain(&args.domain);
     let clients: Vec<_> = args.addresses.iter().map(client).collect();
