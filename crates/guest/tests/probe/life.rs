@@ -132,18 +132,24 @@ pub async fn a_guest_killed_from_outside_is_noticed_and_never_captured() {
 }
 
 pub async fn a_guest_that_dies_during_a_capture_never_yields_half_of_one() {
-    let mut machine = Machine::new(4096).await;
-    for delay_us in 0..400 {
+    let mut machine = Machine::new(1 << 20).await;
+    machine.sleep(machine.wake().await.0).await;
+    for step in 0..30 {
         machine.go_cold();
         let (guest, mut client) = machine.wake().await;
-        let writes = (0..8).map(|run| write(500 * run + 16, 10, 1)).collect();
-        let pid = client.work(Vec::new(), writes).await.pid;
+        // The one written page lies behind many that were read. So the scan is slow to reach it,
+        // and a killed guest is slow to become a zombie after it has let go of its memory.
+        for page in (1000..600_000).step_by(1000) {
+            client.send("HEAD", &format!("/memory/{page}"), Vec::new()).await;
+        }
+        client.send("PUT", "/memory/600000", vec![1; 4096]).await;
+        let pid = client.status().await.pid;
         let killer = std::thread::spawn(move || {
-            std::thread::sleep(Duration::from_micros(delay_us / 2));
+            std::thread::sleep(Duration::from_micros(100 * step));
             signal(pid, Signal::KILL);
         });
         match guest.capture().await {
-            Ok(_) => assert_eq!(machine.memory.unsaved_pages(), 81),
+            Ok(_) => assert_eq!(machine.memory.unsaved_pages(), 1),
             Err(error) => assert_eq!(error, GuestError::Gone),
         }
         killer.join().expect("a kill");
