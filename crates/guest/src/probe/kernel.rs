@@ -160,7 +160,8 @@ impl GuestMemory {
                 start = scan.walk_end;
             }
         }
-        // A guest that died meanwhile would seem to have written nothing. Its pagemap is empty.
+        // A guest that died meanwhile must not seem to have written nothing. The scan does not
+        // promise to say so, but a dead process's pagemap reads as empty.
         pagemap.read_exact_at(&mut [0; 8], 0)?;
         Ok(usage)
     }
