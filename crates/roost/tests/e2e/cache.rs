@@ -105,3 +105,24 @@ async fn a_cache_smaller_than_the_data_stays_within_its_bound() {
     let used_bytes = 512 * files(&lab.cache_dir(0)).iter().map(blocks).sum::<u64>();
     assert!(used_bytes <= 18 << 20, "{used_bytes}");
 }
+
+#[tokio::test]
+async fn a_host_keeps_no_file_outside_its_cache() {
+    let lab = Lab::start(0).await;
+    let elsewhere = tempfile::TempDir::new().unwrap();
+    let path = elsewhere.path().to_str().unwrap();
+    let mut host = HostSpec::default();
+    host.process.prefix = ["env", "--chdir", path].map(String::from).to_vec();
+    host.process.env = ["HOME", "TMPDIR"].map(|name| (name.into(), path.into())).to_vec();
+    let client = lab.client(lab.add_host(host).await.unwrap());
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    client.checkpoint("vole").await.unwrap();
+
+    assert_eq!(fs::read_dir(path).unwrap().count(), 0);
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", lab.pid(0).unwrap())).unwrap();
+    for file in descriptors.filter_map(|descriptor| fs::read_link(descriptor.ok()?.path()).ok()) {
+        let allowed = [lab.cache_dir(0), lab.log_path(0), "/proc".into()];
+        assert!(!file.is_file() || allowed.iter().any(|place| file.starts_with(place)), "{file:?}");
+    }
+}

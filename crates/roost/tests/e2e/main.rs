@@ -18,6 +18,7 @@ mod command_line;
 mod dev;
 mod forks;
 mod front_door;
+mod fsck;
 mod guests;
 mod moves;
 mod rescue;

@@ -239,3 +239,47 @@ async fn the_root_disk_is_never_more_than_a_minute_behind_the_last_answer() {
         assert!(acknowledged[acknowledged.len() - 1] - *first_lost <= Duration::from_secs(60));
     }
 }
+
+#[tokio::test]
+async fn a_host_that_cannot_flush_a_machine_stops_answering_for_it_within_a_minute() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.make("neighbour").await;
+    let hold = lab.tap.hold_writes("machines/vole/", Stage::Request);
+    client.mark("vole", 1).await;
+    let written = Instant::now();
+
+    let refused = loop {
+        let sent = written.elapsed();
+        match client.status("vole").await {
+            Ok(_) => assert!(sent < Duration::from_secs(60), "it answered after {sent:?}"),
+            refused => break refused,
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    };
+    assert!(matches!(refusal(refused), 502 | 503));
+    client.mark("neighbour", 2).await;
+
+    lab.tap.stop_catching();
+    hold.release().await;
+    retried(async || client.status("vole").await).await;
+    client.check_mark("vole", 1).await;
+}
+
+#[tokio::test]
+async fn a_commit_whose_answer_is_lost_is_recognised_and_costs_no_epoch() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    let epoch = client.create(&sleepless("vole")).await.unwrap().epoch;
+    client.mark("vole", 1).await;
+
+    // The write lands, and its answer never comes. The host's own second try is then refused.
+    let hold = lab.tap.hold_writes("machines/vole/", Stage::Answer);
+    let lose_one_answer = async {
+        hold.caught_one().await;
+        lab.tap.stop_catching();
+    };
+    tokio::join!(retried(async || client.suspend("vole").await), lose_one_answer);
+    assert_eq!(client.check_mark("vole", 1).await.epoch(), Some(epoch));
+}

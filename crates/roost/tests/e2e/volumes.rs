@@ -119,3 +119,21 @@ async fn a_volume_is_freed_by_deleting_a_machine_whose_host_is_dead() {
     retried(async || survivor.create(&with_data("heir")).await).await;
     survivor.check("heir", Volume, 0..4, Some(1)).await;
 }
+
+#[tokio::test]
+async fn many_writers_share_commits() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    client.wake("vole").await.unwrap();
+
+    lab.tap.set(Mode::Slow(std::time::Duration::from_millis(250)));
+    lab.tap.take_calls("");
+    join_all((0..64).map(|page| client.fill("vole", Volume, page..page + 1, 1))).await;
+    let calls = lab.tap.take_calls("volumes/data/");
+    assert!(calls.iter().filter(|call| call.method == Method::PUT).count() <= 16, "{calls:?}");
+
+    let survivor = lab.destroy_owner("vole").await;
+    retried(async || survivor.wake("vole").await).await;
+    survivor.check("vole", Volume, 0..64, Some(1)).await;
+}

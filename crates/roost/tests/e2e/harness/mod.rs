@@ -5,7 +5,6 @@ pub mod processes;
 mod tap;
 
 use std::ops::Deref;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -27,7 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 pub struct Lab {
     fleet: Fleet,
     pub tap: Tap,
-    store: Arc<S3Backend>,
+    /// The fleet's place in the store, not through the tap.
+    pub store: S3Backend,
     _bucket: Option<Fleet>,
 }
 
@@ -64,7 +64,7 @@ impl Lab {
         let store = S3Backend::connect_with_keys(&url, Some(&endpoint), id, secret).unwrap();
         let tap = Tap::start(address, format!("/{prefix}/")).await;
         spec.bucket = BucketSpec::Outside { endpoint: tap.endpoint(), url };
-        let lab = Self { fleet: started(spec).await, tap, store: store.into(), _bucket: bucket };
+        let lab = Self { fleet: started(spec).await, tap, store, _bucket: bucket };
         lab.acquainted().await;
         lab
     }

@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode};
@@ -26,6 +27,8 @@ pub enum Mode {
     Normal,
     /// Connections close with no answer, and the store hears nothing.
     Away,
+    /// Every write takes this much longer.
+    Slow(Duration),
     /// Like a store that ignores conditions, it never says that one failed.
     Careless,
 }
@@ -138,6 +141,9 @@ impl Tap {
             (state.mode, state.hold.clone().filter(catches))
         };
         anyhow::ensure!(mode != Mode::Away);
+        if let (Mode::Slow(delay), &Method::PUT) = (mode, &call.method) {
+            tokio::time::sleep(delay).await;
+        }
         // The Host header stays as it is, since it is signed.
         head.uri = format!("http://{}{}", self.store, head.uri).parse()?;
         let send = async { self.client.request(Request::from_parts(head, body)).await };

@@ -1,0 +1,93 @@
+//! Damage in the bucket: `roost fsck` reports it, and no guest ever reads it.
+
+use roost_store::{Backend, Condition, Part};
+use tokio::process::Command;
+
+use crate::harness::processes::{fails, roost, succeeds};
+use crate::harness::*;
+
+fn fsck(lab: &Lab) -> Command {
+    let ((endpoint, url), spec) = (lab.bucket_location(), lab.spec());
+    let mut fsck = roost(lab.dir(), &format!("fsck --bucket {url} --bucket-endpoint {endpoint}"));
+    fsck.env("AWS_ACCESS_KEY_ID", &spec.access_key_id);
+    fsck.env("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key);
+    fsck
+}
+
+/// Two sleeping machines. Gives the key of an old object that holds most of the first one's memory.
+async fn two_machines(lab: &Lab) -> String {
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.fill("vole", Memory, 100..356, 1).await;
+    client.suspend("vole").await.unwrap();
+    client.make_with_volume("neighbour", "data").await;
+    for name in ["vole", "neighbour"] {
+        client.mark(name, 2).await;
+        client.suspend(name).await.unwrap();
+    }
+    lab.objects("machines/vole/").await.into_iter().max_by_key(|(_, size)| *size).unwrap().0
+}
+
+async fn check_damage_is_reported_and_never_read(lab: &Lab) {
+    fails(&mut fsck(lab)).await;
+    let output = fsck(lab).arg("--json").output().await.unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let problems = report["problems"].as_array().unwrap();
+    let is_about_it = |problem: &Value| problem.as_str().unwrap().contains("machine vole");
+    assert!(!problems.is_empty() && problems.iter().all(is_about_it), "{report}");
+
+    lab.replace_every_host().await;
+    let client = lab.client(0);
+    retried(async || client.wake("neighbour").await).await;
+    match client.get_pages("vole", Memory, 100, 256).await {
+        Ok(answer) => panic!("damaged memory was read: {:?}", answer.headers),
+        Err(error) => assert!(error.is_retryable(), "{error}"),
+    }
+    client.check_mark("neighbour", 2).await;
+    client.delete("vole").await.unwrap();
+    succeeds(&mut fsck(lab)).await;
+}
+
+#[tokio::test]
+async fn a_sound_bucket_is_counted_and_left_untouched() {
+    let lab = Lab::start(1).await;
+    two_machines(&lab).await;
+    lab.client(0).checkpoint("vole").await.unwrap();
+    lab.client(0).fork("vole", "child", None).await.unwrap();
+    lab.kill(0).await;
+    let report = async || -> Value {
+        serde_json::from_str(&succeeds(fsck(&lab).arg("--json")).await).unwrap()
+    };
+
+    let sound = report().await;
+    let counts = ["machines", "checkpoints", "volumes"].map(|count| sound[count].as_u64().unwrap());
+    assert_eq!((counts, &sound["problems"]), ([3, 1, 1], &json!([])));
+    assert!(sound["needed"]["bytes"].as_u64() > Some(1 << 20));
+
+    // A side pack whose commit never came.
+    let (last, _) = lab.objects("machines/vole/").await.pop().unwrap();
+    let stray = format!("{last}.00000000000000aa");
+    lab.store.put(&stray, vec![vec![1; 5 << 20].into()], Condition::None).await.unwrap();
+    lab.tap.take_calls("");
+    assert!(report().await["garbage"]["bytes"].as_u64() >= Some(5 << 20));
+    assert!(lab.tap.take_calls("").iter().all(|call| call.method == Method::GET));
+}
+
+#[tokio::test]
+async fn a_missing_pack_is_reported_and_never_read_as_zeros() {
+    let lab = Lab::start(1).await;
+    let key = two_machines(&lab).await;
+    lab.store.delete(&[key]).await.unwrap();
+    check_damage_is_reported_and_never_read(&lab).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_is_reported_and_never_read() {
+    let lab = Lab::start(1).await;
+    let key = two_machines(&lab).await;
+    let mut bytes = lab.store.get(&key, Part::Whole).await.unwrap().bytes.to_vec();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    lab.store.put(&key, vec![bytes.into()], Condition::None).await.unwrap();
+    check_damage_is_reported_and_never_read(&lab).await;
+}
