@@ -61,7 +61,7 @@ impl Report {
             if load.parents > 0 {
                 writeln!(
                     f,
-                    "  machines without a volume are FORKS of {} parents",
+                    "  machines without a volume are FORKS of {} parents; the rest hold only their working set",
                     load.parents * generators
                 )?;
             }
@@ -72,7 +72,7 @@ impl Report {
             (requests.missed_wakes, requests.unplanned_wakes, requests.unplaced);
         writeln!(
             f,
-            "  {missed} sleepers were awake, {unplanned} awake were asleep, {unplaced} requests found no machine"
+            "  {missed} meant as wakes were not, {unplanned} others were, {unplaced} found no machine to go to"
         )
     }
 

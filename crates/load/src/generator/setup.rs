@@ -156,10 +156,7 @@ impl Setup {
         let fork = Request::api(Method::POST, format!("/v1/machines/{}/fork", parent.name));
         self.call(once(fork.json(&json!({ "name": name }))), None).await?;
         let parent = parent.state.lock();
-        let working_set = match self.load.fill_mib {
-            0 => parent.working_set.clone(),
-            _ => WorkingSet::new(&self.load, true, false, &mut rand::rng()),
-        };
+        let working_set = parent.working_set.clone();
         let ledger = parent.ledger.fork(&name);
         Ok(Machine::new(name, working_set, ledger).into())
     }
@@ -170,16 +167,22 @@ impl Setup {
             self.work(machine, Work { read: Vec::new(), write: writes.to_vec() }).await?;
         }
         self.suspend(machine).await?;
+        // Or the last thing that its host saw it do would be the fill, which no wake resembles.
+        self.cycle(machine).await?;
         machine.state.lock().ledger.suspended();
         Ok(())
     }
 
     async fn age(self, machine: Arc<Machine>) -> Result<(), LoadError> {
         for _ in 0..self.load.age_wakes {
-            self.work(&machine, machine.plan(&self.load, true)).await?;
-            self.suspend(&machine).await?;
+            self.cycle(&machine).await?;
         }
         Ok(())
+    }
+
+    async fn cycle(&self, machine: &Machine) -> Result<(), LoadError> {
+        self.work(machine, machine.plan(&self.load, true)).await?;
+        self.suspend(machine).await
     }
 
     async fn work(&self, machine: &Machine, work: Work) -> Result<(), LoadError> {
