@@ -102,8 +102,9 @@ async fn a_dead_hosts_lease_goes_and_its_deleted_machine_never_comes_back() {
     let owner = lab.owner("vole").await;
     let client = lab.besides(owner);
 
-    lab.signal(owner, Signal::STOP);
-    retried(async || client.wake("vole").await).await;
+    let epoch = client.machine("vole").await.unwrap().epoch;
+    processes::freeze(lab.pid(owner).unwrap()).await;
+    assert!(retried(async || client.wake("vole").await).await.epoch() > Some(epoch));
     client.delete("vole").await.unwrap();
     until_within(Duration::from_secs(300), "its lease is collected", async || {
         lab.objects("leases/").await.len() == 2

@@ -93,8 +93,7 @@ async fn slow_and_oversized_requests_are_cut_off_and_do_nothing() {
 #[tokio::test]
 async fn a_request_that_lay_in_a_stopped_hosts_kernel_never_reaches_the_guest() {
     let (lab, owner, entry) = awake_machine().await;
-    lab.signal(entry, Signal::STOP);
-    until("it has stopped", async || processes::is_stopped(lab.pid(entry).unwrap())).await;
+    processes::freeze(lab.pid(entry).unwrap()).await;
     let request = format!("{}Connection: close\r\n\r\n", opening(&lab, "POST /count"));
     let stream = write(&lab, entry, &request).await;
     tokio::time::sleep(Duration::from_secs(10)).await;

@@ -74,8 +74,7 @@ async fn a_killed_guest_goes_back_to_saved_state_under_a_higher_epoch() {
 
 async fn hang(client: &Client) -> u32 {
     let pid = client.mark("vole", 2).await.pid;
-    processes::signal(pid, Signal::STOP);
-    until("the guest hangs", async || processes::is_stopped(pid)).await;
+    processes::freeze(pid).await;
     pid
 }
 

@@ -54,8 +54,7 @@ async fn a_frozen_owners_commit_is_refused_and_it_answers_nothing_stale() {
     let client = frozen.clone();
     let flush = tokio::spawn(async move { client.flush("vole").await });
     hold.caught_one().await;
-    lab.signal(owner, Signal::STOP);
-    until("it is frozen", async || processes::is_stopped(lab.pid(owner).unwrap())).await;
+    processes::freeze(lab.pid(owner).unwrap()).await;
     lab.tap.stop_catching();
 
     let (_, rescued) = retried(async || other.status("vole").await).await;
@@ -103,8 +102,7 @@ async fn a_frozen_owners_volume_write_is_refused_and_never_acknowledged() {
     let write =
         tokio::spawn(async move { frozen.put_pages("vole", Volume, 0, page_bytes(2, 0)).await });
     hold.caught_one().await;
-    lab.signal(owner, Signal::STOP);
-    until("it is frozen", async || processes::is_stopped(lab.pid(owner).unwrap())).await;
+    processes::freeze(lab.pid(owner).unwrap()).await;
     lab.tap.stop_catching();
 
     retried(async || other.status("vole").await).await;

@@ -7,7 +7,7 @@ use std::process::{Output, Stdio};
 use rustix::process::{Pid, kill_process};
 use tokio::process::Command;
 
-use super::{PATIENCE, ROOST, Signal};
+use super::{PATIENCE, ROOST, Signal, until};
 
 /// Whether a process exists at all, even as a zombie.
 pub fn exists(pid: u32) -> bool {
@@ -19,8 +19,16 @@ pub fn is_alive(pid: u32) -> bool {
     status_field(pid, "State").is_some_and(|state| !state.starts_with(['Z', 'X']))
 }
 
-pub fn is_stopped(pid: u32) -> bool {
-    status_field(pid, "State").is_some_and(|state| state.starts_with('T'))
+/// Sends SIGSTOP and waits for it to take hold. `kill` returns at once, and each thread runs on until
+/// the kernel gets to it.
+pub async fn freeze(pid: u32) {
+    signal(pid, Signal::STOP);
+    until("every thread has stopped", async || {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+        let mut ids = threads.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        ids.all(|id| status_field(id, "State").is_none_or(|state| state.starts_with('T')))
+    })
+    .await;
 }
 
 pub fn descends_from(pid: u32, ancestor: u32) -> bool {
