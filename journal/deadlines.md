@@ -48,7 +48,9 @@ they look new. Kernel receive timestamps are on the wall clock, and `TCP_INFO` g
 *last* bytes. So the host watches its own pulse: a timer every 200 ms. A gap over 700 ms is a stall. What
 is read before the late beat, or in the three beats after it, counts as having arrived when the stall
 began. After a stall of 9 s or more, then, some fresh requests get a 503 too, for about 0.6 s. That is
-retryable, and the other mistake is not.
+retryable, and the other mistake is not. At first this refused the API's reads too, while `/healthz` said
+200, and a test that waited for a thawed host to be ready tripped over it. Now reads are answered, and
+`/healthz` says 503 for as long as requests are being refused.
 
 ## At the owner
 
@@ -59,5 +61,6 @@ answers; the rest wait in the host, where their deadlines still count.
 ## What is left
 
 - A host that is stopped in the microseconds between that last check and the write delivers late.
-- For a streamed body, the promise is about the request's head. The client sets the pace of the rest.
+- For a streamed body, the promise is about the request's head. The client sets the pace of the rest,
+  and may pause for up to 60 s.
 - A request that has been written to a guest has reached it. When the guest reads it is up to the guest.

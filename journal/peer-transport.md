@@ -52,7 +52,9 @@ else is *unanswered*. These keep the second kind rare:
   would cost packets on every idle connection.
 
 A body of up to 128 KiB is kept, so that it can be sent again. A larger one is held back with
-`Expect: 100-continue` until the owner has admitted the request and begins to read.
+`Expect: 100-continue` until the owner has admitted the request and begins to read. In the first build
+every body took that slower way, because a wrapper hid its length. Every answer was right, so only a test
+of slow clients showed it.
 
 ## TLS without certificates
 
@@ -72,3 +74,30 @@ the cluster key must be random and not a phrase.
 
 We took the third. A datagram that names the wrong session is answered with the right one, and sent
 again, so gossip does not see a loss. Sealing adds about 58 bytes over IPv4.
+
+## What it costs
+
+All on a shared 32-core machine that was busy with other work, so trust the ratios more than the times.
+
+A GET to a running machine through two hosts, beside two nginx hops without TLS, by `wrk` (as
+`scripts/against-nginx` does, but with nginx's backend on a Unix socket, like a guest). Each figure is a run:
+
+| `--threads` | p50 alone, over nginx's | requests per CPU second, over nginx's |
+| --- | --- | --- |
+| 1 | 2.33, 1.33, 1.27 | 0.47, 0.56, 0.55 |
+| 2 | 1.33, 1.46, 2.06, 1.43, 1.30 | 0.36, 0.35, 0.40, 0.31, 0.34 |
+| 4 | 1.17 | 0.27 |
+
+The targets are 1.25 and 0.8. The first is narrowly missed, and the second by far. With one thread the
+profile is flat: 45% kernel, 39% Roost and its libraries with no function above about 1%, 14% libc. The cipher
+is under 1%. Preloading mimalloc made no difference that showed above the noise. Each further thread costs
+CPU, we think because tokio wakes an idle worker whenever a task wakes itself, as hyper's often do.
+
+The default is still 2, because a wake computes for a millisecond or more, and on one thread everything
+else waits behind it. With 4 hosts at 750 requests a second each, the median wake was 4.5 and 4.5 ms on one
+thread, 6.3 and 3.1 ms on two, and 3.6 and 4.0 ms on four. Other programs had 6 to 26 cores meanwhile, so that
+needs measuring again on a quiet machine. Use `--threads 1` when many hosts share a few cores.
+
+In an idle fleet of 100, with 396 connections each, a host took 0.37% of a core and 26 MB in all. A herd
+of 3,000 POSTs for one sleeping machine, through another host, was served in 0.22 s on three HTTP/2
+connections and made 274 new connections between the two.

@@ -108,6 +108,9 @@ impl Ingress {
         match self.tokens.identify(headers.get(TOKEN).map(HeaderValue::as_bytes)) {
             Caller::Operator => Ok(false),
             Caller::Stranger if self.node.is_public(machine) => Ok(true),
+            Caller::Stranger if !self.node.is_ready() => {
+                Err(Code::Unavailable.because("this host cannot tell just now what is public"))
+            }
             Caller::Stranger => Err(Code::Unauthorized.because("send a good token in Roost-Token")),
         }
     }

@@ -127,3 +127,22 @@ async fn the_api_describes_itself_and_has_one_shape_of_error() {
     assert_eq!(error_status(&client.send(&delete("/v1/hosts")).await.unwrap()), 405);
     assert_eq!(error_status(&client.send(&get("/v1/machines?limit=x")).await.unwrap()), 400);
 }
+
+#[tokio::test]
+async fn hosts_halfway_through_a_rotation_of_the_cluster_key_are_one_fleet() {
+    let lab = Lab::start(0).await;
+    let (old, new) = ("old ".repeat(8), "new ".repeat(8));
+    for (key, also) in [(&old, &new), (&new, &old)] {
+        let mut host = roost_load::fleet::HostSpec::default();
+        host.process.env.push(("ROOST_CLUSTER_KEY".into(), key.clone()));
+        host.process.env.push(("ROOST_CLUSTER_KEY_ALSO".into(), also.clone()));
+        lab.add_host(host).await.unwrap();
+    }
+    lab.acquainted().await;
+    lab.client(0).make("vole").await;
+    lab.converged(1).await;
+    for client in lab.clients() {
+        client.count("vole").await.unwrap();
+    }
+    assert_eq!(counter(&lab, 0).await, 2);
+}
