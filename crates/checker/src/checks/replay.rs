@@ -43,7 +43,8 @@ pub(super) fn check(lives: &[Life<'_>], faults: &Faults<'_>, report: &mut Report
     }
 }
 
-/// The request after a suspend has to wake the machine, unless a stray one got there first.
+/// The request after a suspend has to wake the machine, unless a stray one got there first. In
+/// a later epoch the guest is another anyway, and nothing forbids a new owner to start it early.
 fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
     let mut stray_until_us = 0;
     for pair in life.ops.windows(2) {
@@ -52,6 +53,7 @@ fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
             stray_until_us = stray_until_us.max(faults.deadline_us(suspend).max(suspend.done_us()));
         } else if matches!(suspend.call, Call::Suspend)
             && stray_until_us < suspend.sent_us()
+            && suspend.epoch() == next.epoch()
             && let Some(answer) = next.exchange.success().filter(|_| next.is_to_guest())
         {
             report.judge(Promise::SuspendSleeps, answer.wake.as_deref() != Some("none"), || {
