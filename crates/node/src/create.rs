@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_fence::record::{Receipt, RequestId};
-use roost_gossip::Status;
+use roost_gossip::{Member, Status};
 use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Result, Settings};
 use serde::Serialize;
 
@@ -168,13 +168,7 @@ impl ThisRun {
             self.willing(name).partition(|member| has_room(&member.summary));
         // A slot may have come free; and even a full host can say whether the name is taken.
         hosts.extend(full.into_iter().take(FULL_HOSTS_ASKED));
-        let is_unsure = !self.gossip().is_caught_up()
-            || self.machines.is_on_probation()
-            || self
-                .gossip()
-                .members()
-                .iter()
-                .any(|m| m.status == Status::Suspect && has_room(&m.summary));
+        let is_unsure = self.may_miss_a_free_slot();
         let unreachable = || Code::Unavailable.because("no host with a free slot can be reached");
         let mut outcome = if is_unsure { Bounce::Later(unreachable()) } else { Bounce::Full };
 
@@ -198,6 +192,18 @@ impl ThisRun {
             outcome = Bounce::Later(unreachable());
         }
         Err(outcome)
+    }
+
+    /// Whether a host that will not be asked might have room. "The fleet is full" is final, so only
+    /// a host that is in touch with the bucket and with everyone may say it.
+    fn may_miss_a_free_slot(&self) -> bool {
+        let is_out_of_touch = |member: &Member| {
+            let id = member.run.id;
+            (member.status != Status::Alive || self.is_silent(id)) && !self.gossip().has_ended(id)
+        };
+        !self.lease.is_live()
+            || !self.gossip().is_caught_up()
+            || self.gossip().members().iter().any(is_out_of_touch)
     }
 }
 

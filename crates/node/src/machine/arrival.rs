@@ -181,6 +181,10 @@ impl Desk {
         create: &Create,
         terms: &Terms,
     ) -> Result<Arrival, Bounce> {
+        if self.run.machines.is_on_probation() {
+            // Not `Full`: it has room, and will soon be allowed to use it.
+            return Err(Bounce::Moved(None));
+        }
         let has_slot = self.take_slot(true);
         // Most names are new. Nothing but a marker is written if that guess is wrong.
         let mut is_guessing = has_slot.is_ok()

@@ -281,3 +281,18 @@ async fn a_commit_whose_answer_is_lost_is_recognised_and_costs_no_epoch() {
     tokio::join!(retried(async || client.suspend("vole").await), lose_one_answer);
     assert_eq!(client.check_mark("vole", 1).await.epoch(), Some(epoch));
 }
+
+#[tokio::test]
+async fn a_host_that_is_out_of_touch_does_not_call_the_fleet_full() {
+    let lab = Lab::start(2).await;
+    let client = lab.client(0);
+    client.drain(&lab.name(0)).await.unwrap();
+    lab.tap.set(Mode::Away);
+    lab.signal(1, Signal::STOP);
+    until("it has no host to offer a machine to", async || {
+        let hosts = client.hosts().await.unwrap().hosts;
+        hosts.iter().any(|host| host.name == lab.name(1) && host.status == "dead")
+    })
+    .await;
+    assert_eq!(refusal(client.create(&sleepless("vole")).await), 503);
+}

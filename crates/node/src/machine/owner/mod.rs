@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
-use roost_guest::{Disk, GuestError, Launch};
+use roost_guest::{Disk, Launch};
 use roost_model::{Code, Error, Instant, Settings, Task};
 use roost_store::Class;
 
@@ -26,6 +26,7 @@ const GRACE: Duration = Duration::from_secs(3);
 /// A guest that takes longer than this to pause has hung. Large guests get longer to be copied.
 const CAPTURE_TIMEOUT: Duration = Duration::from_secs(4);
 const CAPTURE_TIMEOUT_PER_MIB: Duration = Duration::from_millis(10);
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a running machine is looked at, at the least and at the most.
 const LONGEST_NAP: Duration = Duration::from_secs(4);
@@ -189,11 +190,7 @@ impl<'a> Owner<'a> {
             futures::join!(run.host.parts.driver.start(launch), self.spaces.prefetch_disks());
         started.map_err(|error| {
             tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
-            let bounce = if matches!(error, GuestError::Unavailable(_)) {
-                Bounce::Later
-            } else {
-                Bounce::Failed
-            };
+            let bounce = if error.is_retryable() { Bounce::Later } else { Bounce::Failed };
             bounce(self.cannot_start(error))
         })
     }
@@ -247,7 +244,15 @@ impl<'a> Owner<'a> {
         let Guest::Running { door, has_new_memory, .. } = &mut self.guest else { return None };
         let run = &self.desk.run;
         let limit = CAPTURE_TIMEOUT + CAPTURE_TIMEOUT_PER_MIB * self.settings.memory_mib;
-        let mut capturing = std::pin::pin!(door.guest.capture());
+        let mut capturing = std::pin::pin!(async {
+            loop {
+                match door.guest.capture().await {
+                    // The host is short of something. The guest is well, and must not be lost.
+                    Err(error) if error.is_retryable() => run.env.sleep(SHORTAGE_PAUSE).await,
+                    captured => return captured,
+                }
+            }
+        });
         let devices = loop {
             let began = run.env.now();
             let traffic = self.spaces.bucket_traffic();
