@@ -51,6 +51,12 @@ else is *unanswered*. These keep the second kind rare:
   before its deadline, the peer must instead answer a ping every few seconds. TCP keepalives that short
   would cost packets on every idle connection.
 
+A failure must also be fresh. At first one timed-out connection attempt failed everyone who was
+waiting, and everyone who came in the next second. Then a trial revoked a healthy host at the moment when
+an even split healed: a roll call had missed that host just before, and found its majority just after. Now
+a call fails only for an attempt begun after it was made, and a host is called once more before it is
+revoked. Only forwards, which can go round, still fail at once.
+
 A body of up to 128 KiB is kept, so that it can be sent again. A larger one is held back with
 `Expect: 100-continue` until the owner has admitted the request and begins to read. In the first build
 every body took that slower way, because a wrapper hid its length. Every answer was right, so only a test

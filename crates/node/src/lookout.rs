@@ -166,7 +166,12 @@ impl ThisRun {
 
     async fn revoke_from_majority(&self, peer: RunId) -> Result<(), FenceError> {
         let census = self.census().await?;
-        if census.is_majority() && !census.reached.contains(&peer) && self.lease.is_live() {
+        if !census.is_majority() || census.reached.contains(&peer) {
+            return Ok(());
+        }
+        // If an even split healed during the census, it missed the peer before and found its
+        // majority after. Only a failure that comes after the majority shows the peer cut off.
+        if self.roll_call(peer).await? == Some(false) && self.lease.is_live() {
             tracing::warn!(%peer, "revoking the lease of a host that is cut off from the majority");
             self.fence.revoke(peer).await?;
             metrics::counter!("roost_leases_revoked_total").increment(1);

@@ -25,8 +25,9 @@ use crate::{Link, Parcel};
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
-/// After a connection attempt has timed out, requests fail at once for this long, while further
+/// After a connection attempt has timed out, forwards fail at once for this long, while further
 /// attempts go on in the background. So only the first of them waits to learn of a partition.
+/// Calls always get an attempt of their own: a host may lose its lease because one has failed.
 const SHUN: Duration = Duration::from_secs(1);
 /// A herd shares the connections that come free, rather than each paying for a handshake.
 const MAX_DIALS: usize = 16;
@@ -50,7 +51,8 @@ struct Connection {
 struct State {
     /// The most recently used is last, and is used next, so that a surplus ages.
     idle: Vec<Connection>,
-    waiting: VecDeque<oneshot::Sender<Connection>>,
+    /// Who is waiting for a connection, and since when.
+    waiting: VecDeque<(oneshot::Sender<Connection>, Instant)>,
     dials: usize,
     shunned_until: Instant,
     heard: Instant,
@@ -80,7 +82,7 @@ impl Peer {
         so_far: &mut CallError,
     ) -> Result<Response<Incoming>, CallError> {
         for _ in 0..MAX_OFFERS {
-            let mut connection = self.connection(envelope.deadline).await?;
+            let mut connection = self.connection(envelope).await?;
             *so_far = Unanswered;
             let deadline = connection.clock.translate(envelope.deadline);
             let outcome =
@@ -121,14 +123,15 @@ impl Peer {
         receipt.failure.map_or(Ok(response), Err)
     }
 
-    /// A connection whose clock is known well enough for `deadline`.
-    async fn connection(self: &Arc<Self>, deadline: Instant) -> Result<Connection, CallError> {
+    /// A connection whose clock is known well enough for the envelope's deadline.
+    async fn connection(self: &Arc<Self>, envelope: Envelope) -> Result<Connection, CallError> {
+        let Envelope { purpose, deadline, .. } = envelope;
         let now = self.env.now();
         if now >= deadline {
             return Err(NotDelivered);
         }
         let connection = async {
-            let connection = self.take(now).await?;
+            let connection = self.take(purpose, now).await?;
             if connection.clock.allowance(now) > (deadline - now) / 4 {
                 return Box::pin(self.ping(connection)).await;
             }
@@ -138,7 +141,7 @@ impl Peer {
     }
 
     /// An idle connection, or else the first to be made or to come free.
-    async fn take(self: &Arc<Self>, now: Instant) -> Option<Connection> {
+    async fn take(self: &Arc<Self>, purpose: Purpose, now: Instant) -> Option<Connection> {
         let turn = {
             let mut state = self.state.lock();
             while let Some(connection) = state.idle.pop() {
@@ -146,12 +149,13 @@ impl Peer {
                     return Some(connection);
                 }
             }
-            if now < state.shunned_until || state.waiting.len() >= MAX_WAITING {
+            let is_shunned = purpose == Purpose::Forward && now < state.shunned_until;
+            if is_shunned || state.waiting.len() >= MAX_WAITING {
                 self.dial_up_to(&mut state, 1);
                 return None;
             }
             let (sender, turn) = oneshot::channel();
-            state.waiting.push_back(sender);
+            state.waiting.push_back((sender, now));
             let wanted = state.waiting.len();
             self.dial_up_to(&mut state, wanted);
             turn
@@ -164,7 +168,7 @@ impl Peer {
         let mut state = self.state.lock();
         state.shunned_until = Instant::default();
         state.heard = state.heard.max(connection.used);
-        while let Some(waiter) = state.waiting.pop_front() {
+        while let Some((waiter, _)) = state.waiting.pop_front() {
             match waiter.send(connection) {
                 Ok(()) => return,
                 Err(unwanted) => connection = unwanted,
@@ -179,11 +183,11 @@ impl Peer {
         while state.dials < wanted.min(MAX_DIALS) {
             state.dials += 1;
             let peer = self.clone();
-            tokio::spawn(async move { peer.dialled(peer.dial().await) });
+            tokio::spawn(async move { peer.dialled(peer.env.now(), peer.dial().await) });
         }
     }
 
-    fn dialled(self: &Arc<Self>, outcome: io::Result<Connection>) {
+    fn dialled(self: &Arc<Self>, began: Instant, outcome: io::Result<Connection>) {
         let outcome = outcome.map(|connection| self.keep(connection));
         let mut state = self.state.lock();
         state.dials -= 1;
@@ -191,7 +195,8 @@ impl Peer {
         metrics::counter!("roost_peer_dials_total", "outcome" => label).increment(1);
         if let Err(error) = outcome {
             tracing::debug!(peer = %self.address, %error, "cannot connect");
-            state.waiting.clear();
+            // An attempt that began before someone asked says nothing of the network since.
+            state.waiting.retain(|(_, since)| *since > began);
             if error.kind() == io::ErrorKind::TimedOut {
                 state.shunned_until = self.env.now() + SHUN;
             }
@@ -240,7 +245,7 @@ impl Peer {
         if self.state.lock().heard >= since {
             return true;
         }
-        let Some(connection) = self.take(self.env.now()).await else { return false };
+        let Some(connection) = self.take(Purpose::Ping, self.env.now()).await else { return false };
         let Some(connection) = self.ping(connection).await else { return false };
         self.keep(Connection { used: self.env.now(), ..connection });
         true

@@ -263,3 +263,20 @@ async fn an_upgrade_passes_through_a_relay() {
     stream.write_u32(7).await.unwrap();
     assert_eq!(stream.read_u32().await.unwrap(), 7);
 }
+
+#[tokio::test]
+async fn a_call_does_not_fail_for_an_attempt_that_began_before_it() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    // The first connection is swallowed, as in a partition. Later ones get through.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    a.wire.tend(&[address]);
+    let _swallowed = listener.accept().await.unwrap();
+    tokio::spawn(async move {
+        let mut near = listener.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(b.address).await.unwrap();
+        drop(tokio::io::copy_bidirectional(&mut near, &mut far).await);
+        drop(b);
+    });
+    assert_eq!(a.call(address, "healed").await.unwrap(), "healed");
+}
