@@ -38,3 +38,17 @@ The price is one more hop on each bucket call. No end-to-end test measures speed
 Tests wait on conditions, for up to 90 s, so that they hold on a busy machine. A limit is tighter
 or looser only where the system promises a time: 10 s for a rescue, 60 s for a flush, 5 minutes for
 space to return. Where no fault is injected, a refusal usually fails the test: it is not retried.
+
+## What they found
+
+- A fork that raced with its parent's deletion got a 503, with no fault anywhere: the parent's share
+  had closed before the fork pinned it. The fork now begins again, and ends in a machine or a 404.
+- A host that had just been continued said 200 on `/healthz` while it refused calls as too old.
+  `/healthz` now says 503 for that moment.
+- In 2 runs of 6, a client with an oversized body saw a broken pipe and not the 413. The host had
+  closed the socket with bytes unread, which resets it. It now discards what is still coming for up
+  to 5 s (`crates/host/src/linger.rs`). A test that sends 32 MiB before it reads failed without
+  that, and passed 20 times of 20 with it.
+- One mistake was the tests' own. `kill` returns before a process's threads have stopped, so a
+  "frozen" host could still serve a call. That is the likely cause of one 502 seen on a very busy
+  machine, though it was not proved. The tests now wait until every thread has stopped.

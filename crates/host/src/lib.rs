@@ -12,6 +12,7 @@ mod api;
 mod args;
 mod front;
 mod ingress;
+mod linger;
 mod listener;
 mod meters;
 mod process;

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::front::Front;
+use crate::linger::Lingering;
 
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
@@ -42,6 +43,7 @@ pub async fn serve(
             metrics::counter!("roost_connections_refused_total").increment(1);
             continue;
         }
+        let stream = Lingering::new(stream);
         connections.spawn(converse(stream, http.clone(), front.clone(), stop.child_token()));
     }
     drop(listener);

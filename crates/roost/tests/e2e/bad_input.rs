@@ -211,3 +211,22 @@ async fn a_host_that_cannot_work_says_why_and_exits() {
     assert!(complaint.contains("condition"), "{complaint}");
     assert_eq!(lab.objects("leases/").await, []);
 }
+
+#[tokio::test]
+async fn a_client_that_sends_its_whole_body_before_reading_still_hears_why_it_was_refused() {
+    let lab = Lab::start(1).await;
+    let (body, token) = (vec![b' '; 32 << 20], &lab.spec().token);
+    for (host, token, status) in [("api", &**token, "413"), ("vole.localhost", "wrong", "401")] {
+        let head = format!(
+            "POST /v1/machines HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n\
+             Content-Length: {}\r\n\r\n",
+            body.len()
+        );
+        let mut stream = TcpStream::connect(lab.client(0).addr()).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream.write_all(&body).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        assert_eq!(answer.split(' ').nth(1), Some(status), "{answer}");
+    }
+}
