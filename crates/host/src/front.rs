@@ -44,7 +44,7 @@ impl Front {
     }
 
     async fn sort(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
-        let Some(machine) = machine_addressed(&request, &self.domain) else {
+        let Some(label) = machine_addressed(&request, &self.domain) else {
             request.extensions_mut().insert(Arrival(arrived));
             // A task of its own, so that a client that hangs up cannot stop a call halfway.
             return match tokio::spawn(self.api.clone().call(request)).await {
@@ -52,8 +52,10 @@ impl Front {
                 Err(error) => refusal(&Code::Interrupted.because(error)).map(whole),
             };
         };
+        let (port, machine) =
+            label.split_port().map_or((None, label), |(port, machine)| (Some(port), machine));
         match self.ingress.get() {
-            Some(ingress) => ingress.enter(machine, request, arrived).await,
+            Some(ingress) => ingress.enter(machine, port, request, arrived).await,
             None => refusal(&starting()).map(whole),
         }
     }

@@ -68,6 +68,16 @@ checked_name!(
     "use 1 to 63 letters, digits, hyphens, underscores and dots"
 );
 
+impl Name {
+    /// The port and the machine, if this reads as the label of an address like `8080-brisk-vole`.
+    /// No machine may have such a name.
+    pub fn split_port(&self) -> Option<(u16, Self)> {
+        let (port, machine) = self.as_str().split_once('-')?;
+        let port = port.parse().ok().filter(|_| !port.starts_with('0'))?;
+        Some((port, machine.parse().ok()?))
+    }
+}
+
 fn is_dns_label(text: &str) -> bool {
     text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
         && !text.starts_with('-')
@@ -81,6 +91,15 @@ fn is_host_name(text: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_label_names_a_port_in_one_way_only() {
+        let split = |label: &str| label.parse::<Name>().unwrap().split_port();
+        assert_eq!(split("8080-brisk-vole"), Some((8080, "brisk-vole".parse().unwrap())));
+        for plain in ["vole", "80", "vole-80", "0-vole", "080-vole", "65536-vole", "80--vole"] {
+            assert_eq!(split(plain), None, "{plain}");
+        }
+    }
 
     #[test]
     fn only_lower_case_dns_labels_are_names() {

@@ -22,11 +22,17 @@ pub struct Settings {
     pub volume: Option<Name>,
     /// Whether its address answers without a token.
     pub public: bool,
+    /// The port that its plain address reaches. A `probe` has only one, whatever this says.
+    pub port: u16,
+    /// Whether its guest may open connections to the internet.
+    pub outbound: bool,
 }
 
 impl Settings {
     /// The image that is built into Roost.
     pub const PROBE_IMAGE: &str = "probe";
+    /// The port that a machine's plain address reaches, unless it was given another.
+    pub const DEFAULT_PORT: u16 = 8080;
     /// The sizes that memory may have.
     pub const MEMORY_MIB: RangeInclusive<u32> = 1..=64 << 10;
     /// The sizes that a root disk or a volume may have.
@@ -34,6 +40,7 @@ impl Settings {
 
     /// Refuses sizes that are out of range.
     pub fn validate(&self) -> Result<()> {
+        Self::validate_size("port", self.port.into(), 1..=u16::MAX.into())?;
         Self::validate_size("memory_mib", self.memory_mib, Self::MEMORY_MIB)?;
         Self::validate_size("disk_mib", self.disk_mib, Self::DISK_MIB)
     }
@@ -62,6 +69,8 @@ impl Default for Settings {
             idle_timeout_ms: 30_000,
             volume: None,
             public: false,
+            port: Self::DEFAULT_PORT,
+            outbound: false,
         }
     }
 }

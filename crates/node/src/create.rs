@@ -139,6 +139,11 @@ impl Node {
 
     /// Goes down the name's ranking until a host has created the machine.
     async fn place(&self, name: &Name, create: &Create, deadline: Instant) -> Result<MachineInfo> {
+        if let Some((port, machine)) = name.split_port() {
+            let why =
+                format!("{name} cannot be a name: it is the address of port {port} of {machine}");
+            return Err(Code::BadRequest.because(why));
+        }
         let mut may_have_acted = false;
         let refusal = loop {
             let run = self.this_run();

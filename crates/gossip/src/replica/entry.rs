@@ -47,6 +47,10 @@ pub enum Entry {
     Row { row: Row, claim: Claim },
 }
 
+fn has_usual_network(settings: &Settings) -> bool {
+    settings.port == Settings::DEFAULT_PORT && !settings.outbound
+}
+
 impl Entry {
     pub fn encode(self, author: RunId) -> Bytes {
         let encoded = match self {
@@ -59,7 +63,7 @@ impl Entry {
                         value: Value::Machine(MachineRow { epoch, owner, settings }),
                     },
                 claim: 0,
-            } if owner == Some(author) => Encoded::Owned {
+            } if owner == Some(author) && has_usual_network(&settings) => Encoded::Owned {
                 name,
                 stamp,
                 epoch,
@@ -94,8 +98,16 @@ impl Entry {
                 public,
             } => {
                 let image = image.or_else(|| Settings::PROBE_IMAGE.parse().ok())?;
-                let settings =
-                    Settings { image, memory_mib, disk_mib, idle_timeout_ms, volume, public };
+                let settings = Settings {
+                    image,
+                    memory_mib,
+                    disk_mib,
+                    idle_timeout_ms,
+                    volume,
+                    public,
+                    port: Settings::DEFAULT_PORT,
+                    outbound: false,
+                };
                 let value = Value::Machine(MachineRow { epoch, owner: Some(author), settings });
                 let key = LogName { kind: Kind::Machine, name };
                 Self::Row { row: Row { key, stamp, value }, claim: 0 }

@@ -40,6 +40,12 @@ pub struct NewMachine {
     /// Whether its address answers without a token.
     #[schema(default = false)]
     public: Option<bool>,
+    /// The port that `<name>.<domain>` reaches; `<port>-<name>.<domain>` reaches any other.
+    #[schema(default = 8080, minimum = 1, maximum = 65535)]
+    port: Option<u16>,
+    /// Whether its guest may open connections to the internet.
+    #[schema(default = false)]
+    outbound: Option<bool>,
 }
 
 impl NewMachine {
@@ -52,6 +58,8 @@ impl NewMachine {
             idle_timeout_ms: self.idle_timeout_ms.unwrap_or(default.idle_timeout_ms),
             volume: self.volume.clone(),
             public: self.public.unwrap_or(default.public),
+            port: self.port.unwrap_or(default.port),
+            outbound: self.outbound.unwrap_or(default.outbound),
         }
     }
 }
@@ -67,6 +75,8 @@ pub struct Machine {
     #[schema(required)]
     volume: Option<String>,
     public: bool,
+    port: u16,
+    outbound: bool,
     /// The `Host` that reaches it, through any host. It never changes.
     address: String,
     state: Standing,
@@ -112,6 +122,8 @@ impl Api {
             idle_timeout_ms: settings.idle_timeout_ms,
             volume: settings.volume.map(|volume| volume.to_string()),
             public: settings.public,
+            port: settings.port,
+            outbound: settings.outbound,
             address: format!("{name}.{}", self.domain),
             state: match state {
                 MachineState::Running => Standing::Running,

@@ -55,15 +55,16 @@ impl Ingress {
         self.holds.count()
     }
 
-    /// Answers a client's request for `machine`.
+    /// Answers a client's request for a `port` of `machine`, or for its default one.
     pub async fn enter(
         &self,
         machine: Name,
+        port: Option<u16>,
         request: Request<Incoming>,
         arrived: Instant,
     ) -> Response<Body> {
         let id = RequestId(self.env.random());
-        let outcome = self.carry(id, &machine, request, arrived + PATIENCE).await;
+        let outcome = self.carry(id, &machine, port, request, arrived + PATIENCE).await;
         let waited = self.env.now() - arrived;
         let mut response = match outcome {
             Ok(mut response) => {
@@ -87,6 +88,7 @@ impl Ingress {
         &self,
         id: RequestId,
         machine: &Name,
+        port: Option<u16>,
         mut request: Request<Incoming>,
         deadline: Instant,
     ) -> Result<Response<Body>> {
@@ -96,7 +98,7 @@ impl Ingress {
         let upgrade = upgrade_of(&mut request);
         let request = request.map(|body| boxed(Upload::new(body)));
         let parcel = self.read(request, deadline).await?;
-        let ticket = Ticket { id, machine: machine.clone(), public_only };
+        let ticket = Ticket { id, machine: machine.clone(), port, public_only };
         let mut journey = Journey { ingress: self, ticket, parcel, deadline };
         let answer = self.node.dispatch(machine, deadline, &mut journey).await?;
         Ok(answer.release(hold, upgrade))

@@ -27,6 +27,8 @@ impl fmt::Display for RequestId {
 pub struct Ticket {
     pub id: RequestId,
     pub machine: Name,
+    /// None is the machine's default port.
+    pub port: Option<u16>,
     /// It had no good token. The replica that called the machine public may be out of date.
     pub public_only: bool,
 }
@@ -85,10 +87,11 @@ mod tests {
         #[test]
         fn a_ticket_arrives_whole_and_junk_is_never_a_guests_answer(
             id: u64,
+            port: Option<u16>,
             public_only: bool,
             junk in "(01)?[0-9a-g]{0,40}",
         ) {
-            let ticket = Ticket { id: RequestId(id), machine: "vole".parse().unwrap(), public_only };
+            let ticket = Ticket { id: RequestId(id), machine: "vole".parse().unwrap(), port, public_only };
             let mut headers = HeaderMap::new();
             ticket.put(&mut headers);
             prop_assert_eq!(Ticket::take(&mut headers), Some(ticket));

@@ -26,8 +26,16 @@ const OVERDUE_CHECK: Duration = Duration::from_millis(500);
 
 /// The kept connections to one guest. They go when it does.
 struct Links {
-    idle: Mutex<Vec<Link>>,
+    idle: Mutex<Vec<(Option<u16>, Link)>>,
     turns: Semaphore,
+}
+
+impl Links {
+    fn take(&self, port: Option<u16>) -> Option<Link> {
+        let mut idle = self.idle.lock();
+        let newest = idle.iter().rposition(|(to, _)| *to == port)?;
+        Some(idle.remove(newest).1)
+    }
 }
 
 impl Default for Links {
@@ -52,7 +60,7 @@ pub async fn visit(
         Bounce::Failed(Code::Overloaded.because("the guest is busy with other requests"))
     })?;
     let mut response = loop {
-        let (mut link, is_new) = link(env, &pass, &links, deadline).await?;
+        let (mut link, is_new) = link(env, &pass, &links, ticket.port, deadline).await?;
         if env.now() >= deadline {
             return Err(too_late());
         }
@@ -67,7 +75,7 @@ pub async fn visit(
         };
         match outcome {
             Ok(response) => {
-                keep(&links, link);
+                keep(&links, ticket.port, link);
                 break response;
             }
             Err(CallError::NotDelivered) if !is_new => {}
@@ -93,24 +101,25 @@ async fn link(
     env: &Env,
     pass: &Pass,
     links: &Links,
+    port: Option<u16>,
     deadline: Instant,
 ) -> Result<(Link, bool), Bounce> {
-    if let Some(link) = links.idle.lock().pop() {
+    if let Some(link) = links.take(port) {
         return Ok((link, false));
     }
     let stream =
-        env.timeout_at(deadline, pass.guest().connect(None)).await.map_err(|_| too_late())?;
+        env.timeout_at(deadline, pass.guest().connect(port)).await.map_err(|_| too_late())?;
     let link = Link::open(stream.map_err(not_listening)?).await;
     Ok((link.map_err(not_listening)?, true))
 }
 
-fn keep(links: &Arc<Links>, link: Link) {
+fn keep(links: &Arc<Links>, port: Option<u16>, link: Link) {
     let links = Arc::downgrade(links);
     link.when_free(move |link| {
         let Some(links) = links.upgrade() else { return };
         let mut idle = links.idle.lock();
         if idle.len() < MAX_IDLE_LINKS {
-            idle.push(link);
+            idle.push((port, link));
         }
     });
 }

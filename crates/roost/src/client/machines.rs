@@ -41,6 +41,12 @@ pub struct Create {
     /// Let its address answer without a token
     #[arg(long, env = "ROOST_PUBLIC", value_parser = super::yes_or_no())]
     public: bool,
+    /// The port that its plain address reaches [default: 8080]
+    #[arg(long, env = "ROOST_DEFAULT_PORT", value_name = "N")]
+    default_port: Option<u16>,
+    /// Let it open connections to the internet
+    #[arg(long, env = "ROOST_OUTBOUND", value_parser = super::yes_or_no())]
+    outbound: bool,
 }
 
 /// What `roost checkpoint` can do.
@@ -73,6 +79,8 @@ pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result
         "image": create.image,
         "memory_mib": create.memory_mib,
         "disk_mib": create.disk_mib,
+        "port": create.default_port,
+        "outbound": create.outbound,
         "idle_timeout_ms": create.idle_timeout_ms,
         "volume": create.volume,
         "public": create.public,
