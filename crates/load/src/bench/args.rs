@@ -125,7 +125,7 @@ pub struct Args {
     #[arg(long, env = "ROOST_HERD", default_value_t = 0, help_heading = EVENTS)]
     pub(super) herd: usize,
     /// Halfway through, kill -9 this many hosts
-    #[arg(long, env = "ROOST_KILL", help_heading = EVENTS, conflicts_with = "addresses")]
+    #[arg(long, env = "ROOST_KILL", help_heading = EVENTS, conflicts_with_all = ["addresses", "cold"])]
     pub(super) kill: Option<usize>,
 
     /// Be generator I of N, from 0, with that part of the machines and the rate. All N start together

@@ -6,6 +6,8 @@ use super::report::{Report, Spending, Spread};
 
 /// More than the kernel spends on the fleet's files and packets.
 const NOISY_CORES: f64 = 2.0;
+/// Lateness is part of every wait, and past this it is a part that matters.
+const LATE_MS: f64 = 0.5;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -108,6 +110,13 @@ impl Report {
         let other_cores = self.costs.as_ref().and_then(|costs| costs.other_cores);
         if let Some(cores) = other_cores.filter(|cores| *cores > NOISY_CORES) {
             writeln!(f, "NOISY: other programs kept {cores:.1} cores busy")?;
+        }
+        if let Some(late) = sticks.generator_lateness.filter(|late| late.p99_ms > LATE_MS) {
+            writeln!(
+                f,
+                "LATE: the generator sent 1% of requests over {} ms late",
+                ms(late.p99_ms)
+            )?;
         }
         let median = |spread: Option<Spread>| spread.map(|spread| spread.p50_ms);
         let ratios = [

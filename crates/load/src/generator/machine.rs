@@ -29,7 +29,7 @@ pub(super) struct State {
     pub working_set: WorkingSet,
     pub ledger: Ledger,
     pub findings: Findings,
-    /// The host that answered last.
+    /// The host that answered last, or else the one that it was created on.
     pub owner: Option<String>,
     /// Written since it last woke.
     dirty: HashSet<(Space, u32)>,
@@ -53,11 +53,16 @@ pub(super) struct Success {
 }
 
 impl Machine {
-    pub fn new(name: String, working_set: WorkingSet, ledger: Ledger) -> Self {
+    pub fn new(
+        name: String,
+        owner: Option<String>,
+        working_set: WorkingSet,
+        ledger: Ledger,
+    ) -> Self {
         let (findings, dirty, refill) = Default::default();
         Self {
             name,
-            state: Mutex::new(State { working_set, ledger, findings, owner: None, dirty, refill }),
+            state: Mutex::new(State { working_set, ledger, findings, owner, dirty, refill }),
         }
     }
 

@@ -14,7 +14,7 @@ use super::machine::Machine;
 use super::working_set::WorkingSet;
 use super::workload::Workload;
 use super::{LoadError, Progress};
-use crate::client::{CallError, Method, NewMachine, Request};
+use crate::client::{self, Answer, CallError, Method, NewMachine, Request};
 use crate::probe::Work;
 
 /// Creating a machine only waits for the bucket; filling one takes a process and megabytes.
@@ -146,19 +146,19 @@ impl Setup {
             volume: has_volume.then(|| name.clone()),
             ..NewMachine::named(&name)
         };
-        self.call(once(Request::api(Method::POST, "/v1/machines").json(&machine)), None).await?;
+        let owner = self.place(Request::api(Method::POST, "/v1/machines").json(&machine)).await?;
         let working_set = WorkingSet::new(&self.load, in_fill, has_volume, &mut rand::rng());
         let ledger = Ledger::new(&name);
-        Ok(Machine::new(name, working_set, ledger).into())
+        Ok(Machine::new(name, owner, working_set, ledger).into())
     }
 
     async fn fork(&self, parent: &Machine, name: String) -> Result<Arc<Machine>, LoadError> {
         let fork = Request::api(Method::POST, format!("/v1/machines/{}/fork", parent.name));
-        self.call(once(fork.json(&json!({ "name": name }))), None).await?;
+        let owner = self.place(fork.json(&json!({ "name": name }))).await?;
         let parent = parent.state.lock();
         let working_set = parent.working_set.clone();
         let ledger = parent.ledger.fork(&name);
-        Ok(Machine::new(name, working_set, ledger).into())
+        Ok(Machine::new(name, owner, working_set, ledger).into())
     }
 
     async fn fill(&self, machine: &Machine) -> Result<(), LoadError> {
@@ -197,21 +197,27 @@ impl Setup {
     }
 
     async fn suspend(&self, machine: &Machine) -> Result<(), LoadError> {
-        self.call(
-            Request::api(Method::POST, format!("/v1/machines/{}/suspend", machine.name)),
-            None,
-        )
-        .await
+        let path = format!("/v1/machines/{}/suspend", machine.name);
+        self.call(Request::api(Method::POST, path), None).await.map(drop)
+    }
+
+    /// Sends a create or a fork, made safe to retry. Gives the host that the machine was placed on.
+    async fn place(&self, request: Request) -> Result<Option<String>, LoadError> {
+        let request = request.header("idempotency-key", format!("{:032x}", rand::random::<u128>()));
+        let answer = self.call(request, None).await?;
+        Ok(answer.json::<client::Machine>().ok().and_then(|machine| machine.host))
     }
 
     /// Retries a call. On a retry, the status `done_before` means that an earlier try took effect.
-    async fn call(&self, request: Request, done_before: Option<u16>) -> Result<(), LoadError> {
+    async fn call(&self, request: Request, done_before: Option<u16>) -> Result<Answer, LoadError> {
         let (started, mut retried) = (Instant::now(), false);
         loop {
             let error: CallError = match self.entries.any().call(&request).await {
-                Ok(_) => return Ok(()),
-                Err(error) if retried && done_before.is_some() && error.status() == done_before => {
-                    return Ok(());
+                Ok(answer) => return Ok(answer),
+                Err(CallError::Refused(answer))
+                    if retried && done_before == Some(answer.status.as_u16()) =>
+                {
+                    return Ok(*answer);
                 }
                 Err(error) => error,
             };
@@ -255,9 +261,4 @@ impl Setup {
         results.sort_by_key(|(nth, _)| *nth);
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
-}
-
-/// Makes a create or fork safe to retry.
-fn once(request: Request) -> Request {
-    request.header("idempotency-key", format!("{:032x}", rand::random::<u128>()))
 }
