@@ -103,13 +103,13 @@ impl Sandbox {
     /// Shrinks a mounted `dir` to what it holds. It tries again if that grew meanwhile.
     pub async fn fill(&self, dir: &Path) -> anyhow::Result<()> {
         let script = r#"for spare in 4 64 512 4096 65536 1048576; do
-            mount -o remount,size=$(($(df -k --output=used "$1" | tail -1) + spare))k "$1" && exit
+            mount --options-mode ignore -o remount,size=$(($(df -k --output=used "$1" | tail -1) + spare))k "$1" && exit
         done; false"#;
         shell(script, &[dir]).await
     }
 
     pub async fn make_room(&self, dir: &Path) -> anyhow::Result<()> {
-        shell(&format!(r#"mount -o remount,{CACHE_SIZE} "$1""#), &[dir]).await
+        shell(&format!(r#"mount --options-mode ignore -o remount,{CACHE_SIZE} "$1""#), &[dir]).await
     }
 }
 

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
+use rand::Rng;
+use rand::rngs::StdRng;
 use roost_checker::record::FaultKind;
 use roost_load::fleet::{Member, Signal};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Mode;
 use crate::rig::Rig;
@@ -53,6 +55,23 @@ impl Rig {
         self.add_new_names(&mut names, &[host]);
         self.recorder.fault(FaultKind::BucketCut, names, start_us, note);
         Ok(result)
+    }
+
+    /// Most leases live through this, so hosts must settle writes of unknown fate and carry on.
+    pub(super) async fn flicker(&self, lasts: Duration, rng: &mut StdRng) -> anyhow::Result<()> {
+        let (start_us, mut names) = (self.recorder.now_us(), self.names(&self.hosts()));
+        let began = Instant::now();
+        while began.elapsed() < lasts {
+            for proxy in &self.proxies {
+                let faults = [Mode::Cut, Mode::Hold, Mode::Mute];
+                proxy.set(faults.get(rng.random_range(0..12)).copied().unwrap_or(Mode::Pass));
+            }
+            sleep(Duration::from_millis(rng.random_range(20..400))).await;
+        }
+        self.proxies.iter().for_each(|proxy| proxy.set(Mode::Pass));
+        self.add_new_names(&mut names, &self.hosts());
+        self.recorder.fault(FaultKind::BucketCut, names, start_us, "flaky-links");
+        Ok(())
     }
 
     /// A host may come back under another name while a fault lasts.

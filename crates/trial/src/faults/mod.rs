@@ -32,6 +32,8 @@ pub enum Harm {
     KillFleet,
     /// SIGSTOP, past the lease
     Pause,
+    /// SIGSTOP again and again, each time for about as long as a lease
+    Stutter,
     /// SIGTERM; the host comes back
     Terminate,
     /// A drain, later called off
@@ -64,6 +66,10 @@ pub enum Harm {
     LateWrites,
     /// One host's calls reach the bucket, and the answers are lost
     LostAnswers,
+    /// One host can renew its lease, and cannot write as much as a page
+    BigWritesFail,
+    /// Every host's calls are delayed, unanswered or cut off, for moments at a time
+    FlakyLinks,
     /// SIGSTOP of the bucket
     BucketPause,
     /// kill -9 of the bucket
@@ -134,6 +140,7 @@ impl Rig {
             Harm::KillAndSpoil => self.crash_and_spoil(victim, lasts, &mut rng).await,
             Harm::KillFleet => self.crash_and_wipe(&self.hosts(), lasts / 8, seed).await,
             Harm::Pause => self.pause(victim, lasts).await,
+            Harm::Stutter => self.stutter(victim, lasts, &mut rng).await,
             Harm::Terminate => self.terminate(victim).await,
             Harm::Drain => self.drain(victim, sleep(lasts)).await,
             Harm::KillGuests => self.kill_guests(lasts).await,
@@ -156,6 +163,8 @@ impl Rig {
             Harm::CutFromBucket => self.tamper(&name, victim, Mode::Cut, sleep(lasts)).await,
             Harm::LateWrites => self.tamper(&name, victim, Mode::Hold, sleep(lasts)).await,
             Harm::LostAnswers => self.tamper(&name, victim, Mode::Mute, sleep(lasts)).await,
+            Harm::BigWritesFail => self.tamper(&name, victim, Mode::Narrow, sleep(lasts)).await,
+            Harm::FlakyLinks => self.flicker(lasts, &mut rng).await,
             Harm::CutFromBoth => {
                 let from_bucket = self.tamper(&name, victim, Mode::Cut, sleep(lasts));
                 self.split(&name, &apart(1), from_bucket).await?

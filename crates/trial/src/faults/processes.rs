@@ -5,6 +5,8 @@ use std::fs;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use rand::Rng;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use roost_checker::Promise;
 use roost_checker::record::{Entry, Fault, FaultKind, Role};
@@ -82,6 +84,21 @@ impl Rig {
         self.fleet.signal(host, Signal::CONT);
         self.doors.set(host, Door::Open);
         self.recorder.fault(FaultKind::Pause, self.names(&[host]), start_us, "SIGSTOP");
+        Ok(())
+    }
+
+    /// A host that wakes just as it is being revoked meets races that a long pause never does.
+    pub(super) async fn stutter(
+        &self,
+        host: usize,
+        lasts: Duration,
+        rng: &mut StdRng,
+    ) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < lasts {
+            self.pause(host, Duration::from_millis(rng.random_range(1_000..4_000))).await?;
+            sleep(Duration::from_millis(rng.random_range(0..1_000))).await;
+        }
         Ok(())
     }
 

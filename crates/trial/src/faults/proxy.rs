@@ -3,8 +3,10 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use roost_load::probe::PAGE_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -23,6 +25,8 @@ pub enum Mode {
     Hold,
     /// Requests pass, and their answers are lost.
     Mute,
+    /// Requests that carry a page or more are cut off. A lease is renewed, and nothing is saved.
+    Narrow,
 }
 
 pub struct Proxy {
@@ -60,12 +64,12 @@ async fn relay(mut host: TcpStream, to: SocketAddr, mode: watch::Receiver<Mode>)
     host.set_nodelay(true)?;
     bucket.set_nodelay(true)?;
     let ((from_host, to_host), (from_bucket, to_bucket)) = (host.split(), bucket.split());
-    let mut cut = mode.clone();
+    let (mut cut, unanswered_bytes) = (mode.clone(), AtomicUsize::new(0));
     tokio::select! {
         biased;
         _ = cut.wait_for(|mode| *mode == Mode::Cut) => Ok(()),
-        ended = requests(from_host, to_bucket, mode.clone()) => ended,
-        ended = answers(from_bucket, to_host, mode) => ended,
+        ended = requests(from_host, to_bucket, mode.clone(), &unanswered_bytes) => ended,
+        ended = answers(from_bucket, to_host, mode, &unanswered_bytes) => ended,
     }
 }
 
@@ -73,10 +77,15 @@ async fn requests(
     mut host: ReadHalf<'_>,
     mut bucket: WriteHalf<'_>,
     mut mode: watch::Receiver<Mode>,
+    unanswered_bytes: &AtomicUsize,
 ) -> io::Result<()> {
     let mut buffer = vec![0; BUFFER_BYTES];
     while let Ok(length @ 1..) = host.read(&mut buffer).await {
         mode.wait_for(|mode| *mode != Mode::Hold).await.map_err(io::Error::other)?;
+        let request_bytes = unanswered_bytes.fetch_add(length, Relaxed) + length;
+        if request_bytes > PAGE_BYTES && *mode.borrow() == Mode::Narrow {
+            return Ok(());
+        }
         bucket.write_all(&buffer[..length]).await?;
     }
     tokio::time::sleep(LINGER).await;
@@ -87,11 +96,13 @@ async fn answers(
     mut bucket: ReadHalf<'_>,
     mut host: WriteHalf<'_>,
     mode: watch::Receiver<Mode>,
+    unanswered_bytes: &AtomicUsize,
 ) -> io::Result<()> {
     let mut buffer = vec![0; BUFFER_BYTES];
     // Once part of an answer is lost, nothing after it on this connection would make sense.
     let mut lost = false;
     while let length @ 1.. = bucket.read(&mut buffer).await? {
+        unanswered_bytes.store(0, Relaxed);
         lost |= *mode.borrow() == Mode::Mute;
         lost = lost || host.write_all(&buffer[..length]).await.is_err();
     }

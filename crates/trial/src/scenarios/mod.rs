@@ -44,7 +44,7 @@ pub enum Scenario {
     Partition,
     /// A drain, then SIGTERM for every host in turn
     RollingRestart,
-    /// Root disks that nobody flushes for 75 s, then a crash
+    /// Root disks that no client flushes for 75 s, and that one host cannot; then a crash
     Unflushed,
     /// Benchmark: from kill -9 to the answer
     Failover,
@@ -82,7 +82,8 @@ impl Scenario {
     }
 
     fn tampers(self) -> bool {
-        matches!(self, Self::Mixed | Self::LateWrites | Self::StaleOwner | Self::CrashAfterAck)
+        use Scenario::{CrashAfterAck, LateWrites, Mixed, StaleOwner, Unflushed};
+        matches!(self, Mixed | Unflushed | LateWrites | StaleOwner | CrashAfterAck)
     }
 }
 
@@ -154,7 +155,7 @@ async fn play(rig: &Rig, args: &Args, seed: u64, harms: &[Harm]) -> anyhow::Resu
         Scenario::BucketOutage => breakages::bucket_outage(rig, seed).await,
         Scenario::Partition => breakages::partition(rig, victim).await,
         Scenario::RollingRestart => breakages::rolling_restart(rig, victim).await,
-        Scenario::Unflushed => safeguards::unflushed(rig).await,
+        Scenario::Unflushed => safeguards::unflushed(rig, victim).await,
         Scenario::Failover => figures::failover(rig, victim).await,
         Scenario::BusyCpus => figures::busy_cpus(rig, Duration::from_secs(args.seconds)).await,
         Scenario::LateWrites => safeguards::late_writes(rig, victim).await,

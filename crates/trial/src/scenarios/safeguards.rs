@@ -68,9 +68,18 @@ pub async fn crash_after_ack(rig: &Rig, first: usize) -> anyhow::Result<()> {
 }
 
 /// Some witnesses never sleep or flush. Only a crash over 60 s on shows whether their hosts did.
-pub async fn unflushed(rig: &Rig) -> anyhow::Result<()> {
-    sleep(Duration::from_secs(75)).await;
-    rig.harm(Harm::KillFleet, 0, Duration::ZERO).await?;
+/// One host keeps its lease and cannot flush: it must stop answering for those machines.
+pub async fn unflushed(rig: &Rig, victim: usize) -> anyhow::Result<()> {
+    let dies = async {
+        sleep(Duration::from_secs(75)).await;
+        rig.recorder.say("killing every host");
+        let mend = async {
+            rig.proxies[victim].set(Mode::Pass);
+            Ok(())
+        };
+        rig.crash(&rig.hosts(), Duration::ZERO, mend).await
+    };
+    rig.tamper("big-writes-fail", victim, Mode::Narrow, dies).await??;
     sleep(PAST_RESCUE).await;
     Ok(())
 }
