@@ -203,10 +203,7 @@ impl Report {
         let death_ms = orphans.iter().map(|sample| sample.due_ms).min().unwrap_or(u32::MAX);
         let machines = record.loads.iter().fold(0, |sum, load| load.machines.saturating_add(sum));
         let creating = record.creation.to.duration_since(record.creation.from).unwrap_or_default();
-        // Requests that share a wake all say that they waited for it; only the first caused it.
-        let caused_wake =
-            |sample: &&Sample| meant_to_wake(sample) && sample.served.is_some() && is_wake(sample);
-        let wakes_per_s = tally.samples.iter().filter(caused_wake).count() as f64 / seconds;
+        let wakes_per_s = tally.woken as f64 / seconds;
         let changed_bytes_per_s = tally.changed_pages as f64 * PAGE_BYTES as f64 / seconds;
         Self {
             hosts: record.hosts,
@@ -253,7 +250,7 @@ impl Requests {
         let served = count(|_| true);
         Self {
             count: tally.samples.len(),
-            served_per_s: served as f64 / seconds,
+            served_per_s: tally.answered as f64 / seconds,
             never_served: tally.samples.len() - served,
             refusals: tally.refusals.values().map(Vec::len).sum(),
             wake_share: count(is_wake) as f64 / served as f64,

@@ -19,6 +19,7 @@ use super::machine::Exchange;
 use super::tally::{Intent, Sample, Served, Tally, host_number};
 use super::timer::Timer;
 use super::{Schedule, Shared};
+use crate::client::Wake;
 use crate::probe::Space;
 
 /// Each request in flight holds a socket. Past this a request counts as never served.
@@ -104,15 +105,23 @@ impl Lane {
     async fn request(self: Arc<Self>, index: usize, mut intent: Intent, due: Instant) {
         let Shared { load, machines, picker, .. } = &*self.shared;
         let machine = &machines[index];
-        let work = machine.plan(load, intent != Intent::Touch);
+        let waking = intent != Intent::Touch;
+        let work = machine.plan(load, waking);
         if work.write.iter().any(|write| write.space == Space::Volume) {
             intent = Intent::VolumeWrite;
         }
         let owner = machine.state.lock().owner.clone();
         let exchange = machine.exchange(work, &self.entries, due, load.patience).await;
         let awake = picker.lock().finished(index, exchange.served.is_some(), Instant::now());
-        if due >= self.schedule.measured_from() {
-            self.tally.lock().awake_s += awake.as_secs_f64();
+        if let Some(success) = &exchange.served
+            && (self.schedule.measured_from()..self.schedule.end()).contains(&success.done)
+        {
+            let mut tally = self.tally.lock();
+            tally.answered += 1;
+            // Requests that share a wake all say that they waited for it; only the first caused it.
+            tally.woken += u64::from(waking && success.wake != Wake::None);
+            tally.changed_pages += success.changed_pages;
+            tally.awake_s += awake.as_secs_f64();
         }
         self.record(intent, due, owner, &exchange);
     }
@@ -130,7 +139,6 @@ impl Lane {
             tally.refusals.entry(error.clone()).or_default().push(micros(*took));
         }
         let served = exchange.served.as_ref().map(|success| {
-            tally.changed_pages += success.changed_pages;
             let steps = tally.steps.entry(success.wake).or_default();
             // A volume write waits for the bucket, and would drown the rest.
             for (step, ms) in

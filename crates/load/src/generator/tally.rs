@@ -60,6 +60,11 @@ pub struct Tally {
     pub refusals: BTreeMap<String, Vec<u32>>,
     /// Each `Server-Timing` step's durations, in microseconds, by kind of wake.
     pub steps: BTreeMap<Wake, BTreeMap<String, Vec<u32>>>,
+    /// Answers that came within the measured time, whenever they were due. This and the next three
+    /// go by that, so that a backlog served afterwards does not count as throughput.
+    pub answered: u64,
+    /// Those of them that woke a machine.
+    pub woken: u64,
     /// Pages of memory and root disks written, each counted once between two sleeps.
     pub changed_pages: u64,
     /// The time that machines were within their idle timeout, summed over them.
@@ -87,6 +92,8 @@ impl Tally {
                 self.steps.entry(wake).or_default().entry(step).or_default().extend(times);
             }
         }
+        self.answered = self.answered.saturating_add(other.answered);
+        self.woken = self.woken.saturating_add(other.woken);
         self.changed_pages = self.changed_pages.saturating_add(other.changed_pages);
         self.awake_s += other.awake_s;
         self.unplaced = self.unplaced.saturating_add(other.unplaced);
