@@ -96,7 +96,8 @@ distinct pages written between two sleeps. It leaves out the guest's own pages, 
 - **Set-up is part of the experiment.** At first a machine's last act before the load was its fill,
   so that was the working set its host recorded. Forks of a parent that had written 64 MiB spent
   80 ms (p90) in waking, and forks given a new working set took 28 bucket reads. Set-up now ends with
-  one real wake. Those became 2.2 ms and one read. Both cliffs are real, but belong to other rows.
+  one real wake, whose working set forks inherit. Those became 2.2 ms and one read.
+  Both cliffs are real, but belong to other rows.
 - **Throughput was counted by when requests were due.** An overloaded host then got credit for a
   backlog that it served 15 s later. It is now counted by when answers come.
 - **A fork that had never answered had no known host,** so a dead host's forks were counted among
