@@ -1,0 +1,184 @@
+//! A bucket that keeps what it acknowledges, and is otherwise as unhelpful as it may be.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use roost_store::{Backend, Condition, ETag, Object, Page, Part, StoreError};
+use tokio::sync::oneshot;
+
+use crate::executor::ProcessId;
+use crate::oracle::Trouble;
+use crate::world::World;
+
+/// A way in which the bucket is unwell, for one process or for all.
+#[derive(Clone, Debug)]
+pub struct BucketFault {
+    /// The process that sees it, unless all do.
+    pub process: Option<ProcessId>,
+    /// How many calls it strikes.
+    pub percent: u64,
+    /// Whether lease calls get through all the same, as small ones may.
+    pub spares_leases: bool,
+    /// What it does to them.
+    pub symptom: Symptom,
+}
+
+/// What happens to a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Symptom {
+    /// It takes up to this many milliseconds longer.
+    Slow(u64),
+    /// It gets `SlowDown` or 409.
+    Busy,
+    /// It cannot be sent.
+    Refused,
+    /// It vanishes.
+    Swallowed,
+    /// It has effect, and is reported as a failure.
+    AnswerLost,
+    /// It is reported as a failure, and has effect up to this many milliseconds later.
+    Late(u64),
+}
+
+/// A token bucket, holding a second's worth of calls.
+#[derive(Default)]
+pub struct Throttle {
+    /// The limit, if there is one.
+    pub calls_per_s: Option<u32>,
+    paid_until: Duration,
+}
+
+impl Throttle {
+    fn admits(&mut self, now: Duration) -> bool {
+        let Some(calls_per_s) = self.calls_per_s else { return true };
+        let after = self.paid_until.max(now) + Duration::from_secs(1) / calls_per_s;
+        let admits = after <= now + Duration::from_secs(1);
+        if admits {
+            self.paid_until = after;
+        }
+        admits
+    }
+}
+
+/// One process's way to the bucket.
+pub struct Remote {
+    pub world: World,
+    pub process: ProcessId,
+}
+
+fn at_once<T>(call: impl Future<Output = T>) -> T {
+    call.now_or_never().expect("a store in memory never waits")
+}
+
+impl Remote {
+    fn symptom(&self, key: &str) -> Option<Symptom> {
+        let world = &self.world;
+        if !world.throttle.lock().admits(world.now()) {
+            return Some(Symptom::Busy);
+        }
+        let faults = world.bucket_faults.lock();
+        let mut applying = faults.values().filter(|fault| {
+            fault.process.is_none_or(|process| process == self.process)
+                && !(fault.spares_leases && key.starts_with("leases/"))
+        });
+        applying.find(|fault| world.chance.percent(fault.percent)).map(|fault| fault.symptom)
+    }
+
+    /// Makes a call. Once sent, it has effect whatever becomes of its caller.
+    async fn call<T: Send + 'static>(
+        &self,
+        key: &str,
+        effect: impl FnOnce(&World) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (world, symptom) = (self.world.clone(), self.symptom(key));
+        let leg = || world.chance.millis(0..world.setup.bucket_ms);
+        let (mut there, mut back) = (leg(), leg());
+        let mut lateness = None;
+        match symptom {
+            Some(Symptom::Busy | Symptom::Refused) => {
+                world.executor.sleep(there).await;
+                let refused = StoreError::Unreachable("connection refused".into());
+                return Err(if symptom == Some(Symptom::Busy) {
+                    StoreError::Busy
+                } else {
+                    refused
+                });
+            }
+            Some(Symptom::Swallowed) => return std::future::pending().await,
+            Some(Symptom::Slow(ms)) if world.chance.percent(50) => {
+                there += world.chance.millis(0..ms)
+            }
+            Some(Symptom::Slow(ms)) => back += world.chance.millis(0..ms),
+            Some(Symptom::Late(ms)) => lateness = Some(world.chance.millis(0..ms)),
+            Some(Symptom::AnswerLost) | None => {}
+        }
+        let answered = world.executor.sleep(there + back);
+        let trouble = symptom.map(|_| world.trouble(Trouble::Bucket(Some(self.process))));
+        let (sender, outcome) = oneshot::channel();
+        self.world.spawn(async move {
+            world.executor.sleep(there + lateness.unwrap_or_default()).await;
+            drop(sender.send(effect(&world)));
+            drop(trouble);
+        });
+        answered.await;
+        let unknown = || Err(StoreError::Unknown("connection reset".into()));
+        match symptom {
+            Some(Symptom::AnswerLost | Symptom::Late(_)) => unknown(),
+            _ => outcome.await.unwrap_or_else(|_| unknown()),
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for Remote {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        let owned = key.to_owned();
+        self.call(key, move |world| {
+            if matches!(part, Part::Range(_)) {
+                world.oracle().chunks_were_read(&owned);
+            }
+            at_once(world.store.get(&owned, part))
+        })
+        .await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        body: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<ETag, StoreError> {
+        let (owned, writer) = (key.to_owned(), self.process);
+        if !key.starts_with("leases/") {
+            self.world.ambush.lock().take().map(|ambush| ambush.send(writer));
+        }
+        self.call(key, move |world| {
+            let etag = at_once(world.store.put(&owned, body, condition))?;
+            world.oracle().was_put(&owned, writer);
+            Ok(etag)
+        })
+        .await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
+        self.call(prefix, move |world| {
+            let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
+            page.more |= page.objects.len() > world.setup.listing_page;
+            page.objects.truncate(world.setup.listing_page);
+            Ok(page)
+        })
+        .await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let (owned, deleter) = (keys.to_vec(), self.process);
+        self.call("", move |world| {
+            owned.iter().for_each(|key| world.oracle().was_deleted(key, deleter));
+            at_once(world.store.delete(&owned))
+        })
+        .await
+    }
+}

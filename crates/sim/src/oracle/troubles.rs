@@ -1,0 +1,63 @@
+//! What was wrong, and when. A fault excuses some things for a time; nothing else does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::executor::ProcessId;
+
+/// Something that is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trouble {
+    /// A host was killed.
+    Killed(ProcessId),
+    /// A host is stopped.
+    Paused(ProcessId),
+    /// The bucket is unwell for one host, or for all.
+    Bucket(Option<ProcessId>),
+    /// The network is unwell.
+    Network,
+    /// A guest has crashed or hung.
+    Guest,
+    /// There may be no host that takes machines.
+    Shortage,
+}
+
+impl Trouble {
+    /// Whether it can keep `process` from writing to the bucket.
+    pub fn hinders(self, process: ProcessId) -> bool {
+        match self {
+            Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
+            Self::Bucket(None) => true,
+            Self::Network | Self::Guest | Self::Shortage => false,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Troubles {
+    begun: u64,
+    present: BTreeMap<u64, Trouble>,
+    last_ended: BTreeMap<Trouble, Duration>,
+}
+
+impl Troubles {
+    pub fn begin(&mut self, trouble: Trouble) -> u64 {
+        self.begun += 1;
+        self.present.insert(self.begun, trouble);
+        self.begun
+    }
+
+    pub fn end(&mut self, id: u64, now: Duration) {
+        self.last_ended.extend(self.present.remove(&id).map(|trouble| (trouble, now)));
+    }
+
+    /// Whether some trouble that `counts` has been there at `since` or later.
+    pub fn any_since(&self, since: Duration, counts: impl Fn(Trouble) -> bool) -> bool {
+        let past = self.last_ended.iter().filter(|(_, ended)| **ended >= since);
+        self.present.values().chain(past.map(|(trouble, _)| trouble)).any(|it| counts(*it))
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.present.is_empty()
+    }
+}
