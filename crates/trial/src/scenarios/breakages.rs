@@ -101,7 +101,8 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
     // The even split goes first: after the other, machines move back to the hosts that lost them.
     for (note, few) in [("even split", hosts.len() / 2), ("uneven split", hosts.len() / 3)] {
         let (left, right) = hosts.split_at(few);
-        let weak = rig.names(if left.len() == right.len() { &hosts } else { left });
+        let even = left.len() == right.len();
+        let weak = rig.names(if even { &hosts } else { left });
         let before = rig.owners().await?;
         rig.recorder.say(format_args!("{note}: {left:?} and {right:?}"));
         let lasts = async {
@@ -117,10 +118,17 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
 
         let mut requests = rig.requests(window_us.clone());
         requests.retain(|it| it.done_us < window_us.end);
-        let taken = taken_by(&weak, few * 2 == hosts.len(), before, &requests);
+        let taken = taken_by(&weak, even, before.clone(), &requests);
         let detail = format!("{note}: answers for machines taken: {}", count_and_first(&taken));
         rig.recorder.measure(Promise::Minority, taken.is_empty(), detail);
         sleep(SETTLE).await;
+        if even {
+            // Links come back one by one, and for a moment a side may seem to have a majority.
+            let moved = before.changed(&rig.owners().await?);
+            let detail =
+                format!("{note}: new epochs, with the healing: {}", count_and_first(&moved));
+            rig.recorder.measure(Promise::Minority, moved.is_empty(), detail);
+        }
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use roost_checker::record::{Exchange, Role};
 use crate::rig::Rig;
 
 /// Each machine's host and epoch.
+#[derive(Clone)]
 pub struct Owners(pub BTreeMap<String, (String, u64)>);
 
 impl Owners {
