@@ -35,12 +35,12 @@ impl Bin {
             let mut packs = Vec::new();
             while receiver.recv_many(&mut packs, MAX_QUEUED_DELETES).await > 0 {
                 fence.env.sleep(DELETE_DELAY).await;
-                if let Err(error) = fence.delete(&packs).await {
-                    tracing::debug!(%error, "deleting dropped packs failed");
-                    packs.truncate(MAX_QUEUED_DELETES);
-                    continue;
+                for batch in std::mem::take(&mut packs).chunks(DELETE_BATCH) {
+                    while let Err(error) = fence.delete(batch).await {
+                        tracing::debug!(%error, "deleting dropped packs failed");
+                        fence.env.sleep(DELETE_DELAY).await;
+                    }
                 }
-                packs = Vec::new();
             }
         });
         Self(sender)
@@ -70,7 +70,9 @@ fn unneeded(
     last: Position,
     kept: &BTreeSet<PackId>,
 ) -> Vec<PackId> {
-    let seals = seals(objects);
+    let mut seals = seals(objects);
+    // The listing may be from before `last` was written, and then ends with an ordinary entry.
+    seals.retain(|seal| seal.generation < last.generation);
     let is_fixed = |pack: &PackId| {
         pack.side.is_none() && (pack.position == last || seals.contains(&pack.position))
     };

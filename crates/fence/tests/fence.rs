@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proptest::prelude::*;
-use roost_fence::collect::strays;
+use roost_fence::collect::{Bin, strays};
 use roost_fence::index::{Fate, Marker};
 use roost_fence::lease::{Lease, TERM};
 use roost_fence::log::{Fenced, Log, Writer};
@@ -76,6 +76,7 @@ impl Backend for Link {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.reach()?;
         self.store.delete(keys).await
     }
 }
@@ -220,6 +221,31 @@ async fn a_write_that_landed_but_reported_failure_is_recognised() {
     host.suffer(Fault::LoseOneAnswer);
     commit(&mut owner, 1).await.unwrap();
     assert_eq!(host.tail().await, *owner.last());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_taker_sweeps_the_entry_that_it_took_over_from() {
+    let [old, new] = hosts();
+    commit(&mut old.claim(None).await.unwrap(), 1).await.unwrap();
+    let tail = new.log.tail(CLASS).await.unwrap().unwrap();
+    let owner = new.claim(Some(&tail.record)).await.unwrap();
+    let swept = strays(new.log.name(), owner.last(), &tail.objects);
+    assert_eq!(swept, [new.log.entry(tail.record.position)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_is() {
+    let [host] = hosts();
+    let mut owner = host.claim(None).await.unwrap();
+    commit(&mut owner, 1).await.unwrap();
+    let dropped = owner.append(Vec::new(), Epoch(1), state(2), CLASS).await.unwrap();
+    let bin = Bin::start(host.fence.clone());
+    host.suffer(Fault::Unreachable);
+    bin.discard(dropped);
+    sleep(Duration::from_secs(60)).await;
+    host.suffer(Fault::None);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(host.log.objects(CLASS).await.unwrap().len(), 2, "the birth and the tail");
 }
 
 #[tokio::test(start_paused = true)]
