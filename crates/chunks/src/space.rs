@@ -24,6 +24,8 @@ struct Shared {
     state: Mutex<State>,
     memo: Memo,
     fetches: AtomicU64,
+    /// Each read under way holds a clone.
+    readers: Arc<()>,
     warming: AtomicBool,
 }
 
@@ -68,6 +70,7 @@ impl Space {
             state: Mutex::new(State { manifest, ..State::default() }),
             memo: Memo::default(),
             fetches: AtomicU64::new(0),
+            readers: Arc::default(),
             warming: AtomicBool::new(false),
         }))
     }
@@ -87,6 +90,7 @@ impl Space {
     /// Cached pages are verified on the caller's thread, some 2 µs each. Read many thousands in
     /// several calls, or with [`Space::read_cached`] on a thread that may block.
     pub async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), ReadError> {
+        let _counted = self.0.readers.clone();
         loop {
             let Remainder { manifest, pages, buffers } = self.read_unsaved(runs, out)?;
             let source = self.source(&manifest, Class::Waiting);
@@ -160,6 +164,11 @@ impl Space {
     /// How many bucket reads its readers have waited for.
     pub fn fetches(&self) -> u64 {
         self.0.fetches.load(Ordering::Relaxed)
+    }
+
+    /// Whether a [`Space::read`] is under way. One that takes long is waiting for the bucket.
+    pub fn is_being_read(&self) -> bool {
+        Arc::strong_count(&self.0.readers) > 1
     }
 
     /// How many pages were written and not yet committed.

@@ -11,7 +11,7 @@ use roost_fence::collect::strays;
 use roost_fence::index::{Fate, Marker};
 use roost_fence::log::{Log, Tail, Writer};
 use roost_fence::record::{Birth, Grave, Holder, Record, RequestId, State, Volume};
-use roost_model::{Code, Epoch, Error, Kind, LogName, Name, Result, Settings, Value};
+use roost_model::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 use roost_store::Class;
 
 use crate::create::name_taken;
@@ -45,7 +45,8 @@ impl Node {
         Settings::validate_size("size_mib", size_mib, Settings::DISK_MIB)?;
         let request = self.request_id(idempotency_key, &("volume", &name, size_mib));
         let (run, log) = (self.this_run(), LogName::volume(&name));
-        run.see_through(run.clone().create_volume(log, size_mib, request)).await?;
+        let deadline = run.env.now() + PATIENCE;
+        run.see_through(run.clone().create_volume(log, size_mib, request, deadline)).await?;
         Ok(VolumeInfo { name, size_mib, machine: None })
     }
 
@@ -86,7 +87,8 @@ impl Node {
     /// Deletes a volume that is not attached.
     pub async fn delete_volume(&self, name: &Name) -> Result<()> {
         let run = self.this_run();
-        run.see_through(run.clone().delete_volume(LogName::volume(name))).await
+        let deadline = run.env.now() + PATIENCE;
+        run.see_through(run.clone().delete_volume(LogName::volume(name), deadline)).await
     }
 }
 
@@ -111,11 +113,19 @@ fn contended(log: &Log) -> Error {
 }
 
 impl ThisRun {
+    /// Refuses to act on a tail that may have been read after the caller gave up: the volume may
+    /// have been through a whole life since. A write aimed before then can only be refused.
+    fn is_in_time(&self, deadline: Instant) -> Result<()> {
+        let late = || Code::Unavailable.because("the bucket was too slow");
+        (self.env.now() < deadline).then_some(()).ok_or_else(late)
+    }
+
     async fn create_volume(
         self: Arc<Self>,
         log: LogName,
         size_mib: u32,
         request: RequestId,
+        deadline: Instant,
     ) -> Result<()> {
         let (log, class) = (self.fence.log(log), Class::Waiting);
         for _ in 0..CLAIM_ATTEMPTS {
@@ -130,6 +140,7 @@ impl ThisRun {
                     Err(name_taken(log.name()))
                 };
             }
+            self.is_in_time(deadline)?;
             let position = last.as_ref().map(Record::next).unwrap_or_default();
             self.fence.mark(&Marker { log: log.name().clone(), position }, class).await?;
             let birth = Birth { position, nonce: self.env.random() };
@@ -144,10 +155,11 @@ impl ThisRun {
         Err(contended(&log))
     }
 
-    async fn delete_volume(self: Arc<Self>, log: LogName) -> Result<()> {
+    async fn delete_volume(self: Arc<Self>, log: LogName, deadline: Instant) -> Result<()> {
         let log = self.fence.log(log);
         for _ in 0..CLAIM_ATTEMPTS {
             let (tail, volume) = self.unattached(&log).await?;
+            self.is_in_time(deadline)?;
             let grave = State::Grave(Grave { birth: Some(volume.birth), ..Grave::default() });
             let last = &tail.record;
             if let Ok(writer) = log.claim(Some(last), last.epoch, grave, Class::Waiting).await {

@@ -158,9 +158,7 @@ impl Desk {
         }
         self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
         if !run.lease.is_live() {
-            return Err(Bounce::Later(
-                Code::Unavailable.because("the new host's lease has lapsed"),
-            ));
+            return Err(lapsed());
         }
 
         let (owner, saved) = (Some(run.lease.run().clone()), machine.saved.usable());
@@ -243,7 +241,13 @@ impl Desk {
             let holder = Holder { machine: self.name.clone(), birth };
             volume = Some(Box::new(run.reserve_volume(name, holder, epoch).await?));
         }
-        if !terms.begin(run.env.now()) {
+        // On every attempt: once the caller has given up it may create the machine elsewhere, and
+        // delete it again. A birth aimed before then can only find its position taken.
+        if !run.lease.is_live() {
+            return Err(lapsed());
+        }
+        let now = run.env.now();
+        if now >= terms.deadline || !terms.begin(now) {
             return Err(Bounce::Failed(Code::Unavailable.because("the bucket was too slow")));
         }
 
@@ -261,6 +265,10 @@ impl Desk {
         let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
         Ok(claimed.map(|machine| Arrival::Claimed { machine, volume }))
     }
+}
+
+fn lapsed() -> Bounce {
+    Bounce::Later(Code::Unavailable.because("the new host's lease has lapsed"))
 }
 
 /// The first answer again if `create` is what made the machine in `record`, or else a refusal.

@@ -112,11 +112,16 @@ impl Spaces {
     }
 
     /// A number that changes when the bucket has done something for the guest, or None while the
-    /// guest may be waiting for a commit of its volume.
-    pub fn bucket_traffic(&self) -> Option<u64> {
-        let Some(volume) = &self.volume else { return Some(self.fetches()) };
+    /// guest may be waiting for it: for a page, a commit of its volume, or room on its root disk.
+    pub fn bucket_traffic(&self, is_committing: bool) -> Option<u64> {
+        let is_full = self.disk.space.unsaved_pages() >= MAX_UNSAVED_PAGES;
+        if is_full && is_committing || self.all().any(Space::is_being_read) {
+            return None;
+        }
+        let traffic = self.fetches() + self.disk.exposure.lock().flushes;
+        let Some(volume) = &self.volume else { return Some(traffic) };
         let Progress { wanted, durable, .. } = *volume.progress.lock();
-        (durable >= wanted || volume.has_failed()).then(|| self.fetches() + durable)
+        (durable >= wanted || volume.has_failed()).then_some(traffic + durable)
     }
 
     /// Commits what a guest that is gone had written to the volume, so that the next reads only
@@ -156,6 +161,7 @@ pub struct RootDisk {
 #[derive(Default)]
 struct Exposure {
     writes: u64,
+    flushes: u64,
     /// No write older than this is missing from the bucket.
     since: Option<Instant>,
 }
@@ -205,6 +211,7 @@ impl FrozenDisk {
             .since
             .filter(|_| exposure.writes > self.writes)
             .map(|since| since.max(self.at));
+        exposure.flushes += 1;
         self.disk.flushed.notify_waiters();
     }
 }

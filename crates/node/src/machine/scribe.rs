@@ -338,10 +338,11 @@ impl Desk {
             Edit::Delete => State::Grave(machine.grave()),
             _ => State::Machine(Box::new(Machine { owner: None, ..machine.clone() })),
         };
+        // Once the entry lands others act on it, however late its answer comes here.
+        *self.notice.record.lock() = None;
         let record = writer.resign(state, Class::Waiting).await.map_err(|_| Bounce::Unanswered)?;
         let report = self.notice.report(&self.name, &record, Detail::None);
         self.run.gossip().publish(report.row.clone());
-        *self.notice.record.lock() = None;
         Ok(report)
     }
 

@@ -23,5 +23,6 @@ mod guests;
 mod moves;
 mod rescue;
 mod sleep;
+mod slow_bucket;
 mod streams;
 mod volumes;

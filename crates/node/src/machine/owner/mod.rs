@@ -136,7 +136,8 @@ impl<'a> Owner<'a> {
         admission.check(self.settings.public)?;
         let door = self.wake().await?;
         let waited = (arrived <= door.opened).then(|| door.opened - arrived);
-        door.enter(admission, waited).expect("only the owner shuts the door")
+        // The end of the run slams the door, perhaps before it has stopped this task.
+        door.enter(admission, waited).unwrap_or(Err(Bounce::Moved(None)))
     }
 
     async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
@@ -233,20 +234,39 @@ impl<'a> Owner<'a> {
             Some(_) => *look_at = now + LONGEST_NAP / 16,
             None => {}
         }
-        if self.spaces.disk.needs_flush(now) && !self.scribe.has_pages() {
+        self.flush_if_due();
+        Continue(())
+    }
+
+    fn flush_if_due(&self) {
+        if self.spaces.disk.needs_flush(self.desk.run.env.now()) && !self.scribe.has_pages() {
             self.scribe.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
         }
-        Continue(())
+    }
+
+    /// Waits for the guest to do `work`, for which it may first need room on its root disk.
+    async fn while_flushing<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return done,
+                () = self.spaces.disk.filling() => self.flush_if_due(),
+                () = self.desk.run.env.sleep(LONGEST_NAP / 4) => self.flush_if_due(),
+            }
+        }
     }
 
     /// Pauses the guest and takes its state, which is committed when its turn comes.
     async fn capture(&mut self) -> Option<Box<Capture>> {
         let Guest::Running { door, has_new_memory, .. } = &mut self.guest else { return None };
+        let (guest, is_first) = (door.guest.clone(), std::mem::take(has_new_memory));
         let run = &self.desk.run;
+        let bucket_traffic = || self.spaces.bucket_traffic(self.scribe.has_pages());
         let limit = CAPTURE_TIMEOUT + CAPTURE_TIMEOUT_PER_MIB * self.settings.memory_mib;
         let mut capturing = std::pin::pin!(async {
             loop {
-                match door.guest.capture().await {
+                match self.while_flushing(guest.capture()).await {
                     // The host is short of something. The guest is well, and must not be lost.
                     Err(error) if error.is_retryable() => run.env.sleep(SHORTAGE_PAUSE).await,
                     captured => return captured,
@@ -255,18 +275,18 @@ impl<'a> Owner<'a> {
         });
         let devices = loop {
             let began = run.env.now();
-            let traffic = self.spaces.bucket_traffic();
+            let traffic = bucket_traffic();
             match run.env.timeout(limit, &mut capturing).await {
                 Ok(captured) => break captured.ok()?,
                 // A guest that is waiting for the bucket has not hung.
                 Err(_) if run.lease.live_since().is_none_or(|since| since > began) => {}
-                Err(_) if traffic.is_none() || traffic != self.spaces.bucket_traffic() => {}
+                Err(_) if traffic.is_none() || traffic != bucket_traffic() => {}
                 Err(_) => return None,
             }
         };
         let devices = self.spaces.store_devices(devices)?;
         let resume = Resume { devices, volume_writes: self.spaces.volume_writes() };
-        Some(Capture::new(&self.spaces, resume, std::mem::take(has_new_memory)))
+        Some(Capture::new(&self.spaces, resume, is_first))
     }
 
     /// Ends the guest, if there is one, and queues its state.

@@ -2,7 +2,7 @@
 //! for as long as a network might, on any S3 server.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,9 +50,18 @@ pub struct Call {
     pub key: String,
 }
 
-/// Writes that are being held up.
+/// Which of the calls under a prefix are held.
+enum Quarry {
+    Writes,
+    /// The first write, and every repeat of it.
+    OneWrite(OnceLock<Bytes>),
+    Reads,
+}
+
+/// Calls that are being held up.
 pub struct Hold {
     prefix: String,
+    quarry: Quarry,
     stage: Stage,
     release: CancellationToken,
     /// The store's answer to each write caught, once there is one.
@@ -104,8 +113,22 @@ impl Tap {
 
     /// Holds every write under `prefix` from now until [`Tap::stop_catching`].
     pub fn hold_writes(&self, prefix: &str, stage: Stage) -> Arc<Hold> {
+        self.hold(prefix, Quarry::Writes, stage)
+    }
+
+    /// Holds the next write under `prefix`, however often it is sent again, and no other.
+    pub fn hold_next_write(&self, prefix: &str, stage: Stage) -> Arc<Hold> {
+        self.hold(prefix, Quarry::OneWrite(OnceLock::new()), stage)
+    }
+
+    /// Holds every read under `prefix` from now until [`Tap::stop_catching`].
+    pub fn hold_reads(&self, prefix: &str) -> Arc<Hold> {
+        self.hold(prefix, Quarry::Reads, Stage::Request)
+    }
+
+    fn hold(&self, prefix: &str, quarry: Quarry, stage: Stage) -> Arc<Hold> {
         let (release, caught) = Default::default();
-        let hold = Arc::new(Hold { prefix: prefix.to_owned(), stage, release, caught });
+        let hold = Arc::new(Hold { prefix: prefix.to_owned(), quarry, stage, release, caught });
         self.state.lock().hold = Some(hold.clone());
         hold
     }
@@ -131,14 +154,12 @@ impl Tap {
 
     async fn relay(self, request: Request<Incoming>) -> anyhow::Result<Response<Full<Bytes>>> {
         let (mut head, body) = request.into_parts();
-        let body = Full::new(body.collect().await?.to_bytes());
+        let body = body.collect().await?.to_bytes();
         let call = Call { method: head.method.clone(), key: self.key(&head.uri) };
         let (mode, hold) = {
             let mut state = self.state.lock();
             state.calls.push(call.clone());
-            let catches =
-                |hold: &Arc<Hold>| call.method == Method::PUT && call.key.starts_with(&hold.prefix);
-            (state.mode, state.hold.clone().filter(catches))
+            (state.mode, state.hold.clone().filter(|hold| hold.catches(&call, &body)))
         };
         anyhow::ensure!(mode != Mode::Away);
         if let (Mode::Slow(delay), &Method::PUT) = (mode, &call.method) {
@@ -146,7 +167,7 @@ impl Tap {
         }
         // The Host header stays as it is, since it is signed.
         head.uri = format!("http://{}{}", self.store, head.uri).parse()?;
-        let send = async { self.client.request(Request::from_parts(head, body)).await };
+        let send = async { self.client.request(Request::from_parts(head, Full::new(body))).await };
         let answer = match hold {
             Some(hold) => hold.delay(send).await?,
             None => send.await?,
@@ -169,6 +190,17 @@ impl Tap {
 }
 
 impl Hold {
+    fn catches(&self, call: &Call, body: &Bytes) -> bool {
+        call.key.starts_with(&self.prefix)
+            && match &self.quarry {
+                Quarry::Writes => call.method == Method::PUT,
+                Quarry::OneWrite(first) => {
+                    call.method == Method::PUT && first.get_or_init(|| body.clone()) == body
+                }
+                Quarry::Reads => call.method == Method::GET,
+            }
+    }
+
     /// Waits until a write is held.
     pub async fn caught_one(&self) {
         let is_held =

@@ -1,0 +1,127 @@
+//! One call to the bucket takes far longer than it should, while all the others go through.
+
+use std::time::Duration;
+
+use roost_load::probe::{Work, Write};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// Longer than a suspend's grace and the time after which a guest counts as hung, together.
+const LONGER_THAN_A_HANG: Duration = Duration::from_secs(9);
+
+/// Leaves `host` as the only one of two that takes machines.
+async fn send_machines_to(lab: &Lab, host: usize) {
+    let name = async |host| lab.client(host).hosts().await.unwrap().own;
+    let undrain = delete(format!("/v1/hosts/{}/drain", name(host).await));
+    lab.client(host).call(&undrain).await.unwrap();
+    lab.client(1 - host).drain(&name(1 - host).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_create_that_was_stuck_does_not_bring_back_a_deleted_machine() {
+    let lab = Lab::start(2).await;
+    send_machines_to(&lab, 0).await;
+    let [first, second] = [0, 1].map(|host| lab.client(host).with_timeout(PATIENCE));
+    let create = post("/v1/machines").json(&sleepless("vole")).header("Idempotency-Key", "k");
+    let hold = lab.tap.hold_next_write("machines/vole/", Stage::Request);
+    assert_eq!(refusal(first.call(&create).await), 502);
+
+    send_machines_to(&lab, 1).await;
+    retried(async || second.call(&create).await).await;
+    second.delete("vole").await.unwrap();
+    send_machines_to(&lab, 0).await;
+    hold.release().await;
+
+    // This queues behind the stuck create, and finds the name taken if that goes through.
+    retried(async || first.create(&sleepless("vole")).await).await;
+}
+
+#[tokio::test]
+async fn a_delete_that_was_stuck_does_not_destroy_a_volume_that_has_been_used_since() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    client.create_volume("data", 16).await.unwrap();
+    let hold = lab.tap.hold_next_write("volumes/data/", Stage::Request);
+    assert_eq!(refusal(client.delete_volume("data").await), 502);
+
+    let user = NewMachine { volume: Some("data".into()), ..sleepless("vole") };
+    client.create(&user).await.unwrap();
+    client.fill("vole", Volume, 0..4, 1).await;
+    client.delete("vole").await.unwrap();
+    hold.release().await;
+    // Nothing outside tells when the host has given up.
+    sleep(Duration::from_secs(2)).await;
+
+    client.create(&user).await.unwrap();
+    client.check("vole", Volume, 0..4, Some(1)).await;
+}
+
+#[tokio::test]
+async fn an_owner_says_nothing_of_a_machine_once_it_has_sent_its_last_entry() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    client.make("vole").await;
+    let hold = lab.tap.hold_next_write("machines/vole/", Stage::Answer);
+    let status = async {
+        hold.caught_one().await;
+        let status = client.machine("vole").await;
+        hold.release().await;
+        status
+    };
+    // The grave is in the bucket, so any other host would say that the machine is gone.
+    assert_eq!(refusal(tokio::join!(client.delete("vole"), status).1), 404);
+}
+
+#[tokio::test]
+async fn a_guest_that_is_waiting_for_a_flush_is_not_taken_for_hung() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    client.create(&NewMachine { disk_mib: Some(512), ..sleepless("vole") }).await.unwrap();
+    let before = client.mark("vole", 1).await;
+
+    // More than a host will hold unsaved, and then some: the guest needs two flushes to finish.
+    let write = vec![Write { space: Disk, page: 100, count: 400 << 8, seed: 2 }];
+    let work = Work { read: Vec::new(), write };
+    let hold = lab.tap.hold_writes("machines/vole/", Stage::Request);
+    let suspend = async {
+        hold.caught_one().await;
+        let release = async {
+            sleep(LONGER_THAN_A_HANG).await;
+            lab.tap.stop_catching();
+            hold.release().await;
+        };
+        drop(tokio::join!(client.suspend("vole"), release));
+    };
+    drop(tokio::join!(client.work("vole", &work), suspend));
+
+    assert_eq!(retried(async || client.status("vole").await).await.0.boot_id, before.boot_id);
+    client.check_mark("vole", 1).await;
+}
+
+#[tokio::test]
+async fn a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).fill("vole", Disk, 1000..1001, 1).await;
+    lab.client(0).suspend("vole").await.unwrap();
+    lab.replace_every_host().await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    let (_, before) = retried(async || client.status("vole").await).await;
+    lab.wipe_cache(0).unwrap();
+
+    let hold = lab.tap.hold_reads("machines/vole/");
+    let suspend = async {
+        hold.caught_one().await;
+        let release = async {
+            sleep(LONGER_THAN_A_HANG).await;
+            lab.tap.stop_catching();
+            hold.release().await;
+        };
+        drop(tokio::join!(client.suspend("vole"), release));
+    };
+    drop(tokio::join!(client.get_pages("vole", Disk, 1000, 1), suspend));
+
+    let (_, after) = retried(async || client.status("vole").await).await;
+    assert_eq!(after.epoch(), before.epoch());
+}
