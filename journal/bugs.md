@@ -4,3 +4,9 @@ Each with how it was found, and the test that now holds it.
 
 - **A host that was out of touch called the fleet full.** Cut from the bucket and with no peer in view, it answered a create with 507, which is final, while 14,000 slots were free. Found by `roost trial`, seed 2927295186. Now only a host with a live lease and no doubt about any peer says so. `rescue::a_host_that_is_out_of_touch_does_not_call_the_fleet_full`.
 - **A fork was refused with no fault,** when its parent's share closed under it. Found by the end-to-end tests. It now begins again. `forks::a_fork_that_races_with_its_parents_deletion_is_whole_or_absent`.
+- **A create that was stuck brought back a deleted machine.** Its caller got 502, created the machine elsewhere and deleted it. The stuck write was then refused, and the host tried the next position, however late. Found by reading. Now every attempt needs a live lease and time left. `slow_bucket::a_create_that_was_stuck_does_not_bring_back_a_deleted_machine`.
+- **A volume's delete that was stuck destroyed it later,** with writes made since the 502. Found by reading. A volume's create and delete now act only on a tail that was read before their deadline. `slow_bucket::a_delete_that_was_stuck_does_not_destroy_a_volume_that_has_been_used_since`.
+- **A suspend or a move lost a healthy guest that was waiting for the bucket.** One slow read looked like a hang. So did a root disk with 256 MiB unsaved, which only the actor could flush, and the actor was waiting for the guest. Found by reading. `slow_bucket::a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung` and `…_a_flush_…`.
+- **An owner reported a machine's status after sending its release or delete,** so an old epoch could follow a new one. Found by reading. `slow_bucket::an_owner_says_nothing_of_a_machine_once_it_has_sent_its_last_entry`.
+- **A host could abort as its lease ended.** The end of a run shuts every door, perhaps before the actors have stopped, and an actor asserted that only it shuts its door. Found by reading, never seen. It has no test: the window is between two threads, and the assertion is gone.
+- **Two leaks in collection.** A delete that failed was tried again only when another pack was dropped, and each takeover left the entry before it. Found by reading. `what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_is` and `a_taker_sweeps_the_entry_that_it_took_over_from`, in `crates/fence`.
