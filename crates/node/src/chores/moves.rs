@@ -97,7 +97,7 @@ async fn drain(run: &Arc<ThisRun>) {
             if !run.machines.summary().draining || !run.owns(&machine.0) {
                 break;
             }
-            hand_over(run, &machine, &taker, true).await;
+            hand_over(run, &machine.0, &taker, true).await;
         }
     };
     run.paced(owned, Pace::new(run, 0, DRAIN_PER_S), DRAIN_AT_ONCE, hand_on).await;
@@ -136,34 +136,21 @@ async fn balance(run: &Arc<ThisRun>, willing_since: &mut BTreeMap<RunId, Instant
             has < share(taker) / 2.0 && now - willing_since[&first.run.id] > SETTLE_LONG_FOR;
         if has < share(taker) && (!machine.2 || is_starved) {
             taker.summary.machines += 1;
-            moves.push((machine, first, is_starved));
+            moves.push((machine.0, first, is_starved));
         }
     }
     let pace = Pace::new(run, FLEET_BALANCE_PER_S, 1);
-    let give = |(machine, taker, even_if_awake)| async move {
-        hand_over(run, &machine, &taker, even_if_awake).await;
+    let give = |(name, taker, even_if_awake)| async move {
+        hand_over(run, &name, &taker, even_if_awake).await;
     };
     run.paced(moves, pace, BALANCE_AT_ONCE, give).await;
 }
 
-async fn hand_over(
-    run: &Arc<ThisRun>,
-    (name, record, was_awake): &Owned,
-    taker: &Member,
-    even_if_awake: bool,
-) {
-    let call = async |order| {
-        let call = Call::Order { name: name.clone(), order, if_epoch: None };
-        run.call_on(&taker.run, call, run.env.now() + PATIENCE).await
-    };
-    match call(Order::Take { from: Some(run.lease.run().clone()), even_if_awake }).await {
-        Ok(Answer::Report(report)) => {
-            run.gossip().learn(report.row);
-            // It was meant never to sleep, and no request may come to wake it.
-            if *was_awake && record.machine().is_some_and(|m| m.settings.idle_timeout().is_none()) {
-                let _ = call(Order::Wake).await;
-            }
-        }
+async fn hand_over(run: &Arc<ThisRun>, name: &Name, taker: &Member, even_if_awake: bool) {
+    let order = Order::Take { from: Some(run.lease.run().clone()), even_if_awake };
+    let call = Call::Order { name: name.clone(), order, if_epoch: None };
+    match run.call_on(&taker.run, call, run.env.now() + PATIENCE).await {
+        Ok(Answer::Report(report)) => run.gossip().learn(report.row),
         Err(Bounce::Unreachable | Bounce::Unanswered) => run.suspect(taker.run.id),
         outcome => tracing::debug!(machine = %name, ?outcome, "cannot hand over"),
     }

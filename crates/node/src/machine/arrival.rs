@@ -32,7 +32,7 @@ pub(super) struct Desk {
 /// How an attempt to get the machine ended, short of a bounce.
 enum Arrival {
     /// It is this host's now.
-    Claimed { machine: Writer, volume: Option<Box<Writer>> },
+    Claimed { machine: Writer, volume: Option<Box<Writer>>, wakes: bool },
     /// It had been created by this very request before.
     Repeated(Report),
 }
@@ -56,10 +56,14 @@ impl Desk {
         let is_create = matches!(*mail, Mail::Order { order: Order::Create(_), .. });
         let class = self.class_for(&mail);
         match (Box::pin(self.arrive(&mail)).await, *mail) {
-            (Ok(Arrival::Claimed { machine, volume }), mail) => {
+            (Ok(Arrival::Claimed { machine, volume, wakes }), mail) => {
                 let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
                 // If this fails, the first wake tries again.
                 let _ = Box::pin(owner.claim_volume(class)).await;
+                // Before any mail, which may be an order to suspend it.
+                if wakes {
+                    let _ = Box::pin(owner.wake()).await;
+                }
                 owner.serve(Box::new(mail)).await;
             }
             (Ok(Arrival::Repeated(report)), Mail::Order { reply, .. }) => {
@@ -92,6 +96,7 @@ impl Desk {
 
     async fn arrive(&mut self, mail: &Mail) -> Result<Arrival, Bounce> {
         let log = self.run.fence.log(LogName::machine(&self.name));
+        let mut wake_in = None;
         let needs_slot = match mail {
             Mail::Order { order: Order::Create(create), terms, .. } => {
                 return self.create(&log, create, terms).await;
@@ -102,7 +107,7 @@ impl Desk {
             Mail::Order {
                 order: Order::Take { from: Some(from), even_if_awake }, terms, ..
             } => {
-                self.invite(from, *even_if_awake, terms.deadline).await?;
+                wake_in = self.invite(from, *even_if_awake, terms.deadline).await?;
                 true
             }
             Mail::Order { order, .. } => order.needs_slot(),
@@ -110,7 +115,8 @@ impl Desk {
         };
         for _ in 0..CLAIM_ATTEMPTS {
             if let Ok(machine) = self.take_over(&log, mail, needs_slot).await? {
-                return Ok(Arrival::Claimed { machine, volume: None });
+                let wakes = wake_in == Some(machine.last().epoch);
+                return Ok(Arrival::Claimed { machine, volume: None, wakes });
             }
         }
         Err(Bounce::Moved(None))
@@ -124,19 +130,22 @@ impl Desk {
     }
 
     /// Has a live owner release the machine, once there is a slot for it here.
+    ///
+    /// If its guest is to go on running, returns the epoch that follows the release.
     async fn invite(
         &mut self,
         from: &Run,
         even_if_awake: bool,
         deadline: Instant,
-    ) -> Result<(), Bounce> {
+    ) -> Result<Option<Epoch>, Bounce> {
         self.take_slot(true)?;
         let order = Order::Release { even_if_awake };
         let call = Call::Order { name: self.name.clone(), order, if_epoch: None };
-        if let Answer::Report(report) = self.run.call_on(from, call, deadline).await? {
-            self.run.gossip().learn(report.row);
-        }
-        Ok(())
+        let Answer::Report(report) = self.run.call_on(from, call, deadline).await? else {
+            return Ok(None);
+        };
+        self.run.gossip().learn(report.row);
+        Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
     }
 
     /// Claims the machine if nobody may be answering for it.
@@ -263,7 +272,7 @@ impl Desk {
             origin: create.forked.as_ref().map(|fork| fork.origin.clone()),
         };
         let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
-        Ok(claimed.map(|machine| Arrival::Claimed { machine, volume }))
+        Ok(claimed.map(|machine| Arrival::Claimed { machine, volume, wakes: false }))
     }
 }
 

@@ -93,4 +93,6 @@ pub(crate) enum Detail {
     Created(Receipt),
     Checkpoints(Vec<CheckpointInfo>),
     Shared(Box<Forked>),
+    /// It was released while it ran, and is meant never to sleep: no request may come to wake it.
+    WakeIt,
 }

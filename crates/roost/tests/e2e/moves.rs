@@ -197,3 +197,18 @@ async fn orphans_with_no_slot_to_go_to_wait_and_are_not_lost() {
     }
     check_all(&client, 6).await;
 }
+
+#[tokio::test]
+async fn a_machine_that_never_sleeps_runs_again_after_a_move_with_no_request() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).wake("vole").await.unwrap();
+    let old = lab.owner("vole").await;
+    let new = lab.besides(old);
+    new.drain(&lab.name(old)).await.unwrap();
+    until("it runs on the other host", async || {
+        let machine = new.machine("vole").await.unwrap();
+        machine.host != Some(lab.name(old)) && machine.state == "running"
+    })
+    .await;
+}

@@ -125,3 +125,26 @@ async fn a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung() {
     let (_, after) = retried(async || client.status("vole").await).await;
     assert_eq!(after.epoch(), before.epoch());
 }
+
+#[tokio::test]
+async fn a_move_does_not_undo_a_suspend_that_overlaps_it() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).wake("vole").await.unwrap();
+    let old = lab.owner("vole").await;
+    let new = lab.besides(old).with_timeout(PATIENCE);
+
+    // The birth and the release each end a generation, so this is the new host's claim.
+    let hold = lab.tap.hold_writes("machines/vole/00000002-", Stage::Answer);
+    new.drain(&lab.name(old)).await.unwrap();
+    hold.caught_one().await;
+    let release = async {
+        sleep(Duration::from_millis(500)).await;
+        lab.tap.stop_catching();
+        hold.release().await;
+    };
+    tokio::join!(retried(async || new.suspend("vole").await), release);
+
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(new.machine("vole").await.unwrap().state, "asleep");
+}

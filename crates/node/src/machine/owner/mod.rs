@@ -140,7 +140,7 @@ impl<'a> Owner<'a> {
         door.enter(admission, waited).unwrap_or(Err(Bounce::Moved(None)))
     }
 
-    async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
+    pub async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
         let resume = match &self.guest {
             Guest::Running { door, .. } => return Ok(door.clone()),
             Guest::Gone(resume) => resume.clone(),

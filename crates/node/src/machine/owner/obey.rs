@@ -6,7 +6,7 @@ use roost_model::Code;
 
 use super::{CAPTURE_TIMEOUT, Guest, Owner, Step, machine_of};
 use crate::machine::arrival::answer_repeated_create;
-use crate::machine::orders::{Order, Report};
+use crate::machine::orders::{Detail, Order, Report};
 use crate::machine::registry::{Reply, Terms};
 use crate::machine::scribe::{self, Contents, Edit};
 use crate::route::Bounce;
@@ -117,12 +117,15 @@ impl Owner<'_> {
     }
 
     async fn release(&mut self, reply: Reply<Report>) -> Step {
+        let stays_awake =
+            matches!(self.guest, Guest::Running { .. }) && self.settings.idle_timeout().is_none();
+        let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
         self.sleep().await?;
         // Answers that the guest has already given get out while its state is uploaded.
         let _ = self.scribe.commit(Edit::None).await;
         self.stop_answering().await;
         let released = self.scribe.commit(Edit::Release).await;
-        drop(reply.send(released));
+        drop(reply.send(released.map(|report| Report { detail, ..report })));
         Break(())
     }
 
