@@ -1,0 +1,174 @@
+//! The bucket, and `roost_fence::log` as steps of one bucket call each.
+
+use crate::record::{Birth, Key, Name, Record};
+use crate::{Safeguard, World};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Bucket {
+    /// In order of key.
+    pub entries: Vec<Record>,
+    pub pins: Vec<Pin>,
+    /// Writes that timed out. Each may land at any later moment, or never.
+    pub late: Vec<Record>,
+    /// Keys that someone has decided to delete. A delete may land at any time, and more than once.
+    pub bin: Vec<Key>,
+    pub timeouts: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Pin {
+    pub share: Key,
+    pub child: Birth,
+}
+
+/// Keeps a set in order, so that equal sets hash alike.
+pub fn insert<T: Ord>(set: &mut Vec<T>, item: T) {
+    if let Err(at) = set.binary_search(&item) {
+        set.insert(at, item);
+    }
+}
+
+impl Bucket {
+    pub fn get(&self, key: Key) -> Option<Record> {
+        self.entries.iter().find(|entry| entry.key == key).copied()
+    }
+
+    /// The true end of a log. A host learns only its key, by listing.
+    pub fn last(&self, log: Name) -> Option<Record> {
+        self.entries.iter().rfind(|entry| entry.key.log == log).copied()
+    }
+
+    fn list(&self, log: Name) -> Option<Key> {
+        self.last(log).map(|last| last.key)
+    }
+
+    /// A write with `If-None-Match`. False if it is refused.
+    pub fn create(&mut self, world: &World, record: Record) -> bool {
+        if world.upholds(Safeguard::ConditionalWrite) && self.get(record.key).is_some() {
+            return false;
+        }
+        self.delete(record.key);
+        insert(&mut self.entries, record);
+        true
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.entries.retain(|entry| entry.key != key);
+    }
+
+    /// `collect::unneeded`: bins what `last`'s life has left before it, but for seals and `kept`.
+    pub fn sweep(&mut self, world: &World, last: &Record, kept: &[Key]) {
+        for pair in self.entries.windows(2) {
+            let (key, next) = (pair[0].key, pair[1].key);
+            let ends_generation = key.position.generation != next.position.generation;
+            let stays = ends_generation && world.upholds(Safeguard::SealsStay);
+            if last.owns(key) && key < last.key && !stays && !kept.contains(&key) {
+                insert(&mut self.bin, key);
+            }
+        }
+    }
+
+    /// What `Writer::append` returns: bins the packs that `before` needed and `after` does not.
+    pub fn discard_dropped(&mut self, world: &World, before: &Record, after: &Record) {
+        let entry = (!before.seals || !world.upholds(Safeguard::SealsStay)).then_some(before.key);
+        for pack in before.packs().chain(entry) {
+            let is_own = before.owns(pack) || !world.upholds(Safeguard::DeleteOnlyOwnPacks);
+            if is_own && after.packs().all(|kept| kept != pack) {
+                insert(&mut self.bin, pack);
+            }
+        }
+    }
+}
+
+/// `Log::tail`, by the call that it makes next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Read {
+    List(Name),
+    Get(Key),
+    ListAgain(Record),
+}
+
+impl Read {
+    /// Makes one call. Gives the tail, or that there is none, once that is known.
+    pub fn step(&mut self, world: &World, bucket: &Bucket) -> Option<Option<Record>> {
+        *self = match *self {
+            Self::List(log) => match bucket.list(log) {
+                Some(key) => Self::Get(key),
+                None => return Some(None),
+            },
+            Self::Get(key) => match bucket.get(key) {
+                None => Self::List(key.log),
+                Some(found)
+                    if found.seals
+                        && key != Key::first(key.log)
+                        && world.upholds(Safeguard::ReaderListsAgain) =>
+                {
+                    Self::ListAgain(found)
+                }
+                found => return Some(found),
+            },
+            Self::ListAgain(seal) if bucket.list(seal.key.log) == Some(seal.key) => {
+                return Some(Some(seal));
+            }
+            Self::ListAgain(seal) => Self::List(seal.key.log),
+        };
+        None
+    }
+}
+
+/// `Log::create`, and for a claim `Log::confirm_is_last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Write {
+    pub record: Record,
+    confirms: bool,
+    next: Call,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Call {
+    Put,
+    ReadBack,
+    Confirm,
+}
+
+impl Write {
+    /// By the log's writer, or where it has none.
+    pub fn append(record: Record) -> Self {
+        Self { record, confirms: false, next: Call::Put }
+    }
+
+    /// By someone who read `last` as the tail.
+    pub fn claim(world: &World, last: &Record, record: Record) -> Self {
+        let confirms = last.has_writer() && world.upholds(Safeguard::TakerConfirms);
+        Self { record, confirms, next: Call::Put }
+    }
+
+    /// Sends the entry and hears nothing, so that it will be sent again. None if it cannot.
+    pub fn time_out(&self, world: &World, bucket: &mut Bucket) -> Option<()> {
+        (self.next == Call::Put && bucket.timeouts < world.timeouts).then(|| {
+            bucket.timeouts += 1;
+            insert(&mut bucket.late, self.record);
+        })
+    }
+
+    /// Nobody waits for it any more, but it may be on its way.
+    pub fn abandon(self, bucket: &mut Bucket) {
+        if self.next == Call::Put {
+            insert(&mut bucket.late, self.record);
+        }
+    }
+
+    /// Makes one call. Gives whether the entry counts as written, once that is known.
+    pub fn step(&mut self, world: &World, bucket: &mut Bucket) -> Option<bool> {
+        let key = self.record.key;
+        let is_ours = |found: Record| found == self.record || !world.upholds(Safeguard::Nonce);
+        self.next = match self.next {
+            Call::Put if bucket.create(world, self.record) => Call::Confirm,
+            Call::Put if world.upholds(Safeguard::ReadBack) => Call::ReadBack,
+            Call::ReadBack if bucket.get(key).is_some_and(is_ours) => Call::Confirm,
+            Call::Put | Call::ReadBack => return Some(false),
+            Call::Confirm => return Some(bucket.list(key.log) == Some(key)),
+        };
+        (self.next == Call::Confirm && !self.confirms).then_some(true)
+    }
+}

@@ -1,0 +1,145 @@
+//! `machine::arrival` and `volumes`: creating, forking, taking over, and getting the volume.
+
+use super::{AfterRead, AfterWrite, Attached, Task, Turn, Want, give_birth, read};
+use crate::bucket::{Pin, Write, insert};
+use crate::record::{Birth, Machine, Name, Record, State, Volume};
+use crate::{Op, Safeguard};
+
+impl Turn<'_> {
+    pub(super) fn take_over(&mut self, tail: Record) -> Option<Task> {
+        tail.machine()?;
+        Some(self.claim_machine(tail).unwrap_or(Task::ReadingLease(tail)))
+    }
+
+    /// None until the owner's lease has ended. That is final, so waiting is as good as asking.
+    pub(super) fn claim_machine(&mut self, tail: Record) -> Option<Task> {
+        let machine = tail.machine()?;
+        let has_ended = |owner| owner == self.id || self.leases[usize::from(owner)].has_ended();
+        if !machine.owner.is_none_or(has_ended) && self.world.upholds(Safeguard::AwaitLeaseEnd) {
+            return None;
+        }
+        let machine = Machine { owner: Some(self.id), saved: machine.saved.usable(), ..machine };
+        let mut claim = Record::seal(self.name, Some(tail), self.id, State::Machine(machine));
+        claim.epoch += 1;
+        Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::TookOver))
+    }
+
+    pub(super) fn create(&mut self, tail: Option<Record>, op: Op) -> Option<Task> {
+        if tail.is_some_and(|tail| tail.machine().is_some()) {
+            return None;
+        }
+        let share = if op == Op::Fork { Some(self.ledger.offered?) } else { None };
+        let mut birth = Record::seal(self.name, tail, self.id, State::Grave(None));
+        birth.epoch += 1;
+        birth.deeds |= self.deed();
+        birth.state = State::Machine(Machine {
+            birth: Birth { key: birth.key, nonce: self.op_number() },
+            owner: Some(self.id),
+            has_volume: op == Op::CreateWithVolume,
+            saved: share.map(|share| share.snapshot).unwrap_or_default(),
+            checkpoint: None,
+            share: None,
+            origin: share.map(|share| share.id),
+        });
+        Some(match (op, share) {
+            (_, Some(_)) if self.world.upholds(Safeguard::PinThenCheck) => Task::Pinning(birth),
+            (_, Some(share)) => read(share.id.log, AfterRead::CheckShare(birth)),
+            (Op::CreateWithVolume, _) => {
+                read(Name::Volume, AfterRead::FindHolder(Want::Birth(birth)))
+            }
+            _ => give_birth(birth),
+        })
+    }
+
+    pub(super) fn pin(&mut self, birth: Record) -> Option<Task> {
+        let child = birth.machine()?;
+        let share = child.origin?;
+        insert(&mut self.bucket.pins, Pin { share, child: child.birth });
+        Some(match self.world.upholds(Safeguard::PinThenCheck) {
+            true => read(share.log, AfterRead::CheckShare(birth)),
+            false => give_birth(birth),
+        })
+    }
+
+    pub(super) fn check_share(&mut self, parent: Record, birth: Record) -> Option<Task> {
+        let origin = birth.machine()?.origin?;
+        parent.machine()?.share.filter(|share| share.id == origin && share.open)?;
+        let is_pinned = self.world.upholds(Safeguard::PinThenCheck);
+        Some(if is_pinned { give_birth(birth) } else { Task::Pinning(birth) })
+    }
+
+    pub(super) fn find_holder(&mut self, tail: Record, want: Want) -> Option<Task> {
+        match tail.volume()?.holder {
+            Some(holder) => Some(read(holder.key.log, AfterRead::JudgeHolder(want, tail))),
+            None => self.seize(tail, want),
+        }
+    }
+
+    /// `Fence::fate_of`, and what `unattached` does about each fate.
+    pub(super) fn judge_holder(
+        &mut self,
+        tail: Option<Record>,
+        volume: Record,
+        want: Want,
+    ) -> Option<Task> {
+        let holder = volume.volume()?.holder?;
+        let is_pending = tail.is_none_or(|tail| tail.key < holder.key);
+        if tail.and_then(|tail| tail.machine()).is_some_and(|machine| machine.birth == holder) {
+            None
+        } else if is_pending && self.world.upholds(Safeguard::ForestallFirst) {
+            self.forestall(holder.key.log, tail, AfterWrite::Forestalled(want))
+        } else {
+            self.seize(volume, want)
+        }
+    }
+
+    pub(super) fn forestall(
+        &mut self,
+        log: Name,
+        tail: Option<Record>,
+        then: AfterWrite,
+    ) -> Option<Task> {
+        let is_vacant = tail.is_none_or(|tail| tail.machine().is_none());
+        let grave = Record::seal(log, tail, self.id, State::Grave(None));
+        is_vacant.then(|| Task::Writing(Write::append(grave), then))
+    }
+
+    fn seize(&mut self, tail: Record, want: Want) -> Option<Task> {
+        let mut claim = Record::seal(Name::Volume, Some(tail), self.id, State::Grave(None));
+        let mut then = AfterWrite::Nothing;
+        if let Want::Birth(birth) = want {
+            let holder = Some(birth.machine()?.birth);
+            claim.state = State::Volume(Volume { holder, ..tail.volume()? });
+            (claim.epoch, then) = (birth.epoch, AfterWrite::Reserved(birth));
+        }
+        Some(Task::Writing(Write::claim(self.world, &tail, claim), then))
+    }
+
+    pub(super) fn claim_volume(&mut self, tail: Record) -> Option<Task> {
+        let (record, machine) = self.owned()?;
+        let is_anothers = tail.volume()?.holder != Some(machine.birth);
+        if is_anothers && self.world.upholds(Safeguard::VolumeHolderRule)
+            || tail.epoch > record.epoch && self.world.upholds(Safeguard::VolumeEpochRule)
+        {
+            return None;
+        }
+        if !self.world.upholds(Safeguard::FenceTheVolume) {
+            self.attach(tail);
+            return Some(self.wake());
+        }
+        let mut claim = Record::seal(Name::Volume, Some(tail), self.id, tail.state);
+        claim.epoch = record.epoch;
+        Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::ClaimedVolume))
+    }
+
+    pub(super) fn attach(&mut self, last: Record) {
+        self.sweep(&last);
+        let written = last.volume().map_or(0, |volume| volume.writes);
+        self.host.volume = Some(Attached { last, written, contents: last.deeds, commit: None });
+    }
+
+    /// `collect::strays`.
+    pub(super) fn sweep(&mut self, claim: &Record) {
+        self.bucket.sweep(self.world, claim, &claim.packs().collect::<Vec<_>>());
+    }
+}

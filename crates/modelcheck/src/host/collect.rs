@@ -1,0 +1,82 @@
+//! `chores::shares` and `Fence::clear_grave`: letting go of what was kept for forks.
+
+use super::{Task, Turn};
+use crate::Safeguard;
+use crate::bucket::Pin;
+use crate::record::{Machine, Name, Record, Share, State};
+
+impl Turn<'_> {
+    pub(super) fn drop_share(&mut self, last: Record) -> Option<Task> {
+        let is_open = last.machine()?.share?.open;
+        (!is_open || !self.world.upholds(Safeguard::CloseThenList))
+            .then_some(Task::ListingPins(last))
+    }
+
+    /// A machine's grave is a seal that nothing undoes, so finding it needs no steps of its own.
+    pub(super) fn clear_grave(&mut self, log: Name) -> Option<Task> {
+        let is_grave = |entry: &&Record| matches!(entry.state, State::Grave(Some(_)));
+        let grave = self.bucket.entries.iter().filter(|e| e.key.log == log).rfind(is_grave)?;
+        Some(Task::ListingPins(*grave))
+    }
+
+    pub(super) fn list_pins(&mut self, record: Record) -> Task {
+        let share = machine_in(&record).and_then(|machine| machine.share).map(|share| share.id);
+        let pins = self.bucket.pins.iter().filter(|pin| Some(pin.share) == share);
+        self.after_pins(record, pins.copied().collect())
+    }
+
+    /// `Fence::is_pinned`, one pin at a time.
+    pub(super) fn judge_pin(&mut self, record: Record, mut pins: Vec<Pin>) -> Task {
+        let pin = pins.remove(0);
+        let holds = match self.bucket.get(pin.child.key) {
+            Some(found) => found.machine().is_some_and(|child| child.birth == pin.child),
+            None => self.world.upholds(Safeguard::UnbornForksCount),
+        };
+        if holds {
+            return self.conclude(record, true).unwrap_or_default();
+        }
+        self.bucket.pins.retain(|other| *other != pin);
+        self.after_pins(record, pins)
+    }
+
+    fn after_pins(&mut self, record: Record, pins: Vec<Pin>) -> Task {
+        match pins.is_empty() {
+            true => self.conclude(record, false).unwrap_or_default(),
+            false => Task::JudgingPins(record, pins),
+        }
+    }
+
+    fn conclude(&mut self, record: Record, is_pinned: bool) -> Option<Task> {
+        let machine = machine_in(&record)?;
+        if record.machine().is_some() {
+            return if is_pinned { None } else { self.commit(Machine { share: None, ..machine }) };
+        }
+        let share = machine.share.filter(|_| is_pinned);
+        let shared: Vec<_> =
+            share.iter().flat_map(|Share { snapshot, .. }| snapshot.packs()).collect();
+        let kept = if self.world.upholds(Safeguard::GraveKeepsShares) { &shared[..] } else { &[] };
+        self.bucket.sweep(self.world, &record, kept);
+        if shared.iter().all(|&pack| record.owns(pack))
+            || !self.world.upholds(Safeguard::GraveKeepsItsPin)
+        {
+            self.bucket.pins.retain(|pin| pin.child != machine.birth);
+        }
+        None
+    }
+
+    pub(super) fn unpin(&mut self, last: Record) -> Option<Task> {
+        let machine = last.machine().filter(|machine| machine.origin.is_some())?;
+        let inherits = last.packs().any(|pack| !last.owns(pack));
+        (!inherits || !self.world.upholds(Safeguard::UnpinLast)).then(|| {
+            self.bucket.pins.retain(|pin| pin.child != machine.birth);
+            Task::Idle
+        })
+    }
+}
+
+fn machine_in(record: &Record) -> Option<Machine> {
+    match record.state {
+        State::Machine(machine) | State::Grave(Some(machine)) => Some(machine),
+        _ => None,
+    }
+}

@@ -1,0 +1,241 @@
+//! A host's actor for one name, as `roost_node` runs it. It can be paused between any two calls.
+//!
+//! A crash needs no step of its own: it is a pause that never ends.
+
+mod arrival;
+mod collect;
+mod owner;
+
+use crate::bucket::{Bucket, Pin, Read, Write};
+use crate::promise::Ledger;
+use crate::record::{Deeds, HostId, Key, Machine, Name, Record, Resume};
+use crate::{Fleet, Op, World};
+
+const MAX_OPS: u8 = 12;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Host {
+    pub ops_begun: u8,
+    pub task: Task,
+    /// The last entry that it committed, while it believes that it owns the machine.
+    pub owned: Option<Record>,
+    pub volume: Option<Attached>,
+    /// Whether it has a guest whose answers it would release, given a live lease.
+    pub is_open: bool,
+}
+
+/// A volume that has been claimed. Its commits go on beside the host's task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Attached {
+    last: Record,
+    written: u8,
+    pub contents: Deeds,
+    pub commit: Option<Write>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Task {
+    #[default]
+    Idle,
+    Reading(Read, AfterRead),
+    Writing(Write, AfterWrite),
+    /// To take over from this tail, whose owner's lease is read next.
+    ReadingLease(Record),
+    /// To commit this, once so many writes of the volume are durable.
+    AwaitingVolume(u8, Record, AfterWrite),
+    /// For this birth.
+    Pinning(Record),
+    /// Of the share in this record.
+    ListingPins(Record),
+    JudgingPins(Record, Vec<Pin>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AfterRead {
+    TakeOver,
+    Create(Op),
+    /// Check that the share is open for this birth.
+    CheckShare(Record),
+    FindHolder(Want),
+    /// Judge the holder named in this tail of the volume.
+    JudgeHolder(Want, Record),
+    ClaimVolume,
+    Forestall,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AfterWrite {
+    TookOver,
+    Born,
+    /// The volume, for this birth.
+    Reserved(Record),
+    Forestalled(Want),
+    ClaimedVolume,
+    Committed,
+    WentBack,
+    Resigned,
+    Nothing,
+}
+
+/// What an unattached volume is wanted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Want {
+    Birth(Record),
+    Delete,
+}
+
+/// One host, with all that it can touch in one step.
+pub struct Turn<'a> {
+    world: &'a World,
+    id: HostId,
+    name: Name,
+    host: &'a mut Host,
+    bucket: &'a mut Bucket,
+    ledger: &'a mut Ledger,
+    leases: &'a [crate::lease::Lease],
+}
+
+impl<'a> Turn<'a> {
+    pub fn of(world: &'a World, fleet: &'a mut Fleet, id: HostId) -> Self {
+        let Fleet { hosts, leases, bucket, ledger } = fleet;
+        let (name, host) = (world.hosts[usize::from(id)].name, &mut hosts[usize::from(id)]);
+        Self { world, id, name, host, bucket, ledger, leases }
+    }
+
+    /// Begins `op`, short of its first call. None if it makes no sense now.
+    pub fn begin(&mut self, op: Op) -> Option<()> {
+        self.host.ops_begun += 1;
+        let is_owner = self.host.owned.is_some();
+        self.host.task = match op {
+            Op::WriteVolume => return self.write_volume(),
+            _ if self.host.task != Task::Idle => return None,
+            Op::TakeOver if !is_owner => read(self.name, AfterRead::TakeOver),
+            Op::Create | Op::CreateWithVolume | Op::Fork if !is_owner => {
+                read(self.name, AfterRead::Create(op))
+            }
+            Op::DeleteVolume => read(Name::Volume, AfterRead::FindHolder(Want::Delete)),
+            Op::Forestall(name) => read(name, AfterRead::Forestall),
+            Op::ClearGrave(name) => self.clear_grave(name)?,
+            _ => self.obey(op)?,
+        };
+        Some(())
+    }
+
+    /// Makes the task's next call. None if it is waiting.
+    pub fn step(&mut self) -> Option<()> {
+        self.host.task = match std::mem::take(&mut self.host.task) {
+            Task::Idle | Task::AwaitingVolume(..) => return None,
+            Task::Reading(mut read, then) => match read.step(self.world, self.bucket) {
+                None => Task::Reading(read, then),
+                Some(tail) => self.after_read(tail, then).unwrap_or_default(),
+            },
+            Task::Writing(mut write, then) => match write.step(self.world, self.bucket) {
+                None => Task::Writing(write, then),
+                Some(true) => self.after_write(write.record, then),
+                Some(false) => self.after_refusal(write.record, then),
+            },
+            Task::ReadingLease(tail) => self.claim_machine(tail)?,
+            Task::Pinning(birth) => self.pin(birth)?,
+            Task::ListingPins(record) => self.list_pins(record),
+            Task::JudgingPins(record, pins) => self.judge_pin(record, pins),
+        };
+        Some(())
+    }
+
+    /// Has the task's next call time out, if that is the write of an entry.
+    pub fn time_out(&mut self) -> Option<()> {
+        let Task::Writing(write, _) = &self.host.task else { return None };
+        write.time_out(self.world, self.bucket)
+    }
+
+    /// None if the host gives up.
+    fn after_read(&mut self, tail: Option<Record>, then: AfterRead) -> Option<Task> {
+        match then {
+            AfterRead::TakeOver => self.take_over(tail?),
+            AfterRead::Create(op) => self.create(tail, op),
+            AfterRead::CheckShare(birth) => self.check_share(tail?, birth),
+            AfterRead::FindHolder(want) => self.find_holder(tail?, want),
+            AfterRead::JudgeHolder(want, volume) => self.judge_holder(tail, volume, want),
+            AfterRead::ClaimVolume => self.claim_volume(tail?),
+            AfterRead::Forestall => self.forestall(tail?.key.log, tail, AfterWrite::Nothing),
+        }
+    }
+
+    fn after_write(&mut self, record: Record, then: AfterWrite) -> Task {
+        self.ledger.acknowledge(record.key.log, record.deeds);
+        match then {
+            AfterWrite::TookOver | AfterWrite::Born => {
+                self.sweep(&record);
+                self.host.owned = Some(record);
+                return self.wake();
+            }
+            AfterWrite::Reserved(birth) => {
+                self.attach(record);
+                return give_birth(birth);
+            }
+            AfterWrite::ClaimedVolume => {
+                self.attach(record);
+                return self.wake();
+            }
+            AfterWrite::WentBack => {
+                self.committed(record);
+                return self.wake();
+            }
+            AfterWrite::Forestalled(want) => {
+                return read(Name::Volume, AfterRead::FindHolder(want));
+            }
+            AfterWrite::Committed => self.committed(record),
+            AfterWrite::Resigned => self.let_go(),
+            AfterWrite::Nothing => {}
+        }
+        Task::Idle
+    }
+
+    fn after_refusal(&mut self, record: Record, then: AfterWrite) -> Task {
+        match then {
+            AfterWrite::Forestalled(want) => {
+                return read(Name::Volume, AfterRead::FindHolder(want));
+            }
+            AfterWrite::Born => {
+                self.ledger.refused_a_birth_that_landed |= self.bucket.entries.contains(&record);
+                self.let_go();
+            }
+            AfterWrite::Committed | AfterWrite::WentBack | AfterWrite::Resigned => self.let_go(),
+            AfterWrite::TookOver
+            | AfterWrite::Reserved(_)
+            | AfterWrite::ClaimedVolume
+            | AfterWrite::Nothing => {}
+        }
+        Task::Idle
+    }
+
+    /// Tells the latest operation from all others, of any host.
+    fn op_number(&self) -> u8 {
+        assert!(self.host.ops_begun < MAX_OPS, "a role has too many operations");
+        self.id * MAX_OPS + self.host.ops_begun
+    }
+
+    fn deed(&self) -> Deeds {
+        1 << self.op_number()
+    }
+
+    fn owned(&self) -> Option<(Record, Machine)> {
+        self.host.owned.and_then(|record| Some((record, record.machine()?)))
+    }
+
+    /// The terms on which memory that is captured now, beside `disk`, may be resumed.
+    fn terms(&self, disk: Option<Key>) -> Resume {
+        let (volume_writes, contents) =
+            self.host.volume.map_or((0, 0), |v| (v.written, v.contents));
+        Resume { volume_writes, saved_with: (disk, contents) }
+    }
+}
+
+fn read(log: Name, then: AfterRead) -> Task {
+    Task::Reading(Read::List(log), then)
+}
+
+/// Nobody appends to an empty log or after a grave, so a birth needs no confirming.
+fn give_birth(birth: Record) -> Task {
+    Task::Writing(Write::append(birth), AfterWrite::Born)
+}

@@ -1,0 +1,187 @@
+//! `machine::owner`, `scribe` and `disks`: what an owner does with its machine and its volume.
+
+use super::{AfterRead, AfterWrite, Task, Turn, read};
+use crate::bucket::Write;
+use crate::record::{Machine, Name, Record, Share, State, Volume};
+use crate::{Op, Safeguard};
+
+impl Turn<'_> {
+    /// Fences the volume, and only then chooses between resuming and booting.
+    pub(super) fn wake(&mut self) -> Task {
+        let Some((_, machine)) = self.owned() else { return Task::Idle };
+        if machine.has_volume && self.host.volume.is_none() {
+            return read(Name::Volume, AfterRead::ClaimVolume);
+        }
+        let now = self.terms(machine.saved.disk);
+        let resumed = machine.saved.resume.filter(|resume| {
+            resume.volume_writes == now.volume_writes
+                || !self.world.upholds(Safeguard::CompareVolumeWrites)
+        });
+        self.ledger.resumed_with_other_disks |=
+            resumed.is_some_and(|resume| resume.saved_with != now.saved_with);
+        self.host.is_open = true;
+        Task::Idle
+    }
+
+    pub(super) fn obey(&mut self, op: Op) -> Option<Task> {
+        let (last, mut machine) = self.owned()?;
+        let (entry, saved) = (last.next(), machine.saved);
+        match op {
+            Op::Sleep if self.host.is_open => {
+                let resume = self.terms(saved.disk);
+                (machine.saved.memory, machine.saved.resume) = (Some(entry), Some(resume));
+                let waits = self.world.upholds(Safeguard::VolumeBeforeMemory);
+                let writes = if waits { resume.volume_writes } else { 0 };
+                return Some(self.once_durable(
+                    writes,
+                    self.entry(machine)?,
+                    AfterWrite::Committed,
+                ));
+            }
+            Op::Flush if self.host.is_open => {
+                machine.saved.disk = Some(entry);
+                machine
+                    .saved
+                    .resume
+                    .take_if(|_| self.world.upholds(Safeguard::FlushWithdrawsMemory));
+            }
+            Op::Checkpoint if machine.checkpoint.is_none() => {
+                machine.checkpoint = Some(saved.usable());
+            }
+            Op::DropCheckpoint => drop(machine.checkpoint.take()?),
+            Op::Share if machine.share.is_none() => {
+                let snapshot = machine.checkpoint.unwrap_or(saved.usable());
+                let snapshot =
+                    if machine.has_volume { snapshot.without_memory() } else { snapshot };
+                machine.share = Some(Share { id: entry, open: true, snapshot });
+            }
+            Op::CloseShare => machine.share.as_mut().filter(|share| share.open)?.open = false,
+            Op::DropShare => return self.drop_share(last),
+            Op::Unpin => return self.unpin(last),
+            Op::LoseGuest => return self.go_back(Machine { saved: saved.usable(), ..machine }),
+            Op::Restore => return self.go_back(Machine { saved: machine.checkpoint?, ..machine }),
+            Op::Release => return self.resign(State::Machine(Machine { owner: None, ..machine })),
+            Op::Delete => return self.resign(State::Grave(Some(machine))),
+            _ => return None,
+        }
+        self.commit(machine)
+    }
+
+    fn entry(&self, machine: Machine) -> Option<Record> {
+        let mut entry = self.host.owned?.then(self.id, State::Machine(machine));
+        entry.deeds |= self.deed();
+        Some(entry)
+    }
+
+    pub(super) fn commit(&mut self, machine: Machine) -> Option<Task> {
+        let entry = self.entry(machine)?;
+        if !self.world.upholds(Safeguard::CommitThenDelete) {
+            self.bucket.discard_dropped(self.world, &self.host.owned?, &entry);
+        }
+        Some(Task::Writing(Write::append(entry), AfterWrite::Committed))
+    }
+
+    pub(super) fn committed(&mut self, entry: Record) {
+        if let Some(before) = self.host.owned.replace(entry) {
+            self.bucket.discard_dropped(self.world, &before, &entry);
+        }
+        if let Some(share) = entry.machine().and_then(|m| m.share).filter(|s| s.id == entry.key) {
+            self.ledger.offered = Some(share);
+        }
+    }
+
+    fn once_durable(&self, writes: u8, entry: Record, then: AfterWrite) -> Task {
+        let durable = self.host.volume.and_then(|volume| volume.last.volume());
+        match durable.is_none_or(|durable| durable.writes >= writes) {
+            true => Task::Writing(Write::append(entry), then),
+            false => Task::AwaitingVolume(writes, entry, then),
+        }
+    }
+
+    fn stop_answering(&mut self) {
+        self.host.is_open &= !self.world.upholds(Safeguard::StopBeforeSending);
+    }
+
+    fn go_back(&mut self, machine: Machine) -> Option<Task> {
+        self.stop_answering();
+        let mut entry = self.entry(machine)?;
+        entry.epoch += 1;
+        Some(self.once_durable(self.terms(None).volume_writes, entry, AfterWrite::WentBack))
+    }
+
+    fn resign(&mut self, state: State) -> Option<Task> {
+        self.stop_answering();
+        let mut seal = Record::seal(self.name, self.host.owned, self.id, state);
+        seal.deeds |= self.deed();
+        Some(Task::Writing(Write::append(seal), AfterWrite::Resigned))
+    }
+
+    pub(super) fn let_go(&mut self) {
+        (self.host.owned, self.host.is_open) = (None, false);
+        if let Some(commit) = self.host.volume.take().and_then(|volume| volume.commit) {
+            commit.abandon(self.bucket);
+        }
+    }
+
+    pub(super) fn write_volume(&mut self) -> Option<()> {
+        let deed = self.deed();
+        let volume = self.host.volume.as_mut().filter(|_| self.host.is_open)?;
+        volume.written += 1;
+        volume.contents |= deed;
+        if !self.world.upholds(Safeguard::DurableAck) {
+            self.ledger.acknowledge(Name::Volume, deed);
+        }
+        self.begin_volume_commit()
+    }
+
+    /// Whatever is written while one commit is under way goes into the next.
+    fn begin_volume_commit(&mut self) -> Option<()> {
+        let attached = self.host.volume.as_mut()?;
+        let (last, volume) = (attached.last, attached.last.volume()?);
+        if attached.commit.is_none() && attached.written > volume.writes {
+            let volume = Volume { data: Some(last.next()), writes: attached.written, ..volume };
+            let entry = last.then(self.id, State::Volume(volume));
+            attached.commit = Some(Write::append(Record { deeds: attached.contents, ..entry }));
+        }
+        Some(())
+    }
+
+    pub fn time_out_volume(&mut self) -> Option<()> {
+        self.host.volume?.commit?.time_out(self.world, self.bucket)
+    }
+
+    /// Makes the next call of the volume's commit.
+    pub fn step_volume(&mut self) -> Option<()> {
+        let attached = self.host.volume.as_mut()?;
+        let commit = attached.commit.as_mut()?;
+        match (commit.step(self.world, self.bucket), commit.record) {
+            (None, _) => {}
+            (Some(true), entry) => {
+                self.bucket.discard_dropped(self.world, &attached.last, &entry);
+                self.ledger.acknowledge(Name::Volume, entry.deeds);
+                (attached.last, attached.commit) = (entry, None);
+                self.begin_volume_commit()?;
+                if let Task::AwaitingVolume(writes, entry, then) = self.host.task {
+                    self.host.task = self.once_durable(writes, entry, then);
+                }
+            }
+            (Some(false), _) => self.lose_volume(),
+        }
+        Some(())
+    }
+
+    /// The guest dies of it, and a sleep that was waiting for the volume is not committed.
+    fn lose_volume(&mut self) {
+        let tail = self.bucket.last(self.name);
+        let is_rightful = tail.and_then(|tail| tail.machine()?.owner) == Some(self.id);
+        self.ledger.refused_the_owners_volume |= is_rightful;
+        (self.host.volume, self.host.is_open) = (None, false);
+        match self.host.task {
+            Task::AwaitingVolume(_, entry, then @ AfterWrite::WentBack) => {
+                self.host.task = Task::Writing(Write::append(entry), then);
+            }
+            Task::AwaitingVolume(..) => self.host.task = Task::Idle,
+            _ => {}
+        }
+    }
+}

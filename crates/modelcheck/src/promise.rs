@@ -1,0 +1,219 @@
+//! What must hold in every state, and what must be seen in some so that this means anything.
+
+use stateright::Property;
+
+use crate::record::{Deeds, Machine, Name, Record, Share, State};
+use crate::{Fleet, Safeguard, World};
+
+const MACHINES: [Name; 3] = [Name::A, Name::B, Name::C];
+
+/// What clients have been told, and what has been seen to go wrong.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Ledger {
+    acknowledged: [Deeds; 4],
+    /// The latest share that an owner has handed out for a fork.
+    pub offered: Option<Share>,
+    pub resumed_with_other_disks: bool,
+    pub refused_a_birth_that_landed: bool,
+    pub refused_the_owners_volume: bool,
+}
+
+impl Ledger {
+    pub fn acknowledge(&mut self, log: Name, deeds: Deeds) {
+        self.acknowledged[log as usize] |= deeds;
+    }
+}
+
+/// Something that must hold in every state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// At most one host would release an answer for a name. This needs good clocks.
+    OneAnsweringOwner,
+    /// That host has the latest epoch and every acknowledged volume write. This needs them too.
+    NoStaleAnswer,
+    /// The end of each log is built on every acknowledged birth, commit and volume write.
+    NothingAcknowledgedIsLost,
+    /// Every pack that a living machine or volume refers to is there, and nobody means to delete it.
+    NoNeededPackIsDeleted,
+    /// A living machine with a volume is the holder in that volume's record.
+    OneMachinePerVolume,
+    /// The bucket never refuses a volume write from the host that owns the machine.
+    OwnerKeepsItsVolume,
+    /// Memory is resumed only with the root disk and the volume that it was saved with.
+    MemoryOnlyWithItsDisks,
+    /// A creator that is told that it lost the name has not created the machine.
+    RefusedCreateHadNoEffect,
+}
+
+impl Promise {
+    pub(crate) const ON_ANSWERS: [Self; 2] = [Self::OneAnsweringOwner, Self::NoStaleAnswer];
+    pub(crate) const ON_STORED_DATA: [Self; 6] = [
+        Self::NothingAcknowledgedIsLost,
+        Self::NoNeededPackIsDeleted,
+        Self::OneMachinePerVolume,
+        Self::OwnerKeepsItsVolume,
+        Self::MemoryOnlyWithItsDisks,
+        Self::RefusedCreateHadNoEffect,
+    ];
+
+    pub(crate) fn property(self) -> Property<World> {
+        match self {
+            Self::OneAnsweringOwner => Property::always("one answering owner", one_answering_owner),
+            Self::NoStaleAnswer => Property::always("no stale answer", no_stale_answer),
+            Self::NothingAcknowledgedIsLost => {
+                Property::always("nothing acknowledged is lost", |_, fleet: &Fleet| {
+                    MACHINES.into_iter().chain([Name::Volume]).all(|log| {
+                        let kept = fleet.bucket.last(log).map_or(0, |last| last.deeds);
+                        fleet.ledger.acknowledged[log as usize] & !kept == 0
+                    })
+                })
+            }
+            Self::NoNeededPackIsDeleted => {
+                Property::always("no needed pack is deleted", no_needed_pack_is_deleted)
+            }
+            Self::OneMachinePerVolume => {
+                Property::always("one machine per volume", |_, fleet: &Fleet| {
+                    let volume = fleet.bucket.last(Name::Volume).and_then(|last| last.volume());
+                    let holder = volume.and_then(|volume| volume.holder);
+                    living(fleet)
+                        .all(|machine| !machine.has_volume || holder == Some(machine.birth))
+                })
+            }
+            Self::OwnerKeepsItsVolume => {
+                Property::always("an owner keeps its volume", |_, fleet: &Fleet| {
+                    !fleet.ledger.refused_the_owners_volume
+                })
+            }
+            Self::MemoryOnlyWithItsDisks => {
+                Property::always("memory only with its disks", |_, fleet: &Fleet| {
+                    !fleet.ledger.resumed_with_other_disks
+                })
+            }
+            Self::RefusedCreateHadNoEffect => {
+                Property::always("a refused create had no effect", |_, fleet: &Fleet| {
+                    !fleet.ledger.refused_a_birth_that_landed
+                })
+            }
+        }
+    }
+}
+
+/// The record and the volume of each host that would release an answer now.
+fn answering(world: &World, fleet: &Fleet) -> impl Iterator<Item = (Record, Option<Deeds>)> {
+    let checks = world.upholds(Safeguard::LeaseCheck);
+    (fleet.hosts.iter().zip(&fleet.leases))
+        .filter(move |(host, lease)| host.is_open && (lease.is_live() || !checks))
+        .filter_map(|(host, _)| Some((host.owned?, host.volume.map(|volume| volume.contents))))
+}
+
+fn living(fleet: &Fleet) -> impl Iterator<Item = Machine> {
+    MACHINES.into_iter().filter_map(|log| fleet.bucket.last(log)?.machine())
+}
+
+fn one_answering_owner(world: &World, fleet: &Fleet) -> bool {
+    let owners = |log| answering(world, fleet).filter(|(record, _)| record.key.log == log).count();
+    MACHINES.into_iter().all(|log| owners(log) <= 1)
+}
+
+fn no_stale_answer(world: &World, fleet: &Fleet) -> bool {
+    let written = fleet.ledger.acknowledged[Name::Volume as usize];
+    answering(world, fleet).all(|(record, volume)| {
+        let is_current = |last: Record| last.epoch == record.epoch && last.has_writer();
+        fleet.bucket.last(record.key.log).is_some_and(is_current)
+            && volume.is_none_or(|contents| written & !contents == 0)
+    })
+}
+
+fn no_needed_pack_is_deleted(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
+    let tails = MACHINES.into_iter().chain([Name::Volume]).filter_map(|log| bucket.last(log));
+    tails.flat_map(|tail| tail.packs()).all(|pack| {
+        bucket.get(pack).is_some_and(|entry| !entry.seals) && !bucket.bin.contains(&pack)
+    })
+}
+
+/// Something that a world is there to bring about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sight {
+    /// A host answers for a machine while another still believes that it owns it.
+    Rescue,
+    /// Two hosts answer for one machine, as they can with wrong clocks.
+    TwoOwners,
+    /// A host answers from memory that another host saved.
+    ResumeElsewhere,
+    /// A claim has landed at a position that had been collected.
+    DoomedClaim,
+    /// A write that timed out is still on its way when its position has been used and collected.
+    LateWrite,
+    /// A grave stands where a birth was to go.
+    ForestalledBirth,
+    /// A name is in its second life.
+    ReusedName,
+    /// A machine has written to a volume that another had written to.
+    MovedVolume,
+    /// A machine lives on the packs of one that has been deleted.
+    OrphanedFork,
+    /// A pack that was shared for a fork has been deleted.
+    CollectedShare,
+}
+
+impl Sight {
+    pub(crate) fn property(self) -> Property<World> {
+        type Condition = fn(&World, &Fleet) -> bool;
+        let (name, condition): (_, Condition) = match self {
+            Self::Rescue => ("a rescue", |world, fleet| {
+                let believers = || fleet.hosts.iter().filter_map(|host| host.owned);
+                answering(world, fleet).any(|(new, _)| {
+                    believers().any(|old| old.key.log == new.key.log && old.epoch < new.epoch)
+                })
+            }),
+            Self::TwoOwners => ("two owners", |world, fleet| !one_answering_owner(world, fleet)),
+            Self::ResumeElsewhere => ("a resume elsewhere", |world, fleet| {
+                answering(world, fleet).any(|(record, volume)| {
+                    let resume = record.machine().and_then(|machine| machine.saved.resume);
+                    record.seals && resume.is_some_and(|r| r.saved_with.1 == volume.unwrap_or(0))
+                })
+            }),
+            Self::DoomedClaim => ("a doomed claim", |_, Fleet { bucket, .. }| {
+                bucket.entries.iter().any(|entry| entry.seals && bucket.bin.contains(&entry.key))
+            }),
+            Self::LateWrite => ("a late write", |_, Fleet { bucket, .. }| {
+                let is_collected = |key| bucket.bin.contains(&key) && bucket.get(key).is_none();
+                bucket.late.iter().any(|late| !late.seals && is_collected(late.key))
+            }),
+            Self::ForestalledBirth => ("a forestalled birth", |_, Fleet { bucket, .. }| {
+                let is_bare =
+                    |e: &Record| e.key.log != Name::Volume && e.state == State::Grave(None);
+                bucket.entries.iter().any(is_bare)
+            }),
+            Self::ReusedName => ("a reused name", |_, fleet| {
+                let mut graves = fleet
+                    .bucket
+                    .entries
+                    .iter()
+                    .filter(|entry| matches!(entry.state, State::Grave(Some(_))));
+                graves.any(|grave| {
+                    living(fleet).any(|machine| machine.birth.key.log == grave.key.log)
+                })
+            }),
+            Self::MovedVolume => ("a volume that moved", |_, Fleet { bucket, .. }| {
+                let volumes = || bucket.entries.iter().filter_map(Record::volume);
+                volumes().any(|old| {
+                    let wrote_more = |new: crate::record::Volume| new.writes > old.writes;
+                    old.writes > 0
+                        && volumes().any(|new| new.holder != old.holder && wrote_more(new))
+                })
+            }),
+            Self::OrphanedFork => ("a fork that outlives its parent", |_, fleet| {
+                let is_gone = |log| fleet.bucket.last(log).is_some_and(|l| l.machine().is_none());
+                living(fleet)
+                    .flat_map(|machine| machine.saved.packs())
+                    .any(|pack| is_gone(pack.log))
+            }),
+            Self::CollectedShare => ("a collected share", |_, Fleet { bucket, ledger, .. }| {
+                let mut packs = ledger.offered.into_iter().flat_map(|share| share.snapshot.packs());
+                packs.any(|pack| bucket.get(pack).is_none())
+            }),
+        };
+        Property::sometimes(name, condition)
+    }
+}

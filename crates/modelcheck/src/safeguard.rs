@@ -1,0 +1,70 @@
+//! The rules that the protocol rests on. The tests take each out in turn.
+
+/// One rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// An entry is written with `If-None-Match`.
+    ConditionalWrite,
+    /// An entry that changes the writer is never deleted.
+    SealsStay,
+    /// A taker lists the log after its claim, to see that the claim is the end.
+    TakerConfirms,
+    /// So does whoever reads a seal as the tail.
+    ReaderListsAgain,
+    /// A refused write is read back, since an earlier copy of it may be what is in the way.
+    ReadBack,
+    /// What is read back counts as one's own only if it has one's nonce.
+    Nonce,
+
+    /// No answer leaves without a live lease.
+    LeaseCheck,
+    /// A machine is taken only from an owner whose lease has ended.
+    AwaitLeaseEnd,
+    /// A revoked lease is watched for a whole term before it is ended.
+    WaitOutRevocation,
+    /// The holder counts its term from before the renewal was sent.
+    CountFromSend,
+    /// A renewal is written with `If-Match`.
+    ConditionalRenewal,
+    /// So is the ending of another's lease.
+    ConditionalEnding,
+    /// A host stops answering before it gives its lease up.
+    StopBeforeResigning,
+    /// An owner stops answering before it sends a release, a delete or a restore.
+    StopBeforeSending,
+
+    /// A volume write is acknowledged only after its commit.
+    DurableAck,
+    /// A taker seals the volume's log, and does not merely read it.
+    FenceTheVolume,
+    /// It may not if the volume has seen a higher epoch.
+    VolumeEpochRule,
+    /// Nor if the volume is reserved for another machine.
+    VolumeHolderRule,
+    /// A reservation is cleared only once the birth that it was for is impossible.
+    ForestallFirst,
+
+    /// Memory is committed only once the volume writes that it has seen are durable.
+    VolumeBeforeMemory,
+    /// It is resumed only if the volume's count of writes is the one that it was saved with.
+    CompareVolumeWrites,
+    /// A flush that changes the root disk withdraws it.
+    FlushWithdrawsMemory,
+
+    /// A pack is deleted only after the commit that drops it has landed.
+    CommitThenDelete,
+    /// A fork never deletes an ancestor's pack.
+    DeleteOnlyOwnPacks,
+    /// A fork writes its pin, and then checks that the share is open.
+    PinThenCheck,
+    /// A parent closes the share, and then lists the pins.
+    CloseThenList,
+    /// The pin of a fork that may yet be born holds.
+    UnbornForksCount,
+    /// A fork removes its pin only when it refers to no pack of an ancestor.
+    UnpinLast,
+    /// A deleted machine's pinned shares are kept.
+    GraveKeepsShares,
+    /// And so is its own pin, while one of those needs an ancestor's pack.
+    GraveKeepsItsPin,
+}
