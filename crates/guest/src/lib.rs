@@ -3,6 +3,7 @@
 //! Nothing above [`Driver`] and [`Guest`] knows what kind of guest it has. [`ProbeDriver`] runs the
 //! `probe` image, each guest a process.
 
+mod crew;
 mod driver;
 mod pages;
 mod probe;
@@ -10,3 +11,9 @@ mod working_set;
 
 pub use driver::{Disk, DiskError, Driver, Guest, GuestError, Io, Launch, Stream};
 pub use probe::ProbeDriver;
+
+/// A setting that is being measured, from `ROOST_TUNE_<NAME>`.
+fn knob(name: &str, default: usize) -> usize {
+    let set = std::env::var(format!("ROOST_TUNE_{name}")).ok();
+    set.and_then(|text| text.parse().ok()).unwrap_or(default)
+}

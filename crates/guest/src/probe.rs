@@ -1,8 +1,8 @@
 //! The driver for the `probe` image: each guest is a process, paged through a userfaultfd.
 //!
-//! A start has two halves that overlap. The [`nursery`] makes a blank process, which knows nothing
-//! of any machine; meanwhile the [`pager`] reads the working set. Then one task, the
-//! [`supervisor`], looks after the guest until it is gone.
+//! The [`nursery`] makes blank processes, which know nothing of any machine, and [`spares`] keeps a
+//! few ready. A start takes one, and the [`pager`] installs the working set in it. Then one task,
+//! the [`supervisor`], looks after the guest until it is gone.
 
 mod buffers;
 mod channel;
@@ -11,6 +11,7 @@ mod kernel;
 mod nursery;
 mod pager;
 mod process;
+mod spares;
 mod supervisor;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use self::buffers::Buffers;
 use self::conversation::Disks;
 use self::nursery::{Blank, Nursery};
 use self::pager::Pager;
+use self::spares::Spares;
 use crate::working_set::History;
 use crate::{DiskError, Driver, Guest, GuestError, Launch};
 
@@ -34,6 +36,7 @@ use crate::{DiskError, Driver, Guest, GuestError, Launch};
 /// [`roost_probe::main_if_guest`].
 pub struct ProbeDriver {
     nursery: Arc<Nursery>,
+    spares: Option<Spares>,
     buffers: Arc<Buffers>,
 }
 
@@ -51,7 +54,21 @@ impl ProbeDriver {
                  /proc, and kernel.yama.ptrace_scope of 0 or 1"
             ))
         })?;
-        Ok(Self { nursery, buffers: Arc::default() })
+        Ok(Self { nursery, spares: None, buffers: Arc::default() })
+    }
+
+    /// Keeps this many guests started ahead of need. Each still runs one machine, once.
+    #[must_use]
+    pub fn with_spares(self, count: usize) -> Self {
+        Self { spares: Some(Spares::keep(count, self.nursery.clone())), ..self }
+    }
+
+    async fn blank(&self) -> Result<Blank, GuestError> {
+        if let Some(blank) = self.spares.as_ref().and_then(Spares::take) {
+            return Ok(blank);
+        }
+        metrics::counter!("roost_guest_forks_awaited_total").increment(1);
+        self.nursery.hatch().await
     }
 }
 
@@ -75,15 +92,12 @@ impl Driver for ProbeDriver {
         let assignment = Assignment { name: name.clone(), boot: state.is_none(), sizes };
         let history = state.map(|state| state.history).unwrap_or_default();
 
-        // In this order: the zygote forks while this thread reads and checks pages.
-        let (blank, preload) = tokio::try_join!(
-            biased;
-            self.nursery.hatch(),
-            pager::preload(memory, &history, self.buffers.clone()),
-        )?;
-        let Blank { process, memory, channel, inbox, connection } = blank;
-        let pager = Pager::start(memory, preload).await?;
+        // The guest is taken last, since a cold wake must not hold one while it waits for the bucket.
+        let preload = pager::preload(memory, &history).await?;
+        let Blank { process, memory, channel, inbox, connection } = self.blank().await?;
+        // It touches no saved memory before its first request, so it can get ready meanwhile.
         channel.send(&ToGuest::Launch(assignment), None).await.map_err(unavailable)?;
+        let pager = Pager::start(memory, preload, self.buffers.clone()).await?;
 
         let disks = Disks { disk, volume };
         let parts = supervisor::Parts { name, process, channel, inbox, pager, disks };

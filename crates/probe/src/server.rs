@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
+use roost_model::PAGE_BYTES;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::io::Errno;
 
 use crate::call;
+use crate::channel::{Assignment, Sizes};
 use crate::connection::{Connection, Wait};
 use crate::link::{Link, Mark};
 use crate::machine::Machine;
@@ -44,10 +46,13 @@ struct Server<'a> {
 }
 
 /// Runs one machine, until the host has gone.
-pub fn run(mut link: Link, memory: &mut [u8], first: OwnedFd) -> io::Result<Infallible> {
+pub fn run(link: Link, memory: &mut [u8], first: OwnedFd) -> io::Result<Infallible> {
     let epoll = epoll::create(CreateFlags::empty())?;
     epoll::add(&epoll, &link, EventData::new_u64(HOST), EventFlags::IN)?;
+    let mut link = rehearse(link)?;
     let assignment = link.assignment()?;
+    // The name is only for `ps`.
+    let _ = rustix::thread::set_name(c"roost-probe");
     let machine = Machine::new(link, memory, assignment)?;
     let mut server = Server {
         machine,
@@ -79,6 +84,22 @@ pub fn run(mut link: Link, memory: &mut [u8], first: OwnedFd) -> io::Result<Infa
             }
         }
     }
+}
+
+/// Serves one request on memory of its own. A fork has to fault in each page of its code and heap,
+/// and a guest that was started ahead of need can do that before anyone is waiting.
+fn rehearse(link: Link) -> io::Result<Link> {
+    const REQUEST: &[u8] = b"POST /work HTTP/1.1\r\ncontent-length: 89\r\n\r\n\
+        {\"read\":[{\"space\":\"memory\",\"page\":16}],\"write\":[{\"space\":\"memory\",\"page\":16,\"seed\":1}]}";
+    const PAGES: usize = 17;
+    let sizes = Sizes { memory_pages: PAGES as u64, disk_pages: 0, volume_pages: 0 };
+    let name = "spare".parse().map_err(io::Error::other)?;
+    let mut memory = vec![0; PAGES * PAGE_BYTES];
+    let mut machine = Machine::new(link, &mut memory, Assignment { name, boot: false, sizes })?;
+    let (mut client, stream) = UnixStream::pair()?;
+    client.write_all(REQUEST)?;
+    Connection::new(stream, call::max_body_bytes(sizes)).advance(&mut machine)?;
+    Ok(machine.link)
 }
 
 impl Server<'_> {

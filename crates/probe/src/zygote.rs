@@ -73,7 +73,7 @@ fn be_guest(host: Option<Pid>, socket: OwnedFd) -> ! {
     // SAFETY: standard input, the zygote's socket, is never used again, and a guest must not be
     // able to take another's channel from it. Standard output is /dev/null.
     unsafe { libc::dup2(libc::STDOUT_FILENO, libc::STDIN_FILENO) };
-    let _ = rustix::thread::set_name(c"roost-probe");
+    let _ = rustix::thread::set_name(c"roost-spare");
     match announce(&socket) {
         // Serving ends only when the host has gone, and then there is nobody to tell.
         Ok((mut memory, first)) => drop(server::run(Link::new(socket), memory.bytes(), first)),

@@ -15,10 +15,12 @@ use roost_model::PAGE_BYTES;
 use super::buffers::{BATCH_PAGES, Buffer, Buffers};
 use super::kernel::{Fault, GuestMemory};
 use super::{Failure, unavailable};
-use crate::GuestError;
+use crate::{GuestError, crew};
 use crate::pages::PageSet;
 use crate::working_set::{History, Placement, WorkingSet};
 
+/// Pages read, checked and installed in one go: they stay in the core's cache throughout.
+const PIECE_PAGES: usize = 32;
 /// Pages brought in around a fault that follows no pattern. They cost a fraction of the fault.
 const AROUND_PAGES: u64 = 8;
 /// Scanning this many empty page-table entries costs about as much as another system call.
@@ -30,40 +32,80 @@ static AHEAD: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_a
 static FAULTS: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_faults_total"));
 static SAVED: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_saved_total"));
 
-/// All of a wake's paging that can be done before there is a process.
+/// What a guest is to be given before it runs.
 pub struct Preload {
     space: Space,
     working_set: WorkingSet,
-    buffers: Arc<Buffers>,
-    plan: Vec<(u64, Placement)>,
-    first_batch: Option<Buffer>,
 }
 
-/// Fetches the working set, and reads its first batch.
-pub async fn preload(
-    space: Space,
-    history: &History,
-    buffers: Arc<Buffers>,
-) -> Result<Preload, GuestError> {
+/// Brings the working set into the cache. This needs no process yet.
+pub async fn preload(space: Space, history: &History) -> Result<Preload, GuestError> {
     let fetched = forgive(space.prefetch().await)?;
     let runs = if fetched { space.working_set() } else { Vec::new() };
-    let working_set = WorkingSet::load(&runs, history, space.pages());
-    let plan: Vec<_> = working_set.plan().collect();
-    // In a herd of wakes, each would hold a full buffer while it queues for the zygote.
-    let first_batch = match plan.chunks(BATCH_PAGES).next() {
-        Some(batch) if !buffers.are_scarce() => read_batch(&space, batch, &buffers).await?,
-        _ => None,
-    };
-    Ok(Preload { space, working_set, buffers, plan, first_batch })
+    Ok(Preload { working_set: WorkingSet::load(&runs, history, space.pages()), space })
 }
 
-async fn read_batch(
-    space: &Space,
-    batch: &[(u64, Placement)],
-    buffers: &Arc<Buffers>,
-) -> Result<Option<Buffer>, GuestError> {
-    let (runs, mut buffer) = (runs_of(batch.iter().map(|(page, _)| *page)), buffers.lend());
-    Ok(forgive(space.read(&runs, buffer.pages(batch.len())).await)?.then_some(buffer))
+/// Installs a working set, on several threads.
+struct Installer {
+    memory: Arc<GuestMemory>,
+    space: Space,
+    buffers: Arc<Buffers>,
+    plan: Vec<(u64, Placement)>,
+}
+
+impl Installer {
+    /// Returns the pages that it has installed.
+    async fn run(self) -> Result<PageSet, GuestError> {
+        let (this, size) = (Arc::new(self), crate::knob("PIECE", PIECE_PAGES));
+        let shared = this.clone();
+        let outcomes = crew::share(this.plan.len().div_ceil(size), move |index| {
+            let piece = shared.plan.chunks(size).nth(index).unwrap_or_default();
+            shared.install_cached(piece).map(|is_done| (!is_done).then(|| piece.to_vec()))
+        });
+        let mut missed = Vec::new();
+        for outcome in outcomes.await {
+            missed.extend(outcome.map_err(unavailable)?.into_iter().flatten());
+        }
+        missed.sort_unstable_by_key(|(page, _)| *page);
+
+        // The cache is damaged, or too small to have kept what was fetched.
+        let mut given: PageSet = pages_of(&this.plan).collect();
+        for batch in missed.chunks(BATCH_PAGES) {
+            let mut buffer = this.buffers.lend();
+            let data = buffer.pages(batch.len());
+            if forgive(this.space.read(&runs_of(pages_of(batch)), data).await)? {
+                this.supply(batch, data).map_err(unavailable)?;
+            } else {
+                given.subtract(&pages_of(batch).collect());
+            }
+        }
+        AHEAD.increment(this.plan.len() as u64);
+        Ok(given)
+    }
+
+    /// Does nothing unless all of `piece` is in the cache, and says whether it was.
+    fn install_cached(&self, piece: &[(u64, Placement)]) -> io::Result<bool> {
+        let mut buffer = self.buffers.lend();
+        let data = buffer.pages(piece.len());
+        if !self.space.read_cached(&runs_of(pages_of(piece)), data) {
+            return Ok(false);
+        }
+        self.supply(piece, data).map(|()| true)
+    }
+
+    fn supply(&self, piece: &[(u64, Placement)], mut data: &[u8]) -> io::Result<()> {
+        for run in piece.chunk_by(|a, b| a.0 + 1 == b.0 && a.1 == b.1) {
+            let (first, placement) = run[0];
+            let (pages, rest) = data.split_at(run.len() * PAGE_BYTES);
+            self.memory.supply(placement, first, pages)?;
+            data = rest;
+        }
+        Ok(())
+    }
+}
+
+fn pages_of(plan: &[(u64, Placement)]) -> impl Iterator<Item = u64> {
+    plan.iter().map(|(page, _)| *page)
 }
 
 /// Whether a read ahead succeeded. A lost page is no reason to refuse a guest that may never want it.
@@ -127,7 +169,7 @@ pub struct Saved {
 
 /// Pages one guest's memory.
 pub struct Pager {
-    memory: GuestMemory,
+    memory: Arc<GuestMemory>,
     space: Space,
     working_set: WorkingSet,
     buffers: Arc<Buffers>,
@@ -137,29 +179,19 @@ pub struct Pager {
 
 impl Pager {
     /// Installs the working set in a blank guest.
-    pub async fn start(memory: GuestMemory, preload: Preload) -> Result<Self, GuestError> {
-        let Preload { space, working_set, buffers, plan, mut first_batch } = preload;
-        let mut given = PageSet::default();
-        for (index, batch) in plan.chunks(BATCH_PAGES).enumerate() {
-            if index > 0 {
-                tokio::task::yield_now().await;
-            }
-            let read = match first_batch.take() {
-                None => read_batch(&space, batch, &buffers).await?,
-                read => read,
-            };
-            let Some(mut buffer) = read else { continue };
-            let mut data = &*buffer.pages(batch.len());
-            for run in batch.chunk_by(|a, b| a.0 + 1 == b.0 && a.1 == b.1) {
-                let (first, placement) = run[0];
-                let (pages, rest) = data.split_at(run.len() * PAGE_BYTES);
-                data = rest;
-                memory.supply(placement, first, pages).map_err(unavailable)?;
-                given.insert(first..first + run.len() as u64);
-            }
-        }
-        AHEAD.increment(plan.len() as u64);
-        let ledger = Mutex::new(Ledger { given, ..Ledger::default() });
+    pub async fn start(
+        memory: GuestMemory,
+        Preload { space, working_set }: Preload,
+        buffers: Arc<Buffers>,
+    ) -> Result<Self, GuestError> {
+        let (memory, plan) = (Arc::new(memory), working_set.plan().collect());
+        let installer = Installer {
+            memory: memory.clone(),
+            space: space.clone(),
+            buffers: buffers.clone(),
+            plan,
+        };
+        let ledger = Mutex::new(Ledger { given: installer.run().await?, ..Ledger::default() });
         Ok(Self { memory, space, working_set, buffers, ledger })
     }
 
