@@ -12,8 +12,8 @@ mod working_set;
 pub use driver::{Disk, DiskError, Driver, Guest, GuestError, Io, Launch, Stream};
 pub use probe::ProbeDriver;
 
-/// A setting that is being measured, from `ROOST_TUNE_<NAME>`.
+/// A setting that is being measured, from `TUNE_<NAME>`.
 fn knob(name: &str, default: usize) -> usize {
-    let set = std::env::var(format!("ROOST_TUNE_{name}")).ok();
+    let set = std::env::var(format!("TUNE_{name}")).ok();
     set.and_then(|text| text.parse().ok()).unwrap_or(default)
 }

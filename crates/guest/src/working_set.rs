@@ -23,6 +23,8 @@ const QUIET_ONE_IN: usize = 8;
 const DRIFT_ONE_IN: usize = 16;
 /// For how many wakes neighbours are staged after the set was last seen to drift.
 const DRIFT_MEMORY_WAKES: u8 = 4;
+/// A new set is taken to drift for this many wakes: to find that out by faults costs far more.
+const DRIFT_PRESUMED_WAKES: u8 = 2;
 
 /// What is known of a page in the working set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,8 +118,11 @@ impl WorkingSet {
         };
         let drifted = fresh.iter().filter(beside).count();
         let drifting = drifted > 0 && drifted * DRIFT_ONE_IN >= 2 * believed.runs().len();
-        let drift_wakes =
-            if drifting { DRIFT_MEMORY_WAKES } else { self.drift_wakes.saturating_sub(1) };
+        let drift_wakes = match (drifting, self.pages.is_empty()) {
+            (true, _) => DRIFT_MEMORY_WAKES,
+            (false, true) => DRIFT_PRESUMED_WAKES,
+            (false, false) => self.drift_wakes.saturating_sub(1),
+        };
 
         // Long runs are the first to be left out: reading ahead brings them in at little cost.
         fresh.sort_by_key(|run| run.end - run.start);

@@ -89,7 +89,7 @@ pub fn run(link: Link, memory: &mut [u8], first: OwnedFd) -> io::Result<Infallib
 /// Serves one request on memory of its own. A fork has to fault in each page of its code and heap,
 /// and a guest that was started ahead of need can do that before anyone is waiting.
 fn rehearse(link: Link) -> io::Result<Link> {
-    const REQUEST: &[u8] = b"POST /work HTTP/1.1\r\ncontent-length: 89\r\n\r\n\
+    const REQUEST: &[u8] = b"POST /work HTTP/1.1\r\ncontent-length: 87\r\n\r\n\
         {\"read\":[{\"space\":\"memory\",\"page\":16}],\"write\":[{\"space\":\"memory\",\"page\":16,\"seed\":1}]}";
     const PAGES: usize = 17;
     let sizes = Sizes { memory_pages: PAGES as u64, disk_pages: 0, volume_pages: 0 };

@@ -15,9 +15,9 @@ use roost_model::PAGE_BYTES;
 use super::buffers::{BATCH_PAGES, Buffer, Buffers};
 use super::kernel::{Fault, GuestMemory};
 use super::{Failure, unavailable};
-use crate::{GuestError, crew};
 use crate::pages::PageSet;
 use crate::working_set::{History, Placement, WorkingSet};
+use crate::{GuestError, crew};
 
 /// Pages read, checked and installed in one go: they stay in the core's cache throughout.
 const PIECE_PAGES: usize = 32;

@@ -64,7 +64,7 @@ fn a_drifting_set_is_followed_without_faults_or_growth() {
             firsts[run] = if chance.random() { firsts[run] + 1 } else { firsts[run] - 1 };
         }
         let wake = wake(&mut set, &runs_of_eight(&firsts));
-        assert!(round < 2 || (wake.missed == 0 && wake.brought < 384), "{round}: {wake:?}");
+        assert!(round < 1 || (wake.missed == 0 && wake.brought < 384), "{round}: {wake:?}");
     }
 }
 
