@@ -54,6 +54,9 @@ pub struct Args {
     /// How many threads serve requests [default: 2, or 1 on a single core]
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     pub(crate) threads: Option<NonZero<u8>>,
+    /// How many blank `probe` guests to keep started, so that a wake need not wait for one
+    #[arg(long, env = "ROOST_SPARE_GUESTS", value_name = "N", default_value_t = 4)]
+    pub(crate) spare_guests: u8,
 }
 
 impl Args {

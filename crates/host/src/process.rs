@@ -15,6 +15,7 @@ use roost_node::{Config, Node, Parts};
 use roost_store::{Bucket, ConditionsError, S3Backend};
 use roost_wire::{Body, Handler, PeerPort, Wire};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -27,6 +28,8 @@ use crate::{api, listener, meters};
 
 /// Handing work to another thread costs more than most requests do, so more would be slower.
 const DEFAULT_THREADS: usize = 2;
+/// Commits are put together and uploaded on threads of their own.
+const COMMIT_THREADS: usize = 1;
 const MAX_CLIENT_CONNECTIONS: u64 = 32_768;
 /// How long a bucket that is only just starting is waited for.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(15);
@@ -53,17 +56,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .thread_name("roost-host")
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(serve(args, secrets));
+    // A host that is held to one thread is one of many on its computer, and takes no more.
+    let count = std::env::var("TUNE_ASIDE").map_or(COMMIT_THREADS, |it| it.parse().unwrap_or(0));
+    let commits = (threads > 1 && count > 0).then(|| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(count).max_blocking_threads(cores.clamp(2, 8));
+        builder.thread_name("roost-commit").enable_all().build()
+    });
+    let commits = commits.transpose()?;
+    let aside = commits.as_ref().unwrap_or(&runtime).handle().clone();
+    let outcome = runtime.block_on(serve(args, secrets, aside));
     runtime.shutdown_background();
+    commits.into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
     outcome
 }
 
-async fn serve(args: Args, secrets: Secrets) -> anyhow::Result<()> {
+async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()> {
     let mut signals = Signals::catch()?;
     // The other half is for peers, guests and the bucket.
     let max_connections = MAX_CLIENT_CONNECTIONS.min(raise_descriptor_limit() / 2) as usize;
     let metrics = meters::install()?;
-    let env = Env::new(SystemRuntime::current());
+    let env = Env::new(SystemRuntime::current().with_aside(aside));
     let clients = roost_wire::socket::listen(args.listen)
         .with_context(|| format!("cannot listen on {} (--listen)", args.listen))?;
     let port = PeerPort::bind(env.clone(), &secrets.keys, args.peer_listen, args.peer_advertise)
@@ -115,7 +128,8 @@ async fn assemble(args: &Args, env: &Env, network: Arc<Wire>) -> anyhow::Result<
     let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)
         .with_context(|| format!("cannot keep a cache in {}", args.cache.display()))?;
     let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
-    let driver = Arc::new(roost_guest::ProbeDriver::new().await?);
+    let driver =
+        Arc::new(roost_guest::ProbeDriver::new().await?.with_spares(args.spare_guests.into()));
     Ok(Parts { env: env.clone(), bucket, network, chunks, driver })
 }
 

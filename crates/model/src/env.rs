@@ -74,6 +74,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     /// Runs a task in the background.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs a task that computes a good deal, if possible where it holds up no request.
+    fn spawn_aside(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// Runs work that blocks or computes for long, away from the tasks.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     /// A random number, unpredictable outside the simulator.
@@ -154,20 +158,35 @@ impl Env {
 
     /// Runs `task` until it is done or this scope is cancelled.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.within_scope(task));
+    }
+
+    fn within_scope(
+        &self,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> BoxFuture<'static, ()> {
         let cancelled = self.scope.clone().cancelled_owned();
-        self.runtime.spawn(Box::pin(async move {
+        Box::pin(async move {
             tokio::select! {
                 biased;
                 () = cancelled => {}
                 () = task => {}
             }
-        }));
+        })
     }
 
     /// Like [`Env::spawn`], but the task also ends when the handle is dropped.
     pub fn spawn_owned(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
         let (task, handle) = futures::future::abortable(task);
         self.spawn(task.map(drop));
+        Task(handle)
+    }
+
+    /// Like [`Env::spawn_owned`], for a task whose steps are too long for the threads that serve
+    /// requests.
+    pub fn spawn_aside(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        let (task, handle) = futures::future::abortable(task);
+        self.runtime.spawn_aside(self.within_scope(task.map(drop)));
         Task(handle)
     }
 

@@ -6,16 +6,26 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
 
 use crate::{Instant, Runtime};
 
 /// The real world: `CLOCK_BOOTTIME`, a tokio runtime, and the system's randomness.
-pub struct SystemRuntime(tokio::runtime::Handle);
+pub struct SystemRuntime {
+    main: Handle,
+    aside: Handle,
+}
 
 impl SystemRuntime {
     /// Uses the tokio runtime that the caller is on.
     pub fn current() -> Self {
-        Self(tokio::runtime::Handle::current())
+        Self { main: Handle::current(), aside: Handle::current() }
+    }
+
+    /// Gives the tasks of [`Runtime::spawn_aside`] to another tokio runtime.
+    #[must_use]
+    pub fn with_aside(self, aside: Handle) -> Self {
+        Self { aside, ..self }
     }
 }
 
@@ -30,11 +40,15 @@ impl Runtime for SystemRuntime {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.0.spawn(task);
+        self.main.spawn(task);
+    }
+
+    fn spawn_aside(&self, task: BoxFuture<'static, ()>) {
+        self.aside.spawn(task);
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        self.0.spawn_blocking(work);
+        self.aside.spawn_blocking(work);
     }
 
     fn random(&self) -> u64 {

@@ -120,7 +120,7 @@ impl Scribe {
         let name = writer.log().name().name.clone();
         let desk = Desk { run: run.clone(), name, notice, alarm };
         desk.publish(writer.last(), true);
-        let task = run.env.spawn_owned(desk.work(writer, queue));
+        let task = run.env.spawn_aside(desk.work(writer, queue));
         Self { jobs, with_pages: Arc::new(()), without_pages: Arc::new(()), trouble, _task: task }
     }
 
