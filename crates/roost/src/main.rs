@@ -8,6 +8,9 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A fleet manager for suspendable microVMs, with no central control service.
 ///
 /// Start with `roost dev`, which runs a small fleet on this computer.
