@@ -7,6 +7,7 @@
 mod buffers;
 mod channel;
 mod conversation;
+mod frames;
 mod kernel;
 mod nursery;
 mod pager;
@@ -95,9 +96,13 @@ impl Driver for ProbeDriver {
         // The guest is taken last, since a cold wake must not hold one while it waits for the bucket.
         let preload = pager::preload(memory, &history).await?;
         let Blank { process, memory, channel, inbox, connection } = self.blank().await?;
-        // It touches no saved memory before its first request, so it can get ready meanwhile.
-        channel.send(&ToGuest::Launch(assignment), None).await.map_err(unavailable)?;
-        let pager = Pager::start(memory, preload, self.buffers.clone()).await?;
+        let pager = if crate::knob("MAP", 0) == 1 {
+            Pager::start_mapped(memory, preload, self.buffers.clone(), &channel, assignment).await?
+        } else {
+            // It touches no saved memory before its first request, so it can get ready meanwhile.
+            channel.send(&ToGuest::Launch(assignment), None).await.map_err(unavailable)?;
+            Pager::start(memory, preload, self.buffers.clone()).await?
+        };
 
         let disks = Disks { disk, volume };
         let parts = supervisor::Parts { name, process, channel, inbox, pager, disks };

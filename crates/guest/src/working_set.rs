@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::pages::PageSet;
 
 /// The most pages that are brought in ahead: 64 MiB.
-const MAX_PAGES: usize = 16_384;
+pub const MAX_PAGES: usize = 16_384;
 /// A trusted page is staged at one wake in this many.
 const AUDIT_EVERY_WAKES: u64 = 4;
 /// Neighbours are audited together, which saves system calls.

@@ -84,6 +84,15 @@ pub enum ToGuest {
     Pause,
     /// Ends a pause.
     Resume,
+    /// Instead of [`ToGuest::Launch`]. Carries a file that holds the pages of `runs`, in order.
+    LaunchMapped {
+        /// The machine.
+        assignment: Assignment,
+        /// Each a first page and a count.
+        runs: Vec<(u64, u32)>,
+        /// The pages that are sure to be used.
+        sure: Vec<(u64, u32)>,
+    },
 }
 
 /// From the guest to the host, which acts on these in order.

@@ -11,11 +11,15 @@ use crate::channel::{self, Assignment, Device, Inbox, ToGuest, ToHost};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark(u64);
 
+type Runs = Vec<(u64, u32)>;
+
 /// The channel to the host. Every call blocks, and any error means that the host has gone.
 pub struct Link {
     socket: OwnedFd,
     inbox: Inbox,
     assignment: Option<Assignment>,
+    /// A file, the runs that it holds, and those of them that are sure to be used.
+    pub frames: Option<(OwnedFd, Runs, Runs)>,
     reply: Option<Bytes>,
     arrivals: Vec<OwnedFd>,
     pause_wanted: bool,
@@ -32,6 +36,7 @@ impl Link {
             socket,
             inbox: Inbox::default(),
             assignment: None,
+            frames: None,
             reply: None,
             arrivals: Vec::new(),
             pause_wanted: false,
@@ -113,6 +118,11 @@ impl Link {
         while let Some(message) = self.inbox.take().map_err(io::Error::other)? {
             match message {
                 ToGuest::Launch(assignment) => self.assignment = Some(assignment),
+                ToGuest::LaunchMapped { assignment, runs, sure } => {
+                    let file = self.arrivals.remove(0);
+                    self.frames = Some((file, runs, sure));
+                    self.assignment = Some(assignment);
+                }
                 ToGuest::Connect => {}
                 ToGuest::Reply(data) => self.reply = Some(data),
                 ToGuest::Synced => {

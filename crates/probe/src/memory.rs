@@ -64,6 +64,39 @@ impl Memory {
         unsafe { std::slice::from_raw_parts_mut(self.image, MAPPED_BYTES) }
     }
 
+    /// Lays `file` over `runs`, and fills the page tables for the pages that are `sure` to be used.
+    pub fn map_frames(
+        &mut self,
+        file: &OwnedFd,
+        runs: &[(u64, u32)],
+        sure: &[(u64, u32)],
+    ) -> Result<(), Errno> {
+        let place = |&(first, count): &(u64, u32)| {
+            (self.image.wrapping_add(first as usize * PAGE_BYTES), count as usize * PAGE_BYTES)
+        };
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        let (access, mut offset) = (ProtFlags::READ | ProtFlags::WRITE, 0);
+        for (at, bytes) in runs.iter().map(place) {
+            // SAFETY: this is inside the image, of which nothing has been touched yet.
+            unsafe { rustix::mm::mmap(at.cast(), bytes, access, flags, file, offset)? };
+            offset += bytes as u64;
+        }
+        // A frame that is not there yet fails this, and is mapped when it is touched.
+        let range = uffdio_range { start: self.image as u64, len: MAPPED_BYTES as u64 };
+        let mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP;
+        let mut register = uffdio_register { range, mode: mode.into(), ioctls: 0 };
+        let fd = self.userfaultfd.as_raw_fd();
+        // SAFETY: the argument is the structure that this request takes.
+        if unsafe { libc::ioctl(fd, UFFDIO_REGISTER as _, &raw mut register) } != 0 {
+            return Err(last_errno());
+        }
+        for (at, bytes) in sure.iter().map(place) {
+            // SAFETY: the advice changes no contents.
+            let _ = unsafe { rustix::mm::madvise(at.cast(), bytes, Advice::LinuxPopulateRead) };
+        }
+        Ok(())
+    }
+
     fn register(&self) -> Result<(), Errno> {
         let features =
             UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_WP_ASYNC;

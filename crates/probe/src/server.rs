@@ -16,6 +16,7 @@ use crate::channel::{Assignment, Sizes};
 use crate::connection::{Connection, Wait};
 use crate::link::{Link, Mark};
 use crate::machine::Machine;
+use crate::memory::Memory;
 use crate::websocket::Echo;
 
 /// The host's key in the epoll. Connections count up from it.
@@ -46,14 +47,17 @@ struct Server<'a> {
 }
 
 /// Runs one machine, until the host has gone.
-pub fn run(link: Link, memory: &mut [u8], first: OwnedFd) -> io::Result<Infallible> {
+pub fn run(link: Link, memory: &mut Memory, first: OwnedFd) -> io::Result<Infallible> {
     let epoll = epoll::create(CreateFlags::empty())?;
     epoll::add(&epoll, &link, EventData::new_u64(HOST), EventFlags::IN)?;
     let mut link = rehearse(link)?;
     let assignment = link.assignment()?;
     // The name is only for `ps`.
     let _ = rustix::thread::set_name(c"roost-probe");
-    let machine = Machine::new(link, memory, assignment)?;
+    if let Some((file, runs, sure)) = link.frames.take() {
+        memory.map_frames(&file, &runs, &sure)?;
+    }
+    let machine = Machine::new(link, memory.bytes(), assignment)?;
     let mut server = Server {
         machine,
         epoll,

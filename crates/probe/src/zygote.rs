@@ -76,7 +76,7 @@ fn be_guest(host: Option<Pid>, socket: OwnedFd) -> ! {
     let _ = rustix::thread::set_name(c"roost-spare");
     match announce(&socket) {
         // Serving ends only when the host has gone, and then there is nobody to tell.
-        Ok((mut memory, first)) => drop(server::run(Link::new(socket), memory.bytes(), first)),
+        Ok((mut memory, first)) => drop(server::run(Link::new(socket), &mut memory, first)),
         Err(refusal) => report(&socket, refusal),
     }
     exit()

@@ -11,8 +11,11 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use roost_chunks::{PageRun, ReadError, Space};
 use roost_model::PAGE_BYTES;
+use roost_probe::channel::{Assignment, ToGuest};
 
 use super::buffers::{BATCH_PAGES, Buffer, Buffers};
+use super::channel::Channel;
+use super::frames::Frames;
 use super::kernel::{Fault, GuestMemory};
 use super::{Failure, unavailable};
 use crate::pages::PageSet;
@@ -175,6 +178,7 @@ pub struct Pager {
     buffers: Arc<Buffers>,
     /// Faults and captures take turns in one task; the lock is never contended.
     ledger: Mutex<Ledger>,
+    _frames: Option<Arc<Frames>>,
 }
 
 impl Pager {
@@ -192,7 +196,43 @@ impl Pager {
             plan,
         };
         let ledger = Mutex::new(Ledger { given: installer.run().await?, ..Ledger::default() });
-        Ok(Self { memory, space, working_set, buffers, ledger })
+        Ok(Self { memory, space, working_set, buffers, ledger, _frames: None })
+    }
+
+    /// Has a blank guest map the working set from a file, while that is being filled.
+    #[allow(unsafe_code)]
+    pub async fn start_mapped(
+        memory: GuestMemory,
+        Preload { space, working_set }: Preload,
+        buffers: Arc<Buffers>,
+        channel: &Channel,
+        assignment: Assignment,
+    ) -> Result<Self, GuestError> {
+        let plan: Arc<[_]> = working_set.plan().collect();
+        let frames = Arc::new(Frames::lend(plan.len()).map_err(unavailable)?);
+        let pairs = |runs: Vec<PageRun>| runs.iter().map(|run| (run.first, run.count)).collect();
+        let sure = plan.iter().filter(|(_, how)| *how == Placement::Mapped).map(|(page, _)| *page);
+        let (runs, sure) = (pairs(runs_of(pages_of(&plan))), pairs(runs_of(sure)));
+        let file = frames.descriptor().map_err(unavailable)?;
+        let launch = ToGuest::LaunchMapped { assignment, runs, sure };
+        channel.send(&launch, Some(file)).await.map_err(unavailable)?;
+
+        let shared = (plan.clone(), frames.clone(), space.clone());
+        let cached = crew::share(plan.len().div_ceil(PIECE_PAGES), move |index| {
+            let (plan, frames, space) = &shared;
+            let piece = plan.chunks(PIECE_PAGES).nth(index).unwrap_or_default();
+            // SAFETY: each piece is done once, and the guest has had no request yet.
+            let data = unsafe { frames.pages(index * PIECE_PAGES, piece.len()) };
+            space.read_cached(&runs_of(pages_of(piece)), data)
+        });
+        if cached.await.contains(&false) {
+            // SAFETY: every piece is over.
+            let data = unsafe { frames.pages(0, plan.len()) };
+            space.read(&runs_of(pages_of(&plan)), data).await.map_err(unavailable)?;
+        }
+        let ledger = Mutex::new(Ledger { given: pages_of(&plan).collect(), ..Ledger::default() });
+        let memory = Arc::new(memory);
+        Ok(Self { memory, space, working_set, buffers, ledger, _frames: Some(frames) })
     }
 
     /// Supplies each page that the guest finds missing, until one cannot be had.
