@@ -14,6 +14,7 @@ mod orders;
 mod owner;
 mod registry;
 mod scribe;
+mod turnstile;
 
 pub use door::{Admission, Pass, Wake};
 pub(crate) use orders::{Create, Detail, Order, Report, Tidy};

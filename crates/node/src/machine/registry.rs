@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::arrival;
 use super::door::{Admission, Door, Pass};
 use super::orders::{Detail, Order, Report};
+use super::turnstile::Turnstile;
 use crate::calls::Answer;
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
@@ -24,6 +25,7 @@ const MAX_ARRIVALS: usize = 2048;
 pub(crate) struct Machines {
     slots: u32,
     inner: Mutex<Inner>,
+    pub(super) turnstile: Turnstile,
 }
 
 #[derive(Default)]
@@ -140,7 +142,8 @@ impl Drop for Slot {
 
 impl Machines {
     pub fn new(slots: u32, on_probation: bool) -> Self {
-        Self { slots, inner: Mutex::new(Inner { on_probation, ..Inner::default() }) }
+        let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
+        Self { slots, inner, turnstile: Turnstile::default() }
     }
 
     pub fn summary(&self) -> Summary {

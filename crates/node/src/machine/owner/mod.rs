@@ -157,7 +157,7 @@ impl<'a> Owner<'a> {
             self.guest = Guest::Gone(None);
         }
         let fetches_before = resume.as_ref().map(|_| self.spaces.fetches());
-        let started = run.env.timeout(START_TIMEOUT, self.start_guest(resume.as_ref())).await;
+        let started = run.env.timeout(START_TIMEOUT, self.start_in_turn(resume.as_ref())).await;
         let guest = started.unwrap_or_else(|late| Err(Bounce::Later(self.cannot_start(late))))?;
 
         let door = Door::open(guest, self.tenure.clone(), self.spaces.clone(), fetches_before);
@@ -166,6 +166,23 @@ impl<'a> Owner<'a> {
         let (look_at, has_new_memory) = (door.opened + first_look, resume.is_none());
         self.guest = Guest::Running { door: door.clone(), look_at, has_new_memory };
         Ok(door)
+    }
+
+    /// Starts the guest when its turn comes, and passes the turn on if it must wait for the bucket.
+    async fn start_in_turn(
+        &self,
+        resume: Option<&Resume>,
+    ) -> Result<Arc<dyn roost_guest::Guest>, Bounce> {
+        let run = &self.desk.run;
+        let mut turn = Some(run.machines.turnstile.turn(&run.env).await.map_err(Bounce::Failed)?);
+        let fetches = self.spaces.fetches();
+        let mut starting = std::pin::pin!(self.start_guest(resume));
+        std::future::poll_fn(|context| {
+            let progress = starting.as_mut().poll(context);
+            turn.take_if(|_| self.spaces.fetches() != fetches);
+            progress
+        })
+        .await
     }
 
     async fn start_guest(
