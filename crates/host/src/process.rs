@@ -30,6 +30,8 @@ use crate::{api, listener, meters};
 const DEFAULT_THREADS: usize = 2;
 /// Commits are put together and uploaded on threads of their own.
 const COMMIT_THREADS: usize = 1;
+/// More would only take turns on the threads that serve requests, and hold those up.
+const MAX_STARTS_AT_ONCE: usize = 8;
 const MAX_CLIENT_CONNECTIONS: u64 = 32_768;
 /// How long a bucket that is only just starting is waited for.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(15);
@@ -43,7 +45,7 @@ const FAREWELL: Duration = Duration::from_millis(500);
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.check_advertised()?;
     let secrets = Secrets::from_environment()?;
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let cores = cores();
     let threads = args.threads.map_or(DEFAULT_THREADS.min(cores), |threads| threads.get().into());
     let mut builder = if threads == 1 {
         tokio::runtime::Builder::new_current_thread()
@@ -69,6 +71,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     runtime.shutdown_background();
     commits.into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
     outcome
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
 async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()> {
@@ -98,7 +104,9 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         tokio::spawn(listener::serve(clients, front.clone(), max_connections, stop.clone()));
     env.spawn(keep_pulse(front.clone()));
 
-    let config = Config { host: args.name, address: port.address(), slots: args.slots };
+    let starts_at_once = (2 * cores()).min(MAX_STARTS_AT_ONCE);
+    let config =
+        Config { host: args.name, address: port.address(), slots: args.slots, starts_at_once };
     let node = tokio::select! {
         node = join(config, parts) => node.with_context(|| format!("cannot use {}", args.bucket))?,
         () = signals.next() => return Ok(()),

@@ -9,6 +9,7 @@
 //! | `api`, `create`, `volumes` | what the API's calls do |
 //! | `chores` | what nobody is waiting for: rescue, balance, collection |
 
+mod allowance;
 mod api;
 mod calls;
 mod chores;

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -11,7 +12,7 @@ use roost_fence::collect::Bin;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_guest::Driver;
-use roost_model::{Env, HostName, Instant, LogName, Name, Network, Service};
+use roost_model::{Code, Env, HostName, Instant, LogName, Name, Network, Result, Row, Service};
 use roost_store::Bucket;
 
 use crate::api::Hints;
@@ -19,6 +20,9 @@ use crate::machine::{Admission, Pass};
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
 use crate::{calls, chores};
+
+/// How long a new row usually takes to get to every host.
+const NEWS_TAKES: Duration = Duration::from_millis(250);
 
 /// What a host is told about itself.
 #[derive(Clone, Debug)]
@@ -29,6 +33,8 @@ pub struct Config {
     pub address: SocketAddr,
     /// How many machines it may own.
     pub slots: u32,
+    /// How many guests may be starting at once, apart from those that wait for the bucket.
+    pub starts_at_once: usize,
 }
 
 /// The world that a host acts on.
@@ -126,9 +132,26 @@ impl Node {
     }
 
     /// Whether the replica says that `name` answers without a token. Its owner checks again.
-    pub fn is_public(&self, name: &Name) -> bool {
-        let row = self.host.gossip.get(&LogName::machine(name));
-        row.as_ref().and_then(|row| row.machine()).is_some_and(|machine| machine.settings.public)
+    ///
+    /// The bucket is never asked, since anyone may ask this. For a name that it lacks, the replica is
+    /// given time to catch up, and now and then a moment to hear of a machine that is brand new.
+    pub async fn is_public(&self, name: &Name, deadline: Instant) -> Result<bool> {
+        let (env, gossip, log) = (self.env(), &self.host.gossip, LogName::machine(name));
+        let mut doubt_until = None;
+        loop {
+            if let Some(machine) = gossip.get(&log).as_ref().and_then(Row::machine) {
+                return Ok(machine.settings.public);
+            }
+            let now = env.now();
+            let doubt = || if self.this_run().doubts.spend(now) { now + NEWS_TAKES } else { now };
+            if gossip.is_caught_up() && now >= *doubt_until.get_or_insert_with(doubt) {
+                return Ok(false);
+            }
+            if now >= deadline {
+                return Err(Code::Unavailable.because("this host has not caught up with the fleet"));
+            }
+            env.sleep(NEWS_TAKES / 16).await;
+        }
     }
 
     /// Holds a request until its machine runs on this host, taking the machine over and waking it

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use roost_fence::record::Record;
 use roost_fence::watch::Verdict;
 use roost_gossip::Status;
@@ -382,26 +381,4 @@ impl ThisRun {
 
 pub(crate) fn not_found(log: &LogName) -> Error {
     Code::NotFound.because(format!("there is no {log}"))
-}
-
-/// Keeps a flood of unknown names from becoming a flood of bucket calls.
-#[derive(Default)]
-pub(crate) struct LookupBudget {
-    /// When the lookups made so far will have been paid for.
-    paid_until: Mutex<Instant>,
-}
-
-impl LookupBudget {
-    const COST: Duration = Duration::from_millis(10);
-    const BURST: u32 = 1000;
-
-    fn spend(&self, now: Instant) -> bool {
-        let mut paid_until = self.paid_until.lock();
-        let after = (*paid_until).max(now) + Self::COST;
-        let is_allowed = after - now <= Self::COST * Self::BURST;
-        if is_allowed {
-            *paid_until = after;
-        }
-        is_allowed
-    }
 }

@@ -8,10 +8,16 @@ use roost_fence::record::Record;
 use roost_gossip::{Gossip, Member, Status, Summary};
 use roost_model::{Code, Env, Instant, LogName, Name, Result, Row, RunId, Value};
 
+use crate::allowance::Allowance;
 use crate::lookout::Lookout;
 use crate::machine::Machines;
 use crate::node::Host;
-use crate::route::{Bounce, LookupBudget};
+use crate::route::Bounce;
+
+const LOOKUPS_PER_S: u32 = 100;
+const LOOKUP_BURST: u32 = 1000;
+const DOUBTS_PER_S: u32 = 1;
+const DOUBT_BURST: u32 = 20;
 
 pub(crate) struct ThisRun {
     pub host: Arc<Host>,
@@ -21,7 +27,10 @@ pub(crate) struct ThisRun {
     pub lease: Lease,
     pub machines: Machines,
     pub lookout: Lookout,
-    pub lookups: LookupBudget,
+    /// Keeps a flood of unknown names from becoming a flood of bucket calls.
+    pub lookups: Allowance,
+    /// Likewise for requests without a token that are held until gossip may have named their machine.
+    pub doubts: Allowance,
 }
 
 impl ThisRun {
@@ -31,9 +40,10 @@ impl ThisRun {
         let env = host.parts.env.scoped();
         let run = Self {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
-            machines: Machines::new(host.config.slots, on_probation),
+            machines: Machines::new(&host.config, on_probation),
             lookout: Lookout::default(),
-            lookups: LookupBudget::default(),
+            lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
+            doubts: Allowance::new(DOUBTS_PER_S, DOUBT_BURST),
             host,
             env,
             lease,

@@ -272,7 +272,8 @@ impl World {
             network: Arc::new(port.clone()),
             driver: Arc::new(SimDriver { world, env: env.clone(), process: id }),
         };
-        let config = Config { host: name.clone(), address, slots: self.setup.slots };
+        let config =
+            Config { host: name.clone(), address, slots: self.setup.slots, starts_at_once: 8 };
         let (leaving, node) = Default::default();
         let host = Arc::new(Host { name, process, medium, env, port, leaving, node });
         let started = host.clone();

@@ -92,7 +92,7 @@ impl Ingress {
         mut request: Request<Incoming>,
         deadline: Instant,
     ) -> Result<Response<Body>> {
-        let public_only = self.authorize(machine, request.headers())?;
+        let public_only = self.authorize(machine, request.headers(), deadline).await?;
         let hold = self.holds.take(machine)?;
         headers::prepare_request(&mut request)?;
         let upgrade = upgrade_of(&mut request);
@@ -106,13 +106,15 @@ impl Ingress {
 
     /// Whether the request may go on only if the machine is public. A stranger is judged by the
     /// replica alone, so no name that it asks for can cost a call on the bucket.
-    fn authorize(&self, machine: &Name, headers: &HeaderMap) -> Result<bool> {
+    async fn authorize(
+        &self,
+        machine: &Name,
+        headers: &HeaderMap,
+        deadline: Instant,
+    ) -> Result<bool> {
         match self.tokens.identify(headers.get(TOKEN).map(HeaderValue::as_bytes)) {
             Caller::Operator => Ok(false),
-            Caller::Stranger if self.node.is_public(machine) => Ok(true),
-            Caller::Stranger if !self.node.is_ready() => {
-                Err(Code::Unavailable.because("this host cannot tell just now what is public"))
-            }
+            Caller::Stranger if self.node.is_public(machine, deadline).await? => Ok(true),
             Caller::Stranger => Err(Code::Unauthorized.because("send a good token in Roost-Token")),
         }
     }

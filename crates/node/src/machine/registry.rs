@@ -14,6 +14,7 @@ use super::arrival;
 use super::door::{Admission, Door, Pass};
 use super::orders::{Detail, Order, Report};
 use super::turnstile::Turnstile;
+use crate::Config;
 use crate::calls::Answer;
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
@@ -141,9 +142,9 @@ impl Drop for Slot {
 }
 
 impl Machines {
-    pub fn new(slots: u32, on_probation: bool) -> Self {
+    pub fn new(config: &Config, on_probation: bool) -> Self {
         let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
-        Self { slots, inner, turnstile: Turnstile::default() }
+        Self { slots: config.slots, inner, turnstile: Turnstile::new(config.starts_at_once) }
     }
 
     pub fn summary(&self) -> Summary {

@@ -11,8 +11,6 @@ use parking_lot::Mutex;
 use roost_model::{Code, Env, Instant, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Enough to keep a host's cores busy. A start that is waiting for the bucket does not count.
-const STARTS_AT_ONCE: usize = 16;
 /// A queue that has lasted this long is not a herd. It may empty for shorter than this, too,
 /// without the host forgetting that it is overloaded.
 const STANDING: Duration = Duration::from_millis(1500);
@@ -42,13 +40,11 @@ impl Drop for Place<'_> {
     }
 }
 
-impl Default for Turnstile {
-    fn default() -> Self {
-        Self { turns: Semaphore::new(STARTS_AT_ONCE), queue: Mutex::default() }
-    }
-}
-
 impl Turnstile {
+    pub fn new(starts_at_once: usize) -> Self {
+        Self { turns: Semaphore::new(starts_at_once), queue: Mutex::default() }
+    }
+
     /// Waits for a turn to start a guest, unless the host is overloaded.
     pub async fn turn(&self, env: &Env) -> Result<SemaphorePermit<'_>> {
         if let Ok(turn) = self.turns.try_acquire() {
@@ -87,7 +83,7 @@ mod tests {
 
     /// Each start takes 16 ms, so the host can do 1,000 a second. Gives each wait, or None.
     async fn wake_at(arrivals_ms: impl Iterator<Item = u64>) -> Vec<Option<Duration>> {
-        let (env, turnstile) = (Env::new(TokioTimeRuntime::seeded(0)), Turnstile::default());
+        let (env, turnstile) = (Env::new(TokioTimeRuntime::seeded(0)), Turnstile::new(16));
         let wake = async |after_ms| {
             env.sleep(Duration::from_millis(after_ms)).await;
             let arrived = env.now();

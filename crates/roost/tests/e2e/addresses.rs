@@ -94,3 +94,16 @@ async fn a_machine_is_never_unknown_once_its_creation_was_acknowledged() {
         reader.delete(&name).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_host_without_a_lease_still_refuses_a_stranger_with_401() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    lab.tap.set(Mode::Away);
+    until("its lease lapses", async || !client.is_healthy().await).await;
+    let stranger = Client::new(client.addr());
+    for name in ["vole", "unknown"] {
+        assert_eq!(refusal(stranger.status(name).await), 401);
+    }
+}

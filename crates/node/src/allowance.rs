@@ -1,0 +1,30 @@
+//! A token bucket.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_model::Instant;
+
+/// Allows something at a steady rate, and in bursts.
+pub(crate) struct Allowance {
+    cost: Duration,
+    burst: u32,
+    /// When what has been allowed so far will have been paid for.
+    paid_until: Mutex<Instant>,
+}
+
+impl Allowance {
+    pub fn new(per_s: u32, burst: u32) -> Self {
+        Self { cost: Duration::from_secs(1) / per_s, burst, paid_until: Mutex::default() }
+    }
+
+    pub fn spend(&self, now: Instant) -> bool {
+        let mut paid_until = self.paid_until.lock();
+        let after = (*paid_until).max(now) + self.cost;
+        let is_allowed = after - now <= self.cost * self.burst;
+        if is_allowed {
+            *paid_until = after;
+        }
+        is_allowed
+    }
+}
