@@ -11,9 +11,10 @@ use crate::{Promise, Report, Violation};
 
 pub(super) fn check(history: &History<'_>, names: &[Name<'_>], report: &mut Report) {
     let faults = &history.faults;
-    for kill in faults.0.iter().filter(|fault| is_clean_death(fault, faults)) {
+    for kill in faults.0.iter().filter(|fault| fault.kind == FaultKind::Kill) {
+        let Some(due_us) = failover_due_us(kill, history) else { continue };
         for name in names {
-            check_failover(kill, name, faults, report);
+            check_failover(kill, due_us, name, faults, report);
         }
     }
     if let Some(healed) = history.healed {
@@ -22,19 +23,27 @@ pub(super) fn check(history: &History<'_>, names: &[Name<'_>], report: &mut Repo
     }
 }
 
-/// A kill after which the fleet had its 10 s undisturbed. If a rescuer dies too, the clock restarts.
-fn is_clean_death(kill: &Fault, faults: &Faults<'_>) -> bool {
-    let mut meanwhile = faults.during(kill.start_us, kill.end_us.saturating_add(BOUND_US));
-    kill.kind == FaultKind::Kill
-        && !meanwhile.any(|other| {
-            other.may_block() || other.kind == FaultKind::Kill && other.start_us > kill.end_us
-        })
+/// When a killed host's machines must have answered; none if the fleet did not have its 10 s
+/// undisturbed. They count only while some host is up, and start again if a rescuer dies too.
+fn failover_due_us(kill: &Fault, history: &History<'_>) -> Option<u64> {
+    let mut later = history.ops.iter().filter(|op| op.sent_us() > kill.end_us);
+    let up_us = later.find(|op| op.exchange.answer().is_some())?.sent_us();
+    let end_us = up_us.saturating_add(BOUND_US);
+    let disturbed = history.faults.during(kill.start_us, end_us).any(|other| {
+        other.may_block() || other.kind == FaultKind::Kill && other.start_us > kill.end_us
+    });
+    (!disturbed).then_some(end_us.saturating_add(TRANSIT_US))
 }
 
-fn check_failover(kill: &Fault, name: &Name<'_>, faults: &Faults<'_>, report: &mut Report) {
+fn check_failover(
+    kill: &Fault,
+    due_us: u64,
+    name: &Name<'_>,
+    faults: &Faults<'_>,
+    report: &mut Report,
+) {
     let served = || name.ops.iter().filter(|op| op.is_served());
     let Some(last) = served().rfind(|op| op.done_us() < kill.start_us) else { return };
-    let due_us = kill.end_us.saturating_add(BOUND_US + TRANSIT_US);
     let exists = name.existence().surely_made(kill.start_us, due_us).next().is_some();
     if !exists || !last.host().is_some_and(|host| kill.hits(host)) {
         return;
@@ -55,7 +64,11 @@ fn check_failover(kill: &Fault, name: &Name<'_>, faults: &Faults<'_>, report: &m
             && (waited || !op.is_done() && op.sent_us() < due_us.saturating_add(BOUND_US / 10))
     });
     if let Some(failed) = failed {
-        let what = format!("no answer 10 s after its host died, at {:.3} s", seconds(kill.end_us));
+        let what = format!(
+            "its host died at {:.3} s, and no answer had come by {:.3} s",
+            seconds(kill.end_us),
+            seconds(due_us)
+        );
         report.violated(Promise::Failover, Violation::shown_by(what, &[last, failed]));
     }
 }

@@ -184,6 +184,22 @@ fn a_dead_hosts_machine_may_be_refused_for_ten_seconds() {
 }
 
 #[test]
+fn the_ten_seconds_count_only_while_a_host_is_up() {
+    tells_apart(Promise::Failover, |bad| {
+        let mut s = machine();
+        s.crashes(s.booted(&s.guest));
+        for second in 0..12 {
+            let down = !bad && second < 6;
+            s.work(&[]).outcome =
+                if down { Outcome::NotSent("refused".into()) } else { error(503) };
+            s.guest.counter = 0;
+        }
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
 fn an_address_reaches_its_own_machine() {
     tells_apart(Promise::Address, |bad| {
         let mut s = machine();
