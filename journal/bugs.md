@@ -12,3 +12,4 @@ Each with how it was found, and the test that now holds it.
 - **Two leaks in collection.** A delete that failed was tried again only when another pack was dropped, and each takeover left the entry before it. Found by reading. `what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_is` and `a_taker_sweeps_the_entry_that_it_took_over_from`, in `crates/fence`.
 - **A move undid a suspend.** A machine with no idle timeout is woken again on its new host. The old host asked for that in a second call, going by what it had seen when the drain began. Found by `roost trial`, seed 1511811170. The release now says whether the guest was running, and the new host wakes it before it reads any other order. `slow_bucket::a_move_does_not_undo_a_suspend_that_overlaps_it`.
 - **A request without a token got 503 instead of 401** from a host that was not ready, even for a machine that it knew to be private. Found by `roost trial`, seed 1305527030. The replica now answers whenever it has the name or has caught up. `addresses::a_host_without_a_lease_still_refuses_a_stranger_with_401`.
+- **One create could be carried out twice, around a delete.** When a host's answer was lost the call went to the next host too. The client got 201 and deleted the machine, and the first host, still in time, created it again. Found by reading the fix for the stuck create. A birth now names its call, and no host creates on the grave of its own call. Only the last grave is looked at, so a further life of the name within the same 9 s would hide it. `slow_bucket::a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine`.

@@ -267,6 +267,16 @@ impl Record {
 }
 
 impl Birth {
+    /// One attempt at a birth, on behalf of a `call` that may have gone to other hosts too.
+    pub fn attempt(position: Position, call: u32, chance: u64) -> Self {
+        Self { position, nonce: u64::from(call) << 32 | chance >> 32 }
+    }
+
+    /// The call that [`Birth::attempt`] was given.
+    pub fn call(&self) -> u32 {
+        (self.nonce >> 32) as u32
+    }
+
     /// Whether `pack` was written in this life of `log`, as opposed to by an ancestor.
     pub fn owns(&self, log: &LogName, pack: &PackId) -> bool {
         pack.log == *log && pack.position > self.position

@@ -23,6 +23,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The name, or names, that a request for a new machine may take.
 struct Naming {
     request: RequestId,
+    call: u32,
     /// In order of preference.
     names: Vec<Name>,
     /// Whether the request may have been made before.
@@ -49,7 +50,7 @@ impl Node {
         if let Some(made) = self.already_made(&naming, &naming.names[1..], deadline).await? {
             return Ok(made);
         }
-        let create = Create { request: naming.request, settings, forked: None };
+        let create = Create { request: naming.request, call: naming.call, settings, forked: None };
         self.place_under_a_name(&naming, create, deadline).await
     }
 
@@ -77,7 +78,12 @@ impl Node {
                 return Err(crate::api::strange_answer());
             };
             let settings = Settings { volume: None, ..row.settings.clone() };
-            let create = Create { request: naming.request, settings, forked: Some(*forked) };
+            let create = Create {
+                request: naming.request,
+                call: naming.call,
+                settings,
+                forked: Some(*forked),
+            };
             // A large parent may have used up the time in moving data, which is allowed for.
             let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
             match self.place_under_a_name(&naming, create, deadline).await {
@@ -100,7 +106,7 @@ impl Node {
     fn naming(&self, name: Option<Name>, key: Option<&str>, what: &impl Serialize) -> Naming {
         let request = self.request_id(key, &(&name, what));
         let names = name.map_or_else(|| names::for_request(request).to_vec(), |name| vec![name]);
-        Naming { request, names, may_be_repeat: key.is_some() }
+        Naming { request, call: self.env().random() as u32, names, may_be_repeat: key.is_some() }
     }
 
     async fn already_made(

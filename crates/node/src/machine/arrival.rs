@@ -207,6 +207,12 @@ impl Desk {
                 self.run.observe(log.name(), last);
                 return answer_repeated_create(self, last, create).map(Arrival::Repeated);
             }
+            if let Some(State::Grave(grave)) = last.as_ref().map(|last| &last.state)
+                && grave.birth.is_some_and(|birth| birth.call() == create.call)
+            {
+                let why = format!("{} was created, and has been deleted since", log.name());
+                return Err(Bounce::Failed(Code::Interrupted.because(why)));
+            }
             volume_refusal.take().map_or(has_slot.clone(), Err)?;
             match self.give_birth(log, last.as_ref(), create, terms).await {
                 Ok(Ok(arrival)) => return Ok(arrival),
@@ -231,7 +237,7 @@ impl Desk {
     ) -> Result<Result<Arrival, Fenced>, Bounce> {
         let (run, class) = (&self.run, Class::Waiting);
         let position = last.map(Record::next).unwrap_or_default();
-        let birth = Birth { position, nonce: run.env.random() };
+        let birth = Birth::attempt(position, create.call, run.env.random());
         let epoch = last.map_or(Epoch::default(), |last| last.epoch).next();
 
         let marker = Marker { log: log.name().clone(), position };

@@ -52,6 +52,8 @@ pub(crate) enum Tidy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Create {
     pub request: RequestId,
+    /// The same in each host's copy of one call, but unlike `request`, not in a client's repeat.
+    pub call: u32,
     pub settings: Settings,
     pub forked: Option<Forked>,
 }

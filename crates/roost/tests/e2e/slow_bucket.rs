@@ -38,6 +38,39 @@ async fn a_create_that_was_stuck_does_not_bring_back_a_deleted_machine() {
 }
 
 #[tokio::test]
+async fn a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine() {
+    let lab = Lab::start(1).await;
+    let (client, mut relay) = (lab.client(0).with_timeout(PATIENCE), Relay::bind().await);
+    let mut spec = HostSpec::default();
+    spec.process.args = vec![format!("--peer-advertise={}", relay.front)];
+    let far = lab.add_host(spec).await.unwrap();
+    relay.lead_to(lab.peer_addr(far));
+    lab.acquainted().await;
+    let mut names = (0..).map(|number| format!("vole-{number}"));
+    let name = loop {
+        let made = client.create(&sleepless(&names.next().unwrap())).await.unwrap();
+        client.delete(&made.name).await.unwrap();
+        if made.host == Some(lab.name(far)) {
+            break made.name;
+        }
+    };
+
+    // The far host's answer is lost, so the near one creates the machine itself.
+    let hold = lab.tap.hold_next_write(&format!("machines/{name}/"), Stage::Request);
+    let lose_the_answer = async {
+        hold.caught_one().await;
+        relay.break_connections();
+    };
+    let machine = sleepless(&name);
+    tokio::join!(client.create(&machine), lose_the_answer).0.unwrap();
+    client.delete(&name).await.unwrap();
+    hold.release().await;
+
+    // This queues behind the far host's copy, and finds the name taken if that goes through.
+    retried(async || lab.client(far).create(&machine).await).await;
+}
+
+#[tokio::test]
 async fn a_delete_that_was_stuck_does_not_destroy_a_volume_that_has_been_used_since() {
     let lab = Lab::start(1).await;
     let client = lab.client(0).with_timeout(PATIENCE);

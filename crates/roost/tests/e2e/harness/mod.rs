@@ -2,6 +2,7 @@
 
 mod probes;
 pub mod processes;
+mod relay;
 mod tap;
 
 use std::ops::Deref;
@@ -15,6 +16,7 @@ use roost_store::{Backend, S3Backend};
 pub use serde_json::{Value, json};
 
 pub use self::probes::{MARKED, Probes, sleepless};
+pub use self::relay::Relay;
 pub use self::tap::{Mode, Stage, Tap};
 
 pub const ROOST: &str = env!("CARGO_BIN_EXE_roost");
