@@ -25,7 +25,8 @@ use crate::{Fence, FenceError};
 const FIRST_READ_BYTES: u64 = 2048;
 
 /// How often to look for the tail again when its writer has moved on and deleted it meanwhile.
-const TAIL_ATTEMPTS: usize = 4;
+/// Each failure is someone else's progress, and a name that is fought over makes several in a row.
+const TAIL_ATTEMPTS: usize = 16;
 
 /// One name's log.
 #[derive(Clone)]

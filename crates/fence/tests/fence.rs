@@ -214,6 +214,24 @@ async fn a_slow_reader_does_not_take_a_doomed_claim_for_the_tail() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_follows_a_tail_that_keeps_moving() {
+    let [old, reader] = hosts();
+    let mut owner = old.claim(None).await.unwrap();
+    commit(&mut owner, 1).await.unwrap();
+    reader.suffer(Fault::SlowReads);
+    let during_each_read = async {
+        sleep(Duration::from_millis(500)).await;
+        for count in 2..10 {
+            commit(&mut owner, count).await.unwrap();
+            old.collect(owner.last()).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let (found, ()) = tokio::join!(reader.tail(), during_each_read);
+    assert_eq!(writes(&found), Some(9));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_that_landed_but_reported_failure_is_recognised() {
     let [host] = hosts();
     host.suffer(Fault::LoseOneAnswer);

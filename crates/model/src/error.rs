@@ -88,8 +88,9 @@ impl Code {
 }
 
 impl Error {
-    /// The same error, for a request of which an earlier attempt may have had effect.
+    /// The same error, for a request of which an earlier attempt may have had effect. Even a
+    /// 404 or a 409 would say that nothing changed: the attempt's work may since have been deleted.
     pub fn after_possible_effect(self) -> Self {
-        if self.code.status() < 503 { self } else { Self { code: Code::Interrupted, ..self } }
+        Self { code: Code::Interrupted, ..self }
     }
 }

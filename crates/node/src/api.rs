@@ -202,18 +202,29 @@ impl Node {
 
     /// Has a machine's owner carry out `order`.
     pub(crate) async fn order(&self, target: Target<'_>, order: Order) -> Result<Report> {
+        self.order_by(target, order, self.env().now() + PATIENCE).await
+    }
+
+    /// The same, by `deadline` unless data is moving.
+    pub(crate) async fn order_by(
+        &self,
+        target: Target<'_>,
+        order: Order,
+        mut deadline: Instant,
+    ) -> Result<Report> {
         let Target { name, if_epoch } = target;
         let began = self.env().now();
         let mut is_under_way = false;
         while self.env().now() - began < LONGEST_UPLOAD {
-            let deadline = self.env().now() + PATIENCE;
             let mut courier = Courier { node: self, name, order: &order, if_epoch, deadline };
             match self.dispatch(name, deadline, &mut courier).await {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
                     return Ok(*report);
                 }
-                Ok(Answer::Working) => is_under_way = true,
+                Ok(Answer::Working) => {
+                    (is_under_way, deadline) = (true, self.env().now() + PATIENCE)
+                }
                 Ok(_) => return Err(strange_answer()),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),
                 Err(error) => return Err(error),

@@ -71,9 +71,10 @@ impl Node {
             let epoch = row.and_then(|row| Some(row.machine()?.epoch)).unwrap_or_default();
             return Ok((made, epoch));
         }
+        let share_by = began + PATIENCE - PLACE_WITHIN;
         loop {
-            let report =
-                self.order(parent, Order::Share { checkpoint: checkpoint.clone() }).await?;
+            let share = Order::Share { checkpoint: checkpoint.clone() };
+            let report = self.order_by(parent, share, share_by).await?;
             let (Some(row), Detail::Shared(forked)) = (report.row.machine(), report.detail) else {
                 return Err(crate::api::strange_answer());
             };
@@ -88,9 +89,7 @@ impl Node {
             let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
             match self.place_under_a_name(&naming, create, deadline).await {
                 // The share closed before it was pinned. The parent opens another, or is gone.
-                Err(error)
-                    if error.code == Code::Unavailable
-                        && self.env().now() - began < PATIENCE / 2 => {}
+                Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
                 placed => return Ok((placed?, report.epoch)),
             }
         }

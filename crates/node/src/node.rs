@@ -1,6 +1,7 @@
 //! The host as a whole: one run after another, for as long as the process lives.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -66,6 +67,7 @@ pub(crate) struct Host {
 pub struct Node {
     pub(crate) host: Arc<Host>,
     current: Arc<RwLock<Arc<ThisRun>>>,
+    is_leaving: Arc<AtomicBool>,
 }
 
 impl Node {
@@ -78,7 +80,7 @@ impl Node {
         let host = Arc::new(Host { config, parts, gossip, bin, hints: Hints::default() });
         let run = ThisRun::new(host.clone(), lease, false);
         watched.get_or_init(|| Arc::downgrade(&run));
-        let node = Self { host, current: Arc::new(RwLock::new(run)) };
+        let node = Self { host, current: Arc::new(RwLock::new(run)), is_leaving: Arc::default() };
         env.spawn(node.clone().rejoin_when_revoked());
         node
     }
@@ -90,7 +92,7 @@ impl Node {
             chores::start(&self, &run);
             run.lease.over().await;
             run.end().await;
-            if run.machines.is_closing() {
+            if self.is_leaving.load(SeqCst) {
                 return;
             }
             tracing::error!(run = %run.id(), "this host's lease was revoked; rejoining");
@@ -102,7 +104,11 @@ impl Node {
             self.host.gossip.announce_ended(run.id());
             let next = ThisRun::new(self.host.clone(), lease, true);
             watched.get_or_init(|| Arc::downgrade(&next));
-            *self.current.write() = next;
+            *self.current.write() = next.clone();
+            // `shut_down` may have found the old run, and nobody would hand over for this one.
+            if self.is_leaving.load(SeqCst) {
+                return chores::leave(&next).await;
+            }
         }
     }
 
@@ -176,6 +182,7 @@ impl Node {
     /// Hands every machine over with its memory, saves those that nobody can take, and ends the
     /// lease. The host can still forward requests afterwards.
     pub async fn shut_down(&self) {
+        self.is_leaving.store(true, SeqCst);
         chores::leave(&self.this_run()).await;
     }
 }

@@ -128,13 +128,14 @@ impl ThisRun {
         })
     }
 
-    /// Runs writes to the bucket to their end, even if the caller cannot wait that long.
+    /// Runs writes to the bucket to their end, even if the caller cannot wait that long. They need no
+    /// lease, so they outlast this run too.
     pub async fn see_through<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.env.spawn(async move { drop(sender.send(work.await)) });
+        self.host.parts.env.spawn(async move { drop(sender.send(work.await)) });
         match self.env.timeout(crate::PATIENCE, receiver).await {
             Ok(Ok(outcome)) => outcome,
             _ => Err(Code::Interrupted.because("the bucket did not answer in time")),

@@ -12,6 +12,9 @@ use crate::executor::ProcessId;
 use crate::oracle::Trouble;
 use crate::world::World;
 
+/// A listing of more pages than this takes so long that a call may run out of time.
+const MANY_PAGES: usize = 16;
+
 /// A way in which the bucket is unwell, for one process or for all.
 #[derive(Clone, Debug)]
 pub struct BucketFault {
@@ -166,6 +169,9 @@ impl Backend for Remote {
         let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
         self.call(prefix, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
+            if page.objects.len() > MANY_PAGES * world.setup.listing_page {
+                world.oracle().troubles.flash(Trouble::Overload, world.now());
+            }
             page.more |= page.objects.len() > world.setup.listing_page;
             page.objects.truncate(world.setup.listing_page);
             Ok(page)

@@ -88,6 +88,7 @@ impl Driver for SimDriver {
             body: Arc::new(body),
             mind: Arc::new(mind.into()),
             pause: Mutex::default(),
+            shortages: Mutex::default(),
         });
         world.guests.lock().insert(id, Arc::downgrade(&guest));
         Ok(guest)
@@ -103,6 +104,7 @@ pub struct SimGuest {
     /// It does one thing at a time, in order.
     mind: Arc<tokio::sync::Mutex<Mind>>,
     pause: Mutex<Option<OwnedMutexGuard<Mind>>>,
+    shortages: Mutex<u64>,
 }
 
 /// The guests that exist.
@@ -264,6 +266,11 @@ impl SimGuest {
         self.scope.cancel();
     }
 
+    /// Fails its next `count` captures, as when its host is out of descriptors. It stays well.
+    pub fn run_short(&self, count: u64) {
+        *self.shortages.lock() = count;
+    }
+
     /// Has it do nothing more, after what it has already been asked.
     pub fn hang(&self) {
         self.body.world.oracle().guest_failed(self.id);
@@ -284,6 +291,10 @@ impl Guest for SimGuest {
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
         let Body { world, env, launch } = &*self.body;
+        if let left @ 1.. = &mut *self.shortages.lock() {
+            *left -= 1;
+            return Err(GuestError::Unavailable("too many open files".into()));
+        }
         let paused = async {
             let mind = self.mind.clone().lock_owned().await;
             env.sleep(world.chance.millis(0..5)).await;

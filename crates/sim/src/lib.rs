@@ -24,11 +24,13 @@ mod workload;
 mod world;
 
 use roost_model::Safeguard;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
 
 pub use bucket::{BucketFault, Symptom};
 pub use chance::Chance;
 pub use client::{Ask, Call, Failure, Reply};
-pub use executor::{ProcessId, running};
+pub use executor::ProcessId;
 pub use guest::Work;
 pub use network::NetworkFault;
 pub use oracle::{Trouble, Violation};
@@ -60,4 +62,16 @@ pub fn simulate(seed: u64, removed: Option<Safeguard>) -> Outcome {
         futures::join!(workload.run(&world, end), nemesis.run(&world, end));
         world.settle(clear_out).await;
     })
+}
+
+/// Prints the hosts' logs and the simulator's, each line with the true time and its process.
+pub fn print_logs() {
+    let label: fn(&mut Writer<'_>) -> std::fmt::Result = |line| {
+        let (time, process) = executor::running();
+        write!(line, "{:9.4} p{:<2}", time.as_secs_f64(), process.0)
+    };
+    let filter = EnvFilter::try_from_env("ROOST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_timer(label);
+    // It fails only if logs are being printed already.
+    drop(logs.with_target(false).with_ansi(false).with_test_writer().try_init());
 }

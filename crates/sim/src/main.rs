@@ -15,8 +15,6 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use roost_model::Safeguard;
 use roost_sim::{Outcome, simulate};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::format::Writer;
 
 /// Run Roost's fleet under faults, in virtual time, and check every promise
 #[derive(Parser)]
@@ -85,7 +83,7 @@ fn main() -> ExitCode {
         Removed::DurableAck => Safeguard::DurableAck,
     });
     if args.trace {
-        print_logs();
+        roost_sim::print_logs();
     }
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -121,15 +119,4 @@ fn main() -> ExitCode {
     }
     println!("to see one: cargo run --release -p roost-sim -- --trace --seed SEED");
     ExitCode::FAILURE
-}
-
-/// Prints the hosts' logs and the simulator's, each line with the true time and its process.
-fn print_logs() {
-    let label: fn(&mut Writer<'_>) -> std::fmt::Result = |line| {
-        let (time, process) = roost_sim::running();
-        write!(line, "{:9.4} p{:<2}", time.as_secs_f64(), process.0)
-    };
-    let filter = EnvFilter::try_from_env("ROOST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_timer(label);
-    logs.with_target(false).with_ansi(false).init();
 }

@@ -38,6 +38,7 @@ enum Blow {
     CrashGuest,
     HangGuest,
     WallClock,
+    Descriptors,
     Terminate,
     Drain,
     Join,
@@ -63,6 +64,7 @@ impl Nemesis {
         let harmless = [
             (Blow::Cache, 3),
             (Blow::WallClock, 1),
+            (Blow::Descriptors, 1),
             (Blow::Terminate, 3),
             (Blow::Drain, 2),
             (Blow::Join, 1),
@@ -128,6 +130,7 @@ impl Striker<'_> {
                 }
                 guest.crash();
             }
+            Blow::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),
             Blow::WallClock => host.process.jump_wall_clock(),
             Blow::Terminate | Blow::Drain => self.maintain(blow, &host).await?,
             Blow::Join if world.hosts().len() < MAX_HOSTS => drop(world.add_host()),

@@ -289,7 +289,7 @@ impl World {
     pub fn kill(&self, host: &Host) -> bool {
         let was_alive = !host.process.is_dead();
         if was_alive {
-            drop(self.trouble(Trouble::Killed(host.process.id())));
+            self.oracle().troubles.flash(Trouble::Killed(host.process.id()), self.now());
             self.end(host);
         }
         was_alive

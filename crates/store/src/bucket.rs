@@ -1,11 +1,13 @@
 //! The host's one handle on the bucket: timeouts, and the retries that are safe.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use roost_model::Env;
+use tokio::sync::Notify;
 
 use crate::budget::{Budget, Slot};
 use crate::meters::{Meters, Operation};
@@ -23,6 +25,10 @@ const TIMEOUT_PER_KIB: Duration = Duration::from_millis(1);
 /// A call in flight for this long makes room for another, so calls that hung in an outage do not
 /// hold up those made after it.
 const OVERDUE: Duration = Duration::from_secs(1);
+/// So many lease calls in a row without an answer mean that the bucket is away.
+const AWAY_AFTER: u32 = 2;
+/// A call up to this size that is overdue when the bucket comes back was lost, not slow.
+const SMALL_CALL_BYTES: u64 = 512 << 10;
 /// Attempts at a call that fails for any reason but a busy store.
 const MAX_FAILURES: u32 = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
@@ -47,6 +53,24 @@ pub struct Bucket {
     backend: Arc<dyn Backend>,
     budget: Arc<Budget>,
     meters: Arc<Meters>,
+    outage: Arc<Outage>,
+}
+
+/// Tells from the lease calls, which never cease, when the bucket has come back.
+#[derive(Default)]
+struct Outage {
+    unanswered: AtomicU32,
+    ended: Notify,
+}
+
+impl Outage {
+    fn note<T>(&self, lease_call: &Result<T, StoreError>) {
+        if matches!(lease_call, Err(StoreError::Unknown(_) | StoreError::Unreachable(_))) {
+            self.unanswered.fetch_add(1, Relaxed);
+        } else if self.unanswered.swap(0, Relaxed) >= AWAY_AFTER {
+            self.ended.notify_waiters();
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +98,8 @@ type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
 impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
-        Self { budget: Budget::new(env.clone()), env, backend, meters: Arc::default() }
+        let (meters, outage) = Default::default();
+        Self { budget: Budget::new(env.clone()), env, backend, meters, outage }
     }
 
     /// Reads part of an object.
@@ -159,7 +184,10 @@ impl Bucket {
                 meter.shed.increment(1);
                 return Err(StoreError::Busy);
             };
-            let outcome = self.fly(slot, call.timeout(failures), attempt()).await;
+            let outcome = self.fly(slot, call, failures, attempt()).await;
+            if call.class == Class::Lease {
+                self.outage.note(&outcome);
+            }
             meter.called(outcome.as_ref().err(), self.env.now() - sent);
             let pause = match &outcome {
                 Ok(_) | Err(StoreError::NotFound | StoreError::Refused) => return outcome,
@@ -184,15 +212,23 @@ impl Bucket {
     async fn fly<T>(
         &self,
         slot: Slot<'_>,
-        timeout: Duration,
+        call: Call,
+        failures: u32,
         mut attempt: Attempt<'_, T>,
     ) -> Result<T, StoreError> {
-        let sent = self.env.now();
+        let (sent, timeout) = (self.env.now(), call.timeout(failures));
+        let came_back = self.outage.ended.notified();
         let mut slot = Some(slot);
         let mut outcome = self.env.timeout_at(sent + OVERDUE.min(timeout), &mut attempt).await;
         if outcome.is_err() {
             slot.take();
-            outcome = self.env.timeout_at(sent + timeout, attempt).await;
+            outcome = tokio::select! {
+                biased;
+                outcome = self.env.timeout_at(sent + timeout, attempt) => outcome,
+                () = came_back, if call.size_bytes <= SMALL_CALL_BYTES => {
+                    return Err(StoreError::Unknown("it was sent while the bucket was away".into()));
+                }
+            };
         }
         // Before the slot is freed, or the next call would take it at the old pace.
         if matches!(outcome, Ok(Err(StoreError::Busy))) {

@@ -6,12 +6,15 @@ use std::time::Duration;
 use roost_model::{Epoch, LogName, Name, Settings};
 
 use super::tenancy::{Moment, Saved};
-use super::{Oracle, demand};
+use super::{Oracle, Trouble, demand};
 use crate::client::{Ask, Call, Failure, Reply};
 use crate::executor::ProcessId;
 
 /// Within how long a request reaches the guest, and a call is answered.
 pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
+
+/// With this many calls waiting for one machine, each of which may need a commit, some may be refused.
+const OVERLOAD_CALLS: usize = 32;
 
 /// Names one attempt at a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +93,14 @@ impl Oracle {
             outcome: None,
         };
         self.ledger.attempts.push(attempt);
+        let now = self.now();
+        let recent =
+            self.ledger.attempts.iter().rev().take_while(|it| now - it.began < PROMISED_WAIT);
+        if recent.filter(|it| it.outcome.is_none() && it.call.name == *name).count()
+            > OVERLOAD_CALLS
+        {
+            self.troubles.flash(Trouble::Overload, now);
+        }
         id
     }
 

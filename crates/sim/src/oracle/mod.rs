@@ -16,7 +16,7 @@ mod replies;
 mod tenancy;
 mod troubles;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -76,6 +76,7 @@ pub struct Oracle {
     commits: u64,
     /// The logs' objects that exist, and whether a committed record ever counted on each.
     objects: BTreeMap<PackId, bool>,
+    chunks_read: BTreeSet<LogName>,
     tenancies: BTreeMap<(Name, Epoch), tenancy::Tenancy>,
     guests: Vec<tenancy::Birthplace>,
     ledger: calls::Ledger,
@@ -96,6 +97,7 @@ impl Oracle {
             logs: BTreeMap::new(),
             commits: 0,
             objects: BTreeMap::new(),
+            chunks_read: BTreeSet::new(),
             tenancies: BTreeMap::new(),
             guests: Vec::new(),
             ledger: calls::Ledger::default(),
@@ -146,7 +148,12 @@ impl Oracle {
     }
 
     pub(crate) fn chunks_were_read(&mut self, key: &str) {
-        tracing::trace!(key, "read chunks");
+        self.chunks_read.extend(PackId::parse(key).map(|pack| pack.log));
         self.count("reads of chunks");
+    }
+
+    /// The logs whose chunks have been read since this was last asked.
+    pub fn take_chunk_reads(&mut self) -> BTreeSet<LogName> {
+        std::mem::take(&mut self.chunks_read)
     }
 }

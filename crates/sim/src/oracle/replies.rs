@@ -82,16 +82,19 @@ impl Oracle {
         let tenancy = self.tenancies.get(&(name.clone(), reply.epoch));
         // What the guest had made when the call began, if that was in `epoch`.
         let made = |it: &Attempt, epoch| it.state.filter(|it| it.0 == epoch).map(|it| it.1);
-        let owed = made(attempt, reply.epoch).zip(tenancy.map(|it| it.durable()));
+        let (owed, saved) = (made(attempt, reply.epoch), tenancy.map_or(&[][..], |it| &it.saved));
         let is_kin = |other: &CallId| self.ledger.attempts[other.0].first == attempt.first;
         let mut caused = self.ledger.events.iter().filter(|it| it.suspects.iter().any(is_kin));
         let (promise, holds) = match &attempt.call.ask {
             Ask::Request(_) => ("address", attempt.deliveries > 0),
             Ask::Status | Ask::Wake => return,
-            Ask::Suspend => ("memory-resumed", owed.is_none_or(|(made, saved)| saved.covers(made))),
-            Ask::Flush => {
-                ("disk-flushed", owed.is_none_or(|(made, it)| it.root >= made.disks.root))
+            Ask::Suspend => {
+                ("memory-resumed", owed.is_none_or(|owed| saved.iter().any(|it| it.covers(owed))))
             }
+            Ask::Flush => (
+                "disk-flushed",
+                owed.is_none_or(|owed| saved.iter().any(|it| it.root >= owed.disks.root)),
+            ),
             Ask::Checkpoint => {
                 let is_recent =
                     |epoch, kept: Saved| made(first, epoch).is_none_or(|it| kept.covers(it));

@@ -20,6 +20,8 @@ pub enum Trouble {
     Guest,
     /// There may be no host that takes machines.
     Shortage,
+    /// More is asked of one machine, or of a listing in small pages, than can be done in time.
+    Overload,
 }
 
 impl Trouble {
@@ -28,7 +30,7 @@ impl Trouble {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
             Self::Bucket(None) => true,
-            Self::Network | Self::Guest | Self::Shortage => false,
+            Self::Network | Self::Guest | Self::Shortage | Self::Overload => false,
         }
     }
 }
@@ -49,6 +51,11 @@ impl Troubles {
 
     pub fn end(&mut self, id: u64, now: Duration) {
         self.last_ended.extend(self.present.remove(&id).map(|trouble| (trouble, now)));
+    }
+
+    /// Notes a trouble that takes no time.
+    pub fn flash(&mut self, trouble: Trouble, now: Duration) {
+        self.last_ended.insert(trouble, now);
     }
 
     /// Whether some trouble that `counts` has been there at `since` or later.

@@ -1,0 +1,8 @@
+//! Scripted scenarios under the simulator's checks, and tests of the simulator itself.
+
+mod breakages;
+mod guests;
+mod hosts;
+mod itself;
+mod regressions;
+mod script;
