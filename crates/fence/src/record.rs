@@ -1,12 +1,13 @@
 //! What a log entry says. Each record is whole: the last entry of a log is all that a reader needs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_chunks::{Manifest, PackId};
 use roost_model::codec::Format;
 use roost_model::{
-    Epoch, HostName, LogName, MachineRow, Name, Position, Row, Run, Settings, Value,
+    Epoch, HostName, LogName, MachineRow, Name, Position, Profile, Row, Run, Settings, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,8 @@ pub struct Machine {
     pub owner: Option<Run>,
     /// What it was created with.
     pub settings: Settings,
+    /// Its labels, environment and timeout.
+    pub profile: Arc<Profile>,
     /// What it goes back to if its guest is lost.
     pub saved: Snapshot,
     /// Oldest first.

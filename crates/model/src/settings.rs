@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Name, Result};
+use crate::{Code, Name, Result, Sketch};
 
 /// A machine's settings, fixed when it is created.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Settings {
     pub port: u16,
     /// Whether its guest may open connections to the internet.
     pub outbound: bool,
+    /// A summary of its [`crate::Profile`], filled in when it is created.
+    pub sketch: Sketch,
 }
 
 impl Settings {
@@ -33,6 +35,8 @@ impl Settings {
     pub const PROBE_IMAGE: &str = "probe";
     /// The port that a machine's plain address reaches, unless it was given another.
     pub const DEFAULT_PORT: u16 = 8080;
+    /// Where a Linux guest's agent listens. Reaching it always takes a token.
+    pub const AGENT_PORT: u16 = 49983;
     /// The sizes that memory may have.
     pub const MEMORY_MIB: RangeInclusive<u32> = 1..=64 << 10;
     /// The sizes that a root disk or a volume may have.
@@ -40,6 +44,9 @@ impl Settings {
 
     /// Refuses sizes that are out of range.
     pub fn validate(&self) -> Result<()> {
+        if self.port == Self::AGENT_PORT {
+            return Err(Code::BadRequest.because(format!("port {} is the agent's", self.port)));
+        }
         Self::validate_size("port", self.port.into(), 1..=u16::MAX.into())?;
         Self::validate_size("memory_mib", self.memory_mib, Self::MEMORY_MIB)?;
         Self::validate_size("disk_mib", self.disk_mib, Self::DISK_MIB)
@@ -71,6 +78,7 @@ impl Default for Settings {
             public: false,
             port: Self::DEFAULT_PORT,
             outbound: false,
+            sketch: Sketch::default(),
         }
     }
 }

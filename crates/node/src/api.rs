@@ -1,11 +1,14 @@
 //! The API's calls on machines and hosts, as any host carries them out.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_gossip::{Member, Status};
-use roost_model::{Code, Epoch, HostName, Instant, Kind, LogName, Name, Result, Row, Settings};
+use roost_model::{
+    Code, Epoch, HostName, Instant, Kind, LogName, Name, Profile, Result, Row, Settings,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{Answer, Call, Courier};
@@ -46,6 +49,8 @@ pub struct MachineInfo {
     pub host: Option<HostName>,
     /// Its epoch.
     pub epoch: Epoch,
+    /// Its profile, if [`Node::machine`] could get it from the owner or the bucket.
+    pub profile: Option<Arc<Profile>>,
 }
 
 /// What a machine is doing.
@@ -104,13 +109,18 @@ impl Node {
         let known = run.gossip().get(&log).filter(|row| row.machine().is_some());
         let mut info = run.ask_owner(known.as_ref()).await;
         if info.is_none() {
+            let mut profile = None;
             let row = match (run.look_up(&log, deadline).await, known.clone()) {
-                (Ok(record), _) => record.row(&log),
+                (Ok(record), _) => {
+                    profile = record.machine().map(|machine| machine.profile.clone());
+                    record.row(&log)
+                }
                 (Err(error), Some(known)) if error.code != Code::NotFound => known,
                 (Err(error), _) => return Err(error),
             };
             let is_news = known.is_none_or(|known| known.stamp != row.stamp);
-            info = run.ask_owner(is_news.then_some(&row)).await.or_else(|| run.describe(&row));
+            let stored = || run.describe(&row).map(|info| MachineInfo { profile, ..info });
+            info = run.ask_owner(is_news.then_some(&row)).await.or_else(stored);
         }
         let info = info.ok_or_else(|| crate::route::not_found(&log))?;
         if target.if_epoch.is_some_and(|expected| expected != info.epoch) {
@@ -262,11 +272,12 @@ fn from_report(report: Report) -> Option<MachineInfo> {
         state: if report.is_awake { MachineState::Running } else { MachineState::Asleep },
         host: report.host,
         epoch: report.epoch,
+        profile: if let Detail::Profile(profile) = report.detail { Some(profile) } else { None },
     })
 }
 
 impl ThisRun {
-    async fn ask_owner(self: &std::sync::Arc<Self>, row: Option<&Row>) -> Option<MachineInfo> {
+    async fn ask_owner(self: &Arc<Self>, row: Option<&Row>) -> Option<MachineInfo> {
         let (name, owner) = (row?.name().clone(), row?.machine()?.owner?);
         let owner = self.gossip().member(owner).filter(|member| member.status != Status::Dead)?;
         let deadline = self.env.now() + STATUS_TIMEOUT;
@@ -297,7 +308,7 @@ impl ThisRun {
         };
         let (name, settings) = (name.clone(), machine.settings.clone());
         let host = owner.map(|owner| owner.run.host);
-        Some(MachineInfo { name, settings, state, host, epoch: machine.epoch })
+        Some(MachineInfo { name, settings, state, host, epoch: machine.epoch, profile: None })
     }
 
     fn hosts(&self) -> BTreeMap<HostName, (Member, HostInfo)> {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use roost_fence::record::{Receipt, RequestId};
 use roost_gossip::{Member, Status};
-use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Result, Settings};
+use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Profile, Result, Settings};
 use serde::Serialize;
 
 use crate::calls::{Answer, Call};
 use crate::machine::{Create, Detail, Order};
 use crate::route::Bounce;
 use crate::this_run::{ThisRun, has_room};
-use crate::{MachineInfo, MachineState, Node, PATIENCE, Target, names};
+use crate::{Extras, MachineInfo, MachineState, Node, PATIENCE, Target, names};
 
 /// How many hosts that were last heard to be full are asked all the same.
 const FULL_HOSTS_ASKED: usize = 4;
@@ -38,19 +38,33 @@ impl Node {
         settings: Settings,
         idempotency_key: Option<&str>,
     ) -> Result<MachineInfo> {
+        self.create_with(name, settings, &Extras::default(), idempotency_key).await
+    }
+
+    /// The same as [`Node::create`], with labels, an environment or a timeout.
+    pub async fn create_with(
+        &self,
+        name: Option<Name>,
+        mut settings: Settings,
+        extras: &Extras,
+        idempotency_key: Option<&str>,
+    ) -> Result<MachineInfo> {
         settings.validate()?;
+        let profile =
+            extras.apply(&Profile::default(), &mut settings, self.env().unix_time_ms())?.into();
         if settings.image.as_str() != Settings::PROBE_IMAGE {
             return Err(
                 Code::Unprocessable.because(format!("there is no image {}", settings.image))
             );
         }
         let deadline = self.env().now() + PATIENCE;
-        let naming = self.naming(name, idempotency_key, &("create", &settings));
+        let naming = self.naming(name, idempotency_key, &("create", &settings, extras));
         // The first choice may have been taken at the time, and have come free since.
         if let Some(made) = self.already_made(&naming, &naming.names[1..], deadline).await? {
             return Ok(made);
         }
-        let create = Create { request: naming.request, call: naming.call, settings, forked: None };
+        let create =
+            Create { request: naming.request, call: naming.call, settings, profile, forked: None };
         self.place_under_a_name(&naming, create, deadline).await
     }
 
@@ -64,8 +78,21 @@ impl Node {
         checkpoint: Option<String>,
         idempotency_key: Option<&str>,
     ) -> Result<(MachineInfo, Epoch)> {
+        self.fork_with(parent, name, checkpoint, &Extras::default(), idempotency_key).await
+    }
+
+    /// The same as [`Node::fork`], with other labels, more environment or a timeout.
+    pub async fn fork_with(
+        &self,
+        parent: Target<'_>,
+        name: Option<Name>,
+        checkpoint: Option<String>,
+        extras: &Extras,
+        idempotency_key: Option<&str>,
+    ) -> Result<(MachineInfo, Epoch)> {
         let began = self.env().now();
-        let naming = self.naming(name, idempotency_key, &("fork", parent.name, &checkpoint));
+        let naming =
+            self.naming(name, idempotency_key, &("fork", parent.name, &checkpoint, extras));
         if let Some(made) = self.already_made(&naming, &naming.names, began + PATIENCE).await? {
             let row = self.host.gossip.get(&LogName::machine(parent.name));
             let epoch = row.and_then(|row| Some(row.machine()?.epoch)).unwrap_or_default();
@@ -75,14 +102,19 @@ impl Node {
         loop {
             let share = Order::Share { checkpoint: checkpoint.clone() };
             let report = self.order_by(parent, share, share_by).await?;
-            let (Some(row), Detail::Shared(forked)) = (report.row.machine(), report.detail) else {
+            let (Some(row), Detail::Shared(forked, inherited)) =
+                (report.row.machine(), report.detail)
+            else {
                 return Err(crate::api::strange_answer());
             };
-            let settings = Settings { volume: None, ..row.settings.clone() };
+            let mut settings = Settings { volume: None, ..row.settings.clone() };
+            let profile =
+                extras.apply(&inherited, &mut settings, self.env().unix_time_ms())?.into();
             let create = Create {
                 request: naming.request,
                 call: naming.call,
                 settings,
+                profile,
                 forked: Some(*forked),
             };
             // A large parent may have used up the time in moving data, which is allowed for.
@@ -224,6 +256,7 @@ fn first_answer(name: &Name, settings: &Settings, receipt: Receipt) -> MachineIn
         state: MachineState::Asleep,
         host: Some(receipt.host),
         epoch: receipt.epoch,
+        profile: None,
     }
 }
 

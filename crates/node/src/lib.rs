@@ -6,7 +6,7 @@
 //! | `route` | where a request should go, and what to do when that fails |
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
 //! | `lookout` | whether another host is dead, slow or cut off |
-//! | `api`, `create`, `volumes` | what the API's calls do |
+//! | `api`, `create`, `profiles`, `volumes` | what the API's calls do |
 //! | `chores` | what nobody is waiting for: rescue, balance, collection |
 
 mod allowance;
@@ -18,6 +18,7 @@ mod lookout;
 mod machine;
 mod names;
 mod node;
+mod profiles;
 mod route;
 mod this_run;
 mod volumes;
@@ -25,6 +26,7 @@ mod volumes;
 pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
 pub use machine::{Admission, Pass, Wake};
 pub use node::{Config, Node, Parts};
+pub use profiles::{Extras, Timeout};
 pub use route::{Bounce, Errand, Route};
 pub use volumes::VolumeInfo;
 

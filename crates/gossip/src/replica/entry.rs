@@ -1,7 +1,9 @@
 //! What an author writes, as it is sent.
 
 use bytes::Bytes;
-use roost_model::{Epoch, Kind, LogName, MachineRow, Name, Position, Row, RunId, Settings, Value};
+use roost_model::{
+    Epoch, Kind, LogName, MachineRow, Name, Position, Row, RunId, Settings, Sketch, Value,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Summary;
@@ -47,8 +49,10 @@ pub enum Entry {
     Row { row: Row, claim: Claim },
 }
 
-fn has_usual_network(settings: &Settings) -> bool {
-    settings.port == Settings::DEFAULT_PORT && !settings.outbound
+fn fits_short_form(settings: &Settings) -> bool {
+    settings.port == Settings::DEFAULT_PORT
+        && !settings.outbound
+        && settings.sketch == Sketch::default()
 }
 
 impl Entry {
@@ -63,7 +67,7 @@ impl Entry {
                         value: Value::Machine(MachineRow { epoch, owner, settings }),
                     },
                 claim: 0,
-            } if owner == Some(author) && has_usual_network(&settings) => Encoded::Owned {
+            } if owner == Some(author) && fits_short_form(&settings) => Encoded::Owned {
                 name,
                 stamp,
                 epoch,
@@ -107,6 +111,7 @@ impl Entry {
                     public,
                     port: Settings::DEFAULT_PORT,
                     outbound: false,
+                    sketch: Sketch::default(),
                 };
                 let value = Value::Machine(MachineRow { epoch, owner: Some(author), settings });
                 let key = LogName { kind: Kind::Machine, name };

@@ -60,6 +60,7 @@ impl NewMachine {
             public: self.public.unwrap_or(default.public),
             port: self.port.unwrap_or(default.port),
             outbound: self.outbound.unwrap_or(default.outbound),
+            sketch: default.sketch,
         }
     }
 }
@@ -113,7 +114,7 @@ pub fn at_epoch(epoch: Epoch, answer: impl IntoResponse) -> Response {
 
 impl Api {
     fn describe(&self, machine: MachineInfo) -> Machine {
-        let MachineInfo { name, settings, state, host, epoch } = machine;
+        let MachineInfo { name, settings, state, host, epoch, .. } = machine;
         Machine {
             name: name.to_string(),
             image: settings.image.to_string(),

@@ -272,6 +272,7 @@ impl Desk {
             receipt: Receipt { request: create.request, epoch, host: owner.host.clone() },
             owner: Some(owner),
             settings: create.settings.clone(),
+            profile: create.profile.clone(),
             saved: create.forked.as_ref().map(|fork| fork.snapshot.clone()).unwrap_or_default(),
             checkpoints: Vec::new(),
             shares: Vec::new(),

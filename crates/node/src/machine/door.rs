@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_fence::lease::Lease;
 use roost_guest::Guest;
-use roost_model::{Code, Env, Epoch, HostName, Instant, Result};
+use roost_model::{Code, Env, Epoch, HostName, Instant, Pairs, Profile, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -71,6 +71,8 @@ pub(super) struct Tenure {
     pub lease: Lease,
     pub epoch: Epoch,
     pub is_public: bool,
+    /// As the epoch began: only what never changes may be read from it.
+    pub profile: Arc<Profile>,
     /// Set *before* the write that ends the epoch is sent.
     pub is_over: AtomicBool,
 }
@@ -213,6 +215,11 @@ impl Pass {
     /// The epoch that answers.
     pub fn epoch(&self) -> Epoch {
         self.door.tenure.epoch
+    }
+
+    /// What every command in the machine is given.
+    pub fn environment(&self) -> &Pairs {
+        &self.door.tenure.profile.environment
     }
 
     /// The host that answers.

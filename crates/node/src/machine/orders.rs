@@ -1,10 +1,12 @@
 //! What a machine's actor can be told to do, and what it reports.
 
+use std::sync::Arc;
+
 use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
-use roost_model::{HostName, Position, Row, Run, Settings};
+use roost_model::{HostName, Position, Profile, Row, Run, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::CheckpointInfo;
+use crate::{CheckpointInfo, Timeout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
@@ -38,6 +40,7 @@ pub(crate) enum Order {
         checkpoint: Option<String>,
     },
     Tidy(Tidy),
+    SetTimeout(Timeout),
 }
 
 /// A step in letting go of what was kept for forks.
@@ -55,6 +58,7 @@ pub(crate) struct Create {
     /// The same in each host's copy of one call, but unlike `request`, not in a client's repeat.
     pub call: u32,
     pub settings: Settings,
+    pub profile: Arc<Profile>,
     pub forked: Option<Forked>,
 }
 
@@ -94,7 +98,8 @@ pub(crate) enum Detail {
     None,
     Created(Receipt),
     Checkpoints(Vec<CheckpointInfo>),
-    Shared(Box<Forked>),
+    Shared(Box<Forked>, Arc<Profile>),
+    Profile(Arc<Profile>),
     /// It was released while it ran, and is meant never to sleep: no request may come to wake it.
     WakeIt,
 }

@@ -188,7 +188,7 @@ impl Machines {
     pub fn report(&self, name: &Name) -> Option<Report> {
         let notice = self.notice(name)?;
         let record = notice.record.lock().clone()?;
-        Some(notice.report(name, &record, Detail::None))
+        Some(notice.report(name, &record, Detail::Profile(record.machine()?.profile.clone())))
     }
 
     /// Each machine that this host owns: its name, its last commit, and whether it is awake.

@@ -80,6 +80,7 @@ pub enum Edit {
     DropCheckpoint(String),
     Share(Option<String>),
     Tidy(Tidy),
+    Timeout(Option<u64>),
     /// Begin a new epoch, from a checkpoint or else from the saved state.
     GoBack(Option<String>),
     Release,
@@ -294,6 +295,7 @@ impl Desk {
             Edit::Tidy(Tidy::ForgetOrigin(birth)) => {
                 machine.origin.take_if(|_| machine.birth.position == *birth);
             }
+            Edit::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
             Edit::GoBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Edit::GoBack(None) => machine.saved = machine.saved.usable(),
             Edit::None | Edit::Release | Edit::Delete => {}
@@ -329,7 +331,7 @@ impl Desk {
         }
         let origin =
             Origin { parent: self.name.clone(), parent_birth: machine.birth.position, share };
-        Ok(Detail::Shared(Box::new(Forked { snapshot, origin })))
+        Ok(Detail::Shared(Box::new(Forked { snapshot, origin }), machine.profile.clone()))
     }
 
     async fn resign(&self, writer: Writer, edit: &Edit) -> Result<Report, Bounce> {

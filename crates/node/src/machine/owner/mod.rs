@@ -1,6 +1,7 @@
 //! A machine's life on its owner: waking, sleeping, and going back.
 
 mod obey;
+mod timeout;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use roost_guest::{Disk, Launch};
 use roost_model::{Code, Error, Instant, Settings, Task};
 use roost_store::Class;
 
+use self::timeout::Alarm;
 use super::arrival::Desk;
 use super::disks::{Spaces, Volume};
 use super::door::{Admission, Door, Pass, Tenure};
@@ -40,6 +42,7 @@ type Step = ControlFlow<()>;
 pub(super) struct Owner<'a> {
     desk: &'a mut Desk,
     settings: Settings,
+    alarm: Alarm,
     scribe: Scribe,
     tenure: Arc<Tenure>,
     spaces: Spaces,
@@ -61,6 +64,7 @@ enum Event {
     Trouble(Trouble),
     Crashed,
     Due,
+    Doomed,
     Mail(Box<Mail>),
 }
 
@@ -72,6 +76,7 @@ impl<'a> Owner<'a> {
         let mut owner = Self {
             tenure: tenure(desk, writer.last()),
             spaces: Spaces::open(&desk.run, &settings, &machine.saved),
+            alarm: Alarm::new(&desk.run.env, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
             scribe: Scribe::start(&desk.run, desk.notice.clone(), writer),
             volume_task: None,
@@ -107,6 +112,7 @@ impl<'a> Owner<'a> {
         tokio::select! {
             biased;
             trouble = self.scribe.trouble() => Event::Trouble(trouble),
+            () = self.alarm.doom(&self.desk.run.env) => Event::Doomed,
             event = running => event,
             Some(mail) = self.desk.mailbox.recv() => Event::Mail(mail),
         }
@@ -119,6 +125,7 @@ impl<'a> Owner<'a> {
             Event::Trouble(Trouble::Unsaved) => Box::pin(self.recover("unsaved")).await,
             Event::Crashed => Box::pin(self.recover("crashed")).await,
             Event::Due => Box::pin(self.look_after()).await,
+            Event::Doomed => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
             Event::Mail(mail) if mail.is_abandoned() => Continue(()),
             Event::Mail(mail) => match *mail {
                 Mail::Request { admission, arrived, reply } => {
@@ -163,7 +170,8 @@ impl<'a> Owner<'a> {
         let door = Door::open(guest, self.tenure.clone(), self.spaces.clone(), fetches_before);
         run.machines.set_door(&self.desk.notice, Some(door.clone()));
         let first_look = self.settings.idle_timeout().map_or(LONGEST_NAP, |t| t.min(LONGEST_NAP));
-        let (look_at, has_new_memory) = (door.opened + first_look, resume.is_none());
+        let (look_at, has_new_memory) =
+            (self.alarm.no_later(door.opened, first_look), resume.is_none());
         self.guest = Guest::Running { door: door.clone(), look_at, has_new_memory };
         Ok(door)
     }
@@ -239,11 +247,11 @@ impl<'a> Owner<'a> {
         let run = &self.desk.run;
         let Guest::Running { door, look_at, .. } = &mut self.guest else { return Continue(()) };
         let now = run.env.now();
-        *look_at = now + LONGEST_NAP;
+        *look_at = self.alarm.no_later(now, LONGEST_NAP);
         // With the bucket away, a sleep would only move the guest's pages into this process.
         let can_sleep = run.lease.is_live()
             && self.desk.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
-        match self.settings.idle_timeout() {
+        match self.alarm.idle_timeout(self.settings.idle_timeout(), door.opened, now) {
             Some(timeout) if can_sleep => match door.shut_if_idle(timeout) {
                 Ok(()) => return self.sleep().await,
                 Err(idle_at) => *look_at = idle_at.clamp(now + SHORTEST_NAP, *look_at),
@@ -351,6 +359,7 @@ impl<'a> Owner<'a> {
         self.spaces = Spaces { volume, ..Spaces::open(&self.desk.run, &self.settings, saved) };
         self.guest = Guest::Gone(saved.resume.clone());
         self.tenure = tenure(self.desk, &record);
+        self.alarm = Alarm::new(&self.desk.run.env, &machine_of(&record).profile);
         Ok(report)
     }
 
@@ -373,6 +382,7 @@ fn tenure(desk: &Desk, record: &Record) -> Arc<Tenure> {
         lease: desk.run.lease.clone(),
         epoch: record.epoch,
         is_public: machine_of(record).settings.public,
+        profile: machine_of(record).profile.clone(),
         is_over: AtomicBool::new(false),
     })
 }

@@ -5,6 +5,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use roost_model::Code;
 
 use super::{CAPTURE_TIMEOUT, Guest, Owner, Step, machine_of};
+use crate::Timeout;
 use crate::machine::arrival::answer_repeated_create;
 use crate::machine::orders::{Detail, Order, Report};
 use crate::machine::registry::{Reply, Terms};
@@ -57,6 +58,7 @@ impl Owner<'_> {
             Order::ListCheckpoints => Edit::ListCheckpoints,
             Order::DropCheckpoint { id } => Edit::DropCheckpoint(id),
             Order::Tidy(step) => Edit::Tidy(step),
+            Order::SetTimeout(timeout) => self.set_timeout(timeout),
         };
         self.scribe.submit(Contents::None, edit, Some(reply));
         Continue(())
@@ -87,6 +89,16 @@ impl Owner<'_> {
             return refuse(Code::Unavailable, format!("machine {name} was busy for too long"));
         }
         Ok(())
+    }
+
+    /// The new timeout counts at once, so that the old one cannot strike while this is committed.
+    fn set_timeout(&mut self, timeout: Timeout) -> Edit {
+        let env = &self.desk.run.env;
+        self.alarm.set(env, timeout.apply(self.alarm.unix_ms, env.unix_time_ms()));
+        if let Guest::Running { look_at, .. } = &mut self.guest {
+            *look_at = env.now();
+        }
+        Edit::Timeout(self.alarm.unix_ms)
     }
 
     async fn suspend(&mut self, reply: Reply<Report>) -> Step {
@@ -129,7 +141,7 @@ impl Owner<'_> {
         Break(())
     }
 
-    async fn delete(&mut self, reply: Reply<Report>) -> Step {
+    pub(super) async fn delete(&mut self, reply: Reply<Report>) -> Step {
         self.stop_answering().await;
         let birth = machine_of(&self.record()).birth;
         let deleted = self.scribe.commit(Edit::Delete).await;

@@ -1,0 +1,145 @@
+//! What a machine's owner knows of it and the replica does not: too large to copy to every host, or
+//! changed too often.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Name, Result};
+
+/// Names and their values.
+pub type Pairs = BTreeMap<String, String>;
+
+/// A machine's labels, environment and timeout. They are in every entry of its log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// What it was made for.
+    pub purpose: Purpose,
+    /// When it was asked for, by the wall clock of the host that was asked.
+    pub created_unix_ms: u64,
+    /// Whatever its creator wants to find it by.
+    pub labels: Pairs,
+    /// Given to every command that is run in it.
+    pub environment: Pairs,
+    /// It is not put to sleep for idleness before this, and then `on_timeout` happens.
+    pub timeout_unix_ms: Option<u64>,
+    /// What happens at its timeout.
+    pub on_timeout: OnTimeout,
+}
+
+/// What a machine was made for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Anything: it came through Roost's own API.
+    #[default]
+    General,
+    /// To be an E2B sandbox, which gets a timeout whenever a client connects.
+    Sandbox,
+    /// To stay asleep as a copy of another machine, and be forked.
+    SnapshotOf(Name),
+}
+
+/// What happens to a machine at its timeout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnTimeout {
+    /// It goes to sleep as soon as nothing keeps it awake.
+    #[default]
+    Sleep,
+    /// It is deleted, whatever it is doing.
+    Delete,
+}
+
+impl Profile {
+    /// The most that labels may hold, and the most that an environment may.
+    pub const MAX_PAIRS_BYTES: usize = 16 << 10;
+
+    /// Refuses what is too large to be written at every sleep, or could not be given to a command.
+    pub fn validate(&self) -> Result<()> {
+        for (what, pairs) in [("metadata", &self.labels), ("the environment", &self.environment)] {
+            let bytes: usize = pairs.iter().map(|(name, value)| name.len() + value.len() + 2).sum();
+            if bytes > Self::MAX_PAIRS_BYTES {
+                let most = Self::MAX_PAIRS_BYTES;
+                return Err(Code::TooLarge.because(format!("{what} may hold {most} bytes")));
+            }
+        }
+        let is_unfit = |(name, value): &(&String, &String)| {
+            name.is_empty() || name.contains(['=', '\0']) || value.contains('\0')
+        };
+        match self.environment.iter().find(is_unfit) {
+            Some((name, _)) => {
+                Err(Code::BadRequest.because(format!("{name:?} is not fit for an environment")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// What the replica is told of it.
+    pub fn sketch(&self) -> Sketch {
+        match &self.purpose {
+            Purpose::SnapshotOf(parent) => Sketch::of_snapshots(Some(parent)),
+            _ => Sketch::of_labels(&self.labels),
+        }
+    }
+}
+
+/// A Bloom filter of a machine's labels. It is small enough for the replica, so a search asks only
+/// the owners of machines that may match.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sketch(u64);
+
+impl Sketch {
+    /// The one bit that is exact.
+    const SNAPSHOT: u64 = 1 << 63;
+    const BITS_PER_LABEL: usize = 5;
+
+    /// Stands for having all of `labels`.
+    pub fn of_labels(labels: &Pairs) -> Self {
+        Self(labels.iter().fold(0, |bits, (name, value)| bits | Self::bits(name, value)))
+    }
+
+    /// Stands for being a snapshot: of `parent`, if one is given.
+    pub fn of_snapshots(parent: Option<&Name>) -> Self {
+        Self(Self::SNAPSHOT | parent.map_or(0, |parent| Self::bits("", parent.as_str())))
+    }
+
+    /// False only if the machine lacks what `wanted` stands for. Snapshots match only snapshots.
+    pub fn may_match(self, wanted: Self) -> bool {
+        self.0 & (wanted.0 | Self::SNAPSHOT) == wanted.0
+    }
+
+    fn bits(name: &str, value: &str) -> u64 {
+        let hash = blake3::hash(&[name.as_bytes(), b"\0", value.as_bytes()].concat());
+        hash.as_bytes()[..Self::BITS_PER_LABEL].iter().fold(0, |bits, byte| bits | 1 << (byte % 63))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn labels(machine: u32) -> Pairs {
+        let label = |name: &str| (name.to_owned(), machine.to_string());
+        Pairs::from(["user", "task", "branch", "commit"].map(label))
+    }
+
+    #[test]
+    fn a_sketch_never_hides_a_match_and_rules_out_nearly_all_others() {
+        let sketches: Vec<_> = (0..10_000).map(|n| Sketch::of_labels(&labels(n))).collect();
+        let mut asked = 0;
+        for (machine, sketch) in (0..100).zip(&sketches) {
+            let wanted = Sketch::of_labels(&labels(machine).split_off("user"));
+            assert!(sketch.may_match(wanted));
+            asked += sketches.iter().filter(|other| other.may_match(wanted)).count() - 1;
+        }
+        println!("{asked} needless questions in 100 searches of 10,000 machines");
+        assert!(asked < 5_000);
+    }
+
+    #[test]
+    fn snapshots_and_other_machines_are_never_taken_for_each_other() {
+        let snapshot = Sketch::of_snapshots(Some(&"vole".parse().unwrap()));
+        assert!(snapshot.may_match(Sketch::of_snapshots(None)));
+        assert!(!snapshot.may_match(Sketch::default()));
+        assert!(!Sketch::of_labels(&labels(1)).may_match(Sketch::of_snapshots(None)));
+    }
+}
