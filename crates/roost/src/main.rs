@@ -47,6 +47,7 @@ enum Command {
 fn main() -> ExitCode {
     // A guest is this same binary, so this comes before any flag, thread or log exists.
     roost_probe::main_if_guest();
+    roost_agent::main_if_agent();
 
     let cli = Cli::parse();
     match run(cli) {

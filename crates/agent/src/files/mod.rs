@@ -1,0 +1,117 @@
+//! Files. As in E2B, a user decides where relative paths start and who owns what is made, and not
+//! what is allowed: whoever may call the agent may call it as root.
+
+mod entry;
+pub mod transfer;
+pub mod watch;
+
+use std::path::Path;
+use std::{fs, io};
+
+use self::entry::describe;
+use crate::accounts::{Accounts, User};
+use crate::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move};
+use crate::protocol::{Code, Empty, Fault};
+
+/// A listing is put together in the guest's memory.
+const MAX_LISTED: usize = 50_000;
+
+/// Does `work` on another thread. A disk may wait for the bucket, and commands should not.
+pub async fn aside<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
+) -> Result<T, Fault> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))?
+}
+
+fn at<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Fault {
+    move |error| Fault::of(path.display(), error)
+}
+
+fn found(path: &Path) -> Result<Found, Fault> {
+    Ok(Found { entry: describe(path, &Accounts::read()).map_err(at(path))? })
+}
+
+pub fn stat(user: &User, At { path, .. }: At) -> Result<Found, Fault> {
+    let path = user.resolve(&path);
+    // To a client that asks whether it exists, a path through a file is just not there.
+    if path.ancestors().skip(1).any(Path::is_file) {
+        return Err(at(&path)(io::ErrorKind::NotFound));
+    }
+    found(&path)
+}
+
+pub fn make_directory(user: &User, At { path, .. }: At) -> Result<Found, Fault> {
+    let path = user.resolve(&path);
+    if path.is_dir() {
+        return Err(at(&path)(io::ErrorKind::AlreadyExists));
+    }
+    make_directories(user, &path)?;
+    found(&path)
+}
+
+/// Makes `path` and its parents, where they are missing, for `user`.
+fn make_directories(user: &User, path: &Path) -> Result<(), Fault> {
+    let missing: Vec<_> = path.ancestors().take_while(|path| !path.is_dir()).collect();
+    for path in missing.into_iter().rev() {
+        match fs::create_dir(path) {
+            Ok(()) => std::os::unix::fs::chown(path, Some(user.uid), Some(user.gid)),
+            Err(_) if path.is_dir() => Ok(()),
+            Err(_) if path.exists() => Err(io::ErrorKind::NotADirectory.into()),
+            Err(error) => Err(error),
+        }
+        .map_err(at(path))?;
+    }
+    Ok(())
+}
+
+pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, Fault> {
+    let (source, destination) = (user.resolve(&source), user.resolve(&destination));
+    source.symlink_metadata().map_err(at(&source))?;
+    make_directories(user, destination.parent().unwrap_or(&destination))?;
+    fs::rename(&source, &destination).map_err(at(&destination))?;
+    found(&destination)
+}
+
+/// Removes a file, or a directory and all that it holds. What is not there is no error.
+pub fn remove(user: &User, At { path, .. }: At) -> Result<Empty, Fault> {
+    // It would mean the user's home, and is far more likely to be a slip.
+    if path.is_empty() {
+        return Err(Code::InvalidArgument.because("the path to remove is empty"));
+    }
+    let path = user.resolve(&path);
+    match path.symlink_metadata() {
+        Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(&path),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        _ => fs::remove_file(&path),
+    }
+    .map_err(at(&path))?;
+    Ok(Empty {})
+}
+
+pub fn list(user: &User, At { path, depth }: At) -> Result<Listing, Fault> {
+    let (accounts, mut entries) = (Accounts::read(), Vec::new());
+    let path = user.resolve(&path);
+    let mut unseen = children(&path, 1).map_err(at(&path))?;
+    while let Some((path, level)) = unseen.pop() {
+        if entries.len() + unseen.len() >= MAX_LISTED {
+            let why = format!("a listing may have {MAX_LISTED} entries");
+            return Err(Code::InvalidArgument.because(why));
+        }
+        // It may have gone meanwhile.
+        let Ok(entry) = describe(&path, &accounts) else { continue };
+        if level < depth && matches!(entry, Entry { kind: Kind::Directory, is_symlink: false, .. })
+        {
+            unseen.extend(children(&path, level + 1).unwrap_or_default());
+        }
+        entries.push(entry);
+    }
+    Ok(Listing { entries })
+}
+
+/// What a directory holds, each with `level`, the last name first.
+fn children(directory: &Path, level: u32) -> io::Result<Vec<(std::path::PathBuf, u32)>> {
+    let children = fs::read_dir(directory)?.flatten().take(MAX_LISTED + 1);
+    let mut children: Vec<_> = children.map(|child| (child.path(), level)).collect();
+    children.sort_unstable_by(|a, b| b.cmp(a));
+    Ok(children)
+}

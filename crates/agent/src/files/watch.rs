@@ -1,0 +1,206 @@
+//! Watching directories, for clients that keep a stream open and for those that poll.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ffi::OsStr;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use tokio::io::unix::AsyncFd;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::entry::describe;
+use super::{aside, at};
+use crate::accounts::{Accounts, User};
+use crate::protocol::filesystem::{Change, Changes, Watch, Watched, Watcher};
+use crate::protocol::{Code, Empty, Fault};
+
+/// Clients that poll may vanish without a word, so past this the oldest watcher goes.
+const MAX_POLLED: usize = 64;
+const MAX_UNREAD_CHANGES: usize = 16_384;
+const CREATE: &str = "EVENT_TYPE_CREATE";
+const KINDS: [(ReadFlags, &str); 5] = [
+    (ReadFlags::CREATE.union(ReadFlags::MOVED_TO), CREATE),
+    (ReadFlags::MODIFY, "EVENT_TYPE_WRITE"),
+    (ReadFlags::DELETE, "EVENT_TYPE_REMOVE"),
+    (ReadFlags::MOVED_FROM, "EVENT_TYPE_RENAME"),
+    (ReadFlags::ATTRIB, "EVENT_TYPE_CHMOD"),
+];
+
+/// One watch on a directory.
+struct Lookout {
+    inotify: AsyncFd<OwnedFd>,
+    root: PathBuf,
+    watch: Watch,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    /// By the kernel's number for each.
+    directories: BTreeMap<i32, PathBuf>,
+    unread: VecDeque<Change>,
+    has_lost_some: bool,
+}
+
+impl Lookout {
+    async fn open(user: &User, watch: Watch) -> Result<Arc<Self>, Fault> {
+        let root = user.resolve(&watch.path);
+        let inotify =
+            inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).map_err(at(&root))?;
+        let inotify = crate::pollable(inotify).map_err(at(&root))?;
+        let lookout = Arc::new(Self { inotify, root, watch, seen: Mutex::default() });
+        aside(move || {
+            lookout.add(&mut lookout.seen.lock(), &lookout.root, false)?;
+            Ok(lookout)
+        })
+        .await
+    }
+
+    /// Watches `top`. If it `is_new`, what it holds was made before it could be watched.
+    fn add(&self, seen: &mut Seen, top: &Path, is_new: bool) -> Result<(), Fault> {
+        let wanted = KINDS.iter().fold(0, |bits, (flags, _)| bits | flags.bits());
+        let wanted = WatchFlags::from_bits_retain(wanted) | WatchFlags::ONLYDIR;
+        let mut unseen = vec![top.to_owned()];
+        while let Some(directory) = unseen.pop() {
+            let number = match inotify::add_watch(&self.inotify, &directory, wanted) {
+                Err(rustix::io::Errno::NOENT) if directory != self.root => continue,
+                number => number.map_err(at(&directory))?,
+            };
+            let children = self.watch.recursive.then(|| directory.read_dir().ok()).flatten();
+            for child in children.into_iter().flatten().flatten() {
+                if is_new {
+                    self.note(seen, &child.path(), CREATE);
+                }
+                if child.file_type().is_ok_and(|kind| kind.is_dir()) {
+                    unseen.push(child.path());
+                }
+            }
+            seen.directories.insert(number, directory);
+        }
+        Ok(())
+    }
+
+    fn note(&self, seen: &mut Seen, path: &Path, kind: &'static str) {
+        if seen.unread.len() >= MAX_UNREAD_CHANGES {
+            seen.has_lost_some = true;
+            return;
+        }
+        let name = path.strip_prefix(&self.root).unwrap_or(path).display().to_string();
+        let entry = self.watch.include_entry.then(|| describe(path, &Accounts::read()).ok());
+        seen.unread.push_back(Change { name, kind, entry: entry.flatten().map(Box::new) });
+    }
+
+    /// Takes in all that the kernel has to tell.
+    fn look(&self) {
+        let seen = &mut *self.seen.lock();
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
+        while let Ok(event) = events.next() {
+            let flags = event.events();
+            seen.has_lost_some |= flags.contains(ReadFlags::QUEUE_OVERFLOW);
+            if flags.contains(ReadFlags::IGNORED) {
+                seen.directories.remove(&event.wd());
+            }
+            let (Some(directory), Some(name)) =
+                (seen.directories.get(&event.wd()), event.file_name())
+            else {
+                continue;
+            };
+            let path = directory.join(OsStr::from_bytes(name.to_bytes()));
+            for (_, kind) in KINDS.into_iter().filter(|(these, _)| flags.intersects(*these)) {
+                self.note(seen, &path, kind);
+                if kind == CREATE && flags.contains(ReadFlags::ISDIR) && self.watch.recursive {
+                    seen.has_lost_some |= self.add(seen, &path, true).is_err();
+                }
+            }
+            // The kernel would follow it out of the tree. If it comes back, it is added again.
+            if flags.contains(ReadFlags::MOVED_FROM | ReadFlags::ISDIR) {
+                for (number, _) in seen.directories.extract_if(.., |_, at| at.starts_with(&path)) {
+                    let _ = inotify::remove_watch(&self.inotify, number);
+                }
+            }
+        }
+    }
+
+    async fn wait_and_look(&self) -> Result<(), Fault> {
+        self.inotify.readable().await.map_err(at(&self.root))?.clear_ready();
+        self.look();
+        Ok(())
+    }
+
+    /// Up to `most` changes. A gap is told once, after the changes before it.
+    fn take(&self, most: usize) -> Result<Vec<Change>, Fault> {
+        let mut seen = self.seen.lock();
+        if seen.unread.is_empty() && std::mem::take(&mut seen.has_lost_some) {
+            return Err(Code::DataLoss.because("more has changed than could be kept"));
+        }
+        let count = most.min(seen.unread.len());
+        Ok(seen.unread.drain(..count).collect())
+    }
+}
+
+/// A directory's changes, for as long as the stream is kept.
+pub async fn follow(
+    user: &User,
+    watch: Watch,
+) -> Result<impl Stream<Item = Result<Watched, Fault>> + use<>, Fault> {
+    let changes = stream::try_unfold(Lookout::open(user, watch).await?, async |lookout| {
+        loop {
+            match lookout.take(1)?.pop() {
+                Some(change) => return Ok(Some((Watched::Filesystem(change), lookout))),
+                None => lookout.wait_and_look().await?,
+            }
+        }
+    });
+    Ok(stream::iter([Ok(Watched::Start(Empty {}))]).chain(changes))
+}
+
+/// The watchers that are polled, oldest first.
+#[derive(Default)]
+pub struct Watchers(Mutex<VecDeque<Polled>>);
+
+struct Polled {
+    id: String,
+    lookout: Arc<Lookout>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Watchers {
+    pub async fn create(&self, user: &User, watch: Watch) -> Result<Watcher, Fault> {
+        let lookout = Lookout::open(user, watch).await?;
+        let own = lookout.clone();
+        let task = tokio::spawn(async move { while own.wait_and_look().await.is_ok() {} });
+        let id = task.id().to_string();
+        let mut watchers = self.0.lock();
+        if watchers.len() >= MAX_POLLED {
+            watchers.pop_front();
+        }
+        watchers.push_back(Polled { id: id.clone(), lookout, _task: AbortOnDropHandle::new(task) });
+        Ok(Watcher { watcher_id: id })
+    }
+
+    pub fn poll(&self, watcher: &Watcher) -> Result<Changes, Fault> {
+        let watchers = self.0.lock();
+        let lookout = &watchers[place(&watchers, watcher)?].lookout;
+        lookout.look();
+        Ok(Changes { events: lookout.take(usize::MAX)? })
+    }
+
+    pub fn remove(&self, watcher: &Watcher) -> Result<Empty, Fault> {
+        let mut watchers = self.0.lock();
+        let place = place(&watchers, watcher)?;
+        watchers.remove(place);
+        Ok(Empty {})
+    }
+}
+
+fn place(watchers: &VecDeque<Polled>, Watcher { watcher_id }: &Watcher) -> Result<usize, Fault> {
+    let place = watchers.iter().position(|polled| polled.id == *watcher_id);
+    place.ok_or_else(|| Code::NotFound.because(format!("there is no watcher {watcher_id:?}")))
+}

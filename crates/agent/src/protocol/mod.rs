@@ -1,0 +1,252 @@
+//! The Connect protocol in JSON, as far as E2B's SDKs use it. A call is a POST to
+//! `/<service>/<method>`. A stream is a row of envelopes, the last of which says how it ended.
+
+pub mod filesystem;
+pub mod process;
+
+use std::fmt::Display;
+use std::io;
+
+use base64::Engine;
+use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use bytes::{Buf, Bytes, BytesMut};
+use http_body_util::BodyExt;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The `Content-Type` of a stream.
+pub const STREAM_TYPE: &str = "application/connect+json";
+/// The header in which the host gives a machine's environment: JSON, in base64.
+pub const ENVIRONMENT_HEADER: &str = "roost-environment";
+/// The largest message.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// An envelope begins with a byte of flags and four of length.
+const HEAD_BYTES: usize = 5;
+const LAST: u8 = 2;
+
+/// Why a call failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Fault {
+    /// What kind it is.
+    pub code: Code,
+    /// What happened, for a person.
+    pub message: String,
+}
+
+/// The kinds of [`Fault`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The request is malformed, or makes no sense.
+    InvalidArgument,
+    /// There is no such user.
+    Unauthenticated,
+    /// The guest's kernel refused.
+    PermissionDenied,
+    /// There is no such process, file or watcher.
+    NotFound,
+    /// The directory is there already.
+    AlreadyExists,
+    /// The process is in no state for that.
+    FailedPrecondition,
+    /// A bound was reached, or the disk is full.
+    ResourceExhausted,
+    /// The time that the client gave has run out.
+    DeadlineExceeded,
+    /// There is no such call.
+    Unimplemented,
+    /// The connection broke.
+    Unavailable,
+    /// Output or events were dropped before they were read.
+    DataLoss,
+    /// Anything else.
+    Internal,
+}
+
+impl Code {
+    /// A fault of this kind.
+    pub fn because(self, message: impl Display) -> Fault {
+        Fault { code: self, message: message.to_string() }
+    }
+
+    /// The HTTP status. The SDKs take 507 to mean a full disk.
+    pub fn status(self) -> u16 {
+        match self {
+            Self::InvalidArgument | Self::FailedPrecondition => 400,
+            Self::Unauthenticated => 401,
+            Self::PermissionDenied => 403,
+            Self::NotFound => 404,
+            Self::AlreadyExists => 409,
+            Self::DataLoss | Self::Internal => 500,
+            Self::Unimplemented => 501,
+            Self::Unavailable => 503,
+            Self::DeadlineExceeded => 504,
+            Self::ResourceExhausted => 507,
+        }
+    }
+}
+
+impl Fault {
+    /// What the kernel said of `what`.
+    pub fn of(what: impl Display, error: impl Into<io::Error>) -> Self {
+        use io::ErrorKind::*;
+        let error = error.into();
+        let code = match error.kind() {
+            NotFound => Code::NotFound,
+            AlreadyExists => Code::AlreadyExists,
+            PermissionDenied | ReadOnlyFilesystem => Code::PermissionDenied,
+            StorageFull | QuotaExceeded | OutOfMemory => Code::ResourceExhausted,
+            InvalidInput | InvalidFilename | IsADirectory | NotADirectory => Code::InvalidArgument,
+            BrokenPipe | DirectoryNotEmpty | CrossesDevices => Code::FailedPrecondition,
+            _ => Code::Internal,
+        };
+        code.because(format!("{what}: {error}"))
+    }
+}
+
+/// A message with nothing in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Empty {}
+
+/// Bytes, which JSON carries in base64.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Blob(pub Vec<u8>);
+
+/// Standard base64, read with or without padding.
+pub const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::STANDARD,
+    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+);
+
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        BASE64.decode(text).map(Self).map_err(serde::de::Error::custom)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Ending {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<Fault>,
+}
+
+/// Reads one message.
+pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Fault> {
+    serde_json::from_slice(json).map_err(|error| Code::InvalidArgument.because(error))
+}
+
+/// One message of a stream.
+pub fn envelope(message: &impl Serialize) -> Bytes {
+    seal(0, message)
+}
+
+/// The end of a stream.
+pub fn last_envelope(error: Option<Fault>) -> Bytes {
+    seal(LAST, &Ending { error })
+}
+
+fn seal(flags: u8, message: &impl Serialize) -> Bytes {
+    let mut bytes = vec![flags; HEAD_BYTES];
+    serde_json::to_writer(&mut bytes, message).expect("a message is plain data");
+    let length = (bytes.len() - HEAD_BYTES) as u32;
+    bytes[1..HEAD_BYTES].copy_from_slice(&length.to_be_bytes());
+    bytes.into()
+}
+
+/// The messages in a body. Whoever sent it may be hostile.
+pub struct Envelopes<B> {
+    body: B,
+    unread: BytesMut,
+}
+
+impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
+    /// Reads nothing yet.
+    pub fn new(body: B) -> Self {
+        Self { body, unread: BytesMut::new() }
+    }
+
+    /// The next message, unless the stream has ended. This is cancel-safe.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Fault> {
+        loop {
+            match self.cut()? {
+                Some((0, json)) => return parse(&json).map(Some),
+                Some((LAST, json)) => return parse::<Ending>(&json)?.error.map_or(Ok(None), Err),
+                Some(_) => {
+                    return Err(Code::Unimplemented.because("messages may not be compressed"));
+                }
+                None => {}
+            }
+            match self.body.frame().await {
+                Some(Ok(frame)) => self.unread.extend(frame.into_data()),
+                None if self.unread.is_empty() => return Ok(None),
+                None => return Err(Code::Unavailable.because("the stream ended in a message")),
+                Some(Err(error)) => return Err(Code::Unavailable.because(error)),
+            }
+        }
+    }
+
+    fn cut(&mut self) -> Result<Option<(u8, BytesMut)>, Fault> {
+        let Some(&[flags, ref length @ ..]) = self.unread.first_chunk::<HEAD_BYTES>() else {
+            return Ok(None);
+        };
+        let length = u32::from_be_bytes(*length) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            let why = format!("a message may have {MAX_MESSAGE_BYTES} bytes");
+            return Err(Code::InvalidArgument.because(why));
+        }
+        Ok((self.unread.len() >= HEAD_BYTES + length).then(|| {
+            self.unread.advance(HEAD_BYTES);
+            (flags, self.unread.split_to(length))
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, stream};
+    use http_body::Frame;
+    use http_body_util::StreamBody;
+    use proptest::prelude::*;
+
+    use super::process::{Event, Output, Told};
+    use super::*;
+
+    fn read(bytes: &[u8], piece: usize) -> Result<Vec<Told>, Fault> {
+        let frame = |piece| Ok::<_, Fault>(Frame::data(Bytes::copy_from_slice(piece)));
+        let mut envelopes =
+            Envelopes::new(StreamBody::new(stream::iter(bytes.chunks(piece).map(frame))));
+        std::iter::from_fn(|| envelopes.next().now_or_never().unwrap().transpose()).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn a_stream_arrives_whole_however_it_is_cut_and_junk_never_panics(
+            outputs: Vec<Vec<u8>>,
+            piece in 1..200usize,
+            place: usize,
+            junk: Vec<u8>,
+        ) {
+            let told = |bytes| Told { event: Event::Data(Output::Stdout(Blob(bytes))) };
+            let sent: Vec<_> = outputs.into_iter().map(told).collect();
+            let mut bytes: Vec<u8> = sent.iter().map(envelope).chain([last_envelope(None)]).flatten().collect();
+            prop_assert_eq!(read(&bytes, piece), Ok(sent));
+            let place = place % bytes.len();
+            bytes.splice(place..=place, junk);
+            drop(read(&bytes, piece));
+        }
+    }
+
+    #[test]
+    fn a_huge_message_is_refused_before_it_is_read() {
+        assert_eq!(read(&[0, 255, 255, 255, 255], 5).unwrap_err().code, Code::InvalidArgument);
+    }
+}
