@@ -2,12 +2,10 @@
 
 mod walk;
 
-use std::sync::Arc;
-
 use anyhow::{Context, ensure};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use roost_model::{Env, SystemRuntime};
-use roost_store::{Bucket, S3Backend};
+use roost_store::Bucket;
 pub use walk::{Report, Tally, walk};
 
 /// Check everything in a bucket, changing nothing
@@ -32,8 +30,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let report = tokio::runtime::Runtime::new()?.block_on(async {
         let env = Env::new(SystemRuntime::current());
-        let backend = S3Backend::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
-        let bucket = Bucket::new(env.clone(), Arc::new(backend));
+        let backend = roost_store::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
+        let bucket = Bucket::new(env.clone(), backend);
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} names, {eta} left")?;
         let bar = ProgressBar::no_length().with_style(style);
         let progress = |done: usize, of: usize| {

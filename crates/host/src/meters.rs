@@ -28,6 +28,17 @@ pub fn install() -> anyhow::Result<PrometheusHandle> {
     Ok(handle)
 }
 
+/// Brings the process's own use up to date, its guests apart, under Prometheus's usual names.
+pub fn read_process() {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    metrics::gauge!("process_cpu_seconds_total").set(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+    if let Some(kib) = resident.and_then(|kib| kib.trim().parse::<f64>().ok()) {
+        metrics::gauge!("process_resident_memory_bytes").set(kib * 1024.0);
+    }
+}
+
 /// How long answered requests waited, by what they waited for.
 pub struct Waits([Histogram; WAKES.len()]);
 

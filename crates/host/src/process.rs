@@ -12,7 +12,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
 use roost_model::{Env, Instant, Service, SystemRuntime};
 use roost_node::{Config, Node, Parts};
-use roost_store::{Bucket, ConditionsError, S3Backend};
+use roost_store::{Bucket, ConditionsError};
 use roost_wire::{Body, Handler, PeerPort, Wire};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
@@ -131,8 +131,8 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
 }
 
 async fn assemble(args: &Args, env: &Env, network: Arc<Wire>) -> anyhow::Result<Parts> {
-    let backend = S3Backend::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
-    let bucket = Bucket::new(env.clone(), Arc::new(backend));
+    let backend = roost_store::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
+    let bucket = Bucket::new(env.clone(), backend);
     let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)
         .with_context(|| format!("cannot keep a cache in {}", args.cache.display()))?;
     let chunks = Chunks::new(env.clone(), bucket.clone(), cache);

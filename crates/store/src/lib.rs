@@ -11,6 +11,7 @@ mod memory;
 mod meters;
 mod pace;
 mod s3;
+mod spread;
 
 pub use backend::{
     Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
@@ -20,3 +21,4 @@ pub use budget::Class;
 pub use conditions::ConditionsError;
 pub use memory::MemoryBackend;
 pub use s3::{ConnectError, S3Backend};
+pub use spread::connect;

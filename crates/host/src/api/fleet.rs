@@ -131,5 +131,6 @@ pub async fn health(State(api): State<Arc<Api>>, _: Timely) -> Reply<&'static st
 #[utoipa::path(get, path = "/metrics", tag = "host",
     responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    crate::meters::read_process();
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], api.metrics.render())
 }

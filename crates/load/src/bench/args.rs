@@ -137,6 +137,12 @@ pub struct Args {
     /// Begin the warm-up no sooner than this Unix time
     #[arg(long, env = "ROOST_START_AT", help_heading = SHARDS, value_parser = seconds)]
     pub(super) start_at: Option<Duration>,
+    /// The most machines that this generator creates at once. It fills an eighth as many
+    #[arg(long, env = "ROOST_AT_ONCE", default_value_t = 1024, help_heading = SHARDS)]
+    at_once: usize,
+    /// Write each second's waits to this file as the run goes, and no report. SIGUSR1 ends the load early
+    #[arg(long, env = "ROOST_TIMELINE", help_heading = SHARDS, requires = "addresses", conflicts_with_all = ["save", "merge", "json", "killed"])]
+    pub(super) timeline: Option<PathBuf>,
     /// Write the run's record to this file
     #[arg(long, env = "ROOST_SAVE", help_heading = SHARDS)]
     pub(super) save: Option<PathBuf>,
@@ -190,6 +196,7 @@ impl Args {
             patience: self.patience_s,
             spin: Duration::from_micros(self.spin_us.into()),
             threads: self.generator_threads.unwrap_or(reference.threads),
+            at_once: self.at_once,
             ..reference
         }
     }

@@ -11,6 +11,7 @@ mod table;
 mod target;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -42,12 +43,11 @@ const SHARD_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// Runs the benchmark and prints its report. Fails if any answer was wrong.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(path) = &args.timeline {
+        return block_on(timeline::run(&args, path));
+    }
     let (mut record, trouble) = if args.merge.is_empty() {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        let outcome = runtime.block_on(interruptible(&args));
-        runtime.shutdown_background();
-        outcome?
+        block_on(interruptible(&args))?
     } else {
         (merge(&args)?, Ok(()))
     };
@@ -63,6 +63,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     saved.and(trouble)?;
     ensure!(report.answers.wrong == 0, "{} wrong answers", report.answers.wrong);
     Ok(())
+}
+
+fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    outcome
 }
 
 fn merge(args: &Args) -> anyhow::Result<Record> {
@@ -157,13 +165,7 @@ async fn measure(
     progress.begin("settling", 0);
     await_start(args, target, &generator).await?;
 
-    let warm_up = args.warm_up_s.unwrap_or(Duration::from_secs(3) + 4 * load.idle_timeout);
-    let schedule = Schedule {
-        start: Instant::now(),
-        warm_up,
-        duration: args.seconds,
-        herd: shard.part(args.herd),
-    };
+    let schedule = schedule(args, &load);
     let (tally, costs, floor_under_load, killed, wiped) = tokio::join!(
         generator.run_to(schedule, CancellationToken::new()),
         async { if shard.index == 0 { Some(watch_costs(target, schedule).await) } else { None } },
@@ -199,6 +201,16 @@ async fn measure(
         caches_wiped: args.wipe_every_s.is_some(),
     };
     Ok((record, trouble.and(tidy(args, target, generator).await)))
+}
+
+/// A run that starts now.
+fn schedule(args: &Args, load: &Workload) -> Schedule {
+    Schedule {
+        start: Instant::now(),
+        warm_up: args.warm_up_s.unwrap_or(Duration::from_secs(3) + 4 * load.idle_timeout),
+        duration: args.seconds,
+        herd: args.shard.unwrap_or(Shard::ALONE).part(args.herd),
+    }
 }
 
 async fn await_start(args: &Args, target: &Target, generator: &Generator) -> anyhow::Result<()> {

@@ -9,7 +9,7 @@ use super::costs::Costs;
 use crate::generator::{Creation, Findings, Tally, Workload};
 
 /// The last byte but one is the format's version.
-const HEADER: &[u8] = b"roost bench record 2\n";
+const HEADER: &[u8] = b"roost bench record 3\n";
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum RecordError {

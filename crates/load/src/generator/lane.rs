@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::entries::OwnEntries;
 use super::machine::Exchange;
 use super::tally::{Intent, Sample, Served, Tally, host_number};
+use super::timeline::Timeline;
 use super::timer::Timer;
 use super::{Schedule, Shared};
 use crate::client::Wake;
@@ -98,7 +99,11 @@ impl Lane {
         };
         match machine {
             Some(machine) => _ = self.tasks.spawn(self.clone().request(machine, intent, due)),
-            None => self.tally.lock().unplaced += u64::from(due >= self.schedule.measured_from()),
+            None if due < self.schedule.measured_from() => {}
+            None => {
+                self.tally.lock().unplaced += 1;
+                self.shared.timeline.get().inspect(|it| it.note(due, "unplaced", Duration::ZERO));
+            }
         }
     }
 
@@ -133,6 +138,9 @@ impl Lane {
         let Some(since_start) = due.checked_duration_since(self.schedule.measured_from()) else {
             return;
         };
+        if let Some(timeline) = self.shared.timeline.get() {
+            note(timeline, intent, due, owner.as_deref(), exchange);
+        }
         let micros = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         let tally = &mut *self.tally.lock();
         for (error, took) in &exchange.refusals {
@@ -161,5 +169,27 @@ impl Lane {
         let owner = owner.map(|owner| host_number(&mut tally.hosts, &owner));
         let (due_ms, late_us) = (since_start.as_millis() as u32, micros(exchange.first_sent - due));
         tally.samples.push(Sample { due_ms, late_us, intent, owner, served });
+    }
+}
+
+/// Each request is in one series of waits: by its wake, unless it wrote a volume, found its machine
+/// on another host than before, or was never served. The other series have a prefix.
+fn note(timeline: &Timeline, intent: Intent, due: Instant, owner: Option<&str>, story: &Exchange) {
+    timeline.note(due, "generator:late", story.first_sent - due);
+    for (error, took) in &story.refusals {
+        timeline.note(due, &format!("refused:{error}"), *took);
+    }
+    let Some(success) = &story.served else { return timeline.note(due, "never", due.elapsed()) };
+    let series = match success.wake {
+        _ if owner.is_some() && owner != success.answer.host() => "moved",
+        Wake::None if intent == Intent::VolumeWrite => "volume",
+        Wake::None => "none",
+        Wake::Warm => "warm",
+        Wake::Cold => "cold",
+        Wake::Boot => "boot",
+    };
+    timeline.note(due, series, success.done - due);
+    for (step, ms) in success.answer.server_timing().filter(|_| series == "warm") {
+        timeline.note(due, &format!("warm:{step}"), Duration::from_micros((ms * 1e3) as u64));
     }
 }

@@ -10,6 +10,7 @@ mod machine;
 mod picker;
 mod setup;
 mod tally;
+mod timeline;
 mod timer;
 mod working_set;
 mod workload;
@@ -17,8 +18,8 @@ mod workload;
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -34,6 +35,7 @@ use picker::Picker;
 pub use setup::Creation;
 use setup::Setup;
 pub use tally::{Findings, Intent, Sample, Served, Setback, Tally};
+pub use timeline::{Seconds, Timeline};
 pub use workload::Workload;
 
 /// Why a load could not be made or run. A wrong answer is not an error but one of the [`Findings`].
@@ -125,6 +127,7 @@ struct Shared {
     picker: Mutex<Picker>,
     progress: Arc<Progress>,
     creation: Creation,
+    timeline: OnceLock<Arc<Timeline>>,
 }
 
 /// A load whose machines exist. Clones are the same load.
@@ -155,8 +158,17 @@ impl Generator {
         let entry_names = join_all(entries.all().to_vec().into_iter().map(name)).await;
         let entry_names = entry_names.into_iter().flatten().collect();
         let picker = Mutex::new(Picker::new(&load, Instant::now()));
-        let shared =
-            Shared { load, entries, entry_names, machines, parents, picker, progress, creation };
+        let shared = Shared {
+            load,
+            entries,
+            entry_names,
+            machines,
+            parents,
+            picker,
+            progress,
+            creation,
+            timeline: OnceLock::new(),
+        };
         Ok(Self(shared.into()))
     }
 
@@ -168,6 +180,11 @@ impl Generator {
     /// When they were created.
     pub fn creation(&self) -> Creation {
         self.0.creation
+    }
+
+    /// The load second by second, from the first call of this on. Whoever asks must keep taking it.
+    pub fn timeline(&self) -> Arc<Timeline> {
+        self.0.timeline.get_or_init(Arc::default).clone()
     }
 
     /// Sends the load from now, for `duration` or until `stop`, through whatever faults there are;

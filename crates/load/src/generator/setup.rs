@@ -1,5 +1,6 @@
 //! Making the load's machines, and checking and removing them afterwards.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
@@ -18,11 +19,16 @@ use crate::client::{self, Answer, CallError, Method, NewMachine, Request};
 use crate::probe::Work;
 
 /// Creating a machine only waits for the bucket; filling one takes a process and megabytes.
-const CREATES_PER_HOST: usize = 48;
-const FILLS_PER_HOST: usize = 16;
-const MAX_AT_ONCE: usize = 1024;
+const CREATES: Width = Width { per_host: 48, divisor: 1 };
+const FILLS: Width = Width { per_host: 16, divisor: 8 };
 const FILL_PAGES_PER_REQUEST: u64 = 16_384;
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// How many tasks run at once: so many for each host, up to a part of [`Workload::at_once`].
+struct Width {
+    per_host: usize,
+    divisor: usize,
+}
 
 /// When the machines were created, by the wall clock so that several generators' spans can be joined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,13 +63,12 @@ impl Setup {
     /// Gives the parents and the machines, all of them filled and asleep.
     pub async fn make(&self) -> Result<(Machines, Machines, Creation), LoadError> {
         let load = &self.load;
-        let parents =
-            self.each("parents", FILLS_PER_HOST, 0..load.parents, |setup, number| async move {
-                let name = format!("{}-parent-{number}", setup.load.name_prefix);
-                let parent = setup.create(name, false, setup.load.fill_mib > 0).await?;
-                setup.fill(&parent).await?;
-                Ok(parent)
-            });
+        let parents = self.each("parents", FILLS, 0..load.parents, |setup, number| async move {
+            let name = format!("{}-parent-{number}", setup.load.name_prefix);
+            let parent = setup.create(name, false, setup.load.fill_mib > 0).await?;
+            setup.fill(&parent).await?;
+            Ok(parent)
+        });
         let parents = parents.await?;
         let parent_of = |number: usize| {
             let parent = parents.get(number.checked_rem(parents.len())?);
@@ -73,7 +78,7 @@ impl Setup {
         let plans =
             (0..load.machines).map(|number| (number, parent_of(number))).collect::<Vec<_>>();
         let machines =
-            self.each("creating", CREATES_PER_HOST, plans, |setup, (number, parent)| async move {
+            self.each("creating", CREATES, plans, |setup, (number, parent)| async move {
                 let (load, name) = (&setup.load, format!("{}-{number}", setup.load.name_prefix));
                 match parent {
                     Some(parent) => setup.fork(&parent, name).await,
@@ -93,12 +98,24 @@ impl Setup {
         let creation = Creation { from, to: SystemTime::now() };
         let empty = (0..load.machines).filter(|number| parent_of(*number).is_none());
         let empty: Machines = empty.map(|number| machines[number].clone()).collect();
-        self.each("filling", FILLS_PER_HOST, empty, |setup, machine| async move {
-            setup.fill(&machine).await
+        self.each(
+            "filling",
+            FILLS,
+            empty,
+            |setup, machine| async move { setup.fill(&machine).await },
+        )
+        .await?;
+        // A filled machine starts in its host's cache. One fork's wake does that for all its kin there.
+        let forks = (0..load.machines).filter(|number| parent_of(*number).is_some());
+        let kin = |fork: usize| (machines[fork].state.lock().owner.clone(), fork % parents.len());
+        let firsts: BTreeMap<_, _> =
+            forks.map(|fork| (kin(fork), machines[fork].clone())).collect();
+        self.each("caching", FILLS, firsts.into_values(), |setup, machine| async move {
+            setup.cycle(&machine).await
         })
         .await?;
         if load.age_wakes > 0 {
-            self.each("ageing", FILLS_PER_HOST, machines.clone(), Self::age).await?;
+            self.each("ageing", FILLS, machines.clone(), Self::age).await?;
         }
         Ok((parents, machines, creation))
     }
@@ -109,7 +126,7 @@ impl Setup {
             self.load.disk_write_share > 0.0 || machine.state.lock().working_set.has_volume()
         };
         let machines: Machines = machines.iter().filter(has_disks).cloned().collect();
-        let audits = self.each("auditing", FILLS_PER_HOST, machines, |setup, machine| async move {
+        let audits = self.each("auditing", FILLS, machines, |setup, machine| async move {
             let read = machine.state.lock().working_set.disks().collect();
             setup.work(&machine, Work { read, write: Vec::new() }).await
         });
@@ -117,16 +134,14 @@ impl Setup {
     }
 
     pub async fn remove(&self, machines: Machines) -> Result<(), LoadError> {
-        let removals =
-            self.each("removing", CREATES_PER_HOST, machines, |setup, machine| async move {
-                let has_volume = machine.state.lock().working_set.has_volume();
-                for kind in ["machines"].into_iter().chain(has_volume.then_some("volumes")) {
-                    let request =
-                        Request::api(Method::DELETE, format!("/v1/{kind}/{}", machine.name));
-                    setup.call(request, Some(404)).await?;
-                }
-                Ok(())
-            });
+        let removals = self.each("removing", CREATES, machines, |setup, machine| async move {
+            let has_volume = machine.state.lock().working_set.has_volume();
+            for kind in ["machines"].into_iter().chain(has_volume.then_some("volumes")) {
+                let request = Request::api(Method::DELETE, format!("/v1/{kind}/{}", machine.name));
+                setup.call(request, Some(404)).await?;
+            }
+            Ok(())
+        });
         removals.await.map(drop)
     }
 
@@ -237,7 +252,7 @@ impl Setup {
     async fn each<I, T, F>(
         &self,
         stage: &'static str,
-        per_host: usize,
+        width: Width,
         items: impl IntoIterator<Item = I>,
         task: impl Fn(Self, I) -> F,
     ) -> Result<Vec<T>, LoadError>
@@ -255,7 +270,10 @@ impl Setup {
                 self.progress.done.fetch_add(1, Relaxed);
                 Ok::<_, LoadError>((nth, result))
             })
-            .buffer_unordered((per_host * self.entries.all().len()).min(MAX_AT_ONCE))
+            .buffer_unordered(
+                (width.per_host * self.entries.all().len())
+                    .min(self.load.at_once.div_ceil(width.divisor)),
+            )
             .try_collect()
             .await?;
         results.sort_by_key(|(nth, _)| *nth);

@@ -60,6 +60,8 @@ pub struct Workload {
     pub spin: Duration,
     /// The generator's threads.
     pub threads: usize,
+    /// The most machines that set-up creates at once. It fills an eighth as many.
+    pub at_once: usize,
 }
 
 impl Workload {
@@ -94,6 +96,7 @@ impl Workload {
             patience: Duration::from_secs(30),
             spin: Duration::from_micros(150),
             threads: (requests_per_s / 3000.0).ceil().max(1.0) as usize,
+            at_once: 1024,
         }
     }
 
@@ -116,7 +119,11 @@ impl Workload {
             self.volume_write_share,
             self.disk_write_share,
         ];
-        if self.machines == 0 || self.threads == 0 || !self.requests_per_s.is_normal() {
+        if self.machines == 0
+            || self.threads == 0
+            || self.at_once == 0
+            || !self.requests_per_s.is_normal()
+        {
             Some("it needs machines, threads and a rate")
         } else if self.idle_timeout < Duration::from_millis(1) {
             Some("the idle timeout is under a millisecond")

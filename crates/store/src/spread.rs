@@ -1,0 +1,143 @@
+//! Several small object stores, standing in for one large one.
+//!
+//! S3 needs none of this. One `roost bucket` has one computer's disk and network, which a fleet of
+//! hundreds outgrows. All hosts must name the same servers in the same order, for as long as the
+//! data is wanted: nothing moves keys between them.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use md5::{Digest, Md5};
+
+use crate::{
+    Backend, Condition, ConnectError, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, S3Backend,
+    StoreError,
+};
+
+/// Has the first server to itself, so that a renewal never queues behind an upload.
+const LEASES: &str = "leases/";
+
+/// A client for `url` at `endpoints`: none for Amazon's, one, or several separated by commas.
+pub fn connect(url: &str, endpoints: Option<&str>) -> Result<Arc<dyn Backend>, ConnectError> {
+    let one = |endpoint| Ok(Arc::new(S3Backend::connect(url, endpoint)?) as Arc<dyn Backend>);
+    match endpoints {
+        Some(list) if list.contains(',') => {
+            let servers = list.split(',').map(Some).map(one).collect::<Result<_, _>>()?;
+            Ok(Arc::new(Spread { servers }))
+        }
+        endpoint => one(endpoint),
+    }
+}
+
+/// A key's first two directories choose its server. So each log, and any listing of it, is one
+/// server's business, and is as consistent as that server is.
+struct Spread {
+    /// At least two.
+    servers: Vec<Arc<dyn Backend>>,
+}
+
+impl Spread {
+    /// The server of every key that starts with `prefix`, if they all have the same.
+    fn home_of_all(&self, prefix: &str) -> Option<usize> {
+        if prefix.starts_with(LEASES) {
+            return Some(0);
+        }
+        let (second_slash, _) = prefix.match_indices('/').nth(1)?;
+        Some(self.by_hash(&prefix[..second_slash]))
+    }
+
+    fn home(&self, key: &str) -> usize {
+        self.home_of_all(key).unwrap_or_else(|| self.by_hash(key))
+    }
+
+    fn by_hash(&self, text: &str) -> usize {
+        let hash = Md5::digest(text);
+        1 + usize::from(u16::from_le_bytes([hash[0], hash[1]])) % (self.servers.len() - 1)
+    }
+}
+
+#[async_trait]
+impl Backend for Spread {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        self.servers[self.home(key)].get(key, part).await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        body: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<ETag, StoreError> {
+        self.servers[self.home(key)].put(key, body, condition).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        if let Some(home) = self.home_of_all(prefix) {
+            return self.servers[home].list(prefix, after).await;
+        }
+        let pages = self.servers.iter().map(|server| server.list(prefix, after));
+        let pages = try_join_all(pages).await?;
+        // Past the end of a page that was cut short, that server's keys would be missed.
+        let cut_short = pages.iter().filter(|page| page.more);
+        let end = cut_short.filter_map(|page| Some(page.objects.last()?.key.clone())).min();
+        let mut objects: Vec<_> = pages.into_iter().flat_map(|page| page.objects).collect();
+        objects.retain(|object| end.as_ref().is_none_or(|end| object.key <= *end));
+        objects.sort_by(|a, b| a.key.cmp(&b.key));
+        let more = end.is_some() || objects.len() > MAX_PAGE_OBJECTS;
+        objects.truncate(MAX_PAGE_OBJECTS);
+        Ok(Page { objects, more })
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let mut batches = vec![Vec::new(); self.servers.len()];
+        keys.iter().for_each(|key| batches[self.home(key)].push(key.clone()));
+        let batches = self.servers.iter().zip(&batches).filter(|(_, batch)| !batch.is_empty());
+        try_join_all(batches.map(|(server, batch)| server.delete(batch))).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryBackend;
+
+    async fn keys_under(store: &dyn Backend, prefix: &str) -> Vec<String> {
+        let mut keys = Vec::<String>::new();
+        loop {
+            let page = store.list(prefix, keys.last().map(String::as_str)).await.unwrap();
+            assert!(page.objects.len() <= MAX_PAGE_OBJECTS);
+            keys.extend(page.objects.into_iter().map(|object| object.key));
+            if !page.more {
+                return keys;
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn several_servers_act_as_one_and_keep_each_log_together() {
+        let servers: Vec<_> = (0..4).map(|_| Arc::new(MemoryBackend::default()) as _).collect();
+        let (spread, single) = (Spread { servers }, MemoryBackend::default());
+        let logs = (0..1500).flat_map(|log| (0..3).map(move |at| format!("machines/m{log}/{at}")));
+        let loose = (0..50).flat_map(|n| [format!("leases/{n}"), format!("machines/{n}")]);
+        let keys: Vec<_> = logs.chain(loose).collect();
+        for store in [&spread as &dyn Backend, &single] {
+            for key in &keys {
+                store.put(key, vec![key.clone().into()], Condition::Absent).await.unwrap();
+            }
+            let again = store.put(&keys[7], Vec::new(), Condition::Absent).await;
+            assert_eq!(again, Err(StoreError::Refused));
+            assert_eq!(store.get(&keys[7], Part::Whole).await.unwrap().bytes, keys[7]);
+            store.delete(&keys[100..400]).await.unwrap();
+        }
+        for prefix in ["machines/", "machines/m7/", "machines/m40/", "leases/", "none/"] {
+            assert_eq!(keys_under(&spread, prefix).await, keys_under(&single, prefix).await);
+        }
+        let mut shares = Vec::new();
+        for server in &spread.servers {
+            shares.push(keys_under(&**server, "machines/").await.len());
+        }
+        assert!(shares[0] == 0 && shares[1..].iter().all(|&keys| keys > 1000), "{shares:?}");
+    }
+}
