@@ -1,0 +1,104 @@
+# The model
+
+## The problem
+
+The fence, the lease, volumes and collection were each argued safe on paper, one at a time. They meet
+in the same objects: collection frees the positions that the fence depends on. One such hole had been
+found only by chance ([fence.md](fence.md)). A simulator samples orders of events, and some of these
+races need twenty calls in one order. We wanted every order, for small fleets.
+
+`crates/modelcheck` is one model, on stateright. It was written from the code, by someone who had not
+written the code. A step is one call to the bucket, and a host can stop between any two.
+
+    cargo test -p roost-modelcheck -- --nocapture     # counts, and every counterexample
+
+## Keeping it finite
+
+| option | outcome |
+| --- | --- |
+| a small model for each part | not built: the doubts are about how the parts meet |
+| the real code under the checker | not built: stateright must copy and hash a state, and a future allows neither |
+| one model, every operation, real leases, breadth first | ran out of 12 GB after 44 s |
+| **one model, bounded eleven ways, depth first** | 7.7 million states in 67 core-seconds; the largest world takes 30 MB |
+
+Three things made it small.
+
+- **Wrong clocks are cheaper than right ones.** Stored data must be safe when leases mean nothing. So
+  most worlds have a lease with one state: others find it ended, and its holder relies on it. That
+  includes all that a good lease allows. Only two worlds pay for time, and they check the answers.
+- **A lease has no counters.** Times are countdowns, and an ETag is "still the latest or not". So a
+  holder can renew for ever in a few states.
+- **A crash is a pause that never ends,** and needs no step.
+
+## What was searched
+
+Measured on a shared 32-core machine. With the counterexamples, the tests take 25 s on four cores.
+The last column was run once: two timeouts where there was one, and the changes that are noted.
+
+| world | what races | states | deeper, once |
+| --- | --- | ---: | ---: |
+| `leases` | renewals, revocations and endings of two leases; two takers | 124,464 | 364,102 (a term of 3 ticks) |
+| `failover` | lease, fence, takeover, volume and collection together | 1,170,487 | not finished in 400 s (a second mortal lease) |
+| `rival_takers` | an owner that collects, under two takers | 238,644 | 1,198,080 |
+| `stale_volume_owners` | three owners in a row write the volume | 717,716 | 3,508,529 |
+| `rival_creators` | one name, one volume, and its deletion | 734,049 | 3,750,792 |
+| `a_volume_moves` | takeover, delete, name reuse, a new holder | 581,852 | |
+| `checkpoints` | restores and lost guests under a takeover | 396,960 | 1,782,842 |
+| `a_fork_races_its_parent` | pins against closing, dropping and deleting | 770,356 | 2,712,122 |
+| `a_fork_grows_up` | a fork lets go of its parent | 545,716 | 2,588,607 |
+| `three_generations` | graves of forks of forks; a reused name | 904,107 | 3,498,660 |
+| `everything` | every operation, four at a time | 1,520,992 | 11,427,320 (five at a time, no timeout) |
+
+No promise was broken. Each world must also show what it is there for, such as a doomed claim, a write
+that is still on its way after its position was collected, or two owners answering under wrong clocks.
+
+## Each safeguard taken out
+
+All 30 give a counterexample, each as a test. None is needless. The search runs on several threads,
+so the lengths are near the shortest and vary a little.
+
+| without | what breaks | steps |
+| --- | --- | ---: |
+| conditional writes; keeping seals; the nonce | an acknowledged commit is lost | 6; 8; 6 |
+| the taker's confirm; the reader's second listing | the same | 9; 10 |
+| reading a refused write back | a create is refused, and has happened | 9 |
+| the lease check; awaiting the lease's end | two owners answer | 6; 5 |
+| waiting out a revocation; counting from the send | the same | 7; 11 |
+| `If-Match` on a renewal; on an ending | the same | 11; 11 |
+| stopping before a release is sent | the same | 12 |
+| stopping before a lease is given up | a stale answer | 7 |
+| the durable acknowledgement | a volume write is lost | 4 |
+| fencing the volume; its epoch rule; its holder rule | the true owner's volume write is refused | 13; 22; 34 |
+| forestalling before clearing a reservation | two machines have one volume | 13 |
+| volume durable before memory | memory resumes with other disks | 22 |
+| comparing the count of writes; a flush withdrawing memory | the same | 4; 4 |
+| deleting only after the commit; only one's own packs | a needed pack is deleted | 6; 5 |
+| pin then check; close then list; counting unborn forks | the same | 7; 7; 9 |
+| unpinning last; a grave's shares; a grave's own pin | the same | 4; 6; 10 |
+
+The volume's three rules are tested against a promise that was added for them: the bucket never refuses
+the machine's true owner. The log keeps acknowledged writes whoever seizes it. What those rules prevent
+is a stale host killing a healthy guest by taking its volume.
+
+## What it found
+
+Nothing in the protocol. Its one counterexample was our own mistake: the first draft used a host's
+number as its nonce, so a host took its own grave for its own birth. That run did show something true.
+When two hosts create one name with one volume, the second may forestall the very position that it aims
+at. It then loses an attempt and tries the next. That costs time and nothing else, so it stays.
+
+Reading the code in order to model it found more than the search did: see [bugs.md](bugs.md). Those
+bugs were all where the model does not look.
+
+## What it leaves out
+
+- **Deadlines, and progress.** It checks that nothing bad is stored or answered. A call that acts long
+  after its caller gave up is lawful here, and three bugs were of that kind.
+- **The code.** It shares none. The simulator and the trial run the real thing.
+- **Pages of a listing.** A listing is one step, and the read after it another. The last key of an
+  ascending listing is the true last when its final page is read, so pages add nothing to finding a tail.
+  The sweep after a claim uses a fresh listing, where the code uses the one from before the claim.
+- **Markers, side packs and leaks.** It shows that no needed pack goes, not that every other one does.
+  A pin is written in one step and never times out.
+- **Size.** At most four hosts, three operations each, one timeout, one checkpoint and one share a
+  machine, and one life of one volume. A bug that needs more is not found.
