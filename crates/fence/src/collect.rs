@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use roost_chunks::PackId;
 use roost_model::{LogName, Position};
-use roost_store::Class;
+use roost_store::{Class, StoreError};
 use tokio::sync::mpsc;
 
 use crate::index::Marker;
-use crate::log::Tail;
-use crate::record::{Birth, Grave, Record, State};
+use crate::log::{Fenced, Tail};
+use crate::record::{Birth, Grave, Record, State, Volume};
 use crate::{Fence, FenceError};
 
 /// How long a dropped pack stays, so that readers that are under way seldom miss it.
@@ -125,6 +125,7 @@ impl Fence {
             }
             let kept = pinned.iter().flat_map(|share| share.packs(&marker.log)).collect();
             self.delete(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
+            self.detach_volume(&marker.log, birth).await?;
             if let Some(origin) = &grave.origin
                 && !pinned.iter().any(|share| share.inherits)
             {
@@ -138,6 +139,27 @@ impl Fence {
             self.bucket.delete(&[marker.key()], Class::Background).await?;
         }
         Ok(cleared)
+    }
+
+    /// Fences the volume that a deleted machine had, and collects what its last writer left there.
+    /// Nobody else would, until the volume was attached again.
+    async fn detach_volume(&self, machine: &LogName, birth: Birth) -> Result<(), FenceError> {
+        let class = Class::Background;
+        let born = self.log(machine.clone()).read(birth.position, class).await?;
+        let Some(name) = born.as_ref().and_then(|born| born.machine()?.settings.volume.as_ref())
+        else {
+            return Ok(());
+        };
+        let log = self.log(LogName::volume(name));
+        let Some(Tail { mut record, objects }) = log.tail(class).await? else { return Ok(()) };
+        let is_held = |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == birth);
+        if let Some(volume) = record.volume().filter(is_held) {
+            let free = State::Volume(Box::new(Volume { holder: None, ..volume.clone() }));
+            // A last commit may have landed first. The grave is then cleared again later.
+            let claimed = log.claim(Some(&record), record.epoch, free, class).await;
+            record = claimed.map_err(|Fenced| StoreError::Busy)?.last().clone();
+        }
+        self.delete(&strays(log.name(), &record, &objects)).await
     }
 
     /// The grave of what was born at `marker`: the first one after it. None if nothing was born.

@@ -84,21 +84,29 @@ impl Fence {
     /// one still pending is left for the reader of the index to forestall.
     pub async fn is_pinned(&self, parent: &Name, share: Position) -> Result<bool, FenceError> {
         let class = Class::Background;
-        let page = self.bucket.list(&pins_prefix(parent, share), None, class).await?;
-        for pin in page.objects {
-            let Some((child, birth)) = parse_pin(&pin.key) else { return Ok(true) };
-            let log = self.log(LogName::machine(&child));
-            match log.read(birth.position, class).await? {
-                Some(record) if record.birth() == Some(birth) => return Ok(true),
-                Some(_) => self.bucket.delete(&[pin.key], class).await?,
-                None => {
-                    // Its creator may have died before writing the marker.
-                    self.mark(&Marker { log: log.name().clone(), position: birth.position }, class)
+        loop {
+            let page = self.bucket.list(&pins_prefix(parent, share), None, class).await?;
+            for pin in page.objects {
+                let Some((child, birth)) = parse_pin(&pin.key) else { return Ok(true) };
+                let log = self.log(LogName::machine(&child));
+                match log.read(birth.position, class).await? {
+                    Some(record) if record.birth() == Some(birth) => return Ok(true),
+                    Some(_) => self.bucket.delete(&[pin.key], class).await?,
+                    None => {
+                        // Its creator may have died before writing the marker.
+                        self.mark(
+                            &Marker { log: log.name().clone(), position: birth.position },
+                            class,
+                        )
                         .await?;
-                    return Ok(true);
+                        return Ok(true);
+                    }
                 }
             }
+            // Every pin of this page has been removed, so the next page is now the first.
+            if !page.more {
+                return Ok(false);
+            }
         }
-        Ok(page.more)
     }
 }

@@ -151,9 +151,16 @@ impl Gossip {
 
     /// Takes the next key whose row left with a retired author, and that no other row has replaced
     /// for some seconds. Whoever retired the run may never have seen it, say across a partition:
-    /// look it up in the bucket, and publish what is there.
+    /// look it up in the bucket, and publish what is there. The same goes for a row that was only
+    /// learned, from an owner that has ended since.
     pub fn take_lost(&self) -> Option<LogName> {
-        self.0.step(|protocol, now| protocol.replica.take_lost(now))
+        self.0.step(|protocol, now| {
+            let has_ended = |run| protocol.fates.get(run).is_some();
+            protocol
+                .replica
+                .take_lost(now)
+                .or_else(|| protocol.replica.take_stale_hint(has_ended, now))
+        })
     }
 
     /// Every run that is a member here or has written anything. Each stays until it is retired.

@@ -162,6 +162,9 @@ impl ThisRun {
             self.is_in_time(deadline)?;
             let grave = State::Grave(Grave { birth: Some(volume.birth), ..Grave::default() });
             let last = &tail.record;
+            // If this host dies before telling anyone, an audit wonders at this and finds the grave.
+            let marker = Marker { log: log.name().clone(), position: last.next() };
+            self.fence.mark(&marker, Class::Waiting).await?;
             if let Ok(writer) = log.claim(Some(last), last.epoch, grave, Class::Waiting).await {
                 self.gossip().publish(writer.last().row(log.name()));
                 self.bury(log.name().clone(), volume.birth.position);

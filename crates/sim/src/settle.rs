@@ -60,8 +60,7 @@ impl World {
             hosts.iter().any(|host| Some(host.process.id()) == holder)
         };
         let orphan = oracle.living(Kind::Machine).find(|(_, record)| !is_owned(record));
-        let has_room = truth.len() <= hosts.len() * self.setup.slots as usize;
-        orphan.filter(|_| has_room).map(|(name, _)| format!("{name} has no live owner"))
+        orphan.map(|(name, _)| format!("{name} has no live owner"))
     }
 
     /// Demands that within `limit` all replicas agree with each other and with the bucket.
@@ -69,6 +68,28 @@ impl World {
         self.until(limit, || self.disagreement().is_none()).await;
         if let Some(difference) = self.disagreement() {
             self.oracle().report("converge", difference);
+        }
+    }
+
+    /// Demands that every host soon lists the volumes that the bucket has, and no others.
+    pub async fn demand_volumes_listed(&self) {
+        let give_up = self.now() + 2 * AGREE_WITHIN;
+        for node in self.hosts().iter().filter_map(|host| host.node()) {
+            loop {
+                let listed = node.volumes(None, usize::MAX).await.into_iter().map(|it| it.name);
+                let (listed, truth) = (listed.collect::<Vec<_>>(), self.living(Kind::Volume));
+                if listed == truth {
+                    break;
+                }
+                let is_early = self.now() < give_up;
+                demand!(
+                    self.oracle(),
+                    is_early,
+                    "converge",
+                    "{listed:?} are listed, not {truth:?}"
+                );
+                self.pass_ms(500).await;
+            }
         }
     }
 
@@ -100,11 +121,13 @@ impl World {
     pub async fn settle(&self, clear_out: bool) {
         self.until(COLLECT_WITHIN, || self.oracle().troubles.is_over()).await;
         self.executor.sleep(AFTERMATH).await;
+        while self.living(Kind::Machine).len() > self.hosts().len() * self.setup.slots as usize {
+            self.add_host();
+        }
         tracing::info!("the faults are over");
         self.demand_agreement(AGREE_WITHIN).await;
-        if self.living(Kind::Machine).len() <= self.hosts().len() * self.setup.slots as usize {
-            self.demand_answers().await;
-        }
+        self.demand_volumes_listed().await;
+        self.demand_answers().await;
         self.oracle().check_bucket();
         for (kind, ask) in [(Kind::Machine, Ask::Delete), (Kind::Volume, Ask::DeleteVolume)] {
             for name in self.living(kind).into_iter().filter(|_| clear_out) {

@@ -26,6 +26,7 @@ use crate::message::{Seq, follow_gaps};
 
 /// How long a hint waits for gossip to catch up with it.
 const KEEP_HINTS: Duration = Duration::from_secs(600);
+const DOUBT_HINTS_AFTER: Duration = Duration::from_secs(15);
 const MAX_HINTS: usize = 1 << 18;
 /// Past this many, the oldest Gone rows expire early.
 const MAX_GONE: usize = 1 << 18;
@@ -56,6 +57,8 @@ pub struct Replica {
     doomed: BTreeMap<(RunId, Seq), Instant>,
     /// Keys whose rows were dropped with a retired author, and when.
     dropped: VecDeque<(Instant, LogName)>,
+    /// Hints that something exists, and when each was last thought about.
+    unconfirmed: VecDeque<(Instant, LogName, Position)>,
     machines: usize,
     machines_sum: u64,
 }
@@ -157,6 +160,9 @@ impl Replica {
     pub fn learn(&mut self, row: Row, now: Instant) {
         if self.get(&row.key).is_none_or(|known| known.stamp < row.stamp) {
             self.hints.push_back((now, row.key.clone(), row.stamp));
+            if row.value != Value::Gone && self.unconfirmed.len() < MAX_HINTS {
+                self.unconfirmed.push_back((now, row.key.clone(), row.stamp));
+            }
             self.set_local(Local { row, unsent: false });
             if self.hints.len() > MAX_HINTS {
                 self.expire_hint(now);
@@ -278,6 +284,29 @@ impl Replica {
     pub fn take_lost(&mut self, now: Instant) -> Option<LogName> {
         while let Some((_, key)) = self.dropped.pop_front_if(|it| now - it.0 >= LOST_AFTER) {
             if self.table.get(&key).is_none() && !self.local.get(&key).is_some_and(|it| it.unsent) {
+                return Some(key);
+            }
+        }
+        None
+    }
+
+    /// Takes the next key whose hint gossip has not caught up with, and may never: the machine's
+    /// owner `has_ended`, and what it last did may have died with it.
+    pub fn take_stale_hint(
+        &mut self,
+        has_ended: impl Fn(RunId) -> bool,
+        now: Instant,
+    ) -> Option<LogName> {
+        while let Some((_, key, stamp)) =
+            self.unconfirmed.pop_front_if(|it| now - it.0 >= DOUBT_HINTS_AFTER)
+        {
+            let hint = self.local.get(&key).filter(|it| !it.unsent && it.row.stamp == stamp);
+            let Some(owner) = hint.map(|it| it.row.machine().and_then(|it| it.owner)) else {
+                continue;
+            };
+            // It stays in doubt until some row has replaced it.
+            self.unconfirmed.push_back((now, key.clone(), stamp));
+            if owner.is_none_or(&has_ended) {
                 return Some(key);
             }
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_fence::FenceError;
 use roost_fence::index::{Fate, Marker, Shard};
-use roost_model::{Instant, LogName, Position, Value};
+use roost_model::{Instant, Kind, LogName, Position, Row, Value};
 use roost_store::Class;
 
 use super::Pace;
@@ -25,6 +25,9 @@ const PENDING_FOR: Duration = Duration::from_secs(15);
 const FLEET_LOOKS_PER_S: usize = 2000;
 const LEAST_LOOKS_PER_S: usize = 10;
 const LOOKS_AT_ONCE: usize = 64;
+/// The replica is gone through a page at a time, so that requests are not kept waiting.
+const ROWS_AT_ONCE: usize = 200;
+const BETWEEN_PAGES: Duration = Duration::from_millis(10);
 /// How long others are given to report their shards, when a small fleet starts together.
 const AWAIT_OTHERS_FOR: Duration = Duration::from_millis(500);
 /// A chain of deleted parents is followed this far at once.
@@ -37,7 +40,10 @@ pub async fn keep(run: Arc<ThisRun>) {
         run.env.sleep(run.env.jitter(AUDIT_EVERY)).await;
         if run.gossip().is_caught_up() && run.lease.is_live() {
             match audit.markers().await {
-                Ok((own, _)) => audit.look_at(own).await,
+                Ok((own, _)) => {
+                    audit.lay_ghosts(&own).await;
+                    audit.look_at(own).await;
+                }
                 Err(error) => tracing::debug!(%error, "cannot read the index"),
             }
         }
@@ -117,6 +123,27 @@ impl<'a> Audit<'a> {
         unexplained
     }
 
+    /// Looks up the volumes of this host's shards that are in the replica but not among its
+    /// `markers`. Any host may delete a volume, so no owner's death shows that its row is in doubt.
+    async fn lay_ghosts(&self, markers: &[Marker]) {
+        let gossip = self.run.gossip();
+        let is_ghost = |row: &Row| {
+            let shard = Marker { log: row.key.clone(), position: row.stamp }.shard();
+            markers.binary_search_by(|marker| marker.log.cmp(&row.key)).is_err()
+                && gossip.is_first(&shard.prefix())
+        };
+        let mut after = None;
+        while let page = gossip.list(Kind::Volume, after.as_ref(), ROWS_AT_ONCE)
+            && let Some(last) = page.last()
+        {
+            after = Some(last.name().clone());
+            for row in page.into_iter().filter(is_ghost) {
+                super::rescue::republish(self.run, row.key).await;
+            }
+            self.run.env.sleep(BETWEEN_PAGES).await;
+        }
+    }
+
     async fn look_at(&self, markers: Vec<Marker>) {
         let pace = Pace::new(self.run, FLEET_LOOKS_PER_S, LEAST_LOOKS_PER_S);
         let look = |marker: Marker| async move {
@@ -177,11 +204,8 @@ impl ThisRun {
         let is_done = cleared.done;
         for _ in 0..MAX_ANCESTORS {
             let Some(parent) = cleared.parent.take() else { break };
-            let is_alive =
-                self.gossip().get(&parent.log).is_some_and(|row| row.value != Value::Gone);
-            if !is_alive
-                && let Fate::Over(tail) = self.fence.fate(&parent, Class::Background).await?
-            {
+            // The replica cannot say: the parent's name may be another machine's by now.
+            if let Fate::Over(tail) = self.fence.fate(&parent, Class::Background).await? {
                 cleared = self.fence.clear_grave(&parent, &tail).await?;
             }
         }

@@ -93,7 +93,7 @@ fn wards(run: &Arc<ThisRun>) -> Vec<Row> {
 }
 
 /// If this fails, the next audit of the index finds the row missing.
-async fn republish(run: &ThisRun, log: LogName) {
+pub(super) async fn republish(run: &ThisRun, log: LogName) {
     if let Ok(Some(tail)) = run.fence.log(log.clone()).tail(Class::Background).await {
         run.gossip().publish(tail.record.row(&log));
     }

@@ -1,7 +1,7 @@
 //! Bugs that seeds found, each scripted so that it does not depend on a seed's luck.
 
-use roost_model::{Code, Kind, LogName};
-use roost_sim::{Ask, BucketFault, Call, NetworkFault, Symptom, name, ways};
+use roost_model::{Code, Kind, LogName, Settings};
+use roost_sim::{Ask, BucketFault, Call, NetworkFault, Setup, Symptom, Work, name, ways};
 
 use crate::script::*;
 
@@ -83,5 +83,79 @@ fn a_volume_that_is_being_made_when_its_host_leaves_is_made() {
         let made = world.call_at(&leaver, Ask::CreateVolume.of(&name("v")));
         let (made, has_left) = futures::join!(made, world.terminate(&leaver));
         assert!(made.is_ok() && has_left, "{made:?}");
+    });
+}
+
+#[test]
+fn a_machine_known_only_from_an_answer_is_not_listed_after_its_owner_deleted_it_and_died() {
+    scenario(hosts(2), async |world| {
+        let hosts = world.hosts();
+        let (asker, owner) = (&hosts[0], &hosts[1]);
+        world.drain(asker, true).await;
+        let deaf = world.break_network(NetworkFault::Deaf(ways(&hosts[1..], &hosts[..1])));
+        world.call_at(asker, create(0).of(&name("m"))).await.expect("calls get through");
+        world.call_at(owner, Ask::Delete.of(&name("m"))).await.expect("its owner can delete it");
+        world.pass_ms(1000).await;
+        world.kill(owner);
+        drop(deaf);
+        assert_eq!(world.list_at(asker).map(|listed| listed.len()), Some(1));
+        world.demand_agreement(seconds(30)).await;
+    });
+}
+
+#[test]
+fn a_volume_is_not_listed_after_a_host_deleted_it_and_died_without_telling() {
+    // Before and after it has removed the volume from the index.
+    for lives_on_ms in [0, 2000] {
+        scenario(hosts(2), async |world| {
+            let hosts = world.hosts();
+            world.call_at(&hosts[0], Ask::CreateVolume.of(&name("v"))).await.expect("all is well");
+            let deaf = world.break_network(NetworkFault::Deaf(ways(&hosts[1..], &hosts[..1])));
+            world.call_at(&hosts[1], Ask::DeleteVolume.of(&name("v"))).await.expect("it is free");
+            world.pass_ms(lives_on_ms).await;
+            world.kill(&hosts[1]);
+            drop(deaf);
+            world.settle(false).await;
+        });
+    }
+}
+
+#[test]
+fn what_a_deleted_machine_left_in_its_volume_is_collected_though_its_host_died() {
+    scenario(hosts(2), async |world| {
+        let (machine, volume) = (name("m"), name("v"));
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        let settings = Settings { volume: Some(volume), ..Settings::default() };
+        world
+            .call(Ask::Create { settings, is_named: true }.of(&machine))
+            .await
+            .expect("it is free");
+        for _ in 0..20 {
+            world.call(Ask::Request(Work::Volume).of(&machine)).await.expect("all is well");
+        }
+        let (owner, _) = owner_and_others(world, &machine);
+        world.call(Ask::Delete.of(&machine)).await.expect("all is well");
+        world.kill(&owner);
+        assert!(!world.oracle().garbage().is_empty());
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again() {
+    scenario(Setup { listing_page: 3, ..hosts(2) }, async |world| {
+        let names: Vec<_> = (0..6).map(|number| name(format!("m{number}"))).collect();
+        populate(world, "m", 1, 0).await;
+        for pair in names.windows(2) {
+            let fork = Ask::Fork { child: pair[1].clone(), checkpoint: None };
+            world.call(fork.of(&pair[0])).await.expect("all is well");
+            count(world, &pair[1]).await.expect("all is well");
+            world.call(Ask::Delete.of(&pair[0])).await.expect("all is well");
+            world.call(create(0).of(&pair[0])).await.expect("the name is free");
+        }
+        // Audits have by now found each grave pinned, and will not look again for minutes.
+        world.pass_ms(35_000).await;
+        world.call(Ask::Delete.of(&names[5])).await.expect("all is well");
+        assert!(world.until(seconds(20), || world.oracle().garbage().is_empty()).await);
     });
 }
