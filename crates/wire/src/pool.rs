@@ -144,7 +144,7 @@ impl Peer {
     async fn take(self: &Arc<Self>, purpose: Purpose, now: Instant) -> Option<Connection> {
         let turn = {
             let mut state = self.state.lock();
-            while let Some(mut connection) = state.idle.pop() {
+            while let Some(connection) = state.idle.pop() {
                 if !connection.link.is_closed() {
                     return Some(connection);
                 }
@@ -256,7 +256,7 @@ impl Peer {
     pub fn tend(self: &Arc<Self>, warm: usize, may_dial: bool) -> bool {
         let now = self.env.now();
         let mut state = self.state.lock();
-        state.idle.retain_mut(|connection| !connection.link.is_closed());
+        state.idle.retain(|connection| !connection.link.is_closed());
         let mut surplus = state.idle.len().saturating_sub(warm);
         let is_short = state.idle.len() < warm && state.dials == 0 && may_dial;
         state.idle.retain(|connection| {
