@@ -12,7 +12,7 @@ use roost_node::PATIENCE;
 use roost_wire::{Body, boxed, whole};
 use tower_service::Service;
 
-use crate::ingress::{Ingress, machine_addressed};
+use crate::ingress::{Ingress, agent, machine_addressed};
 use crate::refusal::refusal;
 use crate::stall::Stalls;
 
@@ -44,19 +44,33 @@ impl Front {
     }
 
     async fn sort(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
-        let Some(label) = machine_addressed(&request, &self.domain) else {
-            request.extensions_mut().insert(Arrival(arrived));
-            // A task of its own, so that a client that hangs up cannot stop a call halfway.
-            return match tokio::spawn(self.api.clone().call(request)).await {
-                Ok(Ok(response)) => response.map(boxed),
-                Err(error) => refusal(&Code::Interrupted.because(error)).map(whole),
-            };
+        let (port, machine, is_e2b) = match machine_addressed(&request, &self.domain) {
+            Some(label) => match label.split_port() {
+                Some((port, machine)) => (Some(port), machine, Some(port) == agent::PORT),
+                None => (None, label, false),
+            },
+            None => match agent::sandbox_addressed(request.headers()) {
+                Some(Ok((port, machine))) => (port, machine, true),
+                Some(Err(error)) => return agent::reword(refusal(&error).map(whole)),
+                None => return self.call_api(request, arrived).await,
+            },
         };
-        let (port, machine) =
-            label.split_port().map_or((None, label), |(port, machine)| (Some(port), machine));
-        match self.ingress.get() {
+        if is_e2b {
+            agent::adopt_token(request.headers_mut());
+        }
+        let response = match self.ingress.get() {
             Some(ingress) => ingress.enter(machine, port, request, arrived).await,
             None => refusal(&starting()).map(whole),
+        };
+        if is_e2b { agent::reword(response) } else { response }
+    }
+
+    async fn call_api(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
+        request.extensions_mut().insert(Arrival(arrived));
+        // A task of its own, so that a client that hangs up cannot stop a call halfway.
+        match tokio::spawn(self.api.clone().call(request)).await {
+            Ok(Ok(response)) => response.map(boxed),
+            Err(error) => refusal(&Code::Interrupted.because(error)).map(whole),
         }
     }
 }

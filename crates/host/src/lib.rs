@@ -5,7 +5,7 @@
 //! | `process` | starts everything in order, and stops it in order |
 //! | `listener`, `front` | take clients' connections, and sort their requests |
 //! | `ingress` | carries requests to guests, and their answers back |
-//! | `api` | everything else that a client can ask |
+//! | `api` | everything else that a client can ask, in Roost's API or in E2B's |
 
 mod access;
 mod api;

@@ -1,6 +1,6 @@
 //! Roost's own errors as HTTP, the same on addresses and on the API.
 
-use http::header::{CONTENT_TYPE, RETRY_AFTER};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderValue, Response, StatusCode};
 use roost_model::Error;
 use serde::Serialize;
@@ -25,6 +25,14 @@ struct Details<'a> {
     retryable: bool,
 }
 
+/// What is wrong. It rides on the answer, for whoever has to word that in another way.
+#[derive(Clone)]
+pub struct Reason {
+    pub code: &'static str,
+    pub message: String,
+    pub retryable: bool,
+}
+
 /// The answer that tells a client of `error`.
 pub fn refusal(error: &Error) -> Response<String> {
     let status = StatusCode::from_u16(error.code.status()).expect("every code has a valid status");
@@ -42,11 +50,23 @@ pub fn refusal_as(
     let body = ErrorBody { error: Details { code, message, retryable } };
     let mut response = Response::new(serde_json::to_string(&body).expect("it is plain data"));
     *response.status_mut() = status;
+    response.extensions_mut().insert(Reason { code, message: message.into(), retryable });
     let headers = response.headers_mut();
     headers.insert("roost-error", HeaderValue::from_static(code));
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     if retryable {
         headers.insert(RETRY_AFTER, RETRY_AFTER_S.into());
+    }
+    response
+}
+
+/// If `response` is one of Roost's own errors, adds the two fields that E2B's SDKs look for.
+pub fn refusal_for_e2b<B>(mut response: Response<B>, body: fn(String) -> B) -> Response<B> {
+    if let Some(Reason { code, message, retryable }) = response.extensions_mut().remove() {
+        let (status, error) = (response.status(), Details { code, message: &message, retryable });
+        let json = serde_json::json!({"code": status.as_u16(), "message": message, "error": error});
+        *response.body_mut() = body(json.to_string());
+        response.headers_mut().remove(CONTENT_LENGTH);
     }
     response
 }

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod document;
+mod e2b;
 mod extract;
 mod fleet;
 mod machines;
@@ -71,7 +72,11 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
 
 /// Answers whatever is not for a machine's address.
 pub fn router(api: Arc<Api>) -> Router {
-    Router::from(routes()).fallback(no_path).method_not_allowed_fallback(no_method).with_state(api)
+    Router::from(routes())
+        .merge(e2b::routes())
+        .fallback(no_path)
+        .method_not_allowed_fallback(no_method)
+        .with_state(api)
 }
 
 async fn no_path() -> impl IntoResponse {

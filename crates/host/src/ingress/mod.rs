@@ -5,6 +5,7 @@
 //!                                            └► there ─► Ingress::receive ─┘
 //! ```
 
+pub mod agent;
 mod headers;
 mod holds;
 mod release;
@@ -92,7 +93,10 @@ impl Ingress {
         mut request: Request<Incoming>,
         deadline: Instant,
     ) -> Result<Response<Body>> {
-        let public_only = self.authorize(machine, request.headers(), deadline).await?;
+        let public_only = self.authorize(machine, port, request.headers(), deadline).await?;
+        if port == agent::PORT && request.uri().path() == "/health" {
+            return agent::health(&self.node, machine).await;
+        }
         let hold = self.holds.take(machine)?;
         headers::prepare_request(&mut request)?;
         let upgrade = upgrade_of(&mut request);
@@ -109,11 +113,17 @@ impl Ingress {
     async fn authorize(
         &self,
         machine: &Name,
+        port: Option<u16>,
         headers: &HeaderMap,
         deadline: Instant,
     ) -> Result<bool> {
-        match self.tokens.identify(headers.get(TOKEN).map(HeaderValue::as_bytes)) {
+        let token = headers.get(TOKEN).map(HeaderValue::as_bytes);
+        match self.tokens.identify(token) {
             Caller::Operator => Ok(false),
+            Caller::Stranger if self.tokens.is_for_sandbox(machine, token) => Ok(false),
+            Caller::Stranger if port == agent::PORT => {
+                Err(Code::Unauthorized.because("send a good token in X-Access-Token"))
+            }
             Caller::Stranger if self.node.is_public(machine, deadline).await? => Ok(true),
             Caller::Stranger => Err(Code::Unauthorized.because("send a good token in Roost-Token")),
         }

@@ -13,6 +13,7 @@ use roost_node::{Admission, Bounce, Node, Pass};
 use roost_wire::{Link, Parcel};
 use tokio::sync::Semaphore;
 
+use super::agent;
 use super::headers::{self, EPOCH, OWNER, SERVER_TIMING, WAKE};
 use super::release::Answer;
 use super::ticket::Ticket;
@@ -65,7 +66,11 @@ pub async fn visit(
             return Err(too_late());
         }
         let answered = async {
-            let response = link.send(parcel.request()).await?;
+            let mut request = parcel.request();
+            if ticket.port == agent::PORT {
+                agent::add_environment(&mut request, pass.environment());
+            }
+            let response = link.send(request).await?;
             pass.cleared().await.map(|()| response).map_err(|_| CallError::Unanswered)
         };
         let outcome = tokio::select! {
