@@ -172,12 +172,12 @@ async fn on_disk<Q: DeserializeOwned + Send + 'static, A: Serialize + 'static>(
 
 async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, Fault> {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
-    let Transfer { path, username } =
+    let Transfer { path, username, mode } =
         query.map_err(|error| Code::InvalidArgument.because(error))?;
     let user = Accounts::read().user(username.as_deref())?;
     if head.method == Method::POST {
         let written =
-            transfer::upload(&user, path.as_deref(), &head.headers, body.into_data_stream());
+            transfer::upload(&user, path.as_deref(), mode, &head.headers, body.into_data_stream());
         return Ok(json(&written.await?));
     }
     let (length, pieces) = transfer::download(&user, path.as_deref()).await?;

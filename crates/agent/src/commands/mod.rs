@@ -222,13 +222,14 @@ fn stay_awake() -> Result<File, Fault> {
 }
 
 fn events(pid: u32, reader: Reader) -> impl Stream<Item = Result<Told, Fault>> {
+    let start = Event::Start { pid, offset: reader.began_at };
     let rest = stream::unfold(Some(reader), async |reader| {
         let mut reader = reader?;
         let event = reader.next().await;
         let reader = (!matches!(event, Event::End(_))).then_some(reader);
         Some((event, reader))
     });
-    stream::iter([Event::Start { pid }]).chain(rest).map(|event| Ok(Told { event }))
+    stream::iter([start]).chain(rest).map(|event| Ok(Told { event }))
 }
 
 fn end_of(status: io::Result<ExitStatus>) -> End {

@@ -102,17 +102,19 @@ impl Transcript {
 
     /// Reads from `offset` exactly, or else whatever is left of what nobody has been sent.
     pub fn read(&self, offset: Option<u64>) -> Result<Reader, Fault> {
-        let mut number = None;
+        let mut reader = None;
         self.0.send_modify(|state| {
             let oldest = state.pieces.front().map_or(state.written, |piece| piece.offset);
             let offset = offset.unwrap_or(state.sent.max(oldest));
             if (oldest..=state.written).contains(&offset) {
                 state.next_reader += 1;
-                state.readers.insert(*number.insert(state.next_reader), offset);
+                state.readers.insert(state.next_reader, offset);
+                let number = state.next_reader;
+                reader = Some(Reader { transcript: self.clone(), number, began_at: offset });
             }
         });
-        let lost = || Code::DataLoss.because("that part of the command's output is not kept");
-        Ok(Reader { transcript: self.clone(), number: number.ok_or_else(lost)? })
+        reader
+            .ok_or_else(|| Code::DataLoss.because("that part of the command's output is not kept"))
     }
 }
 
@@ -120,6 +122,8 @@ impl Transcript {
 pub struct Reader {
     transcript: Transcript,
     number: u64,
+    /// Its first offset.
+    pub began_at: u64,
 }
 
 impl Reader {

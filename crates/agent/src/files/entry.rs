@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use roost_model::Pairs;
-use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr, listxattr};
+use rustix::fs::{FileType, XattrFlags, fremovexattr, fsetxattr, getxattr, listxattr};
 
 use crate::accounts::Accounts;
 use crate::protocol::filesystem::{Entry, Kind};
@@ -27,12 +27,14 @@ pub fn describe(path: &Path, accounts: &Accounts) -> io::Result<Entry> {
     };
     let target = own.is_symlink().then(|| path.canonicalize().or_else(|_| path.read_link()));
     let modified = Duration::new(own.mtime().clamp(0, LAST_SECOND) as u64, own.mtime_nsec() as u32);
-    let letter = if own.is_symlink() {
-        'l'
-    } else if own.is_dir() {
-        'd'
-    } else {
-        '-'
+    let letter = match FileType::from_raw_mode(own.mode()) {
+        FileType::RegularFile => '-',
+        FileType::Directory => 'd',
+        FileType::Symlink => 'l',
+        FileType::Fifo => 'p',
+        FileType::Socket => 's',
+        FileType::BlockDevice => 'b',
+        _ => 'c',
     };
     let allowed =
         |(bit, letter): (usize, _)| if own.mode() & (0o400_u32 >> bit) == 0 { '-' } else { letter };

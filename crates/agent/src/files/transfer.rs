@@ -1,9 +1,9 @@
 //! `/files`: downloads and uploads. Both stream, so a file may be larger than the guest's memory.
 
 use std::fmt::Display;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -73,6 +73,7 @@ pub async fn download(
 pub async fn upload(
     user: &User,
     path: Option<&str>,
+    mode: Option<u32>,
     headers: &HeaderMap,
     body: impl Stream<Item = hyper::Result<Bytes>> + Send + Unpin + 'static,
 ) -> Result<Vec<Written>, Fault> {
@@ -88,7 +89,7 @@ pub async fn upload(
         Some(b"gzip") => true,
         Some(_) => return Err(bad("an upload may be compressed only with gzip")),
     };
-    let upload = Upload { user: user.clone(), metadata, is_gzip };
+    let upload = Upload { user: user.clone(), metadata, mode, is_gzip };
     let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let Ok(boundary) = multer::parse_boundary(content_type.unwrap_or_default()) else {
         let path = path.ok_or_else(|| bad("the query has no path"))?;
@@ -109,6 +110,7 @@ pub async fn upload(
 struct Upload {
     user: User,
     metadata: Pairs,
+    mode: Option<u32>,
     is_gzip: bool,
 }
 
@@ -144,6 +146,9 @@ impl Upload {
         mut pieces: mpsc::Receiver<Bytes>,
     ) -> io::Result<()> {
         std::os::unix::fs::fchown(file, Some(self.user.uid), Some(self.user.gid))?;
+        if let Some(mode) = self.mode {
+            file.set_permissions(Permissions::from_mode(mode & 0o777))?;
+        }
         set_metadata(file, path, &self.metadata)?;
         let mut pieces = std::iter::from_fn(|| pieces.blocking_recv());
         if self.is_gzip {

@@ -91,6 +91,8 @@ pub struct Transfer {
     pub path: Option<String>,
     /// Whose home a relative path starts from, and who owns what is made.
     pub username: Option<String>,
+    /// Roost's own: the permission bits of what is uploaded.
+    pub mode: Option<u32>,
 }
 
 /// A file that was uploaded.

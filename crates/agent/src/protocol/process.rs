@@ -161,6 +161,8 @@ pub enum Event {
     Start {
         /// Its process id.
         pid: u32,
+        /// Roost's own: how many bytes of its output come before this stream's.
+        offset: u64,
     },
     /// It wrote something.
     Data(Output),

@@ -20,6 +20,7 @@ pub struct Api {
     hosts: Vec<Client>,
     /// Calls stay with one host while it answers, because a host always shows its own writes.
     current: Cell<usize>,
+    token: String,
     patience: Duration,
 }
 
@@ -42,7 +43,23 @@ impl Api {
             let client = |address| Client::new(address).with_token(&token);
             hosts.extend(addresses.map(|address| client(address).with_timeout(CALL_TIMEOUT)));
         }
-        Ok(Self { hosts, current: Cell::new(0), patience: Duration::from_secs(retry_s.into()) })
+        Ok(Self {
+            hosts,
+            current: Cell::new(0),
+            token,
+            patience: Duration::from_secs(retry_s.into()),
+        })
+    }
+
+    /// The host that last answered, and the token, for requests that stream.
+    pub fn entrance(&self) -> anyhow::Result<(std::net::SocketAddr, &str)> {
+        let host = self.hosts.get(self.current.get()).context("the URL has no address")?;
+        Ok((host.addr(), &self.token))
+    }
+
+    /// How long to keep trying.
+    pub fn patience(&self) -> Duration {
+        self.patience
     }
 
     /// Makes one call, repeating it while that may help, and gives the answer's JSON.

@@ -1,6 +1,7 @@
 //! The commands that call a running fleet's API.
 
 mod api;
+mod guest;
 mod hosts;
 mod machines;
 mod table;
@@ -46,6 +47,12 @@ enum Command {
         /// The machine's name
         machine: Name,
     },
+    /// Run a command in a Linux machine, and exit as it does
+    Exec(guest::exec::Exec),
+    /// Open a shell in a Linux machine
+    Shell(guest::exec::Shell),
+    /// Copy files to or from a Linux machine
+    Cp(guest::copy::Copy),
     /// Put a machine to sleep, with its memory and disks in the bucket
     Suspend {
         /// The machine's name
@@ -150,6 +157,9 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         Command::Create(create) => machines::create(api, output, create).await,
         Command::Ls => machines::list(api, output).await,
         Command::Show { machine } => machines::show(api, output, &machine).await,
+        Command::Exec(exec) => guest::exec::exec(api, exec).await,
+        Command::Shell(shell) => guest::exec::shell(api, shell).await,
+        Command::Cp(copy) => guest::copy::copy(api, copy).await,
         Command::Suspend { machine } => {
             machines::act(api, output, &machine, "suspend", "is asleep").await
         }
