@@ -143,6 +143,13 @@ impl Space {
         self.0.state.lock().working_set.as_ref().map_or(Vec::new(), |set| set.runs().to_vec())
     }
 
+    /// Whether [`Space::working_set`] is known without a [`Space::prefetch`]. Like that, it first
+    /// looks whether the cache's file is still there.
+    pub fn knows_working_set(&self) -> bool {
+        self.0.chunks.0.cache.notice_loss();
+        self.0.state.lock().working_set.is_some()
+    }
+
     /// Sets the pages that the next wake should have ready. The next commit saves them.
     pub fn set_working_set(&self, runs: Vec<PageRun>) {
         let set = Arc::new(WorkingSet::new(runs, self.0.pages));

@@ -16,25 +16,23 @@ const MAX_HELPERS: usize = 7;
 static SPARE_CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get) - 1);
 
-struct Job<Work, Outcome> {
+struct Job<Work> {
     work: Work,
-    progress: Mutex<Progress<Outcome>>,
+    progress: Mutex<Progress>,
     finished: Notify,
 }
 
-struct Progress<Outcome> {
+struct Progress {
     unclaimed: std::ops::Range<usize>,
     unfinished: usize,
-    outcomes: Vec<Outcome>,
 }
 
-impl<Work: Fn(usize) -> Outcome, Outcome> Job<Work, Outcome> {
+impl<Work: Fn(usize)> Job<Work> {
     /// Does a piece, and says whether there is another.
     fn advance(&self) -> bool {
         let Some(piece) = self.progress.lock().unclaimed.next() else { return false };
-        let outcome = (self.work)(piece);
+        (self.work)(piece);
         let mut progress = self.progress.lock();
-        progress.outcomes.push(outcome);
         progress.unfinished -= 1;
         let (is_finished, has_more) = (progress.unfinished == 0, !progress.unclaimed.is_empty());
         drop(progress);
@@ -46,25 +44,21 @@ impl<Work: Fn(usize) -> Outcome, Outcome> Job<Work, Outcome> {
 }
 
 /// Calls off the helpers when the caller has gone.
-struct Foreman<Work, Outcome>(Arc<Job<Work, Outcome>>);
+struct Foreman<Work>(Arc<Job<Work>>);
 
-impl<Work, Outcome> Drop for Foreman<Work, Outcome> {
+impl<Work> Drop for Foreman<Work> {
     fn drop(&mut self) {
         self.0.progress.lock().unclaimed = 0..0;
     }
 }
 
-/// Calls `work` once with each number below `pieces`, and gives the outcomes in any order. A piece
+/// Calls `work` once with each number below `pieces`. A piece
 /// should take about 100 µs. If this is dropped, pieces that have begun are finished, and no others.
-pub async fn share<Outcome: Send + 'static>(
-    pieces: usize,
-    work: impl Fn(usize) -> Outcome + Send + Sync + 'static,
-) -> Vec<Outcome> {
+pub async fn share(pieces: usize, work: impl Fn(usize) + Send + Sync + 'static) {
     if pieces == 0 {
-        return Vec::new();
+        return;
     }
-    let progress =
-        Progress { unclaimed: 0..pieces, unfinished: pieces, outcomes: Vec::with_capacity(pieces) };
+    let progress = Progress { unclaimed: 0..pieces, unfinished: pieces };
     let foreman =
         Foreman(Arc::new(Job { work, progress: Mutex::new(progress), finished: Notify::new() }));
     let helpers = (pieces - 1) / crate::knob("PER", PIECES_PER_THREAD);
@@ -76,7 +70,6 @@ pub async fn share<Outcome: Send + 'static>(
         tokio::task::yield_now().await;
     }
     foreman.0.finished.notified().await;
-    std::mem::take(&mut foreman.0.progress.lock().outcomes)
 }
 
 #[cfg(test)]
@@ -88,7 +81,14 @@ mod tests {
     #[tokio::test]
     async fn every_piece_is_done_once_before_it_returns() {
         for pieces in 0..200 {
-            let mut done = share(pieces, |piece| (std::thread::yield_now(), piece).1).await;
+            let done = Arc::new(Mutex::new(Vec::new()));
+            let noted = done.clone();
+            share(pieces, move |piece| {
+                std::thread::yield_now();
+                noted.lock().push(piece);
+            })
+            .await;
+            let mut done = done.lock().clone();
             done.sort_unstable();
             assert!(done.into_iter().eq(0..pieces));
         }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use roost_chunks::PageRun;
+
 const WORD_PAGES: u64 = u64::BITS as u64;
 
 /// A sparse bitmap.
@@ -63,6 +65,18 @@ impl FromIterator<u64> for PageSet {
         pages.into_iter().for_each(|page| set.insert(page..page + 1));
         set
     }
+}
+
+/// Ascending pages as runs.
+pub fn runs_of(pages: impl Iterator<Item = u64>) -> Vec<PageRun> {
+    let mut runs: Vec<PageRun> = Vec::new();
+    for page in pages {
+        match runs.last_mut() {
+            Some(run) if run.end() == page => run.count += 1,
+            _ => runs.push(PageRun { first: page, count: 1 }),
+        }
+    }
+    runs
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
-//! The driver for the `probe` image: each guest is a process, paged through a userfaultfd.
+//! The driver for the `probe` image: each guest is a process.
 //!
 //! The [`nursery`] makes blank processes, which know nothing of any machine, and [`spares`] keeps a
-//! few ready. A start takes one, and the [`pager`] installs the working set in it. Then one task,
-//! the [`supervisor`], looks after the guest until it is gone.
+//! few ready. A start takes one, which maps its [`frames`] while [`preload`] fills them with the
+//! working set. Then one task, the [`supervisor`], looks after the guest until it is gone, and the
+//! [`pager`] supplies any other page through a userfaultfd.
 
 mod buffers;
 mod channel;
@@ -11,6 +12,7 @@ mod frames;
 mod kernel;
 mod nursery;
 mod pager;
+mod preload;
 mod process;
 mod spares;
 mod supervisor;
@@ -18,17 +20,20 @@ mod supervisor;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use roost_chunks::{ReadError, Space};
 use roost_model::Settings;
 use roost_model::codec::Format;
-use roost_probe::channel::{Assignment, MAPPED_PAGES, Sizes, ToGuest};
+use roost_probe::channel::{self as protocol, Assignment, MAPPED_PAGES, Sizes, ToGuest};
 use serde::{Deserialize, Serialize};
 
 use self::buffers::Buffers;
 use self::conversation::Disks;
+use self::frames::FramePool;
 use self::nursery::{Blank, Nursery};
 use self::pager::Pager;
+use self::preload::Preload;
 use self::spares::Spares;
-use crate::working_set::History;
+use crate::working_set::{History, WorkingSet};
 use crate::{DiskError, Driver, Guest, GuestError, Launch};
 
 /// Runs `probe` guests. It needs Linux 6.7, and no privilege.
@@ -38,6 +43,7 @@ use crate::{DiskError, Driver, Guest, GuestError, Launch};
 pub struct ProbeDriver {
     nursery: Arc<Nursery>,
     spares: Option<Spares>,
+    frames: Arc<FramePool>,
     buffers: Arc<Buffers>,
 }
 
@@ -55,7 +61,7 @@ impl ProbeDriver {
                  /proc, and kernel.yama.ptrace_scope of 0 or 1"
             ))
         })?;
-        Ok(Self { nursery, spares: None, buffers: Arc::default() })
+        Ok(Self { nursery, spares: None, frames: Arc::default(), buffers: Arc::default() })
     }
 
     /// Keeps this many guests started ahead of need. Each still runs one machine, once.
@@ -70,6 +76,23 @@ impl ProbeDriver {
         }
         metrics::counter!("roost_guest_forks_awaited_total").increment(1);
         self.nursery.hatch().await
+    }
+
+    /// A guest that has been told its machine and has its working set, or none if that is lost.
+    async fn prepare(
+        &self,
+        assignment: &Assignment,
+        memory: &Space,
+        working_set: WorkingSet,
+    ) -> Result<Option<(Blank, Arc<Preload>)>, GuestError> {
+        let blank = self.blank().await?;
+        let preload =
+            Preload::new(memory.clone(), working_set, &self.frames).map_err(unavailable)?;
+        // It touches no saved memory before its first request, so it can map the frames meanwhile.
+        let launch = protocol::frame(&ToGuest::Launch(assignment.clone(), preload.layout()));
+        let sent = blank.channel.send_bytes(&launch, Some(preload.frames.descriptor())).await;
+        sent.map_err(unavailable)?;
+        Ok(forgive(preload.fill(&self.buffers).await)?.map(|()| (blank, preload)))
     }
 }
 
@@ -93,16 +116,17 @@ impl Driver for ProbeDriver {
         let assignment = Assignment { name: name.clone(), boot: state.is_none(), sizes };
         let history = state.map(|state| state.history).unwrap_or_default();
 
-        // The guest is taken last, since a cold wake must not hold one while it waits for the bucket.
-        let preload = pager::preload(memory, &history).await?;
-        let Blank { process, memory, channel, inbox, connection } = self.blank().await?;
-        let pager = if crate::knob("MAP", 0) == 1 {
-            Pager::start_mapped(memory, preload, self.buffers.clone(), &channel, assignment).await?
-        } else {
-            // It touches no saved memory before its first request, so it can get ready meanwhile.
-            channel.send(&ToGuest::Launch(assignment), None).await.map_err(unavailable)?;
-            Pager::start(memory, preload, self.buffers.clone()).await?
+        let mut working_set =
+            forgive(preload::recall(&memory, &history).await)?.unwrap_or_default();
+        let (blank, preload) = loop {
+            // The second time round there is nothing to read, and so nothing to lose.
+            let working_set = std::mem::take(&mut working_set);
+            if let Some(prepared) = self.prepare(&assignment, &memory, working_set).await? {
+                break prepared;
+            }
         };
+        let Blank { process, memory, channel, inbox, connection } = blank;
+        let pager = Pager::new(memory, preload, self.buffers.clone());
 
         let disks = Disks { disk, volume };
         let parts = supervisor::Parts { name, process, channel, inbox, pager, disks };
@@ -134,6 +158,19 @@ enum Failure {
     Disk(#[from] DiskError),
     #[error("a system call on it failed: {0}")]
     System(#[from] std::io::Error),
+}
+
+/// What was read ahead, if it could be. A lost page is no reason to refuse a guest that may never
+/// want it.
+fn forgive<T>(read: Result<T, ReadError>) -> Result<Option<T>, GuestError> {
+    match read {
+        Ok(read) => Ok(Some(read)),
+        Err(error) if error.is_retryable() => Err(unavailable(error)),
+        Err(error) => {
+            tracing::warn!(%error, "a working set cannot be read; its guest starts without it");
+            Ok(None)
+        }
+    }
 }
 
 /// Whether the kernel is merely short of something.

@@ -69,11 +69,21 @@ pub struct Sizes {
     pub volume_pages: u64,
 }
 
+/// Where a working set goes in memory. Each run is a first page and a count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The file holds these, one after another.
+    pub runs: Vec<(u64, u32)>,
+    /// These are entered in the page tables at once. The rest are when touched, which the host sees.
+    pub sure: Vec<(u64, u32)>,
+}
+
 /// From the host to the guest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGuest {
-    /// The first message.
-    Launch(Assignment),
+    /// The first message. Carries one descriptor: a file that holds the working set, or will before
+    /// the first request.
+    Launch(Assignment, Layout),
     /// Carries one descriptor: a new connection to serve.
     Connect,
     /// Answers [`ToHost::Read`] with the pages, and [`ToHost::Barrier`] with none.
@@ -84,15 +94,6 @@ pub enum ToGuest {
     Pause,
     /// Ends a pause.
     Resume,
-    /// Instead of [`ToGuest::Launch`]. Carries a file that holds the pages of `runs`, in order.
-    LaunchMapped {
-        /// The machine.
-        assignment: Assignment,
-        /// Each a first page and a count.
-        runs: Vec<(u64, u32)>,
-        /// The pages that are sure to be used.
-        sure: Vec<(u64, u32)>,
-    },
 }
 
 /// From the guest to the host, which acts on these in order.

@@ -5,21 +5,17 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use bytes::Bytes;
 
-use crate::channel::{self, Assignment, Device, Inbox, ToGuest, ToHost};
+use crate::channel::{self, Assignment, Device, Inbox, Layout, ToGuest, ToHost};
 
 /// A point in the volume's history: how many requests had written to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark(u64);
 
-type Runs = Vec<(u64, u32)>;
-
 /// The channel to the host. Every call blocks, and any error means that the host has gone.
 pub struct Link {
     socket: OwnedFd,
     inbox: Inbox,
-    assignment: Option<Assignment>,
-    /// A file, the runs that it holds, and those of them that are sure to be used.
-    pub frames: Option<(OwnedFd, Runs, Runs)>,
+    launch: Option<(Assignment, Layout)>,
     reply: Option<Bytes>,
     arrivals: Vec<OwnedFd>,
     pause_wanted: bool,
@@ -35,8 +31,7 @@ impl Link {
         Self {
             socket,
             inbox: Inbox::default(),
-            assignment: None,
-            frames: None,
+            launch: None,
             reply: None,
             arrivals: Vec::new(),
             pause_wanted: false,
@@ -47,9 +42,13 @@ impl Link {
         }
     }
 
-    /// Waits to be told which machine to run.
-    pub fn assignment(&mut self) -> io::Result<Assignment> {
-        self.wait_for(|link| link.assignment.take())
+    /// Waits to be told which machine to run, and to be given the file of its working set.
+    pub fn launch(&mut self) -> io::Result<(Assignment, Layout, OwnedFd)> {
+        let (assignment, layout) = self.wait_for(|link| link.launch.take())?;
+        if self.arrivals.is_empty() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok((assignment, layout, self.arrivals.remove(0)))
     }
 
     /// Reads runs of pages, one after another.
@@ -117,12 +116,7 @@ impl Link {
         }
         while let Some(message) = self.inbox.take().map_err(io::Error::other)? {
             match message {
-                ToGuest::Launch(assignment) => self.assignment = Some(assignment),
-                ToGuest::LaunchMapped { assignment, runs, sure } => {
-                    let file = self.arrivals.remove(0);
-                    self.frames = Some((file, runs, sure));
-                    self.assignment = Some(assignment);
-                }
+                ToGuest::Launch(assignment, layout) => self.launch = Some((assignment, layout)),
                 ToGuest::Connect => {}
                 ToGuest::Reply(data) => self.reply = Some(data),
                 ToGuest::Synced => {

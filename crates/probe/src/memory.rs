@@ -1,4 +1,5 @@
-//! The guest's memory image: a mapping whose pages the host supplies through a userfaultfd.
+//! The guest's memory image: the working set, mapped from a file, and around it a mapping whose
+//! pages the host supplies through a userfaultfd.
 
 #![allow(unsafe_code)]
 
@@ -15,7 +16,7 @@ use rustix::fs::MemfdFlags;
 use rustix::io::Errno;
 use rustix::mm::{Advice, MapFlags, ProtFlags, UserfaultfdFlags};
 
-use crate::channel::{MAPPED_PAGES, Step};
+use crate::channel::{Layout, MAPPED_PAGES, Step};
 use crate::zygote::last_errno;
 
 const MAPPED_BYTES: usize = MAPPED_PAGES as usize * PAGE_BYTES;
@@ -43,7 +44,7 @@ impl Memory {
         let userfaultfd = unsafe { rustix::mm::userfaultfd(flags | UserfaultfdFlags::NONBLOCK) }
             .map_err(|errno| (Step::Userfaultfd, errno))?;
         let memory = Self { image, staging, userfaultfd };
-        memory.register().map_err(|errno| (Step::WriteTracking, errno))?;
+        memory.watch().map_err(|errno| (Step::WriteTracking, errno))?;
         Ok(memory)
     }
 
@@ -59,64 +60,62 @@ impl Memory {
 
     /// The image. Touching a page that is not there yet waits for the host.
     pub fn bytes(&mut self) -> &mut [u8] {
-        // SAFETY: the mapping is this long and is never unmapped. The host fills only pages that
-        // are missing, so no byte changes after this process has seen it.
+        // SAFETY: the mapping is this long and is never unmapped. The host fills the working set before
+        // the first request, and later only pages that are missing, so no byte changes after this process has seen it.
         unsafe { std::slice::from_raw_parts_mut(self.image, MAPPED_BYTES) }
     }
 
-    /// Lays `file` over `runs`, and fills the page tables for the pages that are `sure` to be used.
-    pub fn map_frames(
-        &mut self,
-        file: &OwnedFd,
-        runs: &[(u64, u32)],
-        sure: &[(u64, u32)],
-    ) -> Result<(), Errno> {
+    /// Maps the working set's file over the image. The file need not have been filled yet.
+    pub fn lay_out(&mut self, layout: &Layout, frames: OwnedFd) -> Result<(), Errno> {
         let place = |&(first, count): &(u64, u32)| {
-            (self.image.wrapping_add(first as usize * PAGE_BYTES), count as usize * PAGE_BYTES)
+            if first.saturating_add(count.into()) > MAPPED_PAGES {
+                return Err(Errno::INVAL);
+            }
+            let at = self.image.wrapping_add(first as usize * PAGE_BYTES);
+            Ok((at.cast(), count as usize * PAGE_BYTES))
         };
         let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
         let (access, mut offset) = (ProtFlags::READ | ProtFlags::WRITE, 0);
-        for (at, bytes) in runs.iter().map(place) {
-            // SAFETY: this is inside the image, of which nothing has been touched yet.
-            unsafe { rustix::mm::mmap(at.cast(), bytes, access, flags, file, offset)? };
+        for run in &layout.runs {
+            let (at, bytes) = place(run)?;
+            // SAFETY: this is inside the image, of which nothing is borrowed.
+            unsafe { rustix::mm::mmap(at, bytes, access, flags, &frames, offset)? };
             offset += bytes as u64;
         }
-        // A frame that is not there yet fails this, and is mapped when it is touched.
-        let range = uffdio_range { start: self.image as u64, len: MAPPED_BYTES as u64 };
-        let mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP;
-        let mut register = uffdio_register { range, mode: mode.into(), ioctls: 0 };
-        let fd = self.userfaultfd.as_raw_fd();
-        // SAFETY: the argument is the structure that this request takes.
-        if unsafe { libc::ioctl(fd, UFFDIO_REGISTER as _, &raw mut register) } != 0 {
-            return Err(last_errno());
-        }
-        for (at, bytes) in sure.iter().map(place) {
+        // This also keeps the kernel from mapping a touched page's neighbours, which would seem used.
+        self.register(self.image, UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP)?;
+        for run in &layout.sure {
+            let (at, bytes) = place(run)?;
+            // It fails for a frame that the host has not come to, which is then entered when touched.
             // SAFETY: the advice changes no contents.
-            let _ = unsafe { rustix::mm::madvise(at.cast(), bytes, Advice::LinuxPopulateRead) };
+            let _ = unsafe { rustix::mm::madvise(at, bytes, Advice::LinuxPopulateRead) };
         }
         Ok(())
     }
 
-    fn register(&self) -> Result<(), Errno> {
+    fn watch(&self) -> Result<(), Errno> {
         let features =
             UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_WP_ASYNC;
         let mut api = uffdio_api { api: UFFD_API.into(), features: features.into(), ioctls: 0 };
-        let fd = self.userfaultfd.as_raw_fd();
         // SAFETY: the argument is the structure that this request takes.
-        if unsafe { libc::ioctl(fd, UFFDIO_API as _, &raw mut api) } != 0 {
+        if unsafe { libc::ioctl(self.userfaultfd.as_raw_fd(), UFFDIO_API as _, &raw mut api) } != 0
+        {
             return Err(last_errno());
         }
-        let missing = UFFDIO_REGISTER_MODE_MISSING;
-        for (at, mode) in [(self.image, missing | UFFDIO_REGISTER_MODE_WP), (self.staging, missing)]
-        {
-            let range = uffdio_range { start: at as u64, len: MAPPED_BYTES as u64 };
-            let mut register = uffdio_register { range, mode: mode.into(), ioctls: 0 };
-            // SAFETY: likewise, and the range is a mapping that nothing else uses.
-            if unsafe { libc::ioctl(fd, UFFDIO_REGISTER as _, &raw mut register) } != 0 {
-                return Err(last_errno());
-            }
+        self.register(self.image, UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP)?;
+        self.register(self.staging, UFFDIO_REGISTER_MODE_MISSING)
+    }
+
+    fn register(&self, mapping: *mut u8, mode: u32) -> Result<(), Errno> {
+        let range = uffdio_range { start: mapping as u64, len: MAPPED_BYTES as u64 };
+        let mut register = uffdio_register { range, mode: mode.into(), ioctls: 0 };
+        let fd = self.userfaultfd.as_raw_fd();
+        // SAFETY: the argument is the structure that this request takes, and the range is a mapping
+        // that nothing else uses.
+        match unsafe { libc::ioctl(fd, UFFDIO_REGISTER as _, &raw mut register) } {
+            0 => Ok(()),
+            _ => Err(last_errno()),
         }
-        Ok(())
     }
 }
 

@@ -51,12 +51,10 @@ pub fn run(link: Link, memory: &mut Memory, first: OwnedFd) -> io::Result<Infall
     let epoll = epoll::create(CreateFlags::empty())?;
     epoll::add(&epoll, &link, EventData::new_u64(HOST), EventFlags::IN)?;
     let mut link = rehearse(link)?;
-    let assignment = link.assignment()?;
+    let (assignment, layout, frames) = link.launch()?;
+    memory.lay_out(&layout, frames)?;
     // The name is only for `ps`.
     let _ = rustix::thread::set_name(c"roost-probe");
-    if let Some((file, runs, sure)) = link.frames.take() {
-        memory.map_frames(&file, &runs, &sure)?;
-    }
     let machine = Machine::new(link, memory.bytes(), assignment)?;
     let mut server = Server {
         machine,

@@ -7,7 +7,7 @@ use roost_model::PAGE_BYTES;
 
 /// Pages moved at a time. Other tasks get the thread between batches.
 pub const BATCH_PAGES: usize = 256;
-const KEPT_BUFFERS: usize = 12;
+const KEPT_BUFFERS: usize = 4;
 
 /// One pool for all of a host's guests.
 #[derive(Default)]

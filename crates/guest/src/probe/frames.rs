@@ -1,68 +1,204 @@
-//! Paging by mapping files: the working set is read straight into a file in memory, of which the
-//! guest maps each run in its place. Files are used again, so a wake allocates no page.
+//! Files in memory that hold working sets. The host reads a set straight into one and checks it
+//! there, and the guest maps each run in its place. So a page is copied once. The files are used
+//! again, so a wake allocates no page and a sleep frees none.
+//!
+//! A file has no name, and the guest's descriptor is read-only: nobody can change what was checked.
 
 #![allow(unsafe_code)]
 
+use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_model::PAGE_BYTES;
 use rustix::fs::MemfdFlags;
-use rustix::mm::{MapFlags, ProtFlags};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::working_set::MAX_PAGES;
 
-const MAPPED_BYTES: usize = MAX_PAGES * PAGE_BYTES;
-const KEPT_FILES: usize = 32;
+const FILE_BYTES: usize = MAX_PAGES * PAGE_BYTES;
+/// The most that is kept for later wakes: 32 MiB, in 32 files.
+const IDLE_PAGES: usize = 8192;
+const IDLE_FILES: usize = 32;
+/// To clear a page is cheaper than to free it and allocate it again, but only so many are kept.
+const SURPLUS_PAGES: usize = 64;
 
-static IDLE: Mutex<Vec<(OwnedFd, usize)>> = Mutex::new(Vec::new());
+/// One pool for all of a host's guests.
+#[derive(Default)]
+pub struct FramePool(Mutex<Vec<Mapping>>);
 
-/// A file, and the address at which this process has it mapped.
-pub struct Frames(Option<(OwnedFd, usize)>);
+/// A sparse file, and where this process has it mapped.
+struct Mapping {
+    read_only: File,
+    address: usize,
+    /// Pages from this one on are holes.
+    held_pages: usize,
+    /// Pages from this one on are zeros.
+    used_pages: usize,
+}
+
+impl Mapping {
+    fn new() -> io::Result<Self> {
+        let file = rustix::fs::memfd_create(c"frames", MemfdFlags::CLOEXEC)?;
+        rustix::fs::ftruncate(&file, FILE_BYTES as u64)?;
+        let read_only = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        let (access, anywhere) = (ProtFlags::READ | ProtFlags::WRITE, std::ptr::null_mut());
+        // SAFETY: the kernel chooses the address, so nothing is replaced.
+        let at =
+            unsafe { rustix::mm::mmap(anywhere, FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
+        let mapping = Self { read_only, address: at as usize, held_pages: 0, used_pages: 0 };
+        // A kernel that refuses this has no huge pages.
+        let _ = mapping.advise(0..MAX_PAGES, Advice::LinuxNoHugepage);
+        Ok(mapping)
+    }
+
+    fn at(&self, page: usize) -> *mut u8 {
+        (self.address + page * PAGE_BYTES) as *mut u8
+    }
+
+    /// Only for advice that changes no contents.
+    fn advise(&self, pages: Range<usize>, advice: Advice) -> rustix::io::Result<()> {
+        // SAFETY: the pages are within the mapping, and it is shared, so even those that are dropped
+        // from the page tables keep their bytes.
+        unsafe {
+            rustix::mm::madvise(self.at(pages.start).cast(), pages.len() * PAGE_BYTES, advice)
+        }
+    }
+
+    /// Leaves nothing of the last machine's beyond the pages that are about to be overwritten.
+    fn fit(&mut self, pages: usize) -> io::Result<()> {
+        if self.held_pages > pages + SURPLUS_PAGES {
+            let bytes = (self.held_pages - pages) * PAGE_BYTES;
+            // SAFETY: the pages are within the mapping, and `&mut` shows that none is borrowed.
+            unsafe { rustix::mm::madvise(self.at(pages).cast(), bytes, Advice::LinuxRemove)? };
+            self.held_pages = pages;
+        } else if self.used_pages > pages {
+            let _ = self.advise(pages..self.used_pages, Advice::LinuxPopulateRead);
+            // SAFETY: likewise.
+            unsafe { self.at(pages).write_bytes(0, (self.used_pages - pages) * PAGE_BYTES) };
+        }
+        (self.held_pages, self.used_pages) = (self.held_pages.max(pages), pages);
+        Ok(())
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: nothing borrows it any more.
+        let _ = unsafe { rustix::mm::munmap(self.at(0).cast(), FILE_BYTES) };
+    }
+}
+
+impl FramePool {
+    /// Room for a working set, to be filled in pieces of `piece_pages`. Until then a piece may hold
+    /// another machine's pages.
+    pub fn lend(self: &Arc<Self>, pages: usize, piece_pages: usize) -> io::Result<Frames> {
+        assert!(pages <= MAX_PAGES);
+        let mut idle = self.0.lock();
+        let nearest = (0..idle.len()).min_by_key(|&at| idle[at].used_pages.abs_diff(pages));
+        let found = nearest.map(|at| idle.swap_remove(at));
+        drop(idle);
+        let mut mapping = found.map_or_else(Mapping::new, Ok)?;
+        mapping.fit(pages)?;
+        let pieces = (0..pages.div_ceil(piece_pages)).map(|_| Mutex::new(false)).collect();
+        Ok(Frames { mapping: Some(mapping), piece_pages, pieces, home: self.clone() })
+    }
+}
+
+/// One guest's file. It must outlive the guest, and then goes back to its pool.
+pub struct Frames {
+    mapping: Option<Mapping>,
+    piece_pages: usize,
+    /// Whether each is filled. Its lock guards its pages too.
+    pieces: Vec<Mutex<bool>>,
+    home: Arc<FramePool>,
+}
 
 impl Frames {
-    /// A file of exactly this many pages, which hold anything.
-    pub fn lend(pages: usize) -> io::Result<Self> {
-        let idle = IDLE.lock().pop();
-        let (file, at) = match idle {
-            Some(idle) => idle,
-            None => {
-                let file = rustix::fs::memfd_create(c"frames", MemfdFlags::CLOEXEC)?;
-                let (access, any) = (ProtFlags::READ | ProtFlags::WRITE, std::ptr::null_mut());
-                // SAFETY: the kernel chooses the address, so nothing is replaced.
-                let at = unsafe {
-                    rustix::mm::mmap(any, MAPPED_BYTES, access, MapFlags::SHARED, &file, 0)?
-                };
-                (file, at as usize)
-            }
-        };
-        rustix::fs::ftruncate(&file, (pages * PAGE_BYTES) as u64)?;
-        Ok(Self(Some((file, at))))
+    fn mapping(&self) -> &Mapping {
+        self.mapping.as_ref().expect("it is taken only when this is dropped")
     }
 
-    pub fn descriptor(&self) -> io::Result<OwnedFd> {
-        self.0.as_ref().expect("it is taken only when dropped").0.try_clone()
+    /// What the guest maps.
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.mapping().read_only.as_fd()
     }
 
-    /// # Safety
-    ///
-    /// The pages must be in the file, and nobody else may be using them.
-    #[allow(clippy::mut_from_ref)]
-    pub unsafe fn pages(&self, first: usize, count: usize) -> &mut [u8] {
-        let at = self.0.as_ref().expect("it is taken only when dropped").1 + first * PAGE_BYTES;
-        // SAFETY: the caller's promise.
-        unsafe { std::slice::from_raw_parts_mut(at as *mut u8, count * PAGE_BYTES) }
+    /// How many pieces it has.
+    pub fn pieces(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// Which of the file's pages a piece is.
+    pub fn pages_of(&self, piece: usize) -> Range<usize> {
+        piece * self.piece_pages..self.mapping().used_pages.min((piece + 1) * self.piece_pages)
+    }
+
+    /// The pieces that nobody has filled yet.
+    pub fn unfilled(&self) -> Vec<usize> {
+        (0..self.pieces()).filter(|&piece| !*self.pieces[piece].lock()).collect()
+    }
+
+    /// Has `writer` fill a piece, and say whether it could, unless the piece is filled already.
+    pub fn fill(&self, piece: usize, writer: impl FnOnce(&mut [u8]) -> bool) {
+        let (mut is_filled, pages) = (self.pieces[piece].lock(), self.pages_of(piece));
+        if *is_filled {
+            return;
+        }
+        let (at, bytes) = (self.mapping().at(pages.start), pages.len() * PAGE_BYTES);
+        // One call in place of a fault for each page.
+        let _ = self.mapping().advise(pages, Advice::LinuxPopulateRead);
+        // SAFETY: the pages are within the mapping, and the lock keeps other threads off them.
+        *is_filled = writer(unsafe { std::slice::from_raw_parts_mut(at, bytes) });
+    }
+
+    /// Takes the pages out of this process's page tables: they are the guest's memory, not the host's.
+    pub fn disown(&self) {
+        let _ = self.mapping().advise(0..self.mapping().held_pages, Advice::LinuxDontNeed);
     }
 }
 
 impl Drop for Frames {
     fn drop(&mut self) {
-        let (mut idle, Some((file, at))) = (IDLE.lock(), self.0.take()) else { return };
-        if idle.len() < KEPT_FILES {
-            return idle.push((file, at));
+        let Some(mapping) = self.mapping.take() else { return };
+        let mut idle = self.home.0.lock();
+        let idle_pages: usize = idle.iter().map(|idle| idle.held_pages).sum();
+        if idle.len() < IDLE_FILES && idle_pages + mapping.held_pages <= IDLE_PAGES {
+            return idle.push(mapping);
         }
-        // SAFETY: nothing borrows the mapping any more.
-        let _ = unsafe { rustix::mm::munmap(at as *mut _, MAPPED_BYTES) };
+        drop(idle);
+        // To free thousands of pages takes milliseconds.
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn_blocking(|| drop(mapping));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_guest_can_neither_write_its_file_nor_find_the_last_machine_in_it() {
+        let pool = Arc::new(FramePool::default());
+        for (mark, pages) in (1..).zip([300, 290, 295, 240, 100, 0, 20, 400, 1]) {
+            let frames = pool.lend(pages, 32).unwrap();
+            assert!(pool.0.lock().is_empty(), "the same file serves each time");
+            for piece in frames.unfilled() {
+                frames.fill(piece, |bytes| (bytes.fill(mark), true).1);
+            }
+            frames.disown();
+            let file = File::from(frames.descriptor().try_clone_to_owned().unwrap());
+            let mut seen = vec![0xFF; 512 * PAGE_BYTES];
+            file.read_exact_at(&mut seen, 0).unwrap();
+            let (own, rest) = seen.split_at(pages * PAGE_BYTES);
+            assert!(own.iter().all(|&byte| byte == mark) && rest.iter().all(|&byte| byte == 0));
+            assert!(file.write_at(&[1], 0).is_err() && file.set_len(0).is_err());
+        }
     }
 }

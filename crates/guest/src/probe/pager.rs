@@ -1,5 +1,5 @@
-//! Moves pages between a machine's saved memory and its running guest: the working set before it
-//! runs, other pages when it faults, and the written ones back when it is captured.
+//! Moves pages between a machine's saved memory and its running guest: those outside the working set
+//! when it faults, and the written ones back when it is captured.
 
 use std::convert::Infallible;
 use std::io;
@@ -11,19 +11,16 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use roost_chunks::{PageRun, ReadError, Space};
 use roost_model::PAGE_BYTES;
-use roost_probe::channel::{Assignment, ToGuest};
 
+use super::Failure;
 use super::buffers::{BATCH_PAGES, Buffer, Buffers};
-use super::channel::Channel;
-use super::frames::Frames;
 use super::kernel::{Fault, GuestMemory};
-use super::{Failure, unavailable};
-use crate::pages::PageSet;
-use crate::working_set::{History, Placement, WorkingSet};
-use crate::{GuestError, crew};
+use super::preload::Preload;
+use crate::pages::{PageSet, runs_of};
+use crate::working_set::{History, Placement};
 
-/// Pages read, checked and installed in one go: they stay in the core's cache throughout.
-const PIECE_PAGES: usize = 32;
+/// Changing the host's page tables interrupts its other threads, so that waits until the wake is over.
+const DISOWN_AFTER: Duration = Duration::from_millis(3);
 /// Pages brought in around a fault that follows no pattern. They cost a fraction of the fault.
 const AROUND_PAGES: u64 = 8;
 /// Scanning this many empty page-table entries costs about as much as another system call.
@@ -31,108 +28,8 @@ const SCAN_GAP_PAGES: u64 = 256;
 /// The pause before a read that failed for a passing reason is made again.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
-static AHEAD: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_ahead_total"));
 static FAULTS: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_faults_total"));
 static SAVED: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_saved_total"));
-
-/// What a guest is to be given before it runs.
-pub struct Preload {
-    space: Space,
-    working_set: WorkingSet,
-}
-
-/// Brings the working set into the cache. This needs no process yet.
-pub async fn preload(space: Space, history: &History) -> Result<Preload, GuestError> {
-    let fetched = forgive(space.prefetch().await)?;
-    let runs = if fetched { space.working_set() } else { Vec::new() };
-    Ok(Preload { working_set: WorkingSet::load(&runs, history, space.pages()), space })
-}
-
-/// Installs a working set, on several threads.
-struct Installer {
-    memory: Arc<GuestMemory>,
-    space: Space,
-    buffers: Arc<Buffers>,
-    plan: Vec<(u64, Placement)>,
-}
-
-impl Installer {
-    /// Returns the pages that it has installed.
-    async fn run(self) -> Result<PageSet, GuestError> {
-        let (this, size) = (Arc::new(self), crate::knob("PIECE", PIECE_PAGES));
-        let shared = this.clone();
-        let outcomes = crew::share(this.plan.len().div_ceil(size), move |index| {
-            let piece = shared.plan.chunks(size).nth(index).unwrap_or_default();
-            shared.install_cached(piece).map(|is_done| (!is_done).then(|| piece.to_vec()))
-        });
-        let mut missed = Vec::new();
-        for outcome in outcomes.await {
-            missed.extend(outcome.map_err(unavailable)?.into_iter().flatten());
-        }
-        missed.sort_unstable_by_key(|(page, _)| *page);
-
-        // The cache is damaged, or too small to have kept what was fetched.
-        let mut given: PageSet = pages_of(&this.plan).collect();
-        for batch in missed.chunks(BATCH_PAGES) {
-            let mut buffer = this.buffers.lend();
-            let data = buffer.pages(batch.len());
-            if forgive(this.space.read(&runs_of(pages_of(batch)), data).await)? {
-                this.supply(batch, data).map_err(unavailable)?;
-            } else {
-                given.subtract(&pages_of(batch).collect());
-            }
-        }
-        AHEAD.increment(this.plan.len() as u64);
-        Ok(given)
-    }
-
-    /// Does nothing unless all of `piece` is in the cache, and says whether it was.
-    fn install_cached(&self, piece: &[(u64, Placement)]) -> io::Result<bool> {
-        let mut buffer = self.buffers.lend();
-        let data = buffer.pages(piece.len());
-        if !self.space.read_cached(&runs_of(pages_of(piece)), data) {
-            return Ok(false);
-        }
-        self.supply(piece, data).map(|()| true)
-    }
-
-    fn supply(&self, piece: &[(u64, Placement)], mut data: &[u8]) -> io::Result<()> {
-        for run in piece.chunk_by(|a, b| a.0 + 1 == b.0 && a.1 == b.1) {
-            let (first, placement) = run[0];
-            let (pages, rest) = data.split_at(run.len() * PAGE_BYTES);
-            self.memory.supply(placement, first, pages)?;
-            data = rest;
-        }
-        Ok(())
-    }
-}
-
-fn pages_of(plan: &[(u64, Placement)]) -> impl Iterator<Item = u64> {
-    plan.iter().map(|(page, _)| *page)
-}
-
-/// Whether a read ahead succeeded. A lost page is no reason to refuse a guest that may never want it.
-fn forgive(read: Result<(), ReadError>) -> Result<bool, GuestError> {
-    match read {
-        Ok(()) => Ok(true),
-        Err(error) if error.is_retryable() => Err(unavailable(error)),
-        Err(error) => {
-            tracing::warn!(%error, "a working set cannot be read; its guest starts without it");
-            Ok(false)
-        }
-    }
-}
-
-fn runs_of(pages: impl Iterator<Item = u64>) -> Vec<PageRun> {
-    let mut runs: Vec<PageRun> = Vec::new();
-    for page in pages {
-        match runs.last_mut() {
-            Some(run) if run.end() == page => run.count += 1,
-            _ => runs.push(PageRun { first: page, count: 1 }),
-        }
-    }
-    runs
-}
 
 /// What the host has done to a guest's memory.
 #[derive(Default)]
@@ -172,67 +69,26 @@ pub struct Saved {
 
 /// Pages one guest's memory.
 pub struct Pager {
-    memory: Arc<GuestMemory>,
+    memory: GuestMemory,
     space: Space,
-    working_set: WorkingSet,
+    preload: Arc<Preload>,
     buffers: Arc<Buffers>,
     /// Faults and captures take turns in one task; the lock is never contended.
     ledger: Mutex<Ledger>,
-    _frames: Option<Arc<Frames>>,
 }
 
 impl Pager {
-    /// Installs the working set in a blank guest.
-    pub async fn start(
-        memory: GuestMemory,
-        Preload { space, working_set }: Preload,
-        buffers: Arc<Buffers>,
-    ) -> Result<Self, GuestError> {
-        let (memory, plan) = (Arc::new(memory), working_set.plan().collect());
-        let installer = Installer {
-            memory: memory.clone(),
-            space: space.clone(),
-            buffers: buffers.clone(),
-            plan,
-        };
-        let ledger = Mutex::new(Ledger { given: installer.run().await?, ..Ledger::default() });
-        Ok(Self { memory, space, working_set, buffers, ledger, _frames: None })
+    /// Takes over a guest that has been given `preload`.
+    pub fn new(memory: GuestMemory, preload: Arc<Preload>, buffers: Arc<Buffers>) -> Self {
+        let ledger = Mutex::new(Ledger { given: preload.pages(), ..Ledger::default() });
+        Self { memory, space: preload.space.clone(), preload, buffers, ledger }
     }
 
-    /// Has a blank guest map the working set from a file, while that is being filled.
-    #[allow(unsafe_code)]
-    pub async fn start_mapped(
-        memory: GuestMemory,
-        Preload { space, working_set }: Preload,
-        buffers: Arc<Buffers>,
-        channel: &Channel,
-        assignment: Assignment,
-    ) -> Result<Self, GuestError> {
-        let plan: Arc<[_]> = working_set.plan().collect();
-        let frames = Arc::new(Frames::lend(plan.len()).map_err(unavailable)?);
-        let pairs = |runs: Vec<PageRun>| runs.iter().map(|run| (run.first, run.count)).collect();
-        let sure = plan.iter().filter(|(_, how)| *how == Placement::Mapped).map(|(page, _)| *page);
-        let (runs, sure) = (pairs(runs_of(pages_of(&plan))), pairs(runs_of(sure)));
-        let file = frames.descriptor().map_err(unavailable)?;
-        let launch = ToGuest::LaunchMapped { assignment, runs, sure };
-        channel.send(&launch, Some(file)).await.map_err(unavailable)?;
-
-        let shared = (plan.clone(), frames.clone(), space.clone());
-        let cached = crew::share(plan.len().div_ceil(PIECE_PAGES), move |index| {
-            let (plan, frames, space) = &shared;
-            let piece = plan.chunks(PIECE_PAGES).nth(index).unwrap_or_default();
-            // SAFETY: each piece is done once, and the guest has had no request yet.
-            let data = unsafe { frames.pages(index * PIECE_PAGES, piece.len()) };
-            space.read_cached(&runs_of(pages_of(piece)), data)
-        });
-        if cached.await.contains(&false) {
-            // SAFETY: every piece is over.
-            let data = unsafe { frames.pages(0, plan.len()) };
-            space.read(&runs_of(pages_of(&plan)), data).await.map_err(unavailable)?;
-        }
-        let ledger = Mutex::new(Ledger { given: pages_of(&plan).collect(), ..Ledger::default() });
-        let memory = Arc::new(memory);
-        Ok(Self { memory, space, working_set, buffers, ledger, _frames: Some(frames) })
+    /// Does what was left undone to make the wake quicker, and then nothing.
+    pub async fn tidy(&self) -> Infallible {
+        tokio::time::sleep(DISOWN_AFTER).await;
+        self.preload.frames.disown();
+        std::future::pending().await
     }
 
     /// Supplies each page that the guest finds missing, until one cannot be had.
@@ -317,7 +173,8 @@ impl Pager {
 
         let mut ledger = self.ledger.lock();
         usage.used.runs().into_iter().for_each(|run| ledger.used.insert(run));
-        let (runs, history) = self.working_set.learn(&ledger.used, self.space.pages()).save();
+        let (runs, history) =
+            self.preload.working_set.learn(&ledger.used, self.space.pages()).save();
         self.space.set_working_set(runs);
         Ok(Saved { written: usage.written, history })
     }

@@ -1,12 +1,14 @@
 //! Guests as processes: how they begin, what they hold, and how they end.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
-use roost_guest::{Driver, GuestError, Launch};
+use roost_guest::{Driver, GuestError, Launch, ProbeDriver};
 use roost_model::Settings;
 use rustix::process::{Pid, Signal};
 
@@ -186,6 +188,33 @@ pub async fn dropped_starts_and_guests_leave_no_process() {
     // The zygote takes orders in turn, so it has now made all of those.
     drop((guest, machine.wake().await));
     until(|| group(zygote) == [zygote]).await;
+}
+
+pub async fn spares_run_one_machine_each_and_are_replaced_when_taken_or_killed() {
+    let mut machine = Machine::new(256).await;
+    machine.driver = Arc::new(ProbeDriver::new().await.expect("a driver").with_spares(3));
+    let (guest, mut client) = machine.wake().await;
+    let zygote = zygote_of(client.status().await.pid);
+    machine.sleep(guest).await;
+    let spares = || Vec::from_iter(group(zygote).into_iter().filter(|&pid| pid != zygote));
+    let mut have_run = BTreeSet::new();
+    for round in 1..=12 {
+        until(|| spares().len() == 3).await;
+        let before = spares();
+        assert!(before.iter().all(|pid| !have_run.contains(pid)));
+        if round % 4 == 0 {
+            before.iter().for_each(|&pid| signal(pid, Signal::KILL));
+            until(|| before.iter().all(|&pid| stat(pid).is_none_or(|it| it.0 == 'Z'))).await;
+        }
+        let (guest, mut client) = machine.wake().await;
+        let answer = client.work(Vec::new(), vec![write(20, 4, round)]).await;
+        assert_eq!(answer.counter, round);
+        have_run.insert(answer.pid);
+        machine.sleep(guest).await;
+        assert!(!exists(answer.pid));
+    }
+    drop(machine);
+    until(|| group(zygote).is_empty()).await;
 }
 
 pub async fn the_zygote_is_replaced_when_killed_or_stopped() {

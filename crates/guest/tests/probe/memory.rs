@@ -153,6 +153,19 @@ pub async fn a_lost_page_ends_the_guest_and_never_reads_as_zeros() {
     assert_eq!(guest.capture().await, Err(GuestError::Gone));
 }
 
+pub async fn a_lost_working_set_never_reads_as_what_its_frames_held_before() {
+    let mut machine = with_a_distant_page().await;
+    let working_set = machine.memory.working_set();
+    machine.wake().await.0.kill().await;
+    let keys: Vec<_> = machine.memory.manifest().packs().map(|pack| pack.key()).collect();
+    machine.store.delete(&keys).await.expect("a delete");
+    machine.go_cold();
+    machine.memory.set_working_set(working_set);
+    let (guest, mut client) = machine.wake().await;
+    assert!(client.try_send("GET", "/", Vec::new()).await.is_err());
+    guest.exited().await;
+}
+
 pub async fn a_bucket_outage_stalls_a_guest_and_no_more() {
     let mut machine = with_a_distant_page().await;
     let (_guest, mut client) = machine.wake().await;
