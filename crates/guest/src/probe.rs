@@ -7,6 +7,7 @@
 
 mod buffers;
 mod channel;
+mod connection;
 mod conversation;
 mod frames;
 mod kernel;

@@ -18,8 +18,8 @@ use roost_chunks::PageRun;
 use roost_model::PAGE_BYTES;
 use roost_probe::channel::Birth;
 use rustix::io::Errno;
-use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::io::{Interest, ReadBuf};
 
 use crate::pages::PageSet;
 use crate::working_set::Placement;
@@ -195,6 +195,17 @@ impl GuestMemory {
 pub fn watch(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
     // SAFETY: the result owns the descriptor, and no caller takes it out or replaces it.
     Ok(unsafe { AsyncFd::register_with_interest(descriptor, interest) }?)
+}
+
+/// Reads once, into room that need not be cleared first.
+pub fn read_into(socket: &OwnedFd, buffer: &mut ReadBuf<'_>) -> rustix::io::Result<()> {
+    // SAFETY: the kernel only ever writes bytes there, and says how many.
+    unsafe {
+        let bytes = rustix::io::read(socket, buffer.unfilled_mut())?.0.len();
+        buffer.assume_init(bytes);
+        buffer.advance(bytes);
+    }
+    Ok(())
 }
 
 /// # Safety

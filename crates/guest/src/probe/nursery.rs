@@ -15,10 +15,10 @@ use roost_probe::channel::{Inbox, Step, ToHost};
 use rustix::io::Errno;
 use rustix::net::SocketType;
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
-use tokio::net::UnixStream;
 use tokio::sync::{Mutex, oneshot};
 
 use super::channel::{Channel, socket_pair};
+use super::connection::Connection;
 use super::kernel::GuestMemory;
 use super::process::Process;
 use super::{Failure, is_shortage, unavailable};
@@ -36,7 +36,7 @@ pub struct Blank {
     pub channel: Channel,
     pub inbox: Inbox,
     /// Its first connection, which so costs the first request no hand-off.
-    pub connection: UnixStream,
+    pub connection: Connection,
 }
 
 struct Zygote {
@@ -135,7 +135,7 @@ impl Zygote {
             memory: GuestMemory::new(birth, userfaultfd)?,
             channel,
             inbox,
-            connection: UnixStream::from_std(connection.into())?,
+            connection: Connection::new(connection)?,
         })
     }
 }

@@ -10,11 +10,11 @@ use roost_model::Name;
 use roost_model::codec::Format;
 use roost_probe::channel::{Inbox, ToGuest};
 use rustix::net::SocketType;
-use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::channel::{Channel, socket_pair};
+use super::connection::Connection;
 use super::conversation::{Conversation, Disks, Letter};
 use super::nursery::Nursery;
 use super::pager::{Pager, Saved};
@@ -42,7 +42,7 @@ enum Command {
 
 /// The handle to a running probe.
 pub struct ProbeGuest {
-    first_connection: Mutex<Option<UnixStream>>,
+    first_connection: Mutex<Option<Connection>>,
     outbox: mpsc::Sender<Letter>,
     commands: mpsc::Sender<Command>,
     stop: CancellationToken,
@@ -50,7 +50,7 @@ pub struct ProbeGuest {
 }
 
 /// Starts the task. It holds `nursery` because guests end with it.
-pub fn start(parts: Parts, first_connection: UnixStream, nursery: Arc<Nursery>) -> ProbeGuest {
+pub fn start(parts: Parts, first_connection: Connection, nursery: Arc<Nursery>) -> ProbeGuest {
     let Parts { name, process, channel, inbox, pager, disks } = parts;
     let (conversation, letters) = Conversation::new(channel, disks);
     let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
@@ -155,7 +155,7 @@ impl Guest for ProbeGuest {
         }
         let room = self.outbox.reserve().await.map_err(|_| GuestError::Gone)?;
         let (ours, theirs) = socket_pair(SocketType::STREAM).map_err(unavailable)?;
-        let ours = UnixStream::from_std(ours.into()).map_err(unavailable)?;
+        let ours = Connection::new(ours).map_err(unavailable)?;
         room.send((ToGuest::Connect, Some(theirs)));
         Ok(Box::new(ours))
     }

@@ -197,9 +197,15 @@ pub async fn spares_run_one_machine_each_and_are_replaced_when_taken_or_killed()
     let zygote = zygote_of(client.status().await.pid);
     machine.sleep(guest).await;
     let spares = || Vec::from_iter(group(zygote).into_iter().filter(|&pid| pid != zygote));
+    // A guest makes its epoll once it has announced itself. One killed sooner is the zygote's fault.
+    let is_ready = |pid| {
+        let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
+        let mut targets = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
+        targets.any(|target| target.as_os_str() == "anon_inode:[eventpoll]")
+    };
     let mut have_run = BTreeSet::new();
     for round in 1..=12 {
-        until(|| spares().len() == 3).await;
+        until(|| spares().len() == 3 && spares().into_iter().all(is_ready)).await;
         let before = spares();
         assert!(before.iter().all(|pid| !have_run.contains(pid)));
         if round % 4 == 0 {
