@@ -6,5 +6,6 @@ pub mod client;
 pub mod fleet;
 pub mod generator;
 pub mod probe;
+pub mod soak;
 
 pub use bench::{Args, run};

@@ -34,6 +34,7 @@ enum Command {
     Host(roost_host::Args),
     /// Run a fleet under load and faults, and check the record against every promise
     Trial(Box<roost_trial::Args>),
+    Soak(roost_load::soak::Args),
     Fsck(roost_fsck::Args),
     #[command(flatten)]
     Call(client::Call),
@@ -67,6 +68,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bench(args) => roost_load::run(*args),
         Command::Host(args) => roost_host::run(args),
         Command::Trial(args) => roost_trial::run(*args),
+        Command::Soak(args) => roost_load::soak::run(args),
         Command::Fsck(args) => roost_fsck::run(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
