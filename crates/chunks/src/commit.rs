@@ -24,6 +24,14 @@ pub(crate) struct Outcome {
     pub changed: bool,
     /// Chunks of this log that the new manifest no longer needs.
     pub superseded: Vec<Hash>,
+    /// The chunks that the next wake is likely to read.
+    pub hot: Vec<Chunk>,
+}
+
+impl Outcome {
+    fn new(manifest: Manifest, changed: bool, superseded: Vec<Hash>) -> Self {
+        Self { manifest, changed, superseded, hot: Vec::new() }
+    }
 }
 
 /// A page to be stored.
@@ -45,7 +53,7 @@ struct Moving {
 /// Writes a space's part of `draft`.
 pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcome, DraftError> {
     let (base, saved_writes) = frozen.space.saved();
-    let unchanged = Outcome { manifest: base.clone(), changed: false, superseded: Vec::new() };
+    let unchanged = Outcome::new(base.clone(), false, Vec::new());
     if frozen.writes < saved_writes {
         // A later freeze has been committed since, and this one must not undo it.
         return Ok(unchanged);
@@ -98,7 +106,8 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
     }
     counter!("roost_chunks_changed_bytes_total").increment((changed * PAGE_BYTES) as u64);
     counter!("roost_chunks_carried_bytes_total").increment((carried * PAGE_BYTES) as u64);
-    Ok(commit.finish(changed).await)
+    let hot = commit.hot.iter().filter_map(|&page| commit.current(page)).collect();
+    Ok(Outcome { hot, ..commit.finish(changed).await })
 }
 
 struct Commit<'a> {
@@ -317,6 +326,6 @@ impl Commit<'_> {
         layout.wake_reads = compaction::wake_reads(&layout, hot_places, hot_pages);
         layout.allowance = compaction::settle(layout.allowance, changed as u64, written, hot_pages);
         let manifest = Manifest(Arc::new(layout));
-        Outcome { manifest, changed: changed > 0, superseded: self.superseded }
+        Outcome::new(manifest, changed > 0, self.superseded)
     }
 }

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use crate::cache::Admission;
 use crate::commit::{self, Outcome};
 use crate::hash::Hash;
+use crate::pack::Chunk;
 use crate::{Chunks, DraftError, Frozen, Manifest, PackId, Page, Space};
 
 /// How many side packs one draft has in memory and in flight.
@@ -52,6 +53,7 @@ struct Advance {
     manifest: Manifest,
     writes: u64,
     superseded: Vec<Hash>,
+    hot: Vec<Chunk>,
 }
 
 /// Chunks on their way into a pack.
@@ -81,9 +83,9 @@ impl Draft {
     /// Adds a space, once. Add the one that changes most first: a space knows how much of a shared
     /// pack lies before its own part, and moves out when that is much.
     pub async fn add(&mut self, frozen: &Frozen) -> Result<Added, DraftError> {
-        let Outcome { manifest, changed, superseded } = commit::prepare(self, frozen).await?;
+        let Outcome { manifest, changed, superseded, hot } = commit::prepare(self, frozen).await?;
         let (space, writes) = (frozen.space.clone(), frozen.writes);
-        self.advances.push(Advance { space, manifest: manifest.clone(), writes, superseded });
+        self.advances.push(Advance { space, manifest: manifest.clone(), writes, superseded, hot });
         Ok(Added { manifest, changed })
     }
 
@@ -152,9 +154,10 @@ impl Staged {
     /// The entry has landed: the spaces now stand on their new manifests. Only after this may the
     /// packs that those dropped be deleted.
     pub fn committed(self) {
-        for Advance { space, manifest, writes, superseded } in self.advances {
-            space.advance(manifest, writes);
+        for Advance { space, manifest, writes, superseded, hot } in self.advances {
+            space.advance(manifest.clone(), writes);
             self.chunks.0.cache.retire(&superseded);
+            space.keep_cached(manifest, hot);
         }
     }
 }

@@ -15,6 +15,7 @@ use roost_store::{Bucket, Class, Part, StoreError};
 use tokio::sync::oneshot;
 
 use crate::cache::Admission;
+use crate::gleaning::Allowance;
 use crate::hash::{Hash, INLINE_PAGES, hash_pages};
 use crate::hedge::Hedger;
 use crate::manifest::{Layout, Pack};
@@ -25,6 +26,8 @@ use crate::{Cache, PackId, Page, ReadError};
 pub(crate) const READ_CHUNKS: u32 = 512;
 /// One read spans this many unwanted chunks (64 KiB) rather than become two.
 pub(crate) const GAP_CHUNKS: u32 = 16;
+/// Gleaning leaves holes where the guest has been, and spans them up to this size (512 KiB).
+const GLEANING_GAP_CHUNKS: u32 = 128;
 /// A miss brings this many chunks on each side too. Packs are sorted by page, so they are its
 /// neighbours in the space, and they add little to the time of a read.
 const NEIGHBOUR_CHUNKS: u32 = 8;
@@ -41,6 +44,7 @@ pub(crate) struct Parts {
     pub env: Env,
     pub bucket: Bucket,
     pub cache: Cache,
+    pub gleaning: Allowance,
     hedger: Hedger,
     flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
 }
@@ -98,6 +102,7 @@ impl Chunks {
             env,
             bucket,
             cache,
+            gleaning: Allowance::default(),
             hedger: Hedger::new(),
             flights: Mutex::default(),
         }))
@@ -226,6 +231,20 @@ impl Source<'_> {
     pub async fn warm(&self, mut chunks: Vec<Chunk>) -> Result<(), ReadError> {
         self.chunks.0.cache.retain_absent(&mut chunks, |chunk| chunk.hash);
         self.fetch(chunks.into_iter().map(|chunk| (chunk, 0)).collect(), |_, _| {}).await
+    }
+
+    /// Like [`Source::warm`], for many chunks that may never be read: those that are cached do not
+    /// count as used.
+    pub async fn glean(&self, chunks: Vec<Chunk>) -> Result<(), ReadError> {
+        let (cache, count) = (self.chunks.0.cache.clone(), chunks.len());
+        let sift = move || {
+            let absent = chunks.into_iter().filter(|chunk| !cache.holds(chunk.hash));
+            let mut places: Vec<_> = absent.map(|chunk| chunk.place).collect();
+            places.sort_unstable();
+            let cover = Extent::cover(places, READ_CHUNKS, |_| GLEANING_GAP_CHUNKS);
+            cover.into_iter().map(|(extent, _)| extent).collect::<Vec<_>>()
+        };
+        self.warm_extents(&self.chunks.compute(count, sift).await).await
     }
 
     /// Brings whole extents into the cache, where their chunks name themselves by their hashes.

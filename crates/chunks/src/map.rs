@@ -106,6 +106,25 @@ impl<'a> MapReader<'a> {
         Ok((entries, nodes))
     }
 
+    /// A layer's leaves. None of them is read, unless it is the root.
+    pub async fn leaves(&self, layer: &Layer) -> Result<Vec<Chunk>, ReadError> {
+        let (mut level, mut height) = (vec![layer.root()?], u8::MAX);
+        while height > 1 && !level.is_empty() {
+            let (mut below, above) = (Vec::new(), height);
+            for bytes in &self.source.load_all(&level).await? {
+                let node = Node::decode(bytes)?;
+                height = node.height;
+                match height {
+                    0 => return Ok(level),
+                    _ if height >= above => return Err(ReadError::Malformed),
+                    _ => below.extend(node.entries.iter().filter_map(|entry| entry.1)),
+                }
+            }
+            level = below;
+        }
+        Ok(level)
+    }
+
     fn search<'p>(&self, pages: &'p [u64]) -> Result<Search<'p>, ReadError> {
         let found = vec![Found { chunk: None, depth: Found::NOWHERE }; pages.len()];
         let mut search = Search { pages, found, missing: Vec::new() };

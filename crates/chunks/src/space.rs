@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_model::PAGE_BYTES;
 use roost_store::Class;
 
 use crate::fetch::Source;
+use crate::gleaning::Misses;
 use crate::map::{Found, MapReader, Memo};
 use crate::pack::Chunk;
 use crate::working_set::WorkingSet;
@@ -27,6 +29,7 @@ struct Shared {
     /// Each read under way holds a clone.
     readers: Arc<()>,
     warming: AtomicBool,
+    misses: Mutex<Misses>,
 }
 
 #[derive(Default)]
@@ -72,6 +75,7 @@ impl Space {
             fetches: AtomicU64::new(0),
             readers: Arc::default(),
             warming: AtomicBool::new(false),
+            misses: Mutex::default(),
         }))
     }
 
@@ -99,7 +103,16 @@ impl Space {
                 let (chunks, mut buffers) = fill_zeros(found, buffers);
                 source.load(&chunks, &mut buffers).await
             };
-            let outcome = outcome.await;
+            let (mut outcome, fetches) = (std::pin::pin!(outcome), self.fetches());
+            let outcome = match outcome.as_mut().now_or_never() {
+                Some(outcome) => outcome,
+                None => {
+                    if self.fetches() > fetches {
+                        self.note_miss(&manifest);
+                    }
+                    outcome.await
+                }
+            };
             if !self.was_overtaken(&manifest, &outcome) {
                 return outcome;
             }
@@ -197,6 +210,21 @@ impl Space {
     /// The machine sleeps: drops what the cache or the bucket can give back.
     pub fn rest(&self) {
         self.0.memo.clear();
+        *self.0.misses.lock() = Misses::default();
+    }
+
+    /// A reader has begun to wait for the bucket.
+    fn note_miss(&self, manifest: &Manifest) {
+        let host = &self.0.chunks.0;
+        let earned = self.0.misses.lock().add(manifest, &host.cache, &host.gleaning);
+        let Some(gleaning) = earned else { return };
+        let (chunks, manifest) = (self.0.chunks.clone(), manifest.clone());
+        host.env.spawn(async move {
+            let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
+            gleaning
+                .run(Source { chunks: &chunks, layout, class: Class::Background, fetches })
+                .await;
+        });
     }
 
     fn source<'a>(&'a self, manifest: &'a Manifest, class: Class) -> Source<'a> {
@@ -287,8 +315,18 @@ impl Space {
         state.unsaved.retain(|_, (write, _)| *write > writes);
     }
 
-    /// Fetches chunks that compaction wanted, so that a later commit finds them in the cache.
-    pub(crate) fn warm_later(&self, manifest: Manifest, chunks: Vec<Chunk>) {
+    /// Counts `hot` chunks as used, for the margins of a working set are never read until the wake
+    /// that needs them. If only a few are not cached, they would make that wake cold: fetches them.
+    pub(crate) fn keep_cached(&self, manifest: Manifest, mut hot: Vec<Chunk>) {
+        let all = hot.len();
+        self.0.chunks.0.cache.retain_absent(&mut hot, |chunk| chunk.hash);
+        if (1..=all / 4).contains(&hot.len()) {
+            self.warm_later(manifest, hot);
+        }
+    }
+
+    /// Fetches chunks in the background, so that a later commit or wake finds them in the cache.
+    pub(crate) fn warm_later(&self, manifest: Manifest, mut chunks: Vec<Chunk>) {
         if self.0.warming.swap(true, Ordering::AcqRel) {
             return;
         }
@@ -296,9 +334,11 @@ impl Space {
         self.0.chunks.0.env.spawn(async move {
             let fetches = &AtomicU64::new(0);
             let source = Source { fetches, ..space.source(&manifest, Class::Background) };
-            if let Err(error) = source.warm(chunks).await {
-                tracing::debug!(%error, "could not read chunks for compaction");
+            if let Err(error) = source.warm(chunks.clone()).await {
+                tracing::debug!(%error, "could not read chunks ahead");
             }
+            // They came in on trial, with their neighbours. This earns them their place.
+            source.chunks.0.cache.retain_absent(&mut chunks, |chunk| chunk.hash);
             space.0.warming.store(false, Ordering::Release);
         });
     }

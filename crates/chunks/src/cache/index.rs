@@ -13,8 +13,11 @@ pub(super) type Slot = u32;
 /// The first 64 bits of a hash. Two chunks with one key cost each other misses, and no more.
 type Key = u64;
 
-/// How many turns of the clock a much-read chunk survives unread.
-const MAX_TURNS: u8 = 3;
+/// How many turns of the clock a chunk survives unused. It is the same for all, because one missing
+/// chunk makes a wake cold: a working set should go all together, when its machine has slept longest.
+const MAX_TURNS: u8 = 7;
+/// Chunks on trial replace one another once they have one slot in this many.
+const TRIAL_ONE_IN: usize = 10;
 /// Overwritten chunks linger up to this many (16 MiB), in case a fork still reads them.
 const MAX_RETIRED: usize = 4096;
 /// After a failed write, this many chunks replace others before the file may try to grow again.
@@ -85,7 +88,12 @@ impl Index {
         *self = Self { era: self.era + 1, ..Self::new(self.capacity) };
     }
 
-    fn find(&self, key: Key) -> Option<Slot> {
+    /// The slots not in use, and the share that chunks on trial have of a full cache.
+    pub fn room(&self) -> (usize, usize) {
+        (self.capacity as usize - self.len(), self.capacity as usize / TRIAL_ONE_IN)
+    }
+
+    pub fn find(&self, key: Key) -> Option<Slot> {
         self.table.find(key, |&slot| self.keys[slot as usize] == key).copied()
     }
 
@@ -95,8 +103,7 @@ impl Index {
         let state = &mut self.states[slot as usize];
         *state = match *state {
             State::Free | State::Reserved => return None,
-            State::OnTrial | State::Retired => State::Kept { turns: 1 },
-            State::Kept { turns } => State::Kept { turns: MAX_TURNS.min(turns + 1) },
+            _ => State::Kept { turns: MAX_TURNS },
         };
         Some(slot)
     }
@@ -117,7 +124,7 @@ impl Index {
 
     pub fn publish(&mut self, slot: Slot, admission: Admission) {
         match admission {
-            Admission::Likely => self.states[slot as usize] = State::Kept { turns: 1 },
+            Admission::Likely => self.states[slot as usize] = State::Kept { turns: MAX_TURNS },
             Admission::OnTrial => {
                 self.states[slot as usize] = State::OnTrial;
                 enqueue(&mut self.on_trial, slot, self.keys.len());
@@ -177,7 +184,7 @@ impl Index {
     }
 
     fn victim(&mut self) -> Option<Slot> {
-        let trial_share = self.keys.len() / 10;
+        let trial_share = self.keys.len() / TRIAL_ONE_IN;
         dequeue(&mut self.retired, 0, &self.states, State::Retired)
             .or_else(|| dequeue(&mut self.on_trial, trial_share, &self.states, State::OnTrial))
             .or_else(|| self.turn_clock())

@@ -66,6 +66,17 @@ impl Cache {
         self.0.index.lock().len() as u64 * PAGE_BYTES as u64
     }
 
+    /// How many chunks fit in slots that nothing uses, and how many in those that bulk may take.
+    pub(crate) fn room_in_chunks(&self) -> (u64, u64) {
+        let (unused, expendable) = self.0.index.lock().room();
+        (unused as u64, expendable as u64)
+    }
+
+    /// Whether it believes that it holds this chunk. To ask is not to use it.
+    pub(crate) fn holds(&self, hash: Hash) -> bool {
+        self.0.index.lock().find(hash.prefix()).is_some()
+    }
+
     /// Starts afresh if the file was deleted, replaced or cut short. Costs one `stat`.
     pub(crate) fn notice_loss(&self) {
         if self.0.medium.renew_if_lost() {

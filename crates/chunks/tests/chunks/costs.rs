@@ -4,9 +4,10 @@
 
 use std::collections::BTreeSet;
 
+use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use roost_chunks::{Chunks, Manifest, PageRun, Space};
+use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, Space};
 use roost_model::PAGE_BYTES;
 use roost_store::Class;
 
@@ -222,7 +223,45 @@ fn a_working_set_that_jumps_about_is_not_chased_at_any_price() {
     let costs = run(measure(Workload { image_pages: 16_384, slides: 0, jumps: 16, ..REFERENCE }));
     // Gathering it at every sleep would write 128 more pages for each 25 that change.
     assert!(costs.written_per_changed <= 3.5 && costs.worst_stored_per_live <= 2.0);
-    assert!(costs.most_packs <= 120);
+    // Each run that jumped would cost a round or two, if the rest were not gleaned.
+    assert!(costs.most_packs <= 120 && costs.cold_rounds <= 12.0);
+}
+
+#[test]
+fn a_cache_of_a_third_of_the_data_keeps_most_wakes_warm() {
+    const MACHINES: u64 = 150;
+    const WAKES: usize = 6000;
+    run(async {
+        let (mut rig, mut rng) = (Rig::new(), SmallRng::seed_from_u64(1));
+        let data_bytes = MACHINES * REFERENCE.runs as u64 * PLOT_PAGES * PAGE_BYTES as u64;
+        let host = rig.host_with(Cache::in_memory(MemoryMedium::default(), data_bytes / 3));
+        let mut machines = Vec::new();
+        for seed in 0..MACHINES {
+            let machine = Machine::new(&host, Manifest::default(), REFERENCE, seed);
+            for (plot, _) in &machine.runs {
+                fill(&machine.space, plot * PLOT_PAGES..(plot + 1) * PLOT_PAGES, (seed + 1) << 32);
+            }
+            machines.push(machine);
+        }
+        let zipf = WeightedIndex::new((1..=MACHINES).map(|rank| 1.0 / rank as f64)).unwrap();
+        let mut warm = 0;
+        for wake in 0..WAKES {
+            let chosen = rng.sample(&zipf);
+            let machine = &mut machines[chosen];
+            let fetches = machine.space.fetches();
+            machine.space.prefetch().await.unwrap();
+            read(&machine.space, &machine.working_set()).await;
+            warm += usize::from(wake >= WAKES / 2 && machine.space.fetches() == fetches);
+            machine.work();
+            rig.commit(&host, &format!("vole-{chosen}"), &machine.space).await;
+            machine.space.rest();
+            machine.drift();
+            rig.env.sleep(2 * READ_TIME).await;
+        }
+        let warm = warm as f64 / (WAKES / 2) as f64;
+        println!("with a cache of a third, {warm:.2} of wakes were warm");
+        assert!(warm > 0.6);
+    });
 }
 
 #[test]
