@@ -1,8 +1,11 @@
 //! Which chunk is in which slot of the cache, and which slot to use next.
 //!
 //! Slots are reused in this order: those of overwritten chunks; fresh ones; those of chunks that
-//! came in bulk and were never read; and then by CLOCK. So neither a machine that rewrites its
-//! pages all day nor one long scan pushes out the working sets of those that sleep.
+//! came in bulk and were never read; and then the least recently used. So neither a machine that
+//! rewrites its pages all day nor one long scan pushes out the working sets of those that sleep.
+//!
+//! Only the last use counts. One missing chunk makes a wake cold, so a working set should go all
+//! together, when its machine has slept the longest.
 
 use std::collections::VecDeque;
 
@@ -13,9 +16,9 @@ pub(super) type Slot = u32;
 /// The first 64 bits of a hash. Two chunks with one key cost each other misses, and no more.
 type Key = u64;
 
-/// How many turns of the clock a chunk survives unused. It is the same for all, because one missing
-/// chunk makes a wake cold: a working set should go all together, when its machine has slept longest.
-const MAX_TURNS: u8 = 7;
+/// Each turn of the hand takes the oldest one in this many, going by this many samples.
+const OLDEST_ONE_IN: usize = 16;
+const AGE_SAMPLES: usize = 512;
 /// Chunks on trial replace one another once they have one slot in this many.
 const TRIAL_ONE_IN: usize = 10;
 /// Overwritten chunks linger up to this many (16 MiB), in case a fork still reads them.
@@ -39,9 +42,7 @@ enum State {
     Reserved,
     OnTrial,
     Retired,
-    Kept {
-        turns: u8,
-    },
+    Kept,
 }
 
 pub(super) struct Index {
@@ -50,10 +51,15 @@ pub(super) struct Index {
     /// By slot. These grow as the file does.
     keys: Vec<Key>,
     states: Vec<State>,
+    used_at: Vec<u32>,
     free: Vec<Slot>,
     /// Oldest first. A slot whose state has changed since is skipped when its turn comes.
     retired: VecDeque<Slot>,
     on_trial: VecDeque<Slot>,
+    /// Time here is the count of chunks that came in. It wraps, and then an old chunk seems young.
+    now: u32,
+    /// In this turn of the hand, chunks that have not been used after this time go.
+    old_at: u32,
     hand: usize,
     cramped: u32,
     era: u64,
@@ -66,9 +72,12 @@ impl Index {
             table: HashTable::new(),
             keys: Vec::new(),
             states: Vec::new(),
+            used_at: Vec::new(),
             free: Vec::new(),
             retired: VecDeque::new(),
             on_trial: VecDeque::new(),
+            now: 0,
+            old_at: 0,
             hand: 0,
             cramped: 0,
             era: 0,
@@ -103,8 +112,9 @@ impl Index {
         let state = &mut self.states[slot as usize];
         *state = match *state {
             State::Free | State::Reserved => return None,
-            _ => State::Kept { turns: MAX_TURNS },
+            State::OnTrial | State::Retired | State::Kept => State::Kept,
         };
+        self.used_at[slot as usize] = self.now;
         Some(slot)
     }
 
@@ -123,8 +133,10 @@ impl Index {
     }
 
     pub fn publish(&mut self, slot: Slot, admission: Admission) {
+        self.now = self.now.wrapping_add(1);
+        self.used_at[slot as usize] = self.now;
         match admission {
-            Admission::Likely => self.states[slot as usize] = State::Kept { turns: MAX_TURNS },
+            Admission::Likely => self.states[slot as usize] = State::Kept,
             Admission::OnTrial => {
                 self.states[slot as usize] = State::OnTrial;
                 enqueue(&mut self.on_trial, slot, self.keys.len());
@@ -149,7 +161,7 @@ impl Index {
 
     pub fn retire(&mut self, key: Key) {
         let Some(slot) = self.find(key) else { return };
-        if matches!(self.states[slot as usize], State::OnTrial | State::Kept { .. }) {
+        if matches!(self.states[slot as usize], State::OnTrial | State::Kept) {
             self.states[slot as usize] = State::Retired;
             enqueue(&mut self.retired, slot, self.keys.len());
         }
@@ -178,6 +190,7 @@ impl Index {
         if self.free.is_empty() && self.keys.len() < self.capacity as usize {
             self.free.push(self.keys.len() as Slot);
             self.keys.push(0);
+            self.used_at.push(0);
             self.states.push(State::Free);
         }
         self.free.pop()
@@ -187,22 +200,35 @@ impl Index {
         let trial_share = self.keys.len() / TRIAL_ONE_IN;
         dequeue(&mut self.retired, 0, &self.states, State::Retired)
             .or_else(|| dequeue(&mut self.on_trial, trial_share, &self.states, State::OnTrial))
-            .or_else(|| self.turn_clock())
-            .or_else(|| dequeue(&mut self.on_trial, 0, &self.states, State::OnTrial))
+            .or_else(|| self.oldest())
     }
 
-    fn turn_clock(&mut self) -> Option<Slot> {
-        for _ in 0..self.states.len() * usize::from(MAX_TURNS + 1) {
-            self.hand = (self.hand + 1) % self.states.len();
-            match &mut self.states[self.hand] {
-                State::Kept { turns: 0 } | State::Retired => return Some(self.hand as Slot),
-                State::Kept { turns } => *turns -= 1,
-                // The queue may have lost track of it, so the clock takes it over.
-                state @ State::OnTrial => *state = State::Kept { turns: 0 },
-                State::Free | State::Reserved => {}
+    /// The next slot under the hand that is among the least recently used.
+    fn oldest(&mut self) -> Option<Slot> {
+        for _ in 0..2 * self.states.len() {
+            if self.hand == 0 {
+                self.old_at = self.sample_old_at();
+            }
+            let slot = self.hand;
+            self.hand = (slot + 1) % self.states.len();
+            if self.age(slot).is_some_and(|age| age >= self.now.wrapping_sub(self.old_at)) {
+                return Some(slot as Slot);
             }
         }
         None
+    }
+
+    fn age(&self, slot: usize) -> Option<u32> {
+        let holds = !matches!(self.states[slot], State::Free | State::Reserved);
+        holds.then(|| self.now.wrapping_sub(self.used_at[slot]))
+    }
+
+    fn sample_old_at(&self) -> u32 {
+        let slots = (0..self.states.len()).step_by(self.states.len().div_ceil(AGE_SAMPLES));
+        let mut ages: Vec<u32> = slots.filter_map(|slot| self.age(slot)).collect();
+        ages.sort_unstable();
+        let age = ages.iter().rev().nth(ages.len() / OLDEST_ONE_IN);
+        self.now.wrapping_sub(age.copied().unwrap_or(0))
     }
 }
 
