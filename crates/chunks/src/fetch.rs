@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use futures::future::Shared;
@@ -35,6 +35,13 @@ const NEIGHBOUR_CHUNKS: u32 = 8;
 const PARALLEL_READS: usize = 64;
 /// A read's task ends without a word only when the host is stopping.
 const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
+
+/// For comparison: with `ROOST_TRY_WHOLE_PACKS` a cold wake reads every pack whole.
+pub(crate) static WHOLE_PACKS: LazyLock<bool> =
+    LazyLock::new(|| std::env::var_os("ROOST_TRY_WHOLE_PACKS").is_some());
+/// For comparison: with `ROOST_TRY_NO_HEDGING` no read is sent twice.
+static NO_HEDGING: LazyLock<bool> =
+    LazyLock::new(|| std::env::var_os("ROOST_TRY_NO_HEDGING").is_some());
 
 /// A host's way to chunks: its cache, its bucket, and the reads in flight. Clones share it.
 #[derive(Clone)]
@@ -165,7 +172,7 @@ impl Chunks {
             let (bucket, id, slots) = (self.0.bucket.clone(), id.clone(), slots.clone());
             async move { read_slots(&bucket, &id, &slots, class).await }
         };
-        let bytes = if class == Class::Waiting {
+        let bytes = if class == Class::Waiting && !*NO_HEDGING {
             let length = (slots.len() * PAGE_BYTES) as u64;
             self.0.hedger.run(&self.0.env, length, read).await.unwrap_or(Err(STOPPING))?
         } else {

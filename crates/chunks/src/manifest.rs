@@ -89,6 +89,17 @@ impl Layout {
         pack.ok_or(ReadError::Malformed)
     }
 
+    /// What a cold wake reads.
+    pub fn cold_reads(&self) -> Vec<Extent> {
+        if !*crate::fetch::WHOLE_PACKS {
+            return self.wake_reads.clone();
+        }
+        let places = (self.packs.iter())
+            .flat_map(|(&pack, it)| Extent { pack, first: 0, count: it.slots }.places());
+        let cover = Extent::cover(places, crate::fetch::READ_CHUNKS, |_| 0);
+        cover.into_iter().map(|(extent, _)| extent).collect()
+    }
+
     fn is_sound(&self) -> bool {
         let holds = |extent: &Extent| {
             let pack = self.packs.get(&extent.pack);
