@@ -15,6 +15,7 @@ use roost_store::{Bucket, Class, Part, StoreError};
 use tokio::sync::oneshot;
 
 use crate::cache::Admission;
+use crate::frames::Span;
 use crate::gleaning::Allowance;
 use crate::hash::{Hash, INLINE_PAGES, hash_pages};
 use crate::hedge::Hedger;
@@ -53,7 +54,7 @@ pub(crate) struct Parts {
     pub cache: Cache,
     pub gleaning: Allowance,
     hedger: Hedger,
-    flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
+    flights: Mutex<BTreeMap<(PackId, u32), Vec<Flight>>>,
 }
 
 struct Flight {
@@ -91,11 +92,10 @@ impl Fetched {
 pub(crate) async fn read_slots(
     bucket: &Bucket,
     id: &PackId,
-    slots: &Range<u32>,
+    span: &Span,
     class: Class,
 ) -> Result<Bytes, ReadError> {
-    let [start, end] = [slots.start, slots.end].map(|slot| u64::from(slot) * PAGE_BYTES as u64);
-    match bucket.get(&id.key(), Part::Range(start..end), class).await {
+    match bucket.get(&id.key(), Part::Range(span.bytes.clone()), class).await {
         Ok(object) => Ok(object.bytes),
         Err(StoreError::NotFound) => Err(ReadError::Missing(id.clone())),
         Err(error) => Err(ReadError::Unavailable(error)),
@@ -128,11 +128,12 @@ impl Chunks {
     /// so it fills the cache and serves the others even if this caller gives up.
     fn join_or_start(
         &self,
-        id: &PackId,
+        pack: &Pack,
         needed: Range<u32>,
         wanted: Range<u32>,
         class: Class,
     ) -> Arrival {
+        let id = (pack.id.clone(), pack.start);
         let mut flights = self.0.flights.lock();
         let flights = flights.entry(id.clone()).or_default();
         // A waiting request must not queue behind a read of a lesser class.
@@ -147,9 +148,9 @@ impl Chunks {
         let (sender, receiver) = oneshot::channel();
         let arrival = receiver.shared();
         flights.push(Flight { slots: wanted.clone(), class, arrival: arrival.clone() });
-        let (chunks, id) = (self.clone(), id.clone());
+        let (chunks, span) = (self.clone(), Span::of(pack, &wanted));
         self.0.env.spawn(async move {
-            let fetched = chunks.fetch(&id, &wanted, class).await;
+            let fetched = chunks.fetch(&id.0, &wanted, span, class).await;
             let mut all = chunks.0.flights.lock();
             if let Some(flights) = all.get_mut(&id) {
                 flights.retain(|flight| (&flight.slots, flight.class) != (&wanted, class));
@@ -166,11 +167,12 @@ impl Chunks {
         &self,
         id: &PackId,
         slots: &Range<u32>,
+        span: Span,
         class: Class,
     ) -> Result<Arc<Fetched>, ReadError> {
         let read = || {
-            let (bucket, id, slots) = (self.0.bucket.clone(), id.clone(), slots.clone());
-            async move { read_slots(&bucket, &id, &slots, class).await }
+            let (bucket, id, span) = (self.0.bucket.clone(), id.clone(), span.clone());
+            async move { read_slots(&bucket, &id, &span, class).await }
         };
         let bytes = if class == Class::Waiting && !*NO_HEDGING {
             let length = (slots.len() * PAGE_BYTES) as u64;
@@ -182,7 +184,7 @@ impl Chunks {
         counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
         let (first, cache) = (slots.start, self.0.cache.clone());
         let keep = move || {
-            let fetched = Fetched::new(first, bytes);
+            let fetched = Fetched::new(first, span.unpack(bytes));
             cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, Admission::OnTrial);
             Arc::new(fetched)
         };
@@ -300,7 +302,7 @@ impl Source<'_> {
         let wanted =
             pack.start + start.saturating_sub(margin)..pack.start + pack.slots.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
-        let arrival = self.chunks.join_or_start(&pack.id, needed, wanted, self.class);
+        let arrival = self.chunks.join_or_start(pack, needed, wanted, self.class);
         arrival.await.unwrap_or(Err(STOPPING))
     }
 }

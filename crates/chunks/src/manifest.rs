@@ -50,6 +50,8 @@ pub(crate) struct Pack {
     pub slots: u32,
     /// How many pages, map nodes and working set lists are in it. Pages may share a slot.
     pub references: u32,
+    /// The lengths of its frames, if it is compressed.
+    pub frames: Vec<u32>,
 }
 
 impl Pack {
@@ -137,6 +139,7 @@ enum StoredPack {
         start: u32,
         slots: u32,
         references: u32,
+        frames: Vec<u32>,
     },
     /// The full side pack written after the one before it here. A gibibyte takes 256 of these.
     NextSide {
@@ -146,7 +149,7 @@ enum StoredPack {
 
 fn next_side(previous: &Pack, references: u32) -> Option<Pack> {
     let id = PackId { side: Some(previous.id.side?.wrapping_add(1)), ..previous.id.clone() };
-    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references })
+    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references, frames: Vec::new() })
 }
 
 impl From<&Layout> for Stored {
@@ -154,7 +157,7 @@ impl From<&Layout> for Stored {
         let (mut logs, mut packs, mut previous) = (Vec::new(), Vec::new(), None);
         for (&number, pack) in &layout.packs {
             packs.resize_with(number as usize, || StoredPack::Vacant);
-            let Pack { ref id, start, slots, references } = *pack;
+            let Pack { ref id, start, slots, references, ref frames } = *pack;
             let expected = previous.replace(pack).and_then(|it| next_side(it, references));
             packs.push(if expected.as_ref() == Some(pack) {
                 StoredPack::NextSide { unreferenced: i64::from(slots) - i64::from(references) }
@@ -164,7 +167,15 @@ impl From<&Layout> for Stored {
                     logs.len() - 1
                 });
                 let (position, side) = (id.position, id.side);
-                StoredPack::Named { log, position, side, start, slots, references }
+                StoredPack::Named {
+                    log,
+                    position,
+                    side,
+                    start,
+                    slots,
+                    references,
+                    frames: frames.clone(),
+                }
             });
         }
         Self::Uncompressed {
@@ -186,9 +197,9 @@ impl Stored {
         for (number, pack) in (0..).zip(stored) {
             let pack = match pack {
                 StoredPack::Vacant => continue,
-                StoredPack::Named { log, position, side, start, slots, references } => {
+                StoredPack::Named { log, position, side, start, slots, references, frames } => {
                     let id = PackId { log: logs.get(log)?.clone(), position, side };
-                    Pack { id, start, slots, references }
+                    Pack { id, start, slots, references, frames }
                 }
                 StoredPack::NextSide { unreferenced } => {
                     let references = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;
