@@ -150,9 +150,8 @@ impl Auditor<'_> {
         let reads = stream::iter(plan).map(|(extent, count)| async move {
             let pack = &layout.packs[&extent.pack];
             let slots = pack.start + extent.first..pack.start + extent.slots().end;
-            let span = crate::frames::Span::of(pack, &slots);
-            let bytes = read_slots(bucket, &pack.id, &span, Class::Background).await;
-            (extent.pack, count, bytes.map(|bytes| Fetched::new(slots.start, span.unpack(bytes))))
+            let bytes = read_slots(bucket, &pack.id, &slots, Class::Background).await;
+            (extent.pack, count, bytes.map(|bytes| Fetched::new(slots.start, bytes)))
         });
         let (mut reads, mut rest) = (reads.buffered(PARALLEL_READS), chunks.iter());
         while let Some((number, count, fetched)) = reads.next().await {

@@ -101,20 +101,20 @@ impl Draft {
     }
 
     /// Puts chunks into the entry itself, and says how many are there before them.
-    pub(crate) async fn append(&mut self, batch: Batch) -> (u32, Vec<u32>) {
+    pub(crate) async fn append(&mut self, batch: Batch) -> u32 {
         let start = self.body_chunks;
-        let (bytes, frames) = self.seal(batch, Admission::Likely).await;
-        self.body_chunks += (bytes.len() / roost_model::PAGE_BYTES) as u32;
+        self.body_chunks += batch.pages.len() as u32;
+        let bytes = self.seal(batch, Admission::Likely).await;
         self.body.push(bytes);
-        (start, frames)
+        start
     }
 
     /// Starts to write chunks as a side pack.
-    pub(crate) async fn upload(&mut self, batch: Batch) -> Result<(PackId, Vec<u32>), DraftError> {
+    pub(crate) async fn upload(&mut self, batch: Batch) -> Result<PackId, DraftError> {
         self.await_uploads(PARALLEL_UPLOADS - 1).await?;
         let id = PackId { side: Some(self.next_tag), ..self.entry.clone() };
         self.next_tag = self.next_tag.wrapping_add(1);
-        let (bytes, frames) = self.seal(batch, Admission::OnTrial).await;
+        let bytes = self.seal(batch, Admission::OnTrial).await;
         let (bucket, key, class) = (self.chunks.0.bucket.clone(), id.key(), self.class);
         let (sender, receiver) = oneshot::channel();
         let task = self.chunks.0.env.spawn_owned(async move {
@@ -128,15 +128,15 @@ impl Draft {
         });
         self.uploads.push_back((task, receiver));
         counter!("roost_chunks_side_packs_total").increment(1);
-        Ok((id, frames))
+        Ok(id)
     }
 
     /// The chunks go into the cache at once. They are true whether or not the commit lands.
-    async fn seal(&self, batch: Batch, admission: Admission) -> (Bytes, Vec<u32>) {
+    async fn seal(&self, batch: Batch, admission: Admission) -> Bytes {
         let (cache, count) = (self.chunks.0.cache.clone(), batch.pages.len());
         let keep = move || {
             cache.insert(&batch.hashes, &batch.pages, admission);
-            crate::frames::pack(batch.pages)
+            Bytes::from(batch.pages.into_flattened())
         };
         self.chunks.compute(count, keep).await
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use futures::future::Shared;
@@ -15,7 +15,6 @@ use roost_store::{Bucket, Class, Part, StoreError};
 use tokio::sync::oneshot;
 
 use crate::cache::Admission;
-use crate::frames::Span;
 use crate::gleaning::Allowance;
 use crate::hash::{Hash, INLINE_PAGES, hash_pages};
 use crate::hedge::Hedger;
@@ -37,13 +36,6 @@ const PARALLEL_READS: usize = 64;
 /// A read's task ends without a word only when the host is stopping.
 const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
 
-/// For comparison: with `ROOST_TRY_WHOLE_PACKS` a cold wake reads every pack whole.
-pub(crate) static WHOLE_PACKS: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("ROOST_TRY_WHOLE_PACKS").is_some());
-/// For comparison: with `ROOST_TRY_NO_HEDGING` no read is sent twice.
-static NO_HEDGING: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("ROOST_TRY_NO_HEDGING").is_some());
-
 /// A host's way to chunks: its cache, its bucket, and the reads in flight. Clones share it.
 #[derive(Clone)]
 pub struct Chunks(pub(crate) Arc<Parts>);
@@ -54,7 +46,7 @@ pub(crate) struct Parts {
     pub cache: Cache,
     pub gleaning: Allowance,
     hedger: Hedger,
-    flights: Mutex<BTreeMap<(PackId, u32), Vec<Flight>>>,
+    flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
 }
 
 struct Flight {
@@ -92,10 +84,11 @@ impl Fetched {
 pub(crate) async fn read_slots(
     bucket: &Bucket,
     id: &PackId,
-    span: &Span,
+    slots: &Range<u32>,
     class: Class,
 ) -> Result<Bytes, ReadError> {
-    match bucket.get(&id.key(), Part::Range(span.bytes.clone()), class).await {
+    let [start, end] = [slots.start, slots.end].map(|slot| u64::from(slot) * PAGE_BYTES as u64);
+    match bucket.get(&id.key(), Part::Range(start..end), class).await {
         Ok(object) => Ok(object.bytes),
         Err(StoreError::NotFound) => Err(ReadError::Missing(id.clone())),
         Err(error) => Err(ReadError::Unavailable(error)),
@@ -128,12 +121,11 @@ impl Chunks {
     /// so it fills the cache and serves the others even if this caller gives up.
     fn join_or_start(
         &self,
-        pack: &Pack,
+        id: &PackId,
         needed: Range<u32>,
         wanted: Range<u32>,
         class: Class,
     ) -> Arrival {
-        let id = (pack.id.clone(), pack.start);
         let mut flights = self.0.flights.lock();
         let flights = flights.entry(id.clone()).or_default();
         // A waiting request must not queue behind a read of a lesser class.
@@ -148,9 +140,9 @@ impl Chunks {
         let (sender, receiver) = oneshot::channel();
         let arrival = receiver.shared();
         flights.push(Flight { slots: wanted.clone(), class, arrival: arrival.clone() });
-        let (chunks, span) = (self.clone(), Span::of(pack, &wanted));
+        let (chunks, id) = (self.clone(), id.clone());
         self.0.env.spawn(async move {
-            let fetched = chunks.fetch(&id.0, &wanted, span, class).await;
+            let fetched = chunks.fetch(&id, &wanted, class).await;
             let mut all = chunks.0.flights.lock();
             if let Some(flights) = all.get_mut(&id) {
                 flights.retain(|flight| (&flight.slots, flight.class) != (&wanted, class));
@@ -167,14 +159,13 @@ impl Chunks {
         &self,
         id: &PackId,
         slots: &Range<u32>,
-        span: Span,
         class: Class,
     ) -> Result<Arc<Fetched>, ReadError> {
         let read = || {
-            let (bucket, id, span) = (self.0.bucket.clone(), id.clone(), span.clone());
-            async move { read_slots(&bucket, &id, &span, class).await }
+            let (bucket, id, slots) = (self.0.bucket.clone(), id.clone(), slots.clone());
+            async move { read_slots(&bucket, &id, &slots, class).await }
         };
-        let bytes = if class == Class::Waiting && !*NO_HEDGING {
+        let bytes = if class == Class::Waiting {
             let length = (slots.len() * PAGE_BYTES) as u64;
             self.0.hedger.run(&self.0.env, length, read).await.unwrap_or(Err(STOPPING))?
         } else {
@@ -184,7 +175,7 @@ impl Chunks {
         counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
         let (first, cache) = (slots.start, self.0.cache.clone());
         let keep = move || {
-            let fetched = Fetched::new(first, span.unpack(bytes));
+            let fetched = Fetched::new(first, bytes);
             cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, Admission::OnTrial);
             Arc::new(fetched)
         };
@@ -302,7 +293,7 @@ impl Source<'_> {
         let wanted =
             pack.start + start.saturating_sub(margin)..pack.start + pack.slots.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
-        let arrival = self.chunks.join_or_start(pack, needed, wanted, self.class);
+        let arrival = self.chunks.join_or_start(&pack.id, needed, wanted, self.class);
         arrival.await.unwrap_or(Err(STOPPING))
     }
 }

@@ -17,7 +17,6 @@ mod compaction;
 mod draft;
 mod error;
 mod fetch;
-mod frames;
 mod gleaning;
 mod hash;
 mod hedge;

@@ -50,8 +50,6 @@ pub(crate) struct Pack {
     pub slots: u32,
     /// How many pages, map nodes and working set lists are in it. Pages may share a slot.
     pub references: u32,
-    /// The lengths of its frames, if it is compressed.
-    pub frames: Vec<u32>,
 }
 
 impl Pack {
@@ -91,17 +89,6 @@ impl Layout {
         pack.ok_or(ReadError::Malformed)
     }
 
-    /// What a cold wake reads.
-    pub fn cold_reads(&self) -> Vec<Extent> {
-        if !*crate::fetch::WHOLE_PACKS {
-            return self.wake_reads.clone();
-        }
-        let places = (self.packs.iter())
-            .flat_map(|(&pack, it)| Extent { pack, first: 0, count: it.slots }.places());
-        let cover = Extent::cover(places, crate::fetch::READ_CHUNKS, |_| 0);
-        cover.into_iter().map(|(extent, _)| extent).collect()
-    }
-
     fn is_sound(&self) -> bool {
         let holds = |extent: &Extent| {
             let pack = self.packs.get(&extent.pack);
@@ -139,7 +126,6 @@ enum StoredPack {
         start: u32,
         slots: u32,
         references: u32,
-        frames: Vec<u32>,
     },
     /// The full side pack written after the one before it here. A gibibyte takes 256 of these.
     NextSide {
@@ -149,7 +135,7 @@ enum StoredPack {
 
 fn next_side(previous: &Pack, references: u32) -> Option<Pack> {
     let id = PackId { side: Some(previous.id.side?.wrapping_add(1)), ..previous.id.clone() };
-    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references, frames: Vec::new() })
+    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references })
 }
 
 impl From<&Layout> for Stored {
@@ -157,7 +143,7 @@ impl From<&Layout> for Stored {
         let (mut logs, mut packs, mut previous) = (Vec::new(), Vec::new(), None);
         for (&number, pack) in &layout.packs {
             packs.resize_with(number as usize, || StoredPack::Vacant);
-            let Pack { ref id, start, slots, references, ref frames } = *pack;
+            let Pack { ref id, start, slots, references } = *pack;
             let expected = previous.replace(pack).and_then(|it| next_side(it, references));
             packs.push(if expected.as_ref() == Some(pack) {
                 StoredPack::NextSide { unreferenced: i64::from(slots) - i64::from(references) }
@@ -167,15 +153,7 @@ impl From<&Layout> for Stored {
                     logs.len() - 1
                 });
                 let (position, side) = (id.position, id.side);
-                StoredPack::Named {
-                    log,
-                    position,
-                    side,
-                    start,
-                    slots,
-                    references,
-                    frames: frames.clone(),
-                }
+                StoredPack::Named { log, position, side, start, slots, references }
             });
         }
         Self::Uncompressed {
@@ -197,9 +175,9 @@ impl Stored {
         for (number, pack) in (0..).zip(stored) {
             let pack = match pack {
                 StoredPack::Vacant => continue,
-                StoredPack::Named { log, position, side, start, slots, references, frames } => {
+                StoredPack::Named { log, position, side, start, slots, references } => {
                     let id = PackId { log: logs.get(log)?.clone(), position, side };
-                    Pack { id, start, slots, references, frames }
+                    Pack { id, start, slots, references }
                 }
                 StoredPack::NextSide { unreferenced } => {
                     let references = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;

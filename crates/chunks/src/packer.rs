@@ -31,23 +31,14 @@ impl<'a> Packer<'a> {
     /// Stores a chunk, with one reference to it.
     pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
         if self.batch.pages.len() == SIDE_PACK_CHUNKS as usize {
-            let (id, frames) = self.draft.upload(std::mem::take(&mut self.batch)).await?;
-            self.layout
-                .packs
-                .entry(self.open)
-                .and_modify(|pack| (pack.id, pack.frames) = (id, frames));
+            let id = self.draft.upload(std::mem::take(&mut self.batch)).await?;
+            self.layout.packs.entry(self.open).and_modify(|pack| pack.id = id);
             self.expect(SIDE_PACK_CHUNKS as usize);
         }
         while self.batch.pages.is_empty() && self.layout.packs.contains_key(&self.open) {
             self.open += 1;
         }
-        let empty = || Pack {
-            id: self.draft.entry.clone(),
-            start: 0,
-            slots: 0,
-            references: 0,
-            frames: Vec::new(),
-        };
+        let empty = || Pack { id: self.draft.entry.clone(), start: 0, slots: 0, references: 0 };
         let pack = self.layout.packs.entry(self.open).or_insert_with(empty);
         let place = Place { pack: self.open, slot: pack.slots };
         pack.slots += 1;
@@ -100,11 +91,8 @@ impl<'a> Packer<'a> {
     /// Puts what is left into the entry, and drops the packs that nothing refers to.
     pub async fn finish(mut self) -> Layout {
         if !self.batch.pages.is_empty() {
-            let (start, frames) = self.draft.append(self.batch).await;
-            self.layout
-                .packs
-                .entry(self.open)
-                .and_modify(|pack| (pack.start, pack.frames) = (start, frames));
+            let start = self.draft.append(self.batch).await;
+            self.layout.packs.entry(self.open).and_modify(|pack| pack.start = start);
         }
         self.layout.packs.retain(|_, pack| pack.references > 0);
         self.layout

@@ -273,7 +273,7 @@ impl Space {
         keys.extend(layout.layers.first().map(|layer| layer.root()).transpose()?);
         source.chunks.0.cache.retain_absent(&mut keys, |chunk| chunk.hash);
         if !keys.is_empty() {
-            source.warm_extents(&layout.cold_reads()).await?;
+            source.warm_extents(&layout.wake_reads).await?;
         }
 
         let set = match known {
@@ -289,7 +289,7 @@ impl Space {
             Some(found) => found,
             None => {
                 if keys.is_empty() {
-                    source.warm_extents(&layout.cold_reads()).await?;
+                    source.warm_extents(&layout.wake_reads).await?;
                 }
                 map.find(&pages).await?
             }

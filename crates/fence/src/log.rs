@@ -11,8 +11,6 @@
 //! 2. A taker, who may have aimed at an ordinary entry's position, confirms afterwards that what it
 //!    created is the end of the log. So does whoever reads such a claim.
 
-mod head;
-
 use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_model::codec::{DecodeError, Format};
@@ -81,12 +79,6 @@ impl Log {
     ///
     /// An entry is deleted only once a later one exists, so an ascending listing cannot miss both.
     pub async fn tail(&self, class: Class) -> Result<Option<Tail>, FenceError> {
-        if *head::IS_ON {
-            return Ok(self
-                .read_head(class)
-                .await?
-                .map(|record| Tail { record, objects: Vec::new() }));
-        }
         for _ in 0..TAIL_ATTEMPTS {
             let objects = self.objects(class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
@@ -139,28 +131,13 @@ impl Log {
     ) -> Result<Writer, Fenced> {
         let position = last.map(Record::next).unwrap_or_default();
         let nonce = self.fence.env.random();
-        let mut record =
-            Record { position, nonce, seals: true, stamp: position, epoch, state, version: None };
-        self.commit(Vec::new(), last, &mut record, class).await?;
+        let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
+        self.create(Vec::new(), &record, class).await?;
         // Where the log had no writer, only a seal can have come next, and none is ever deleted.
-        if last.is_some_and(Record::has_writer) && !*head::IS_ON {
+        if last.is_some_and(Record::has_writer) {
             self.confirm_is_last(position, class).await?;
         }
         Ok(Writer { log: self.clone(), last: record })
-    }
-
-    async fn commit(
-        &self,
-        pack: Vec<Bytes>,
-        last: Option<&Record>,
-        record: &mut Record,
-        class: Class,
-    ) -> Result<(), Fenced> {
-        if *head::IS_ON {
-            self.swap_head(pack, last, record, class).await
-        } else {
-            self.create(pack, record, class).await
-        }
     }
 
     /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
@@ -239,9 +216,8 @@ impl Writer {
         let position = self.last.next();
         let stamp = if epoch == self.last.epoch { self.last.stamp } else { position };
         let nonce = self.log.fence.env.random();
-        let mut record =
-            Record { position, nonce, seals: false, stamp, epoch, state, version: None };
-        self.log.commit(pack, Some(&self.last), &mut record, class).await?;
+        let record = Record { position, nonce, seals: false, stamp, epoch, state };
+        self.log.create(pack, &record, class).await?;
         let before = std::mem::replace(&mut self.last, record);
 
         let name = &self.log.name;
@@ -257,9 +233,8 @@ impl Writer {
         let position = self.last.next();
         let nonce = self.log.fence.env.random();
         let epoch = self.last.epoch;
-        let mut record =
-            Record { position, nonce, seals: true, stamp: position, epoch, state, version: None };
-        self.log.commit(Vec::new(), Some(&self.last), &mut record, class).await?;
+        let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
+        self.log.create(Vec::new(), &record, class).await?;
         Ok(record)
     }
 }

@@ -27,9 +27,6 @@ pub struct Record {
     pub epoch: Epoch,
     /// What is there.
     pub state: State,
-    /// The version of the head that held it, if the fence is a head.
-    #[serde(skip)]
-    pub version: Option<roost_store::ETag>,
 }
 
 impl Format for Record {
