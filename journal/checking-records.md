@@ -1,0 +1,58 @@
+# How a record is checked
+
+**The problem.** A client that loses an answer cannot know whether the request was handled. After a crash it cannot know
+how far the machine went back. A checker that guesses raises false alarms, and one that gives up sees nothing in the
+very seconds that matter.
+
+**Options.** Only the last was built; the reasons against the others are arguments, not measurements.
+
+- *A general linearizability checker.* A machine is not linearizable: it may lawfully go back, by different amounts for
+  memory, root disk and volume. The model would hold all the difficulty, and the verdict would not name a promise.
+- *Each page as a register.* Right for volumes, which never go back. It cannot say "from one moment" or "memory with
+  the disks it was saved with", which tie pages together.
+- *Three looks at one record,* each as exact as its traffic allows. Chosen.
+
+**The three looks.**
+
+1. *Every machine.* The guest's counter gives the order in which it handled requests, however many clients it has. Each
+   step must be some request's doing, once. That covers at-most-once, the 10 s of delivery, and that a 503 had no effect.
+   Memory is rebuilt in that order and every digest compared, except over pages that a lost request may have written.
+2. *Volumes.* `mix` can be undone, so a page's first word gives the seed that wrote it. Every write has its own seed. A
+   read therefore names the write that it saw, and the record keeps 8 bytes of a page in place of 4,096.
+3. *Witnesses.* Eight machines a host have one client each, which does one thing at a time and reads everything at every
+   request. The checker keeps every state that such a machine may be in, and each answer rules some out. It keeps
+   unlawful states too, each marked with the promise that it would break. When only those are left, the mark is the verdict.
+   A witness stops writing while two of its requests are in doubt, which keeps the states few. If there are ever too
+   many, the report names the machine; no run so far has.
+
+A record of 54,329 requests is read and checked in 2.0 s, on a shared 32-core machine.
+
+**Testing the tester.** Each check has a hand-made history that must break that promise and no other, and a lawful one
+as like it as possible that must break none. Builds with a safeguard taken out must fail on real processes.
+
+The fence was the hard one to expose, because the lease hides it. With a dead host's writes held in a proxy and let go
+after its rescue, a build without the fence lost no data that a client could see. Only two machines given one volume
+showed it. An even split during rival creates was then added, and the next run also showed two owners of one name and two
+hosts in one epoch. So the trial catches a missing fence through races; we have no evidence that it would through late
+writes alone.
+
+**Checks that were wrong.** Each was corrected from the documents, after it had raised an alarm.
+
+- `minority` blamed a host on the small side for taking a machine from another on the small side. The majority had
+  revoked that host, and a revoked host owns nothing. Now the small side may take nothing from the majority, and in an even
+  split nobody may take anything. It also became stricter: it follows every change of owner, and looks again after the healing.
+- `suspend-sleeps` demanded a wake after a suspend even if the machine had moved meanwhile. Nothing forbids a new owner to
+  start a guest early. Now it applies within an epoch, where it later caught a real bug.
+- `failover` counted from the kill even when every host was dead. The promise holds while a host is up. The run that
+  showed this still fails the corrected check.
+
+**Checks that were too weak.**
+
+- The first `lazy-rescue` compared totals, and would have let 250 KiB a machine through. Now it counts the bytes read for
+  each machine that nobody asked for: 2,030, against a limit of 32,768.
+- A wrong 507 was noticed only when it happened to answer a repeated key. Now `slots` checks every create.
+- In a random schedule a kill nearly always overlaps something that excuses a slow failover. Now each ends with a lone kill.
+
+**What a trial does not see.** Requests to guests are HTTP/1.1 `GET` and `POST /work`: no `PUT`, no WebSockets, no
+machine tokens, no Linux guests. Clocks neither jump nor drift. No power is cut. While a fault touches a host, any loss of
+that host's unsaved state is excused, so a needless takeover is caught only by the scenarios that forbid one.

@@ -1,0 +1,103 @@
+# Trials
+
+Every run of `roost trial` by the author of its checker, who had not read the hosts' code. Failed runs are here too. No
+seed was run twice. All ran on a shared 32-core machine whose load average was between 15 and over 100, often several at
+once. They are release builds, except those of `scripts/trials`. From 1317c1c on, the build had the `sabotage` feature, with no
+safeguard taken out unless the table says so. Runs before 399f949 had no `roost fsck`.
+
+*Scale* is the share of the reference load's machines and requests per host. To repeat a run:
+`roost trial --scenario NAME --seed SEED --scale SCALE`. A seed gives the same faults only on the same commit.
+
+| commit | scenario | seed | scale | requests | verdict |
+| --- | --- | --- | --- | --- | --- |
+| c92d357 | mixed: kill, pause, terminate | 2446346621 | 0.2 | 19,484 | held |
+| c92d357 | two-rescuers | 2329606763 | 0.2 | 2,888 | cut short (1) |
+| c92d357 | partition | 3041045699 | 0.2 | 3,440 | cut short (1) |
+| c92d357 | late-writes | 4176282069 | 0.2 | 15,292 | held |
+| c92d357 | rolling-restart | 3189371451 | 0.2 | 18,016 | held |
+| c92d357 | mixed: no partitions (1) | 3100820502 | 0.3 | 54,329 | held; two wrong 507s went unnoticed (3) |
+| c92d357 | mixed: no partitions (1) | 3722010147 | 0.3 | 83,502 | held |
+| c92d357 | stale-owner | 2153028004 | 0.2 | 10,081 | held |
+| c92d357 | bucket-outage | 4018468481 | 0.2 | 21,372 | held |
+| 1317c1c | two-rescuers | 2746276595 | 0.2 | 15,056 | held |
+| 1317c1c | partition | 4006344645 | 0.2 | 23,106 | **minority** (2) |
+| 1317c1c | mixed | 2927295186 | 0.3 | 92,894 | **idempotency** (3) |
+| 1317c1c | half-stampede | 322776862 | 1 | 13,316 | held |
+| 399f949 | half-stampede | 3864323999 | 1 | 13,500 | held |
+| 399f949 | partition | 4190131104 | 0.2 | 23,080 | held |
+| 399f949 | mixed | 2487819228 | 0.5 | 121,102 | **idempotency** (3), **suspend-sleeps** (2, 4) |
+| 399f949 | mixed | 484142086 | 0.3 | 99,993 | **idempotency** (3) |
+| 399f949 | stampede | 1464925716 | 1 | 14,653 | **stampede** (6) |
+| 399f949 | failover | 3513951870 | 1 | 74,055 | held |
+| 363167d | mixed: split-even, cache-full, kill; not root | 1763465 | 0.1 | 3,502 | cut short (1) |
+| 363167d | given addresses, 20 s, no fault |  | 0.1 | 9,130 | held |
+| 363167d | unflushed | 1477514254 | 0.2 | 32,438 | held |
+| 363167d | mixed | 1511811170 | 0.3 | 99,778 | **slots** (3), **suspend-sleeps** (4) |
+| 363167d | mixed: 2 rounds | 1836023266 | 0.2 | 144,983 | **slots**, **idempotency** (3) |
+| 04f4678 | mixed: split-even, cache-full, kill; not root | 3509823622 | 0.1 | 11,059 | held |
+| 04f4678 | unflushed | 2134427062 | 0.2 | 30,353 | held |
+| 04f4678 | mixed: stutter, flaky-links, big-writes-fail, terminate, drain, kill-guests; 3 rounds | 1305527030 | 0.2 | 66,968 | **private** (5) |
+| 960b294 | mixed | 700509554 | 0.2 | 62,694 | **private** (5) |
+| 960b294 | mixed | 2392561025 | 0.3 | 110,302 | **failover**, **answer-in-time** (7), **private** (5), **suspend-sleeps** (4) |
+| 960b294 | busy-cpus: 20 minutes on 4 cores, 8 spinning threads | 1071348246 | 0.4 | 298,827 | held |
+| 960b294 | crash-after-ack (`scripts/trials`) | 1433598112 | 0.2 | 9,948 | held |
+| 960b294 | late-writes (`scripts/trials`) | 525670947 | 0.2 | 17,042 | **private** (5) |
+| 960b294 | mixed (`scripts/trials`) | 224227535 | 0.2 | 71,511 | held |
+| 960b294 | partition (`scripts/trials`) | 967130699 | 0.2 | 21,106 | held |
+| 960b294 | rolling-restart (`scripts/trials`) | 673620693 | 0.2 | 18,627 | held |
+| 960b294 | stale-owner (`scripts/trials`) | 1080549141 | 0.2 | 8,646 | held |
+| 960b294 | two-rescuers (`scripts/trials`) | 2593882738 | 0.2 | 16,796 | held |
+| 960b294 | unflushed (`scripts/trials`) | 1640800074 | 0.2 | 25,060 | held |
+| 494b249 | mixed: drain, terminate, stutter, bucket-throttle; 4 rounds | 1438441101 | 0.2 | 52,107 | **private** (5) |
+| 494b249 | mixed | 93912059 | 0.3 | 105,022 | **private** (5) |
+| 1b1c256 | late-writes | 288151001 | 0.2 | 20,228 | held |
+| 1b1c256 | mixed | 1344652720 | 0.3 | 96,710 | held |
+| 1b1c256 | mixed | 1600369509 | 1 | 210,870 | held |
+| 1b1c256 | bucket-outage | 42282 | 0.5 | 48,624 | held |
+| 1b1c256 | rolling-restart | 3208468249 | 0.5 | 32,755 | held |
+| 1b1c256 | mixed: kill-fleet; 6 rounds | 545050055 | 0.3 | 53,635 | held |
+| 1b1c256 | failover | 225249322 | 1 | 81,082 | held |
+| 1b1c256 | stampede | 3381427391 | 1 | 14,648 | held |
+
+1. **Bugs in the trial.** Its rehearsal of namespaces always failed, so the first runs had no partitions and no full
+   cache; they said so. Later, shrinking a cache failed in a user namespace.
+2. **A check was wrong,** and was corrected: see [checking-records.md](checking-records.md).
+3. **A host that was cut from the bucket called the fleet full:** 507, final, with thousands of slots free. Fixed in
+   ea8e327, and not seen since.
+4. **A move undid a suspend.** The new host started the guest after a suspend had put it to sleep. Fixed in 494b249, and not
+   seen since.
+5. **A request without a token got 503 instead of 401** from a host that was not ready. Fixed before 1b1c256, and not seen since.
+6. **A miss.** Other machines' warm wakes had a p99 of 3.1 ms before the stampede and 28.3 ms during it; twice is allowed.
+   The later run, after hosts began to limit how many guests start at once, had 5.5 and 10.1 ms. That is one pass, by a
+   small margin, from a p99 of some 330 wakes on a busy machine. It does not settle the matter.
+7. **A miss, not explained.** All six hosts were killed and wiped. 10.5 s after the first was back, 62 machines that had been asked
+   for had not answered, and one request took 10.56 s. The load average was about 100 or more, so the cause may be the CPUs,
+   but that was not shown. Six such kills in one later run, as busy, all held.
+
+No run of a whole build lost an acknowledged write, gave wrong bytes, or was answered by a stale owner.
+
+## With a safeguard taken out
+
+| commit | without | scenario | seed | reported broken |
+| --- | --- | --- | --- | --- |
+| 1317c1c | lease-check | stale-owner | 552568316 | epoch-order, volume-durable |
+| 1317c1c | fence | late-writes | 1365236686 | unique-attachment |
+| 1317c1c | durable-ack | crash-after-ack | 3522742831 | volume-durable, memory-with-disks |
+| 399f949 | fence | late-writes | 3624286081 | one-host, nothing-lost, unique-name, unique-attachment, bucket-sound |
+| 1b1c256 | durable-ack | crash-after-ack | 3521061547 | volume-durable, memory-with-disks |
+| 1b1c256 | lease-check | stale-owner | 3735868006 | epoch-order, volume-durable, if-epoch |
+| 1b1c256 | fence | late-writes | 4118065462 | unique-name, unique-attachment, all-answer, bucket-sound |
+| 960b294 | durable-ack | crash-after-ack | 4007646998 | volume-durable, memory-with-disks |
+| 960b294 | fence | late-writes | 1677416525 | epoch-order, back-only-on-crash, private, unique-attachment, all-answer, bucket-sound |
+| 960b294 | lease-check | stale-owner | 3415734646 | epoch-order |
+
+## Figures
+
+| what | limit | measured |
+| --- | --- | --- |
+| kill -9 to the answer, 8 hosts at the reference load, 205 machines over 3 kills | p99 5 s, no later request refused | p50 2.98 s, p99 3.44 s; again, 2.96 s and 3.28 s. None refused |
+| 1,023 machines asked for at once, 1,000 bucket calls a second | served or retryable | all served, in 8.2 s; again, 8.1 s. No survivor's machine changed epoch |
+| bytes read to rescue a machine that holds 1 MiB and is not asked for | no more than its page map | 2,030 |
+| service back after 60 s without the bucket | 3 s | 0.99 s (killed, scale 0.2); 2.29 s (paused, scale 0.5) |
+| replicas agree after a partition heals | 10 s | at most 0.11 s, in the two runs whose figures were kept |
+| takeovers with the CPUs oversubscribed | none in an hour | none in 20 minutes at scale 0.4. The hour has not been run |
