@@ -196,7 +196,7 @@ impl Chart {
 
     /// Adds what runs through all panels: the time axis, the healing, and the violations.
     fn finish(self, record: &Record, report: &Report) -> String {
-        let (bottom, height) = (self.top, self.top + 44.0);
+        let (bottom, height) = (self.top, self.top + 44.0 + 13.0 * report.broken().len() as f64);
         let rule = |time_us: u64, style: &str, label: &str, drop: f64| {
             let (x, y) = (self.x(time_us), bottom + drop);
             format!(
@@ -216,10 +216,13 @@ impl Chart {
         if let Some(healed) = &record.healed {
             svg += &rule(healed.at_us, r##"stroke="#1a7f45" stroke-dasharray="4""##, "audit", 32.0);
         }
+        // Each label on a line of its own: one bug often breaks several promises in one instant.
+        let mut drop = 32.0;
         for (promise, tally) in report.tallies() {
             if let Some(first) = tally.examples.iter().map(|example| example.at_us).min() {
                 svg +=
-                    &rule(first, r##"stroke="#c81e1e" stroke-dasharray="2""##, promise.id(), 32.0);
+                    &rule(first, r##"stroke="#c81e1e" stroke-dasharray="2""##, promise.id(), drop);
+                drop += 13.0;
             }
         }
         svg + "</svg>"
