@@ -86,6 +86,8 @@ pub struct Receipt {
     pub epoch: Epoch,
     /// The first owner.
     pub host: HostName,
+    /// For a fork, the epoch that its parent was in.
+    pub parent_epoch: Option<Epoch>,
 }
 
 /// Equal for two requests only if one repeats the other.

@@ -205,6 +205,12 @@ impl Gossip {
         rows
     }
 
+    /// The rows of an `author` that has ended which perhaps only this host has, because earlier
+    /// ones never came. Nobody else would know to take them over.
+    pub fn stranded_rows(&self, author: RunId) -> Vec<Row> {
+        self.0.read().replica.stranded_rows(author)
+    }
+
     /// How many machines are in view, and a digest of their settings, owners and epochs.
     pub fn digest(&self) -> (usize, String) {
         let (machines, sum) = self.0.read().replica.machines();

@@ -20,6 +20,9 @@ const FULL_HOSTS_ASKED: usize = 4;
 const PLACE_WITHIN: Duration = Duration::from_millis(800);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// A new machine and, for a fork, the epoch that its parent was in.
+type Made = (MachineInfo, Epoch);
+
 /// The name, or names, that a request for a new machine may take.
 struct Naming {
     request: RequestId,
@@ -60,12 +63,12 @@ impl Node {
         let deadline = self.env().now() + PATIENCE;
         let naming = self.naming(name, idempotency_key, &("create", &settings, extras));
         // The first choice may have been taken at the time, and have come free since.
-        if let Some(made) = self.already_made(&naming, &naming.names[1..], deadline).await? {
+        if let Some((made, _)) = self.already_made(&naming, &naming.names[1..], deadline).await? {
             return Ok(made);
         }
         let create =
             Create { request: naming.request, call: naming.call, settings, profile, forked: None };
-        self.place_under_a_name(&naming, create, deadline).await
+        Ok(self.place_under_a_name(&naming, create, deadline).await?.0)
     }
 
     /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.
@@ -94,9 +97,7 @@ impl Node {
         let naming =
             self.naming(name, idempotency_key, &("fork", parent.name, &checkpoint, extras));
         if let Some(made) = self.already_made(&naming, &naming.names, began + PATIENCE).await? {
-            let row = self.host.gossip.get(&LogName::machine(parent.name));
-            let epoch = row.and_then(|row| Some(row.machine()?.epoch)).unwrap_or_default();
-            return Ok((made, epoch));
+            return Ok(made);
         }
         let share_by = began + PATIENCE - PLACE_WITHIN;
         loop {
@@ -122,7 +123,7 @@ impl Node {
             match self.place_under_a_name(&naming, create, deadline).await {
                 // The share closed before it was pinned. The parent opens another, or is gone.
                 Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
-                placed => return Ok((placed?, report.epoch)),
+                placed => return placed,
             }
         }
     }
@@ -145,7 +146,7 @@ impl Node {
         naming: &Naming,
         among: &[Name],
         deadline: Instant,
-    ) -> Result<Option<MachineInfo>> {
+    ) -> Result<Option<Made>> {
         for name in among.iter().filter(|_| naming.may_be_repeat) {
             let record = match self.this_run().read(&LogName::machine(name), deadline).await {
                 Err(error) if error.code == Code::NotFound => continue,
@@ -163,7 +164,7 @@ impl Node {
         naming: &Naming,
         create: Create,
         deadline: Instant,
-    ) -> Result<MachineInfo> {
+    ) -> Result<Made> {
         let (last, preferred) = naming.names.split_last().expect("there is always a name");
         for name in preferred {
             match self.place(name, &create, deadline).await {
@@ -175,7 +176,7 @@ impl Node {
     }
 
     /// Goes down the name's ranking until a host has created the machine.
-    async fn place(&self, name: &Name, create: &Create, deadline: Instant) -> Result<MachineInfo> {
+    async fn place(&self, name: &Name, create: &Create, deadline: Instant) -> Result<Made> {
         if let Some((port, machine)) = name.split_port() {
             let why =
                 format!("{name} cannot be a name: it is the address of port {port} of {machine}");
@@ -205,7 +206,7 @@ impl ThisRun {
         create: &Create,
         deadline: Instant,
         may_have_acted: &mut bool,
-    ) -> Result<MachineInfo, Bounce> {
+    ) -> Result<Made, Bounce> {
         let (mut hosts, full): (Vec<_>, Vec<_>) =
             self.willing(name).partition(|member| has_room(&member.summary));
         // A slot may have come free; and even a full host can say whether the name is taken.
@@ -249,15 +250,16 @@ impl ThisRun {
     }
 }
 
-fn first_answer(name: &Name, settings: &Settings, receipt: Receipt) -> MachineInfo {
-    MachineInfo {
+fn first_answer(name: &Name, settings: &Settings, receipt: Receipt) -> Made {
+    let machine = MachineInfo {
         name: name.clone(),
         settings: settings.clone(),
         state: MachineState::Asleep,
         host: Some(receipt.host),
         epoch: receipt.epoch,
         profile: None,
-    }
+    };
+    (machine, receipt.parent_epoch.unwrap_or_default())
 }
 
 pub(crate) fn name_taken(log: &LogName) -> Error {

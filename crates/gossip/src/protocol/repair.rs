@@ -68,6 +68,9 @@ impl Protocol {
 
     fn on_digest(&mut self, theirs: &Digest, now: Instant) -> Vec<Message> {
         let (ours, mut answers) = (self.digest(), Vec::new());
+        if (ours.authors, ours.versions) == (theirs.authors, theirs.versions) {
+            self.replica.note_level(now);
+        }
         if ours == *theirs {
             return answers;
         }

@@ -1,7 +1,5 @@
 //! What the replica gives to other hosts, and takes from them.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use roost_model::{Instant, RunId};
 
@@ -15,9 +13,6 @@ use crate::message::{Delta, Holding, PAYLOAD_BYTES, Seq, Survivors, follow_gaps,
 const HEADER_BYTES: usize = 32;
 const MAX_AUTHORS: usize = 1 << 14;
 const MAX_UNREADABLE: usize = 4096;
-/// How long a row outlives the news that it was superseded, so that whatever superseded it can
-/// arrive first and the key never drops out of view.
-const GRACE: Duration = Duration::from_secs(3);
 
 impl Replica {
     pub fn version(&self, author: RunId) -> Seq {
@@ -137,7 +132,7 @@ impl Replica {
         let last = survivors.after.saturating_add(survivors.span);
         for (seq, item) in stream.between(survivors.after, last) {
             if item.is_audited() && standing.binary_search(&seq).is_err() {
-                self.doomed.entry((author, seq)).or_insert(now + GRACE);
+                self.doomed.entry((author, seq)).or_insert(now);
             }
         }
     }
@@ -163,4 +158,30 @@ fn stretch<T: serde::Serialize>(
         previous = seq;
     }
     (described, until)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use roost_model::{LogName, Position, Row, Value};
+
+    use super::*;
+
+    #[test]
+    fn a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing() {
+        let (author, at) = (RunId(1), |s| Instant::default() + Duration::from_secs(s));
+        let key = LogName::volume(&"data".parse().unwrap());
+        let value = Value::Volume { size_mib: 1 };
+        let mut replica = Replica::default();
+        replica.write(Row { key: key.clone(), stamp: Position::default(), value }, |_| true);
+        replica.release(author, 1, at(0));
+        replica.doom(&Survivors { author: author.into(), after: 0, span: 1, gaps: vec![] }, at(1));
+
+        replica.sweep(at(0), at(20));
+        assert!(replica.get(&key).is_some());
+        replica.note_level(at(21));
+        replica.sweep(at(0), at(21));
+        assert!(replica.get(&key).is_none());
+    }
 }

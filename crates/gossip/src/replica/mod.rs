@@ -32,6 +32,10 @@ const MAX_HINTS: usize = 1 << 18;
 const MAX_GONE: usize = 1 << 18;
 /// How long a key that left with its author waits for another author's row, before it is lost.
 const LOST_AFTER: Duration = Duration::from_secs(5);
+/// How long a row outlives the news that it was superseded: if this host has been level with a peer
+/// since, and if not.
+const GRACE: Duration = Duration::from_secs(3);
+const LONGEST_GRACE: Duration = Duration::from_secs(60);
 const MAX_DROPPED: usize = 1 << 16;
 /// How many rows one step of housekeeping handles, to keep it short.
 const SWEEP_ROWS: usize = 4096;
@@ -53,11 +57,12 @@ pub struct Replica {
     /// When hints were heard and Gone rows were first seen, the oldest first.
     hints: VecDeque<(Instant, LogName, Position)>,
     gone: VecDeque<(Instant, LogName, Position)>,
-    /// Entries that an audit showed to be superseded, and when to drop them.
+    /// Entries that an audit showed to be superseded, and when.
     doomed: BTreeMap<(RunId, Seq), Instant>,
+    level_at: Instant,
     /// Keys whose rows were dropped with a retired author, and when.
     dropped: VecDeque<(Instant, LogName)>,
-    /// Hints that something exists, and when each was last thought about.
+    /// Hints, and when each was last thought about.
     unconfirmed: VecDeque<(Instant, LogName, Position)>,
     machines: usize,
     machines_sum: u64,
@@ -94,6 +99,16 @@ impl Replica {
             _ => None,
         });
         rows.filter(|row| !self.local.contains_key(&row.key))
+    }
+
+    /// The rows of `author` that came after entries which have not. They are not passed on.
+    pub fn stranded_rows(&self, author: RunId) -> Vec<Row> {
+        let Some(stream) = self.streams.get(&author) else { return Vec::new() };
+        let rows = stream.between(stream.version, Seq::MAX).filter_map(|(_, item)| match item {
+            Item::Row(index) | Item::Gone(index) => self.table.at(index).map(Held::row),
+            _ => None,
+        });
+        rows.collect()
     }
 
     /// This host's rows that wait to be sent.
@@ -160,7 +175,7 @@ impl Replica {
     pub fn learn(&mut self, row: Row, now: Instant) {
         if self.get(&row.key).is_none_or(|known| known.stamp < row.stamp) {
             self.hints.push_back((now, row.key.clone(), row.stamp));
-            if row.value != Value::Gone && self.unconfirmed.len() < MAX_HINTS {
+            if self.unconfirmed.len() < MAX_HINTS {
                 self.unconfirmed.push_back((now, row.key.clone(), row.stamp));
             }
             self.set_local(Local { row, unsent: false });
@@ -301,6 +316,9 @@ impl Replica {
             self.unconfirmed.pop_front_if(|it| now - it.0 >= DOUBT_HINTS_AFTER)
         {
             let hint = self.local.get(&key).filter(|it| !it.unsent && it.row.stamp == stamp);
+            // A deletion matters only while gossip still carries what was deleted.
+            let is_carried = self.table.get(&key).is_some_and(|held| !held.is_gone());
+            let hint = hint.filter(|it| it.row.value != Value::Gone || is_carried);
             let Some(owner) = hint.map(|it| it.row.machine().and_then(|it| it.owner)) else {
                 continue;
             };
@@ -313,9 +331,18 @@ impl Replica {
         None
     }
 
+    /// Notes that a peer has seen no entry that this host has not.
+    pub fn note_level(&mut self, now: Instant) {
+        self.level_at = now;
+    }
+
     /// Drops doomed entries, old hints, and the Gone rows first seen before `horizon`.
     pub fn sweep(&mut self, horizon: Instant, now: Instant) {
-        let due = self.doomed.extract_if(.., |_, due| *due <= now).take(SWEEP_ROWS);
+        // Whatever superseded an entry should arrive first, so that its key never drops out of view.
+        let is_due = |doomed: Instant| {
+            doomed < self.level_at && now - doomed >= GRACE || now - doomed >= LONGEST_GRACE
+        };
+        let due = self.doomed.extract_if(.., |_, doomed| is_due(*doomed)).take(SWEEP_ROWS);
         for ((author, seq), _) in due.collect::<Vec<_>>() {
             let Some(stream) = self.streams.get_mut(&author) else { continue };
             match stream.get(seq) {

@@ -69,8 +69,12 @@ pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
 /// ranks first for them, and its own if they are about machines without a live owner.
 fn wards(run: &Arc<ThisRun>) -> Vec<Row> {
     let gossip = run.gossip();
-    let dead = gossip.authors().into_iter().filter(|&author| gossip.has_ended(author));
-    let mut rows: Vec<_> = dead.flat_map(|author| gossip.rows_by(author)).collect();
+    let dead: Vec<_> =
+        gossip.authors().into_iter().filter(|&author| gossip.has_ended(author)).collect();
+    for row in dead.iter().flat_map(|&author| gossip.stranded_rows(author)) {
+        gossip.publish(row);
+    }
+    let mut rows: Vec<_> = dead.iter().flat_map(|&author| gossip.rows_by(author)).collect();
     rows.retain(|row| gossip.is_first(row.name().as_str()));
     let mut strangers = Vec::new();
     for row in gossip.rows_by(run.id()) {

@@ -269,7 +269,12 @@ impl Desk {
         let owner = run.lease.run().clone();
         let machine = Machine {
             birth,
-            receipt: Receipt { request: create.request, epoch, host: owner.host.clone() },
+            receipt: Receipt {
+                request: create.request,
+                epoch,
+                host: owner.host.clone(),
+                parent_epoch: create.forked.as_ref().map(|fork| fork.parent_epoch),
+            },
             owner: Some(owner),
             settings: create.settings.clone(),
             profile: create.profile.clone(),

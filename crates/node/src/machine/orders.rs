@@ -67,6 +67,7 @@ pub(crate) struct Create {
 pub(crate) struct Forked {
     pub snapshot: Snapshot,
     pub origin: Origin,
+    pub parent_epoch: roost_model::Epoch,
 }
 
 impl Order {

@@ -331,7 +331,8 @@ impl Desk {
         }
         let origin =
             Origin { parent: self.name.clone(), parent_birth: machine.birth.position, share };
-        Ok(Detail::Shared(Box::new(Forked { snapshot, origin }), machine.profile.clone()))
+        let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
+        Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
     }
 
     async fn resign(&self, writer: Writer, edit: &Edit) -> Result<Report, Bounce> {

@@ -15,6 +15,8 @@ pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
 
 /// With this many calls waiting for one machine, each of which may need a commit, some may be refused.
 const OVERLOAD_CALLS: usize = 32;
+/// A try at a birth keeps its name busy for many more round trips than a commit does.
+const BIRTH_WEIGHT: usize = 6;
 
 /// Names one attempt at a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,15 +95,28 @@ impl Oracle {
             outcome: None,
         };
         self.ledger.attempts.push(attempt);
-        let now = self.now();
+        self.note_overload();
+        id
+    }
+
+    fn note_overload(&mut self) {
+        let (now, mut queues) = (self.now(), BTreeMap::<&Name, usize>::new());
         let recent =
             self.ledger.attempts.iter().rev().take_while(|it| now - it.began < PROMISED_WAIT);
-        if recent.filter(|it| it.outcome.is_none() && it.call.name == *name).count()
-            > OVERLOAD_CALLS
-        {
+        for Attempt { call, .. } in recent.filter(|it| it.outcome.is_none()) {
+            let mut wait = |name, weight| *queues.entry(name).or_default() += weight;
+            match &call.ask {
+                Ask::Create { .. } => wait(&call.name, BIRTH_WEIGHT),
+                Ask::Fork { child, .. } => {
+                    wait(&call.name, 1);
+                    wait(child, BIRTH_WEIGHT);
+                }
+                _ => wait(&call.name, 1),
+            }
+        }
+        if queues.values().any(|weight| *weight > OVERLOAD_CALLS) {
             self.troubles.flash(Trouble::Overload, now);
         }
-        id
     }
 
     pub(crate) fn has_reached_guest(&self, id: CallId) -> bool {

@@ -63,11 +63,13 @@ impl Oracle {
         let log = LogName::machine(&call.name);
         match call.ask {
             Ask::Create { .. } | Ask::CreateVolume | Ask::DeleteVolume => return,
-            // A repeat tells of the first time, and a status may come from a replica that lags.
-            Ask::Fork { .. } if attempt.first != id => return,
+            // It may come from a replica that lags.
             Ask::Status => return,
             _ => {}
         }
+        // A repeated fork tells of the first time.
+        let is_fork = matches!(call.ask, Ask::Fork { .. });
+        let attempt = if is_fork { &self.ledger.attempts[attempt.first.0] } else { attempt };
         let floor = attempt.answered;
         demand!(self, epoch >= floor, "epoch-order", "{id:?} got epoch {epoch} after {floor}");
         let was = |epoch| self.ever(attempt, &log, |it| it.is_some_and(|it| it.epoch == epoch));
@@ -126,6 +128,8 @@ impl Oracle {
         for (index, other) in self.ledger.attempts.iter().enumerate() {
             let is_same = matches!(&other.outcome, Some(Ok(it)) if it.made == reply.made);
             let is_alone = !is_same || other.first == attempt.first;
+            let differs = is_same && matches!(&other.outcome, Some(Ok(it)) if it != reply);
+            demand!(self, !differs, "idempotency", "{id:?} got {reply:?}, unlike call {index}");
             demand!(self, is_alone, "unique-name", "{id:?} and call {index} made {:?}", reply.made);
         }
     }

@@ -159,3 +159,57 @@ fn a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_a
         assert!(world.until(seconds(20), || world.oracle().garbage().is_empty()).await);
     });
 }
+
+#[test]
+fn a_repeated_fork_tells_the_epoch_of_the_first_time() {
+    scenario(hosts(2), async |world| {
+        let parent = &populate(world, "m", 1, 0).await[0];
+        let fork = Ask::Fork { child: name("child"), checkpoint: None }.of(parent);
+        let fork = Call { key: Some("key".into()), ..fork };
+        let first = world.call(fork.clone()).await.expect("all is well");
+        world.call(Ask::Delete.of(parent)).await.expect("all is well");
+        world.pass_ms(1000).await;
+        assert_eq!(world.call(fork).await, Ok(first));
+    });
+}
+
+#[test]
+fn rows_that_only_one_host_got_from_a_dead_author_reach_the_rest() {
+    scenario(hosts(3), async |world| {
+        let hosts = world.hosts();
+        let (author, heard, unaware) = (&hosts[..1], &hosts[1..2], &hosts[2..]);
+        let make = async |number: u32| {
+            let call = Ask::CreateVolume.of(&name(format!("v{number}")));
+            world.call_at(&author[0], call).await.expect("all is well");
+        };
+        let no_repair = NetworkFault::Deaf([ways(author, unaware), ways(&hosts, author)].concat());
+        let no_repair = world.break_network(no_repair);
+        let gap = world.break_network(NetworkFault::Deaf(ways(author, heard)));
+        make(0).await;
+        world.pass_ms(100).await;
+        drop(gap);
+        futures::future::join_all((1..20).map(make)).await;
+        world.pass_ms(100).await;
+        world.kill(&author[0]);
+        drop(no_repair);
+        world.pass_ms(10_000).await;
+        let listed = unaware[0].node().expect("it has started").volumes(None, 100).await;
+        assert!(listed.len() >= 19, "{listed:?}");
+    });
+}
+
+#[test]
+fn a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest() {
+    scenario(hosts(2), async |world| {
+        let (away, volumes) = (world.hosts().remove(0), (0..8).map(|it| name(format!("v{it}"))));
+        for volume in volumes.clone() {
+            world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        }
+        let pause = world.pause(&away);
+        assert!(world.until(seconds(200), || world.oracle().lease_count() == 1).await);
+        drop(pause);
+        let deletes = volumes.map(|volume| world.call_at(&away, Ask::DeleteVolume.of(&volume)));
+        assert!(futures::future::join_all(deletes).await.iter().all(Result::is_ok));
+        world.settle(false).await;
+    });
+}
