@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_gossip::{Member, Status};
+use roost_gossip::{Gossip, Member, Status};
 use roost_model::{
     Code, Epoch, HostName, Instant, Kind, LogName, Name, Profile, Result, Row, Settings,
 };
@@ -136,6 +136,22 @@ impl Node {
         rows.iter().filter_map(|row| run.describe(row)).collect()
     }
 
+    /// Like [`Node::machines`], but only those whose names contain `text`.
+    pub async fn search(
+        &self,
+        text: String,
+        after: Option<Name>,
+        limit: usize,
+    ) -> Vec<MachineInfo> {
+        let run = self.this_run();
+        let scan = move || {
+            let rows =
+                machine_rows(run.gossip(), after).filter(|row| row.name().as_str().contains(&text));
+            rows.filter_map(|row| run.describe(&row)).take(limit).collect()
+        };
+        self.env().offload(scan).await
+    }
+
     /// How many machines this host's replica has, and a digest of their settings, owners and epochs.
     pub fn replica(&self) -> (usize, String) {
         self.host.gossip.digest()
@@ -259,6 +275,17 @@ impl Node {
             _ => Err(strange_answer()),
         }
     }
+}
+
+/// Every machine in the replica, by name. It is locked for only a page at a time.
+pub(crate) fn machine_rows(gossip: &Gossip, mut after: Option<Name>) -> impl Iterator<Item = Row> {
+    const PAGE_ROWS: usize = 500;
+    let pages = std::iter::from_fn(move || {
+        let page = gossip.list(Kind::Machine, after.as_ref(), PAGE_ROWS);
+        after = Some(page.last()?.name().clone());
+        Some(page)
+    });
+    pages.flatten()
 }
 
 pub(crate) fn strange_answer() -> roost_model::Error {

@@ -94,18 +94,9 @@ impl Node {
 
 /// Which machine has which volume, going by the replica.
 fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
-    let mut holders = BTreeMap::new();
-    let mut after = None;
-    loop {
-        let page = gossip.list(Kind::Machine, after.as_ref(), 1000);
-        let Some(last) = page.last() else { return holders };
-        after = Some(last.name().clone());
-        holders.extend(
-            page.iter().filter_map(|row| {
-                Some((row.machine()?.settings.volume.clone()?, row.name().clone()))
-            }),
-        );
-    }
+    let holding =
+        |row: roost_model::Row| Some((row.machine()?.settings.volume.clone()?, row.key.name));
+    crate::api::machine_rows(gossip, None).filter_map(holding).collect()
 }
 
 fn contended(log: &Log) -> Error {

@@ -221,6 +221,22 @@ impl Page {
     }
 }
 
+/// Narrows a list of machines.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Search {
+    /// Only names that contain this.
+    pub search: Option<String>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Search {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        Query::try_from_uri(&parts.uri).map(|Query(search)| search).map_err(bad)
+    }
+}
+
 /// A JSON body, whatever its `Content-Type` says. No body counts as `{}`.
 pub struct Input<T>(pub T);
 

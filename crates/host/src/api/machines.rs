@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Api;
-use super::extract::{Call, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply};
+use super::extract::{
+    Call, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply, Search,
+};
 use crate::refusal::ErrorBody;
 
 /// What to make a machine with.
@@ -162,9 +164,17 @@ pub async fn create(
 
 /// List machines, from this host's replica, which may lag
 #[utoipa::path(get, path = "/v1/machines", operation_id = "list_machines", tag = "machines",
-    params(Page), responses((status = 200, description = "One page", body = Machines)))]
-pub async fn list(State(api): State<Arc<Api>>, call: Call, page: Page) -> Reply<Json<Machines>> {
-    let list = async |after: Option<Name>, limit| call.node.machines(after.as_ref(), limit);
+    params(Page, Search), responses((status = 200, description = "One page", body = Machines)))]
+pub async fn list(
+    State(api): State<Arc<Api>>,
+    call: Call,
+    page: Page,
+    Search { search }: Search,
+) -> Reply<Json<Machines>> {
+    let list = async |after: Option<Name>, limit| match search.filter(|text| !text.is_empty()) {
+        Some(text) => call.node.search(text, after, limit).await,
+        None => call.node.machines(after.as_ref(), limit),
+    };
     let (machines, next) = page.of(list, |machine| &machine.name).await?;
     let machines = machines.into_iter().map(|machine| api.describe(machine)).collect();
     Ok(Json(Machines { machines, next }))

@@ -1,6 +1,7 @@
 //! The API. Each route is declared once, and `/openapi.json` is made from the same declarations.
 
 mod checkpoints;
+mod dashboard;
 mod document;
 mod e2b;
 mod extract;
@@ -73,6 +74,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
 /// Answers whatever is not for a machine's address.
 pub fn router(api: Arc<Api>) -> Router {
     Router::from(routes())
+        .merge(dashboard::routes())
         .merge(e2b::routes())
         .fallback(no_path)
         .method_not_allowed_fallback(no_method)

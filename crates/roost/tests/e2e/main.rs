@@ -15,6 +15,7 @@ mod cache;
 mod checkpoints;
 mod collection;
 mod command_line;
+mod dashboard;
 mod dev;
 mod forks;
 mod front_door;
