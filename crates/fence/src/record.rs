@@ -43,6 +43,8 @@ pub enum State {
     Machine(Box<Machine>),
     /// A volume.
     Volume(Box<Volume>),
+    /// A machine token.
+    Token(Box<Token>),
 }
 
 /// Tells one life of a name from the others, and from rivals that tried for the same position.
@@ -189,6 +191,17 @@ pub struct Holder {
     pub birth: Birth,
 }
 
+/// A machine token, without its secret. Its log is named by its hash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// The one life of its id.
+    pub birth: Birth,
+    /// What it is good for, for the operator to read. Hosts go by the token itself.
+    pub machines: Vec<Name>,
+    /// When it stops being good.
+    pub expires_unix_ms: u64,
+}
+
 /// A tombstone: of something deleted, or put where a birth might otherwise still land.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grave {
@@ -231,6 +244,7 @@ impl Record {
     pub fn birth(&self) -> Option<Birth> {
         match &self.state {
             State::Grave(_) => None,
+            State::Token(token) => Some(token.birth),
             State::Machine(machine) => Some(machine.birth),
             State::Volume(volume) => Some(volume.birth),
         }
@@ -239,7 +253,7 @@ impl Record {
     /// Whether someone may be appending ordinary entries after this one.
     pub(crate) fn has_writer(&self) -> bool {
         match &self.state {
-            State::Grave(_) => false,
+            State::Grave(_) | State::Token(_) => false,
             State::Machine(machine) => machine.owner.is_some(),
             State::Volume(volume) => volume.holder.is_some(),
         }
@@ -248,6 +262,7 @@ impl Record {
     /// Every pack that the record refers to, in `log` or elsewhere.
     pub fn packs(&self, log: &LogName) -> BTreeSet<PackId> {
         match &self.state {
+            State::Token(_) => BTreeSet::new(),
             State::Grave(grave) => grave.shares.iter().flat_map(|share| share.packs(log)).collect(),
             State::Machine(machine) => (machine.snapshots().flat_map(Snapshot::packs))
                 .chain(machine.shares.iter().flat_map(|share| share.packs(log)))
@@ -260,6 +275,7 @@ impl Record {
     pub fn row(&self, log: &LogName) -> Row {
         let value = match &self.state {
             State::Grave(_) => Value::Gone,
+            State::Token(token) => Value::Token { expires_unix_ms: token.expires_unix_ms },
             State::Machine(machine) => Value::Machine(MachineRow {
                 epoch: self.epoch,
                 owner: machine.owner.as_ref().map(|run| run.id),

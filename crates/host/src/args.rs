@@ -98,9 +98,9 @@ impl Secrets {
         let key = secret("ROOST_CLUSTER_KEY")?;
         Keys::new(&key, &[]).context("ROOST_CLUSTER_KEY")?;
         let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
-        let keys =
-            Keys::new(&key, &also.lines().collect::<Vec<_>>()).context("ROOST_CLUSTER_KEY_ALSO")?;
-        let tokens = Tokens::new(&secret("ROOST_TOKEN")?);
+        let also: Vec<_> = also.lines().collect();
+        let keys = Keys::new(&key, &also).context("ROOST_CLUSTER_KEY_ALSO")?;
+        let tokens = Tokens::new(&secret("ROOST_TOKEN")?, &key, &also);
         secret("AWS_ACCESS_KEY_ID")?;
         secret("AWS_SECRET_ACCESS_KEY")?;
         Ok(Self { keys, tokens })

@@ -82,7 +82,7 @@ pub trait Runtime: Send + Sync + 'static {
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     /// A random number, unpredictable outside the simulator.
     fn random(&self) -> u64;
-    /// The wall clock. It labels things for people, and decides nothing.
+    /// The wall clock. It labels things for people, and decides nothing about ownership.
     fn unix_time_ms(&self) -> u64;
     /// Whether a safeguard is in place, as all are outside test builds.
     fn upholds(&self, _safeguard: Safeguard) -> bool {
@@ -211,7 +211,7 @@ impl Env {
         duration / 2 + Duration::from_nanos(self.random() % nanos(duration).max(1))
     }
 
-    /// The wall clock. It labels things for people, and decides nothing.
+    /// The wall clock. It labels things for people, and decides nothing about ownership.
     pub fn unix_time_ms(&self) -> u64 {
         self.runtime.unix_time_ms()
     }

@@ -103,6 +103,11 @@ impl LogName {
         Self { kind: Kind::Volume, name: name.clone() }
     }
 
+    /// The log of the token whose id is `id`.
+    pub fn token(id: &Name) -> Self {
+        Self { kind: Kind::Token, name: id.clone() }
+    }
+
     /// What every key of this log starts with.
     pub fn prefix(&self) -> String {
         format!("{}s/{}/", self.kind.as_str(), self.name)

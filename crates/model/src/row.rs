@@ -28,6 +28,11 @@ pub enum Value {
         /// Its size.
         size_mib: u32,
     },
+    /// A machine token that has not been revoked. The row's name is a hash of it.
+    Token {
+        /// When it can be collected.
+        expires_unix_ms: u64,
+    },
 }
 
 /// A machine's settings and owner. Whether it is awake is not here: sleeping costs no row.

@@ -6,7 +6,7 @@
 //! | `route` | where a request should go, and what to do when that fails |
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
 //! | `lookout` | whether another host is dead, slow or cut off |
-//! | `api`, `create`, `profiles`, `volumes` | what the API's calls do |
+//! | `api`, `create`, `profiles`, `tokens`, `volumes` | what the API's calls do |
 //! | `chores` | what nobody is waiting for: rescue, balance, collection |
 
 mod allowance;
@@ -21,6 +21,7 @@ mod node;
 mod profiles;
 mod route;
 mod this_run;
+mod tokens;
 mod volumes;
 
 pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
@@ -28,6 +29,7 @@ pub use machine::{Admission, Pass, Wake};
 pub use node::{Config, Node, Parts};
 pub use profiles::{Extras, Timeout};
 pub use route::{Bounce, Errand, Route};
+pub use tokens::TokenInfo;
 pub use volumes::VolumeInfo;
 
 /// How long a request or call may take to start having effect. Clients are promised 10 s.

@@ -20,6 +20,7 @@ use crate::api::Hints;
 use crate::machine::{Admission, Pass};
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
+use crate::tokens::TokenLookups;
 use crate::{calls, chores};
 
 /// How long a new row usually takes to get to every host.
@@ -60,6 +61,7 @@ pub(crate) struct Host {
     pub gossip: Gossip,
     pub bin: Bin,
     pub hints: Hints,
+    pub token_lookups: TokenLookups,
 }
 
 /// One host of the fleet.
@@ -77,7 +79,14 @@ impl Node {
         let (lease, watched) = take_lease(&config, &parts).await;
         let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.run().clone());
         let bin = Bin::start(Fence::new(env.clone(), parts.bucket.clone()));
-        let host = Arc::new(Host { config, parts, gossip, bin, hints: Hints::default() });
+        let host = Arc::new(Host {
+            config,
+            parts,
+            gossip,
+            bin,
+            hints: Hints::default(),
+            token_lookups: TokenLookups::default(),
+        });
         let run = ThisRun::new(host.clone(), lease, false);
         watched.get_or_init(|| Arc::downgrade(&run));
         let node = Self { host, current: Arc::new(RwLock::new(run)), is_leaving: Arc::default() };

@@ -113,6 +113,7 @@ pub async fn fork(
     IdempotencyKey(key): IdempotencyKey,
     Input(fork): Input<Fork>,
 ) -> Reply<Response> {
+    call.may_make(fork.name.as_ref())?;
     let (child, epoch) =
         call.node.fork(call.target(), fork.name, fork.checkpoint, key.as_deref()).await?;
     Ok(at_epoch(epoch, api.present(StatusCode::CREATED, child)))

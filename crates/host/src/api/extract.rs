@@ -21,6 +21,7 @@ use crate::refusal::refusal;
 
 const MAX_BODY_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 255;
+const BEARER_HEADER: &str = "`Authorization: Bearer <token>`";
 const MAX_PAGE: usize = 1000;
 
 /// What a handler gives when it does not succeed.
@@ -69,7 +70,7 @@ impl FromRequestParts<Arc<Api>> for Timely {
     }
 }
 
-/// A call by the operator. It is the only way for a handler to get at the node.
+/// A call by the operator. This and [`MachineCall`] are the only ways for a handler to get at the node.
 pub struct Call {
     pub node: Node,
 }
@@ -78,18 +79,26 @@ impl FromRequestParts<Arc<Api>> for Call {
     type Rejection = Refused;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
-        match api.tokens.identify(bearer(&parts.headers)) {
-            Caller::Operator => {}
-            Caller::Stranger => {
-                let why = "send a good token as `Authorization: Bearer <token>`";
-                return Err(Code::Unauthorized.because(why).into());
-            }
-        }
-        if !parts.method.is_safe() {
-            Timely::from_request_parts(parts, api).await?;
-        }
-        Ok(Self { node: api.node.get().ok_or_else(starting)?.clone() })
+        let (node, _) = admit(parts, api, |caller| *caller == Caller::Operator).await?;
+        Ok(Self { node })
     }
+}
+
+/// The node, for a caller that `may` make the call.
+async fn admit(
+    parts: &mut Parts,
+    api: &Arc<Api>,
+    may: impl FnOnce(&Caller) -> bool,
+) -> Reply<(Node, Caller)> {
+    let (node, deadline) = (api.node.get(), deadline(api, &parts.extensions));
+    let caller = api.tokens.identify(bearer(&parts.headers), &api.env, node, deadline).await?;
+    if !may(&caller) {
+        return Err(caller.refused(BEARER_HEADER).into());
+    }
+    if !parts.method.is_safe() {
+        Timely::from_request_parts(parts, api).await?;
+    }
+    Ok((node.ok_or_else(starting)?.clone(), caller))
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
@@ -98,9 +107,10 @@ pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii())
 }
 
-/// A call on the machine that its path names.
+/// A call on the machine that its path names, by the operator or with a token for that machine.
 pub struct MachineCall {
     pub node: Node,
+    caller: Caller,
     name: Name,
     if_epoch: Option<Epoch>,
 }
@@ -108,6 +118,12 @@ pub struct MachineCall {
 impl MachineCall {
     pub fn target(&self) -> Target<'_> {
         Target { name: &self.name, if_epoch: self.if_epoch }
+    }
+
+    /// A machine token makes no machine but under a name that it is good for.
+    pub fn may_make(&self, name: Option<&Name>) -> Reply<()> {
+        let may = name.map_or(self.caller == Caller::Operator, |name| self.caller.has(name));
+        may.then_some(()).ok_or_else(|| self.caller.refused(BEARER_HEADER).into())
     }
 }
 
@@ -145,9 +161,9 @@ impl FromRequestParts<Arc<Api>> for MachineCall {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
         let InPath(Named { name }) = InPath::from_request_parts(parts, api).await?;
-        let Call { node } = Call::from_request_parts(parts, api).await?;
+        let (node, caller) = admit(parts, api, |caller| caller.has(&name)).await?;
         let if_epoch = IfEpoch::read(&parts.headers)?.0.map(Epoch);
-        Ok(Self { node, name, if_epoch })
+        Ok(Self { node, caller, name, if_epoch })
     }
 }
 

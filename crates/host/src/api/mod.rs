@@ -7,6 +7,7 @@ mod e2b;
 mod extract;
 mod fleet;
 mod machines;
+mod tokens;
 mod volumes;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -63,6 +64,8 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(checkpoints::fork))
         .routes(routes!(volumes::create, volumes::list))
         .routes(routes!(volumes::show, volumes::delete))
+        .routes(routes!(tokens::create, tokens::list))
+        .routes(routes!(tokens::show, tokens::revoke))
         .routes(routes!(fleet::hosts))
         .routes(routes!(fleet::drain, fleet::undrain))
         .routes(routes!(fleet::replica))

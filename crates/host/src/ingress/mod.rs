@@ -31,7 +31,7 @@ use self::release::Answer;
 use self::ticket::{RequestId, Ticket};
 use self::upload::Upload;
 use self::visit::{milliseconds, visit};
-use crate::access::{Caller, Tokens};
+use crate::access::Tokens;
 use crate::meters::Waits;
 use crate::refusal::refusal;
 
@@ -118,14 +118,15 @@ impl Ingress {
         deadline: Instant,
     ) -> Result<bool> {
         let token = headers.get(TOKEN).map(HeaderValue::as_bytes);
-        match self.tokens.identify(token) {
-            Caller::Operator => Ok(false),
-            Caller::Stranger if self.tokens.is_for_sandbox(machine, token) => Ok(false),
-            Caller::Stranger if port == agent::PORT => {
-                Err(Code::Unauthorized.because("send a good token in X-Access-Token"))
-            }
-            Caller::Stranger if self.node.is_public(machine, deadline).await? => Ok(true),
-            Caller::Stranger => Err(Code::Unauthorized.because("send a good token in Roost-Token")),
+        let caller = self.tokens.identify(token, &self.env, Some(&self.node), deadline).await?;
+        if caller.has(machine) || self.tokens.is_for_sandbox(machine, token) {
+            Ok(false)
+        } else if port == agent::PORT {
+            Err(caller.refused("X-Access-Token"))
+        } else if self.node.is_public(machine, deadline).await? {
+            Ok(true)
+        } else {
+            Err(caller.refused("Roost-Token"))
         }
     }
 

@@ -24,6 +24,9 @@ const PENDING_FOR: Duration = Duration::from_secs(15);
 /// A look is two or three bucket calls.
 const FLEET_LOOKS_PER_S: usize = 2000;
 const LEAST_LOOKS_PER_S: usize = 10;
+/// Collecting a token is about a dozen bucket calls.
+const FLEET_COLLECTIONS_PER_S: usize = 50;
+const LEAST_COLLECTIONS_PER_S: usize = 1;
 const LOOKS_AT_ONCE: usize = 64;
 /// The replica is gone through a page at a time, so that requests are not kept waiting.
 const ROWS_AT_ONCE: usize = 200;
@@ -41,8 +44,10 @@ pub async fn keep(run: Arc<ThisRun>) {
         if run.gossip().is_caught_up() && run.lease.is_live() {
             match audit.markers().await {
                 Ok((own, _)) => {
-                    audit.lay_ghosts(&own).await;
+                    audit.lay_ghosts(Kind::Volume, &own).await;
+                    audit.lay_ghosts(Kind::Token, &own).await;
                     audit.look_at(own).await;
+                    audit.collect_tokens().await;
                 }
                 Err(error) => tracing::debug!(%error, "cannot read the index"),
             }
@@ -123,25 +128,44 @@ impl<'a> Audit<'a> {
         unexplained
     }
 
-    /// Looks up the volumes of this host's shards that are in the replica but not among its
-    /// `markers`. Any host may delete a volume, so no owner's death shows that its row is in doubt.
-    async fn lay_ghosts(&self, markers: &[Marker]) {
-        let gossip = self.run.gossip();
-        let is_ghost = |row: &Row| {
-            let shard = Marker { log: row.key.clone(), position: row.stamp }.shard();
-            markers.binary_search_by(|marker| marker.log.cmp(&row.key)).is_err()
-                && gossip.is_first(&shard.prefix())
+    /// Looks up the volumes or tokens of this host's shards that are in the replica but not among its
+    /// `markers`. Any host may delete one, so no owner's death shows that its row is in doubt.
+    async fn lay_ghosts(&self, kind: Kind, markers: &[Marker]) {
+        let is_ghost =
+            |row: &Row| markers.binary_search_by(|marker| marker.log.cmp(&row.key)).is_err();
+        for log in self.own_rows(kind, is_ghost).await {
+            super::rescue::republish(self.run, log).await;
+        }
+    }
+
+    /// Deletes the expired tokens of this host's shards.
+    async fn collect_tokens(&self) {
+        let (run, now_unix_ms) = (self.run, self.run.env.unix_time_ms());
+        let is_spent = |row: &Row| {
+            crate::tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms)
         };
-        let mut after = None;
-        while let page = gossip.list(Kind::Volume, after.as_ref(), ROWS_AT_ONCE)
+        let pace = Pace::new(run, FLEET_COLLECTIONS_PER_S, LEAST_COLLECTIONS_PER_S);
+        // If this fails, the next audit finds the row again.
+        let collect = |log| async { drop(run.clone().revoke_token(log, Class::Background).await) };
+        run.paced(self.own_rows(Kind::Token, is_spent).await, pace, LOOKS_AT_ONCE, collect).await;
+    }
+
+    /// The keys of the rows in this host's shards that are `wanted`.
+    async fn own_rows(&self, kind: Kind, wanted: impl Fn(&Row) -> bool) -> Vec<LogName> {
+        let gossip = self.run.gossip();
+        let is_own = |row: &Row| {
+            let marker = Marker { log: row.key.clone(), position: row.stamp };
+            gossip.is_first(&marker.shard().prefix())
+        };
+        let (mut found, mut after) = (Vec::new(), None);
+        while let page = gossip.list(kind, after.as_ref(), ROWS_AT_ONCE)
             && let Some(last) = page.last()
         {
             after = Some(last.name().clone());
-            for row in page.into_iter().filter(is_ghost) {
-                super::rescue::republish(self.run, row.key).await;
-            }
+            found.extend(page.into_iter().filter(&wanted).filter(is_own).map(|row| row.key));
             self.run.env.sleep(BETWEEN_PAGES).await;
         }
+        found
     }
 
     async fn look_at(&self, markers: Vec<Marker>) {

@@ -5,6 +5,7 @@ mod guest;
 mod hosts;
 mod machines;
 mod table;
+mod tokens;
 mod volumes;
 
 use clap::builder::BoolishValueParser;
@@ -98,6 +99,9 @@ enum Command {
     /// Create, list and delete volumes: disks that keep every acknowledged write
     #[command(subcommand)]
     Volume(volumes::Volume),
+    /// Make, list and revoke tokens that are good for some machines only
+    #[command(subcommand)]
+    Token(tokens::Token),
     /// List the hosts, as one of them sees the fleet
     Hosts,
     /// Move a host's machines away, with their memory, and give it no more
@@ -178,6 +182,7 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
             machines::fork(api, output, &parent, name, checkpoint).await
         }
         Command::Volume(command) => volumes::run(api, output, command).await,
+        Command::Token(command) => tokens::run(api, output, command).await,
         Command::Hosts => hosts::list(api, output).await,
         Command::Drain { host, undo } => hosts::drain(api, output, &host, undo).await,
     }

@@ -125,3 +125,18 @@ async fn completions_know_the_commands() {
         assert!(script.contains("checkpoint") && script.contains("idle-timeout-ms"));
     }
 }
+
+#[tokio::test]
+async fn a_tokens_whole_life() {
+    let lab = Lab::start(1).await;
+    text(&lab, "create vole").await;
+    let made = text(&lab, "token create vole --expires-in-s 600").await;
+    let (id, token) = (row(&made, "id")[1], row(&made, "token")[1]);
+    row(&text(&lab, "token ls").await, id);
+    assert_eq!(parsed(&lab, &format!("token show {id}")).await["machines"], json!(["vole"]));
+    succeeds(command(&lab, "wake vole").env("ROOST_TOKEN", token)).await;
+    assert!(fails(command(&lab, "ls").env("ROOST_TOKEN", token)).await.contains("forbidden"));
+    text(&lab, &format!("token rm {id}")).await;
+    let refused = fails(command(&lab, "wake vole").env("ROOST_TOKEN", token)).await;
+    assert!(refused.contains("unauthorized"), "{refused}");
+}

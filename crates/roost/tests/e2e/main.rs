@@ -26,4 +26,5 @@ mod rescue;
 mod sleep;
 mod slow_bucket;
 mod streams;
+mod tokens;
 mod volumes;

@@ -113,6 +113,7 @@ impl Oracle {
                 self.effect(&log.name, Effect::VolumeDeleted)
             }
             State::Grave(_) => self.effect(&log.name, Effect::Deleted),
+            State::Token(_) => {}
         }
         self.commits += 1;
         self.count("commits");

@@ -1,0 +1,209 @@
+//! Tokens for single machines, and attempts to get more out of one than it is good for.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::harness::*;
+
+const HOUR_S: u64 = 3600;
+
+async fn revoke(client: &Client, id: &str) {
+    assert_eq!(client.send(&delete(format!("/v1/tokens/{id}"))).await.unwrap().status, 204);
+}
+
+async fn status_with(client: &Client, token: &str, request: &Request) -> u16 {
+    let answer = client.with_token(token).send(request).await.unwrap();
+    if answer.status.is_success() { answer.status.as_u16() } else { error_status(&answer) }
+}
+
+fn visit(machine: &str) -> Request {
+    Request::machine(machine, Method::GET, "/")
+}
+
+async fn listed(client: &Client) -> Vec<String> {
+    let page: Value = client.call_json(&get("/v1/tokens")).await.unwrap();
+    let tokens = page["tokens"].as_array().unwrap().iter();
+    tokens.map(|token| token["id"].as_str().unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn a_token_is_good_for_its_own_machines_and_for_nothing_else() {
+    let lab = Lab::start(2).await;
+    let operator = lab.client(0);
+    for name in ["vole", "vole-2"] {
+        operator.make(name).await;
+    }
+    operator.create(&NewMachine { public: Some(true), ..sleepless("open") }).await.unwrap();
+    lab.converged(3).await;
+    let made = operator.create_token(&["vole", "pup"], HOUR_S).await.unwrap();
+    let tenant = lab.client(1).with_token(&made.token);
+
+    tenant.count("vole").await.unwrap();
+    tenant.count("open").await.unwrap();
+    let checkpoint = tenant.checkpoint("vole").await.unwrap();
+    tenant.restore("vole", &checkpoint).await.unwrap();
+    tenant.suspend("vole").await.unwrap();
+    tenant.call(&post("/v1/machines/vole/fork").json(&json!({"name": "pup"}))).await.unwrap();
+    assert_eq!(tenant.status("pup").await.unwrap().0.counter, 1);
+
+    let mut attempts = vec![
+        visit("vole-2"),
+        visit("8080-vole-2"),
+        visit("49983-open"),
+        visit("nobody"),
+        get("/").header("e2b-sandbox-id", "vole-2").header("x-access-token", &made.token),
+        post("/v1/machines/vole/fork"),
+        post("/v1/machines/vole/fork").json(&json!({"name": "stray"})),
+        post("/v1/machines/vole-2/fork").json(&json!({"name": "pup"})),
+        post("/v1/tokens").json(&json!({"machines": ["vole"]})),
+        post("/v1/machines/vole%2d2/wake"),
+        delete("/v1/machines/vole-2"),
+        delete("/sandboxes/vole-2"),
+        delete(format!("/v1/tokens/{}", made.id)),
+    ];
+    let reads =
+        "machines machines/vole-2 machines/open machines/nobody volumes hosts replica tokens";
+    attempts.extend(reads.split(' ').map(|path| get(format!("/v1/{path}"))));
+    let calls = "/v1/machines /v1/volumes /v1/hosts/host-0/drain /sandboxes /sandboxes/vole/fork";
+    attempts.extend(calls.split(' ').map(post));
+    for attempt in &attempts {
+        assert_eq!(tenant.send(attempt).await.unwrap().status, 403, "{attempt:?}");
+    }
+    assert_eq!(operator.machine("vole-2").await.unwrap().state, "asleep");
+    lab.converged(4).await;
+}
+
+#[tokio::test]
+async fn a_token_works_at_once_on_a_host_that_gossip_has_not_reached() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    // With an advertised address that leads nowhere, it hears of nothing but by asking.
+    let deaf = Relay::bind().await;
+    let mut spec = HostSpec::default();
+    spec.process.args = vec!["--peer-advertise".into(), deaf.front.to_string()];
+    let other = lab.add_host(spec).await.unwrap();
+    let made = lab.client(0).create_token(&["vole"], HOUR_S).await.unwrap();
+
+    let (client, request) = (lab.client(other), visit("vole"));
+    let herd = join_all((0..50).map(|_| status_with(&client, &made.token, &request))).await;
+    assert_eq!(herd, [200; 50]);
+    let metrics = client.metrics().await.unwrap();
+    assert_eq!(metrics.sum("roost_token_lookups_total", ""), Some(1.0));
+}
+
+#[tokio::test]
+async fn a_revoked_token_is_refused_everywhere_and_after_the_whole_fleet_is_wiped() {
+    let lab = Lab::start(3).await;
+    lab.client(0).make("vole").await;
+    let kept = lab.client(0).create_token(&["vole"], HOUR_S).await.unwrap();
+    let revoked = lab.client(1).create_token(&["vole"], HOUR_S).await.unwrap();
+    let request = visit("vole");
+    for client in lab.clients() {
+        assert_eq!(status_with(&client, &revoked.token, &request).await, 200);
+    }
+
+    revoke(&lab.client(2), &revoked.id).await;
+    assert_eq!(status_with(&lab.client(2), &revoked.token, &request).await, 401);
+    for client in lab.clients() {
+        let is_refused = async || status_with(&client, &revoked.token, &request).await == 401;
+        until("the revocation has spread", is_refused).await;
+        assert_eq!(status_with(&client, &revoked.token, &get("/v1/machines/vole")).await, 401);
+    }
+    assert_eq!(
+        refusal(lab.client(0).call(&delete(format!("/v1/tokens/{}", revoked.id))).await),
+        404
+    );
+
+    // It is tried all through the new hosts' start, when they know least.
+    let clients = lab.clients();
+    let tries = join_all(clients.iter().map(async |client| {
+        loop {
+            if let Ok(answer) = client.with_token(&revoked.token).send(&request).await {
+                assert!(matches!(error_status(&answer), 401 | 503), "{answer}");
+            }
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }));
+    tokio::select! {
+        _ = tries => {}
+        () = lab.replace_every_host() => {}
+    }
+    for client in lab.clients() {
+        retried(async || client.with_token(&kept.token).status("vole").await).await;
+        for _ in 0..100 {
+            assert_eq!(status_with(&client, &revoked.token, &request).await, 401);
+        }
+        let lookups = client.metrics().await.unwrap().sum("roost_token_lookups_total", "");
+        assert!(lookups <= Some(2.0), "{lookups:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_whose_host_died_before_telling_anyone_still_spreads() {
+    let lab = Lab::start(3).await;
+    lab.client(0).make("vole").await;
+    let made = lab.client(0).create_token(&["vole"], HOUR_S).await.unwrap();
+    until("all have the row", async || listed(&lab.client(1)).await == [made.id.clone()]).await;
+
+    let hold = lab.tap.hold_next_write("tokens/", Stage::Answer);
+    let (doomed, request) = (lab.client(2), delete(format!("/v1/tokens/{}", made.id)));
+    let dies = async {
+        until("it has landed", async || lab.objects("tokens/").await.len() == 2).await;
+        lab.kill(2).await;
+    };
+    assert!(tokio::join!(doomed.send(&request), dies).0.is_err());
+    hold.release().await;
+    for client in [lab.client(0), lab.client(1)] {
+        let is_refused = async || status_with(&client, &made.token, &visit("vole")).await == 401;
+        until("an audit has found the grave", is_refused).await;
+    }
+}
+
+#[tokio::test]
+async fn an_expired_token_is_refused_and_then_collected() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let kept = client.create_token(&["vole"], HOUR_S).await.unwrap();
+    let brief = client.create_token(&["vole"], 1).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(status_with(&client, &brief.token, &visit("vole")).await, 401);
+    assert_eq!(client.machine("vole").await.unwrap().state, "asleep");
+    until("it is collected", async || listed(&client).await == [kept.id.clone()]).await;
+    assert_eq!(status_with(&client, &kept.token, &visit("vole")).await, 200);
+}
+
+#[tokio::test]
+async fn neither_a_good_token_nor_a_forged_one_costs_a_call_on_the_bucket() {
+    let (lab, elsewhere) = tokio::join!(Lab::start(1), Lab::start(1));
+    let client = lab.client(0);
+    client.make("vole").await;
+    let made = client.create_token(&["vole"], HOUR_S).await.unwrap();
+    let foreign = elsewhere.client(0).create_token(&["vole"], HOUR_S).await.unwrap();
+    let mut forgeries = vec![foreign.token, made.id.clone(), format!("{}=", made.token)];
+    for place in 0..made.token.len() {
+        let (before, after) = made.token.split_at(place);
+        let other = if after.starts_with('B') { 'C' } else { 'B' };
+        forgeries.extend([before.to_owned(), format!("{before}{other}{}", &after[1..])]);
+    }
+
+    lab.tap.take_calls("tokens/");
+    for forgery in &forgeries {
+        assert_eq!(status_with(&client, forgery, &visit("vole")).await, 401, "{forgery}");
+        assert_eq!(status_with(&client, &made.token, &visit("vole")).await, 200);
+    }
+    assert!(lab.tap.take_calls("tokens/").is_empty());
+}
+
+#[tokio::test]
+async fn a_token_needs_machines_and_a_life() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    assert_eq!(refusal(client.create_token(&[], 60).await), 400);
+    assert_eq!(refusal(client.create_token(&["No"], 60).await), 400);
+    assert_eq!(refusal(client.create_token(&["vole"], 0).await), 400);
+    assert_eq!(refusal(client.create_token(&["vole"; 5000], 60).await), 413);
+    assert_eq!(refusal(client.call(&delete("/v1/tokens/none")).await), 404);
+    assert_eq!(listed(&client).await, [""; 0]);
+}
