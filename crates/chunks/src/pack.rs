@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use roost_model::{LogName, Name, Position};
+use roost_model::{Kind, LogName, Name, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::hash::Hash;
@@ -33,11 +33,8 @@ impl PackId {
         let (directory, file) = key.rsplit_once('/')?;
         let (kind, name) = directory.split_once('/')?;
         let name: Name = name.parse().ok()?;
-        let log = match kind {
-            "machines" => LogName::machine(&name),
-            "volumes" => LogName::volume(&name),
-            _ => return None,
-        };
+        let kind = Kind::ALL.into_iter().find(|it| kind.strip_suffix('s') == Some(it.as_str()))?;
+        let log = LogName { kind, name };
         let (position, side) = match file.split_once('.') {
             Some((position, tag)) => (position, Some(u64::from_str_radix(tag, 16).ok()?)),
             None => (file, None),
@@ -127,9 +124,9 @@ mod tests {
 
     proptest! {
         #[test]
-        fn keys_round_trip(generation: u32, index: u64, side: Option<u64>, volume: bool) {
+        fn keys_round_trip(generation: u32, index: u64, side: Option<u64>, kind in 0..Kind::ALL.len()) {
             let name = "brisk-vole".parse().unwrap();
-            let log = if volume { LogName::volume(&name) } else { LogName::machine(&name) };
+            let log = LogName { kind: Kind::ALL[kind], name };
             let id = PackId { log, position: Position { generation, index }, side };
             prop_assert_eq!(PackId::parse(&id.key()), Some(id));
         }
