@@ -28,6 +28,14 @@ struct Shelf {
     taken: Notify,
 }
 
+impl Shelf {
+    fn count_living(&self) -> usize {
+        let mut blanks = self.blanks.lock();
+        blanks.retain(|blank| blank.process.is_alive());
+        blanks.len()
+    }
+}
+
 impl Spares {
     pub fn keep(count: usize, nursery: Arc<Nursery>) -> Self {
         let shelf = Arc::new(Shelf::default());
@@ -50,7 +58,7 @@ impl Drop for Spares {
 
 async fn restock(shelf: Arc<Shelf>, count: usize, nursery: Arc<Nursery>) {
     loop {
-        while shelf.blanks.lock().len() < count {
+        while shelf.count_living() < count {
             match nursery.hatch().await {
                 Ok(blank) => shelf.blanks.lock().push_back(blank),
                 // A wake that meets the same trouble will report it.
