@@ -62,7 +62,7 @@ impl ProbeDriver {
                  /proc, and kernel.yama.ptrace_scope of 0 or 1"
             ))
         })?;
-        Ok(Self { nursery, spares: None, frames: Arc::default(), buffers: Arc::default() })
+        Ok(Self { nursery, spares: None, frames: FramePool::new(), buffers: Arc::default() })
     }
 
     /// Keeps this many guests started ahead of need. Each still runs one machine, once.

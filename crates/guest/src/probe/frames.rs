@@ -10,7 +10,8 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_model::PAGE_BYTES;
@@ -20,14 +21,16 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use crate::working_set::MAX_PAGES;
 
 const FILE_BYTES: usize = MAX_PAGES * PAGE_BYTES;
-/// The most that is kept for later wakes: 32 MiB, in 32 files.
-const IDLE_PAGES: usize = 8192;
+/// The most that is kept for later wakes: 128 MiB, in 32 files.
+const IDLE_PAGES: usize = 2 * MAX_PAGES;
 const IDLE_FILES: usize = 32;
+/// This often, idle files are freed down to 8 MiB, unless they have been lent since the last time.
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+const SWEPT_DOWN_TO_PAGES: usize = 2048;
 /// To clear a page is cheaper than to free it and allocate it again, but only so many are kept.
 const SURPLUS_PAGES: usize = 64;
 
 /// One pool for all of a host's guests.
-#[derive(Default)]
 pub struct FramePool(Mutex<Vec<Mapping>>);
 
 /// A sparse file, and where this process has it mapped.
@@ -38,6 +41,7 @@ struct Mapping {
     held_pages: usize,
     /// Pages from this one on are zeros.
     used_pages: usize,
+    lent_since_sweep: bool,
 }
 
 impl Mapping {
@@ -49,7 +53,13 @@ impl Mapping {
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let at =
             unsafe { rustix::mm::mmap(anywhere, FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
-        let mapping = Self { read_only, address: at as usize, held_pages: 0, used_pages: 0 };
+        let mapping = Self {
+            read_only,
+            address: at as usize,
+            held_pages: 0,
+            used_pages: 0,
+            lent_since_sweep: false,
+        };
         // A kernel that refuses this has no huge pages.
         let _ = mapping.advise(0..MAX_PAGES, Advice::LinuxNoHugepage);
         Ok(mapping)
@@ -92,17 +102,53 @@ impl Drop for Mapping {
     }
 }
 
+async fn keep_sweeping(pool: Weak<FramePool>) {
+    loop {
+        tokio::time::sleep(SWEEP_EVERY).await;
+        let Some(pool) = pool.upgrade() else { return };
+        free(pool.sweep());
+    }
+}
+
+/// To free thousands of pages takes milliseconds, so it is done on another thread.
+fn free(mappings: Vec<Mapping>) {
+    if let (false, Ok(runtime)) = (mappings.is_empty(), tokio::runtime::Handle::try_current()) {
+        runtime.spawn_blocking(|| drop(mappings));
+    }
+}
+
 impl FramePool {
+    pub fn new() -> Arc<Self> {
+        let pool = Arc::new(Self(Mutex::default()));
+        tokio::spawn(keep_sweeping(Arc::downgrade(&pool)));
+        pool
+    }
+
+    /// Takes out the files that are not worth keeping.
+    fn sweep(&self) -> Vec<Mapping> {
+        let (mut idle, mut pages) = (self.0.lock(), 0);
+        idle.sort_by_key(|mapping| mapping.held_pages);
+        let is_unwanted = |mapping: &mut Mapping| {
+            pages += mapping.held_pages;
+            !std::mem::take(&mut mapping.lent_since_sweep) && pages > SWEPT_DOWN_TO_PAGES
+        };
+        idle.extract_if(.., is_unwanted).collect()
+    }
+
     /// Room for a working set, to be filled in pieces of `piece_pages`. Until then a piece may hold
     /// another machine's pages.
     pub fn lend(self: &Arc<Self>, pages: usize, piece_pages: usize) -> io::Result<Frames> {
         assert!(pages <= MAX_PAGES);
         let mut idle = self.0.lock();
-        let nearest = (0..idle.len()).min_by_key(|&at| idle[at].used_pages.abs_diff(pages));
+        // To cut down a much larger file would take longer than to make one.
+        let fitting =
+            (0..idle.len()).filter(|&at| idle[at].held_pages <= 2 * pages + SURPLUS_PAGES);
+        let nearest = fitting.min_by_key(|&at| idle[at].used_pages.abs_diff(pages));
         let found = nearest.map(|at| idle.swap_remove(at));
         drop(idle);
         let mut mapping = found.map_or_else(Mapping::new, Ok)?;
         mapping.fit(pages)?;
+        mapping.lent_since_sweep = true;
         let pieces = (0..pages.div_ceil(piece_pages)).map(|_| Mutex::new(false)).collect();
         Ok(Frames { mapping: Some(mapping), piece_pages, pieces, home: self.clone() })
     }
@@ -170,10 +216,7 @@ impl Drop for Frames {
             return idle.push(mapping);
         }
         drop(idle);
-        // To free thousands of pages takes milliseconds.
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn_blocking(|| drop(mapping));
-        }
+        free(vec![mapping]);
     }
 }
 
@@ -183,10 +226,18 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_guest_can_neither_write_its_file_nor_find_the_last_machine_in_it() {
-        let pool = Arc::new(FramePool::default());
-        for (mark, pages) in (1..).zip([300, 290, 295, 240, 100, 0, 20, 400, 1]) {
+    #[tokio::test]
+    async fn large_files_that_nobody_uses_are_freed() {
+        let pool = FramePool::new();
+        drop([300, 300, 9000].map(|pages| pool.lend(pages, 32).unwrap()));
+        let swept = || Vec::from_iter(pool.sweep().iter().map(|mapping| mapping.held_pages));
+        assert_eq!([swept(), swept(), swept()], [vec![], vec![9000], vec![]]);
+    }
+
+    #[tokio::test]
+    async fn a_guest_can_neither_write_its_file_nor_find_the_last_machine_in_it() {
+        let pool = FramePool::new();
+        for (mark, pages) in (1..).zip([300, 290, 295, 240, 120, 50, 0, 20, 400]) {
             let frames = pool.lend(pages, 32).unwrap();
             assert!(pool.0.lock().is_empty(), "the same file serves each time");
             for piece in frames.unfilled() {
