@@ -44,9 +44,11 @@ impl Spares {
 
     /// A guest that has run no machine, unless a burst of wakes has had them all.
     pub fn take(&self) -> Option<Blank> {
-        self.shelf.taken.notify_one();
         let mut blanks = std::iter::from_fn(|| self.shelf.blanks.lock().pop_front());
-        blanks.find(|blank| blank.process.is_alive())
+        let blank = blanks.find(|blank| blank.process.is_alive());
+        // Not before: the shelf might be found full, and then be left short.
+        self.shelf.taken.notify_one();
+        blank
     }
 }
 
