@@ -60,11 +60,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .build()?;
     // A host that is held to one thread is one of many on its computer, and takes no more.
     let count = std::env::var("TUNE_ASIDE").map_or(COMMIT_THREADS, |it| it.parse().unwrap_or(0));
-    let commits = (threads > 1 && count > 0).then(|| {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(count).max_blocking_threads(cores.clamp(2, 8));
-        builder.thread_name("roost-commit").enable_all().build()
-    });
+    let commits =
+        (count > 0 && (threads > 1 || std::env::var_os("TUNE_ASIDE").is_some())).then(|| {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(count).max_blocking_threads(cores.clamp(2, 8));
+            builder.thread_name("roost-commit").enable_all().build()
+        });
     let commits = commits.transpose()?;
     let aside = commits.as_ref().unwrap_or(&runtime).handle().clone();
     let outcome = runtime.block_on(serve(args, secrets, aside));
