@@ -5,7 +5,7 @@ import { byId, element } from "./page.js";
 const POINTS = 90;
 /** A percentile needs more than one second's wakes. */
 const WAIT_READINGS = 10;
-const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [400, 120, 36, 8, 104];
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [400, 124, 44, 8, 104];
 
 const readings = [];
 const history = { waits: [], calls: [], bytes: [] };
@@ -90,8 +90,8 @@ function plot(id, point, isLogarithmic = false) {
     return shape("path", { class: `series-${series}`, d: steps.join("") });
   });
   const ends = [
-    shape("text", { x: LEFT, y: HEIGHT - 2 }, `${POINTS} s ago`),
-    shape("text", { x: WIDTH, y: HEIGHT - 2, "text-anchor": "end" }, "now"),
+    shape("text", { x: LEFT, y: HEIGHT - 5 }, `${POINTS} s ago`),
+    shape("text", { x: WIDTH, y: HEIGHT - 5, "text-anchor": "end" }, "now"),
   ];
   const legend = names.map((name, series) => {
     const value = point[name] === null ? "–" : round(point[name]);
