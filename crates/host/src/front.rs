@@ -7,12 +7,13 @@ use http::header::CONNECTION;
 use http::{HeaderValue, Request, Response, Version};
 use http_body::Body as _;
 use hyper::body::Incoming;
-use roost_model::{Code, Env, Error, Instant};
+use roost_model::{Code, Env, Error, Instant, TraceId};
 use roost_node::PATIENCE;
 use roost_wire::{Body, boxed, whole};
 use tower_service::Service;
 
 use crate::ingress::{Ingress, agent, machine_addressed};
+use crate::logbook::{Logbook, Subject};
 use crate::refusal::refusal;
 use crate::stall::Stalls;
 
@@ -25,6 +26,7 @@ pub struct Front {
     pub env: Env,
     pub domain: String,
     pub stalls: Stalls,
+    pub logbook: Logbook,
     pub api: Router,
     pub ingress: OnceLock<Arc<Ingress>>,
 }
@@ -44,6 +46,7 @@ impl Front {
     }
 
     async fn sort(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
+        let id = TraceId(self.env.random());
         let (port, machine, is_e2b) = match machine_addressed(&request, &self.domain) {
             Some(label) => match label.split_port() {
                 Some((port, machine)) => (Some(port), machine, Some(port) == agent::PORT),
@@ -52,26 +55,37 @@ impl Front {
             None => match agent::sandbox_addressed(request.headers()) {
                 Some(Ok((port, machine))) => (port, machine, true),
                 Some(Err(error)) => return agent::reword(refusal(&error).map(whole)),
-                None => return self.call_api(request, arrived).await,
+                None => return self.call_api(id, request, arrived).await,
             },
         };
         if is_e2b {
             agent::adopt_token(request.headers_mut());
         }
-        let response = match self.ingress.get() {
-            Some(ingress) => ingress.enter(machine, port, request, arrived).await,
+        let mut response = match self.ingress.get() {
+            Some(ingress) => ingress.enter(id, &machine, port, request, arrived).await,
             None => refusal(&starting()).map(whole),
         };
+        let subject = Subject::Machine(machine.as_str());
+        self.logbook.note(id, subject, &mut response, self.env.now() - arrived);
         if is_e2b { agent::reword(response) } else { response }
     }
 
-    async fn call_api(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
+    async fn call_api(
+        &self,
+        id: TraceId,
+        mut request: Request<Incoming>,
+        arrived: Instant,
+    ) -> Response<Body> {
         request.extensions_mut().insert(Arrival(arrived));
+        let (method, uri) = (request.method().clone(), request.uri().clone());
         // A task of its own, so that a client that hangs up cannot stop a call halfway.
-        match tokio::spawn(self.api.clone().call(request)).await {
+        let mut response = match tokio::spawn(id.follow(self.api.clone().call(request))).await {
             Ok(Ok(response)) => response.map(boxed),
             Err(error) => refusal(&Code::Interrupted.because(error)).map(whole),
-        }
+        };
+        let subject = Subject::Call(&method, uri.path());
+        self.logbook.note(id, subject, &mut response, self.env.now() - arrived);
+        response
     }
 }
 

@@ -14,6 +14,7 @@ mod front;
 mod ingress;
 mod linger;
 mod listener;
+mod logbook;
 mod meters;
 mod process;
 mod refusal;

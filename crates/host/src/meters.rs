@@ -5,9 +5,17 @@ use std::time::Duration;
 use http::HeaderValue;
 use metrics::Histogram;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use roost_model::Code;
 
 const WAIT: &str = "roost_request_wait_seconds";
 const WAKES: [&str; 4] = ["none", "warm", "cold", "boot"];
+const RARE_EVENTS: [&str; 5] = [
+    "roost_connections_refused_total",
+    "roost_host_stalls_total",
+    "roost_lease_lapses_total",
+    "roost_leases_lost_total",
+    "roost_wakes_refused_total",
+];
 
 /// From a request to a running guest up to the deadline.
 const SECONDS: [f64; 18] = [
@@ -25,7 +33,29 @@ pub fn install() -> anyhow::Result<PrometheusHandle> {
         WAIT,
         "From a request's arrival at this host to the head of the guest's answer, by kind of wake"
     );
+    start_at_zero();
     Ok(handle)
+}
+
+/// Shows the rare events that alerts watch for before the first of them, which `increase` would miss.
+fn start_at_zero() {
+    let zero = |name: &'static str, labels: &[(&'static str, &'static str)]| {
+        metrics::counter!(name, labels).increment(0);
+    };
+    for name in RARE_EVENTS {
+        zero(name, &[]);
+    }
+    for code in [Code::Unavailable, Code::Overloaded, Code::Interrupted] {
+        zero("roost_errors_total", &[("code", code.as_str())]);
+    }
+    for why in ["crashed", "hung", "unsaved"] {
+        zero("roost_guests_lost_total", &[("why", why)]);
+    }
+    for outcome in ["busy", "unreachable", "unknown"] {
+        let labels = [("operation", "put"), ("class", "lease"), ("outcome", outcome)];
+        zero("roost_bucket_calls_total", &labels);
+    }
+    metrics::gauge!("roost_orphans_waiting").set(0);
 }
 
 /// Brings the process's own use up to date, its guests apart, under Prometheus's usual names.

@@ -23,6 +23,7 @@ use crate::api::Api;
 use crate::args::{Args, Secrets};
 use crate::front::Front;
 use crate::ingress::Ingress;
+use crate::logbook::Logbook;
 use crate::stall::{BEAT, Stalls};
 use crate::{api, listener, meters};
 
@@ -97,6 +98,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         env: env.clone(),
         domain: args.domain,
         stalls: Stalls::new(env.now()),
+        logbook: Logbook::new(env.clone()),
         api: api::router(api.clone()),
         ingress: OnceLock::new(),
     });
@@ -123,12 +125,12 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     // obey the second would lose the memory of every machine that had not yet been saved.
     tracing::info!("handing over every machine");
     api.leave();
-    node.shut_down().await;
+    let outcome = node.shut_down().await;
     env.sleep(FAREWELL).await;
     stop.cancel();
     serving.await?;
     tracing::info!("stopped");
-    Ok(())
+    Ok(outcome?)
 }
 
 async fn assemble(args: &Args, env: &Env, network: Arc<Wire>) -> anyhow::Result<Parts> {

@@ -10,6 +10,7 @@ mod profile;
 mod row;
 mod runtime;
 mod settings;
+mod trace;
 
 pub use env::{Elapsed, Env, Instant, Runtime, Safeguard, Task};
 pub use error::{Code, Error, Result};
@@ -20,6 +21,7 @@ pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};
 pub use row::{MachineRow, Row, Value};
 pub use runtime::{SystemRuntime, TokioTimeRuntime};
 pub use settings::Settings;
+pub use trace::TraceId;
 
 /// The size of a page of memory or disk, and so of a chunk.
 pub const PAGE_BYTES: usize = 4096;

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use roost_model::Instant;
 
 /// Allows something at a steady rate, and in bursts.
-pub(crate) struct Allowance {
+pub struct Allowance {
     cost: Duration,
     burst: u32,
     /// When what has been allowed so far will have been paid for.
@@ -14,10 +14,12 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
+    /// `per_s` each second, and up to `burst` at once.
     pub fn new(per_s: u32, burst: u32) -> Self {
         Self { cost: Duration::from_secs(1) / per_s, burst, paid_until: Mutex::default() }
     }
 
+    /// Whether one more is allowed `now`. If so, it is counted.
     pub fn spend(&self, now: Instant) -> bool {
         let mut paid_until = self.paid_until.lock();
         let after = (*paid_until).max(now) + self.cost;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_model::codec::Format;
-use roost_model::{CallError, Code, Epoch, Instant, Name, RunId, Service};
+use roost_model::{CallError, Code, Epoch, Instant, Name, RunId, Service, TraceId};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{Order, Report};
@@ -32,6 +32,15 @@ pub(crate) enum Call {
     Ping,
 }
 
+impl Call {
+    fn machine(&self) -> Option<&Name> {
+        match self {
+            Self::Order { name, .. } | Self::Status { name } => Some(name),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Report(Box<Report>),
@@ -44,6 +53,8 @@ pub(crate) enum Answer {
 
 #[derive(Serialize, Deserialize)]
 struct Request {
+    /// The client's request that this is done for, if any.
+    trace: Option<TraceId>,
     pass_on_to: Option<SocketAddr>,
     call: Call,
 }
@@ -64,11 +75,28 @@ impl Format for Response {
 /// Answers a call from another host.
 pub(crate) async fn answer(run: &Arc<ThisRun>, request: &[u8], deadline: Instant) -> Bytes {
     let outcome = match Request::decode(request) {
-        Ok(Request { pass_on_to: Some(to), call }) => run.call(Route::to(to), call, deadline).await,
-        Ok(Request { pass_on_to: None, call }) => run.obey(call, deadline - WAY_BACK).await,
+        Ok(request @ Request { trace: Some(id), .. }) => {
+            let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
+            let outcome = id.follow(carry_out(run, request, deadline)).await;
+            let (machine, bounce) = (machine.as_ref().map(Name::as_str), outcome.as_ref().err());
+            tracing::debug!(request = %id, machine, relays, ?bounce, "answered another host");
+            outcome
+        }
+        Ok(request) => carry_out(run, request, deadline).await,
         Err(error) => Err(Bounce::Failed(Code::Unavailable.because(error))),
     };
     Response(outcome).encode().into()
+}
+
+async fn carry_out(
+    run: &Arc<ThisRun>,
+    Request { pass_on_to, call, .. }: Request,
+    deadline: Instant,
+) -> Result<Answer, Bounce> {
+    match pass_on_to {
+        Some(to) => run.call(Route::to(to), call, deadline).await,
+        None => run.obey(call, deadline - WAY_BACK).await,
+    }
 }
 
 impl ThisRun {
@@ -79,7 +107,8 @@ impl ThisRun {
         call: Call,
         deadline: Instant,
     ) -> Result<Answer, Bounce> {
-        let request = Request { pass_on_to: route.via.map(|_| route.owner), call }.encode().into();
+        let (trace, pass_on_to) = (TraceId::current(), route.via.map(|_| route.owner));
+        let request = Request { trace, pass_on_to, call }.encode().into();
         let to = route.via.unwrap_or(route.owner);
         match self.host.parts.network.call(to, Service::Node, request, deadline).await {
             Ok(response) => match Response::decode(&response) {

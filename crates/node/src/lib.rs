@@ -24,7 +24,9 @@ mod this_run;
 mod tokens;
 mod volumes;
 
+pub use allowance::Allowance;
 pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
+pub use chores::Unsaved;
 pub use machine::{Admission, Pass, Wake};
 pub use node::{Config, Node, Parts};
 pub use profiles::{Extras, Timeout};

@@ -116,7 +116,9 @@ impl Node {
             *self.current.write() = next.clone();
             // `shut_down` may have found the old run, and nobody would hand over for this one.
             if self.is_leaving.load(SeqCst) {
-                return chores::leave(&next).await;
+                // It has had no time to run a guest.
+                let _ = chores::leave(&next).await;
+                return;
             }
         }
     }
@@ -190,9 +192,9 @@ impl Node {
 
     /// Hands every machine over with its memory, saves those that nobody can take, and ends the
     /// lease. The host can still forward requests afterwards.
-    pub async fn shut_down(&self) {
+    pub async fn shut_down(&self) -> Result<(), chores::Unsaved> {
         self.is_leaving.store(true, SeqCst);
-        chores::leave(&self.this_run()).await;
+        chores::leave(&self.this_run()).await
     }
 }
 

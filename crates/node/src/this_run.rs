@@ -69,6 +69,7 @@ impl ThisRun {
     /// Tells the fleet how full this host is.
     pub fn advertise(&self) {
         let summary = self.machines.summary();
+        metrics::gauge!("roost_slots").set(if summary.draining { 0 } else { summary.slots });
         metrics::gauge!("roost_machines").set(summary.machines);
         metrics::gauge!("roost_machines_running").set(summary.running);
         self.gossip().set_summary(summary);

@@ -308,7 +308,9 @@ impl World {
         let Some(node) = host.node() else { return self.kill(host) };
         let env = host.env.clone();
         let leave = host.process.run(async move {
-            node.shut_down().await;
+            if let Err(error) = node.shut_down().await {
+                tracing::info!(%error, "a host leaves");
+            }
             env.sleep(FAREWELL).await;
         });
         let has_left = leave.await.is_some() && !host.process.is_dead();

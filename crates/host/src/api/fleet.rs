@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use roost_model::{Code, HostName};
-use roost_node::{HostInfo, HostStatus};
+use roost_node::{HostInfo, HostStatus, Node};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -132,5 +132,7 @@ pub async fn health(State(api): State<Arc<Api>>, _: Timely) -> Reply<&'static st
     responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
     crate::meters::read_process();
+    let is_ready = !api.is_leaving.load(Relaxed) && api.node.get().is_some_and(Node::is_ready);
+    metrics::gauge!("roost_ready").set(u8::from(is_ready));
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], api.metrics.render())
 }

@@ -10,7 +10,6 @@ use http_body::Frame;
 use roost_model::{Code, Name, Result};
 
 pub const TOKEN: HeaderName = HeaderName::from_static("roost-token");
-pub const REQUEST_ID: HeaderName = HeaderName::from_static("roost-request-id");
 pub const OWNER: HeaderName = HeaderName::from_static("roost-host");
 pub const EPOCH: HeaderName = HeaderName::from_static("roost-epoch");
 pub const WAKE: HeaderName = HeaderName::from_static("roost-wake");

@@ -20,15 +20,15 @@ use http::header::UPGRADE;
 use http::{HeaderMap, HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 use hyper::upgrade::OnUpgrade;
-use roost_model::{CallError, Code, Env, Instant, Name, Result};
+use roost_model::{CallError, Code, Env, Instant, Name, Result, TraceId};
 use roost_node::{Bounce, Errand, Node, PATIENCE, Route};
 use roost_wire::{Body, Parcel, Wire, boxed, whole};
 
 pub use self::headers::machine_addressed;
-use self::headers::{REQUEST_ID, SERVER_TIMING, TOKEN, WAKE};
+use self::headers::{SERVER_TIMING, TOKEN, WAKE};
 use self::holds::Holds;
 use self::release::Answer;
-use self::ticket::{RequestId, Ticket};
+use self::ticket::Ticket;
 use self::upload::Upload;
 use self::visit::{milliseconds, visit};
 use crate::access::Tokens;
@@ -59,35 +59,26 @@ impl Ingress {
     /// Answers a client's request for a `port` of `machine`, or for its default one.
     pub async fn enter(
         &self,
-        machine: Name,
+        id: TraceId,
+        machine: &Name,
         port: Option<u16>,
         request: Request<Incoming>,
         arrived: Instant,
     ) -> Response<Body> {
-        let id = RequestId(self.env.random());
-        let outcome = self.carry(id, &machine, port, request, arrived + PATIENCE).await;
-        let waited = self.env.now() - arrived;
-        let mut response = match outcome {
+        match self.carry(id, machine, port, request, arrived + PATIENCE).await {
             Ok(mut response) => {
-                let (status, wake) = (response.status(), response.headers().get(WAKE));
-                tracing::debug!(request = %id, %machine, %status, ?wake, ?waited, "answered");
-                self.waits.record(wake, waited);
+                let waited = self.env.now() - arrived;
+                self.waits.record(response.headers().get(WAKE), waited);
                 add_total(response.headers_mut(), waited);
                 response
             }
-            Err(error) => {
-                tracing::debug!(request = %id, %machine, %error, ?waited, "refused");
-                refusal(&error).map(whole)
-            }
-        };
-        let id = id.to_string().try_into().expect("hex digits are fit for a header");
-        response.headers_mut().insert(REQUEST_ID, id);
-        response
+            Err(error) => refusal(&error).map(whole),
+        }
     }
 
     async fn carry(
         &self,
-        id: RequestId,
+        id: TraceId,
         machine: &Name,
         port: Option<u16>,
         mut request: Request<Incoming>,
@@ -158,7 +149,10 @@ impl Ingress {
             let answer = visit(&self.env, &self.node, &ticket, &parcel, deadline).await?;
             Ok(answer.release(hold, upgrade))
         };
-        answer.await.unwrap_or_else(ticket::bounced)
+        answer.await.unwrap_or_else(|bounce| {
+            tracing::debug!(request = %ticket.id, machine = %ticket.machine, ?bounce, "bounced");
+            ticket::bounced(bounce)
+        })
     }
 }
 

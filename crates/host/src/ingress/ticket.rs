@@ -1,10 +1,8 @@
 //! What the host that a client reached tells a machine's owner, and how the owner says no.
 
-use std::fmt;
-
 use http::{HeaderMap, HeaderName, HeaderValue, Response};
-use roost_model::Name;
 use roost_model::codec::Format;
+use roost_model::{Name, TraceId};
 use roost_node::Bounce;
 use roost_wire::Body;
 use serde::{Deserialize, Serialize};
@@ -12,20 +10,10 @@ use serde::{Deserialize, Serialize};
 pub const TICKET: HeaderName = HeaderName::from_static("roost-ticket");
 const BOUNCE: HeaderName = HeaderName::from_static("roost-bounce");
 
-/// Follows a request across hosts, in their logs, and goes back to the client.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RequestId(pub u64);
-
-impl fmt::Display for RequestId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
-}
-
 /// What was settled about a request when it arrived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
-    pub id: RequestId,
+    pub id: TraceId,
     pub machine: Name,
     /// None is the machine's default port.
     pub port: Option<u16>,
@@ -91,7 +79,7 @@ mod tests {
             public_only: bool,
             junk in "(01)?[0-9a-g]{0,40}",
         ) {
-            let ticket = Ticket { id: RequestId(id), machine: "vole".parse().unwrap(), port, public_only };
+            let ticket = Ticket { id: TraceId(id), machine: "vole".parse().unwrap(), port, public_only };
             let mut headers = HeaderMap::new();
             ticket.put(&mut headers);
             prop_assert_eq!(Ticket::take(&mut headers), Some(ticket));

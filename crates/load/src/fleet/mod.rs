@@ -323,11 +323,24 @@ impl Fleet {
     }
 
     /// SIGTERM for all hosts at once, then for the bucket. Whatever outstays `patience` is killed.
-    pub async fn shut_down(self, patience: Duration) {
-        join_all((0..self.host_count()).map(|host| self.terminate(host, patience))).await;
+    ///
+    /// It fails unless every host that was running has saved its machines and left in good order.
+    pub async fn shut_down(self, patience: Duration) -> anyhow::Result<()> {
+        let stop = async |host| {
+            let how = match self.terminate(host, patience).await {
+                Some(status) if status.success() => return None,
+                Some(status) => format!("ended badly ({status})"),
+                None => format!("had to be killed after {patience:?}"),
+            };
+            Some(format!("{} {how}; its log is {}", self.name(host), self.log_path(host).display()))
+        };
+        let running = (0..self.host_count()).filter(|&host| self.pid(host).is_some());
+        let failures: Vec<_> = join_all(running.map(stop)).await.into_iter().flatten().collect();
         if self.bucket.is_some() {
             self.terminate(Member::Bucket, patience).await;
         }
+        anyhow::ensure!(failures.is_empty(), failures.join("\n"));
+        Ok(())
     }
 
     fn with<T>(&self, member: Member, act: impl FnOnce(&mut Slot) -> T) -> T {

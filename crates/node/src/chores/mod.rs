@@ -10,6 +10,7 @@ mod shares;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use moves::Unsaved;
 pub(crate) use moves::leave;
 use roost_gossip::Status;
 use roost_model::Instant;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use roost_fence::record::Record;
 use roost_gossip::{Member, Status};
 use roost_model::{Instant, Name, RunId};
@@ -50,8 +51,21 @@ pub async fn drain_or_balance(run: Arc<ThisRun>) {
     }
 }
 
+/// Why a host has left with guests whose state may not be in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsaved {
+    /// So many were still awake when time ran out.
+    #[error("the unsaved state of {0} machine(s) is lost: the bucket did not take it in time")]
+    OutOfTime(usize),
+    /// Its guests were killed before it had finished.
+    #[error("this host's lease was revoked as it left; its guests' unsaved state is lost")]
+    Revoked,
+}
+
 /// Hands everything over that can be, saves the rest, and ends the lease.
-pub async fn leave(run: &Arc<ThisRun>) {
+pub async fn leave(run: &Arc<ThisRun>) -> Result<(), Unsaved> {
+    let awake = || run.machines.owned().iter().filter(|(_, _, is_awake)| *is_awake).count();
+    let had_guests = awake() > 0;
     run.machines.set_draining(true);
     run.advertise();
     let hand_over = async {
@@ -77,13 +91,17 @@ pub async fn leave(run: &Arc<ThisRun>) {
             run.env.sleep(LAST_WORD / 10).await;
         }
     };
-    if run.env.timeout(SAVE_FOR, save).await.is_err() {
-        tracing::error!("leaving with machines unsaved: the bucket cannot be reached");
-    }
+    let _ = run.env.timeout(SAVE_FOR, save).await;
+    let outcome = match awake() {
+        0 if had_guests && run.lease.over().now_or_never().is_some() => Err(Unsaved::Revoked),
+        0 => Ok(()),
+        machines => Err(Unsaved::OutOfTime(machines)),
+    };
     if run.env.timeout(RESIGN_FOR, run.lease.resign()).await.is_ok() {
         run.gossip().announce_ended(run.id());
         run.host.parts.env.sleep(LAST_WORD).await;
     }
+    outcome
 }
 
 /// One pass over this host's machines, the sleeping ones first.

@@ -76,18 +76,20 @@ fn wards(run: &Arc<ThisRun>) -> Vec<Row> {
     }
     let mut rows: Vec<_> = dead.iter().flat_map(|&author| gossip.rows_by(author)).collect();
     rows.retain(|row| gossip.is_first(row.name().as_str()));
-    let mut strangers = Vec::new();
+    let (mut strangers, mut homeless) = (Vec::new(), 0_u32);
     for row in gossip.rows_by(run.id()) {
         match row.machine().map(|machine| machine.owner) {
             Some(Some(owner)) if owner == run.id() => {}
             _ if run.is_orphan(&row) => {
                 let has_taker = run.takers(row.name()).next().is_some();
+                homeless += u32::from(!has_taker);
                 rows.extend(has_taker.then_some(row));
             }
             Some(Some(owner)) if gossip.member(owner).is_none() => strangers.push(owner),
             _ => {}
         }
     }
+    metrics::gauge!("roost_orphans_waiting").set(homeless);
     // An owner's lease may have been removed so long ago that gossip has forgotten it. One at a
     // time: after a whole fleet's restart, every host has rows of every dead run.
     if let Some(chosen) = (run.env.random() as usize).checked_rem(strangers.len()) {

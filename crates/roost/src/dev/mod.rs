@@ -70,7 +70,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     drop(notice);
     say("Putting the machines to sleep. Ctrl-C again stops at once, and loses unsaved memory.");
     tokio::select! {
-        () = fleet.shut_down(STOP_PATIENCE) => outcome,
+        stopped = fleet.shut_down(STOP_PATIENCE) => {
+            outcome.and(stopped.context("some machines may have lost unsaved state"))
+        }
         () = stop.interrupt() => bail!("stopped before every machine was asleep"),
     }
 }

@@ -147,3 +147,21 @@ async fn it_carries_on_without_a_host_and_leaves_nothing_behind_when_killed() {
         .await;
     assert!(fails(&mut roost(scratch, "ls")).await.contains("no fleet found"));
 }
+
+#[tokio::test]
+async fn it_fails_if_a_host_does_not_get_to_save_its_machines() {
+    let (scratch, (_claim, port)) = (TempDir::new().unwrap(), claim_ports());
+    let mut dev = Dev::start(dev(scratch.path(), "fleet", port).stderr(Stdio::piped())).await;
+    let line = dev.welcome.iter().find(|line| line.contains("host-1")).unwrap();
+    let frozen = line.rsplit(' ').next().unwrap().parse().unwrap();
+    let pid = dev.process.id().unwrap();
+    processes::freeze(frozen).await;
+    processes::signal(pid, Signal::INT);
+    until("only it and the bucket are left", async || processes::children(pid).len() == 2).await;
+    processes::signal(frozen, Signal::KILL);
+
+    dev.read_until("Putting the machines to sleep").await;
+    let output = timeout(PATIENCE, dev.process.wait_with_output()).await.unwrap().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("host-1 ended badly"));
+}

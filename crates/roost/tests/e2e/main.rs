@@ -28,3 +28,4 @@ mod slow_bucket;
 mod streams;
 mod tokens;
 mod volumes;
+mod watching;
