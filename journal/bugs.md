@@ -13,3 +13,5 @@ Each with how it was found, and the test that now holds it.
 - **A move undid a suspend.** A machine with no idle timeout is woken again on its new host. The old host asked for that in a second call, going by what it had seen when the drain began. Found by `roost trial`, seed 1511811170. The release now says whether the guest was running, and the new host wakes it before it reads any other order. `slow_bucket::a_move_does_not_undo_a_suspend_that_overlaps_it`.
 - **A request without a token got 503 instead of 401** from a host that was not ready, even for a machine that it knew to be private. Found by `roost trial`, seed 1305527030. The replica now answers whenever it has the name or has caught up. `addresses::a_host_without_a_lease_still_refuses_a_stranger_with_401`.
 - **One create could be carried out twice, around a delete.** When a host's answer was lost the call went to the next host too. The client got 201 and deleted the machine, and the first host, still in time, created it again. Found by reading the fix for the stuck create. A birth now names its call, and no host creates on the grave of its own call. Only the last grave is looked at, so a further life of the name within the same 9 s would hide it. `slow_bucket::a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine`.
+- **`/v1/hosts` did not count a machine that the same host had just created,** because the counts came from summaries that travel slowly. They now come from the replica. `api::a_hosts_count_of_machines_shows_a_create_and_a_delete_at_once`.
+- **Two found by reading, never reproduced, and without tests.** A wake that raced with the loss of a volume's writer could boot within the same epoch; it now goes back first. A conditional delete of an orphan could leave a full host over its slots; it now needs a slot.

@@ -217,6 +217,11 @@ impl Gossip {
         (machines, format!("{sum:016x}"))
     }
 
+    /// How many of the machines in view name `owner` as theirs.
+    pub fn owned_by(&self, owner: RunId) -> usize {
+        self.0.read().replica.owned_by(owner)
+    }
+
     /// Sizes and counts.
     pub fn stats(&self) -> Stats {
         self.0.read().stats()

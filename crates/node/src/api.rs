@@ -354,9 +354,9 @@ impl ThisRun {
         {
             summary.draining = draining;
         }
+        // The replica is ahead of the summaries, and has the effects of this host's own calls.
+        summary.machines = self.gossip().owned_by(member.run.id) as u32;
         if self.gossip().has_ended(member.run.id) {
-            summary.machines =
-                self.gossip().rows_by(member.run.id).iter().filter_map(Row::machine).count() as u32;
             summary.running = 0;
         }
         let status = match member.status {

@@ -185,6 +185,6 @@ impl Errand for Courier<'_> {
     }
 
     fn needs_slot(&self) -> bool {
-        self.order.needs_slot()
+        self.order.needs_slot(self.if_epoch)
     }
 }

@@ -66,6 +66,7 @@ pub struct Replica {
     unconfirmed: VecDeque<(Instant, LogName, Position)>,
     machines: usize,
     machines_sum: u64,
+    owned: BTreeMap<RunId, usize>,
 }
 
 impl Replica {
@@ -139,6 +140,10 @@ impl Replica {
     /// How many machines are in view, and a sum over them.
     pub fn machines(&self) -> (usize, u64) {
         (self.machines, self.machines_sum)
+    }
+
+    pub fn owned_by(&self, owner: RunId) -> usize {
+        self.owned.get(&owner).copied().unwrap_or(0)
     }
 
     /// How many rows the table holds, how many of those are Gone, and how many only this host sees.
@@ -260,17 +265,24 @@ impl Replica {
         self.changing(key, |replica| replica.unlink(key));
     }
 
-    /// Every change to what is seen of a key goes through here, which keeps the sum right.
+    /// Every change to what is seen of a key goes through here, which keeps the sums right.
     fn changing(&mut self, key: &LogName, change: impl FnOnce(&mut Self)) {
-        let fingerprint = |replica: &Self| replica.get(key).as_ref().and_then(hash::machine);
-        if let Some(before) = fingerprint(self) {
-            self.machines -= 1;
-            self.machines_sum ^= before;
-        }
+        self.count(key, -1);
         change(self);
-        if let Some(after) = fingerprint(self) {
-            self.machines += 1;
-            self.machines_sum ^= after;
+        self.count(key, 1);
+    }
+
+    /// Adds the machine at `key` to the sums, or takes it out of them.
+    fn count(&mut self, key: &LogName, by: isize) {
+        let Some(row) = self.get(key) else { return };
+        let Some(fingerprint) = hash::machine(&row) else { return };
+        self.machines = self.machines.wrapping_add_signed(by);
+        self.machines_sum ^= fingerprint;
+        if let Some(owner) = row.machine().and_then(|machine| machine.owner) {
+            match self.owned_by(owner).wrapping_add_signed(by) {
+                0 => self.owned.remove(&owner),
+                owned => self.owned.insert(owner, owned),
+            };
         }
     }
 

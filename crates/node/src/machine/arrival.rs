@@ -110,7 +110,7 @@ impl Desk {
                 wake_in = self.invite(from, *even_if_awake, terms.deadline).await?;
                 true
             }
-            Mail::Order { order, .. } => order.needs_slot(),
+            Mail::Order { order, terms, .. } => order.needs_slot(terms.if_epoch),
             Mail::Request { .. } => true,
         };
         for _ in 0..CLAIM_ATTEMPTS {

@@ -76,9 +76,10 @@ impl Order {
         !matches!(self, Self::Delete | Self::Restore { .. } | Self::DropCheckpoint { .. })
     }
 
-    /// An orphan can be deleted even when the fleet is full.
-    pub fn needs_slot(&self) -> bool {
-        !matches!(self, Self::Delete)
+    /// An orphan can be deleted even when the fleet is full. But taking it raises its epoch, so a
+    /// conditional delete may be refused, and must not then leave a host over its slots.
+    pub fn needs_slot(&self, if_epoch: Option<roost_model::Epoch>) -> bool {
+        !matches!(self, Self::Delete) || if_epoch.is_some()
     }
 }
 

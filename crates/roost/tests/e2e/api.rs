@@ -228,3 +228,18 @@ async fn health_and_metrics_need_no_token() {
         assert!(metrics.sum(name, "").is_some(), "{name}");
     }
 }
+
+#[tokio::test]
+async fn a_hosts_count_of_machines_shows_a_create_and_a_delete_at_once() {
+    let lab = Lab::start(3).await;
+    let client = lab.client(0);
+    let counted = async || -> u64 {
+        client.hosts().await.unwrap().hosts.iter().map(|host| host.machines).sum()
+    };
+    for made in 1..=12 {
+        client.create(&sleepless(&format!("vole-{made}"))).await.unwrap();
+        assert_eq!(counted().await, made);
+    }
+    client.delete("vole-1").await.unwrap();
+    assert_eq!(counted().await, 11);
+}

@@ -148,6 +148,10 @@ impl<'a> Owner<'a> {
     }
 
     pub async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
+        // Writes that the last guest made may be lost with it, and that must not be within an epoch.
+        if self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed()) {
+            Box::pin(self.go_back(None)).await.map_err(|_| Bounce::Moved(None))?;
+        }
         let resume = match &self.guest {
             Guest::Running { door, .. } => return Ok(door.clone()),
             Guest::Gone(resume) => resume.clone(),
@@ -227,7 +231,7 @@ impl<'a> Owner<'a> {
 
     /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
     pub async fn claim_volume(&mut self, class: Class) -> Result<(), Bounce> {
-        let is_held = self.spaces.volume.as_ref().is_some_and(|volume| !volume.has_failed());
+        let is_held = self.spaces.volume.is_some();
         if let Some(volume) = self.settings.volume.as_ref().filter(|_| !is_held) {
             let record = self.record();
             let birth = machine_of(&record).birth;
@@ -355,7 +359,7 @@ impl<'a> Owner<'a> {
         self.scribe.clear_trouble();
         let record = self.record();
         let saved = &machine_of(&record).saved;
-        let volume = self.spaces.volume.take();
+        let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
         self.spaces = Spaces { volume, ..Spaces::open(&self.desk.run, &self.settings, saved) };
         self.guest = Guest::Gone(saved.resume.clone());
         self.tenure = tenure(self.desk, &record);
