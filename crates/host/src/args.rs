@@ -27,6 +27,12 @@ pub struct Args {
     /// Where to serve the API and every machine's address
     #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) listen: SocketAddr,
+    /// Serve HTTPS, and only that, with this PEM chain for *.<domain>; it is read again every 2 s
+    #[arg(long, env = "ROOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    pub(crate) tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert
+    #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    pub(crate) tls_key: Option<PathBuf>,
     /// Where to listen for other hosts, on TCP and UDP
     #[arg(long, env = "ROOST_PEER_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) peer_listen: SocketAddr,

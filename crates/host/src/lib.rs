@@ -3,7 +3,7 @@
 //! | module | does |
 //! | --- | --- |
 //! | `process` | starts everything in order, and stops it in order |
-//! | `listener`, `front` | take clients' connections, and sort their requests |
+//! | `listener`, `tls`, `front` | take clients' connections, and sort their requests |
 //! | `ingress` | carries requests to guests, and their answers back |
 //! | `api` | everything else that a client can ask, in Roost's API or in E2B's |
 
@@ -19,6 +19,7 @@ mod meters;
 mod process;
 mod refusal;
 mod stall;
+mod tls;
 
 pub use args::Args;
 pub use process::run;

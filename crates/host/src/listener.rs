@@ -11,6 +11,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -19,6 +20,7 @@ use crate::linger::Lingering;
 
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+const HANDSHAKE: Duration = Duration::from_secs(10);
 /// How long a new connection may take over the head of its first request.
 const FIRST_REQUEST: Duration = Duration::from_secs(10);
 /// A connection that begins no request in one such period is closed, once its answers have ended.
@@ -30,6 +32,7 @@ const FINISHING: Duration = Duration::from_secs(10);
 /// Serves clients until `stop`, and then until their requests are answered.
 pub async fn serve(
     listener: TcpListener,
+    tls: Option<TlsAcceptor>,
     front: Arc<Front>,
     max_connections: usize,
     stop: CancellationToken,
@@ -43,8 +46,20 @@ pub async fn serve(
             metrics::counter!("roost_connections_refused_total").increment(1);
             continue;
         }
-        let stream = Lingering::new(stream);
-        connections.spawn(converse(stream, http.clone(), front.clone(), stop.child_token()));
+        let (stream, http) = (Lingering::new(stream), http.clone());
+        let (front, stop) = (front.clone(), stop.child_token());
+        match &tls {
+            None => connections.spawn(converse(stream, http, front, stop)),
+            Some(tls) => {
+                let handshake = tokio::time::timeout(HANDSHAKE, tls.accept(stream));
+                connections.spawn(async move {
+                    match stop.run_until_cancelled(handshake).await {
+                        Some(Ok(Ok(stream))) => converse(stream, http, front, stop).await,
+                        _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
+                    }
+                })
+            }
+        };
     }
     drop(listener);
     connections.close();

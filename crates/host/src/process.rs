@@ -85,6 +85,8 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     let max_connections = MAX_CLIENT_CONNECTIONS.min(raise_descriptor_limit() / 2) as usize;
     let metrics = meters::install()?;
     let env = Env::new(SystemRuntime::current().with_aside(aside));
+    let files = args.tls_cert.clone().zip(args.tls_key.clone());
+    let tls = files.map(|(chain, key)| crate::tls::acceptor(&env, chain, key)).transpose()?;
     let clients = roost_wire::socket::listen(args.listen)
         .with_context(|| format!("cannot listen on {} (--listen)", args.listen))?;
     let port = PeerPort::bind(env.clone(), &secrets.keys, args.peer_listen, args.peer_advertise)
@@ -104,7 +106,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     });
     let stop = CancellationToken::new();
     let serving =
-        tokio::spawn(listener::serve(clients, front.clone(), max_connections, stop.clone()));
+        tokio::spawn(listener::serve(clients, tls, front.clone(), max_connections, stop.clone()));
     env.spawn(keep_pulse(front.clone()));
 
     let starts_at_once = (2 * cores()).min(MAX_STARTS_AT_ONCE);

@@ -6,6 +6,7 @@
 mod answer;
 mod api;
 mod request;
+mod tls;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
@@ -27,6 +29,7 @@ pub use api::{
     Token,
 };
 pub use request::Request;
+pub use tls::Tls;
 
 /// Roost answers within 10 s; the rest is room for a busy machine.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -68,6 +71,7 @@ pub type Observer = Arc<dyn Fn(Attempt<'_>) + Send + Sync>;
 #[derive(Clone)]
 pub struct Client {
     addr: SocketAddr,
+    tls: Option<Arc<Tls>>,
     token: Option<Arc<str>>,
     domain: Arc<str>,
     timeout: Duration,
@@ -81,12 +85,23 @@ impl Client {
         let (idle, observer) = (Arc::default(), None);
         Self {
             addr,
+            tls: None,
             token: None,
             domain: "localhost".into(),
             timeout: DEFAULT_TIMEOUT,
             observer,
             idle,
         }
+    }
+
+    /// Speaks HTTPS, on connections of its own.
+    pub fn with_tls(&self, tls: Tls) -> Self {
+        Self { tls: Some(tls.into()), idle: Arc::default(), ..self.clone() }
+    }
+
+    /// How it speaks HTTPS, if it does.
+    pub fn tls(&self) -> Option<&Tls> {
+        self.tls.as_deref()
     }
 
     /// Presents this token: as a bearer to the API, and in `Roost-Token` to machines.
@@ -187,11 +202,22 @@ impl Client {
         let unsent = |error: &dyn std::error::Error| Failure::NeverSent(describe(error));
         let stream = TcpStream::connect(self.addr).await.map_err(|error| unsent(&error))?;
         stream.set_nodelay(true).map_err(|error| unsent(&error))?;
-        let (connection, driver) =
-            http1::handshake(TokioIo::new(stream)).await.map_err(|error| unsent(&error))?;
-        tokio::spawn(driver);
-        Ok((connection, false))
+        let connection = match &self.tls {
+            None => speak_http(stream).await,
+            Some(tls) => {
+                speak_http(Box::pin(tls.connect(stream)).await.map_err(|e| unsent(&e))?).await
+            }
+        };
+        Ok((connection.map_err(|error| unsent(&error))?, false))
     }
+}
+
+async fn speak_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> hyper::Result<Connection> {
+    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(driver);
+    Ok(connection)
 }
 
 /// hyper keeps the telling part of an error in its source.

@@ -271,6 +271,12 @@ impl Fleet {
         self.with(member.into(), |slot| slot.spec.args = args);
     }
 
+    /// Replaces the extra environment that a member has when it next starts.
+    pub fn set_env(&self, member: impl Into<Member>, env: &[(&str, &str)]) {
+        let env = env.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        self.with(member.into(), |slot| slot.spec.env = env);
+    }
+
     /// Starts a member without waiting for it to be healthy, killing it first if it runs.
     pub fn spawn(&self, member: impl Into<Member>) -> Result<(), FleetError> {
         let member = member.into();

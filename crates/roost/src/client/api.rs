@@ -2,11 +2,12 @@
 
 use std::cell::Cell;
 use std::net::ToSocketAddrs;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use http::{Method, StatusCode, Uri};
-use roost_load::client::{Answer, Client, Failure, Request};
+use roost_load::client::{Answer, Client, Failure, Request, Tls};
 use serde_json::{Value, json};
 
 use crate::dev::Notice;
@@ -26,7 +27,7 @@ pub struct Api {
 
 impl Api {
     /// The fleet at `urls` or, with none, that of a running `roost dev`.
-    pub fn find(urls: &[String], retry_s: u32) -> anyhow::Result<Self> {
+    pub fn find(urls: &[String], ca_cert: Option<&Path>, retry_s: u32) -> anyhow::Result<Self> {
         let mut token = std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty());
         let mut urls: Vec<String> = urls.iter().filter(|url| !url.is_empty()).cloned().collect();
         if urls.is_empty() {
@@ -39,9 +40,9 @@ impl Api {
         };
         let mut hosts = Vec::new();
         for url in &urls {
-            let addresses = resolve(url).with_context(|| format!("cannot use the URL {url}"))?;
-            let client = |address| Client::new(address).with_token(&token);
-            hosts.extend(addresses.map(|address| client(address).with_timeout(CALL_TIMEOUT)));
+            let found =
+                resolve(url, ca_cert).with_context(|| format!("cannot use the URL {url}"))?;
+            hosts.extend(found.map(|host| host.with_token(&token).with_timeout(CALL_TIMEOUT)));
         }
         Ok(Self {
             hosts,
@@ -52,9 +53,9 @@ impl Api {
     }
 
     /// The host that last answered, and the token, for requests that stream.
-    pub fn entrance(&self) -> anyhow::Result<(std::net::SocketAddr, &str)> {
+    pub fn entrance(&self) -> anyhow::Result<(&Client, &str)> {
         let host = self.hosts.get(self.current.get()).context("the URL has no address")?;
-        Ok((host.addr(), &self.token))
+        Ok((host, &self.token))
     }
 
     /// How long to keep trying.
@@ -170,10 +171,16 @@ fn dev_token(urls: &[String]) -> anyhow::Result<Option<String>> {
     Ok(Notice::running()?.into_iter().find(serves_all).map(|dev| dev.token))
 }
 
-fn resolve(url: &str) -> anyhow::Result<impl Iterator<Item = std::net::SocketAddr>> {
+/// A client for each address that `url` stands for.
+fn resolve(url: &str, ca_cert: Option<&Path>) -> anyhow::Result<impl Iterator<Item = Client>> {
     let uri: Uri = url.parse()?;
-    ensure!(matches!(uri.scheme_str(), None | Some("http")), "it must start with http://");
     ensure!(matches!(uri.path(), "" | "/"), "it must have no path");
-    let host = uri.host().ok_or_else(|| anyhow!("it has no host"))?;
-    Ok((host.trim_matches(['[', ']']), uri.port_u16().unwrap_or(80)).to_socket_addrs()?)
+    let host = uri.host().ok_or_else(|| anyhow!("it has no host"))?.trim_matches(['[', ']']);
+    let (tls, port) = match uri.scheme_str() {
+        None | Some("http") => (None, 80),
+        Some("https") => (Some(Tls::new(host, ca_cert)?), 443),
+        Some(_) => bail!("it must start with http:// or https://"),
+    };
+    let clients = (host, uri.port_u16().unwrap_or(port)).to_socket_addrs()?.map(Client::new);
+    Ok(clients.map(move |client| tls.clone().map_or(client.clone(), |tls| client.with_tls(tls))))
 }

@@ -28,6 +28,9 @@ struct Flags {
     /// The token comes from ROOST_TOKEN
     #[arg(long, env = "ROOST_URL", global = true, value_delimiter = ',')]
     url: Vec<String>,
+    /// For an https:// URL, trust the authorities in this PEM file and not the system's
+    #[arg(long, env = "ROOST_CA_CERT", global = true, value_name = "FILE")]
+    ca_cert: Option<std::path::PathBuf>,
     /// Print JSON, not text
     #[arg(long, env = "ROOST_JSON", global = true, value_parser = yes_or_no())]
     json: bool,
@@ -151,7 +154,7 @@ impl FromArgMatches for Call {
 pub fn run(Call { flags, command }: Call) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let api = Api::find(&flags.url, flags.retry_s)?;
+        let api = Api::find(&flags.url, flags.ca_cert.as_deref(), flags.retry_s)?;
         dispatch(&api, Output { json: flags.json }, command).await
     })
 }

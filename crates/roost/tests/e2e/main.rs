@@ -21,6 +21,7 @@ mod forks;
 mod front_door;
 mod fsck;
 mod guests;
+mod https;
 mod moves;
 mod rescue;
 mod sleep;

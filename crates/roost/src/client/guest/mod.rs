@@ -14,12 +14,14 @@ use http::{Method, Request, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
+use hyper_rustls::{FixedServerNameResolver, HttpsConnector};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use roost_agent::protocol::{
     BASE64, Code, Envelopes, Fault, MAX_MESSAGE_BYTES, STREAM_TYPE, envelope, parse,
 };
+use roost_load::client::Tls;
 use roost_model::{Name, Settings};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -39,15 +41,26 @@ struct Agent<'a> {
     api: &'a Api,
     machine: Name,
     user: Option<String>,
-    http: Client<HttpConnector, Body>,
+    plain: Client<HttpConnector, Body>,
+}
+
+fn connector() -> HttpConnector {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.enforce_http(false);
+    connector
+}
+
+fn secure(tls: &Tls) -> Client<HttpsConnector<HttpConnector>, Body> {
+    let name = std::sync::Arc::new(FixedServerNameResolver::new(tls.name.clone()));
+    let connector = HttpsConnector::new(connector(), tls.config.clone(), true, name);
+    Client::builder(TokioExecutor::new()).build(connector)
 }
 
 impl<'a> Agent<'a> {
     async fn find(api: &'a Api, machine: Name, user: Option<String>) -> anyhow::Result<Self> {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let http = Client::builder(TokioExecutor::new()).build(connector);
-        let agent = Self { api, machine, user, http };
+        let plain = Client::builder(TokioExecutor::new()).build(connector());
+        let agent = Self { api, machine, user, plain };
         let is_probe = agent.status().await?["image"] == Settings::PROBE_IMAGE;
         ensure!(!is_probe, "{} is a probe, which has no commands or files", agent.machine);
         Ok(agent)
@@ -68,10 +81,11 @@ impl<'a> Agent<'a> {
     ) -> anyhow::Result<Response<Incoming>> {
         let started = Instant::now();
         loop {
-            let (host, token) = self.api.entrance()?;
+            let (entrance, token) = self.api.entrance()?;
+            let (host, scheme) = (entrance.addr(), entrance.tls().map_or("http", |_| "https"));
             let mut request = Request::builder()
                 .method(&method)
-                .uri(format!("http://{host}{path}"))
+                .uri(format!("{scheme}://{host}{path}"))
                 .header("e2b-sandbox-id", self.machine.as_str())
                 .header("x-access-token", token)
                 .header(CONTENT_TYPE, content_type);
@@ -80,7 +94,12 @@ impl<'a> Agent<'a> {
                 request = request.header(AUTHORIZATION, format!("Basic {login}"));
             }
             let may_retry = started.elapsed() < self.api.patience();
-            match self.http.request(request.body(body()?)?).await {
+            let request = request.body(body()?)?;
+            let sent = match entrance.tls() {
+                None => self.plain.request(request),
+                Some(tls) => secure(tls).request(request),
+            };
+            match sent.await {
                 Ok(answer) if answer.status().is_success() => return Ok(answer),
                 Ok(answer) if may_retry && had_no_effect(&answer) => {}
                 Ok(answer) => return Err(self.complaint(answer).await?),
