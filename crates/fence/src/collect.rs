@@ -119,7 +119,7 @@ impl Fence {
             let name = &marker.log.name;
             let mut pinned = Vec::new();
             for share in &grave.shares {
-                if self.is_pinned(name, share.id).await? {
+                if self.is_pinned(&marker.log, share.id).await? {
                     pinned.push(share);
                 }
             }
@@ -130,7 +130,7 @@ impl Fence {
                 && !pinned.iter().any(|share| share.inherits)
             {
                 self.unpin(origin, name, birth).await?;
-                let log = LogName::machine(&origin.parent);
+                let log = origin.parent.clone();
                 cleared.parent = Some(Marker { log, position: origin.parent_birth });
             }
             cleared.done = pinned.is_empty();

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use roost_model::{LogName, Name, Position};
+use roost_model::{Kind, LogName, Name, Position};
 use roost_store::{Class, Condition};
 
 use crate::index::Marker;
@@ -26,8 +26,11 @@ pub fn share_of(snapshot: &Snapshot, birth: Birth, log: &LogName, id: Position) 
     Share { id, open: true, packs, inherits: !inherited.is_empty() }
 }
 
-fn pins_prefix(parent: &Name, share: Position) -> String {
-    format!("forks/{parent}/{share}/")
+fn pins_prefix(LogName { kind, name }: &LogName, share: Position) -> String {
+    match kind {
+        Kind::Machine => format!("forks/{name}/{share}/"),
+        _ => format!("forks/{}.{name}/{share}/", kind.as_str()),
+    }
 }
 
 /// The key of the pin that `child` holds on its `origin`.
@@ -53,7 +56,10 @@ impl Fence {
         class: Class,
     ) -> Result<bool, FenceError> {
         self.bucket.put(&pin_key(origin, child, birth), Vec::new(), Condition::None, class).await?;
-        let parent = self.log(LogName::machine(&origin.parent)).tail(class).await?;
+        if origin.parent.kind == Kind::Image {
+            return self.image_lives(&origin.parent, origin.parent_birth, class).await;
+        }
+        let parent = self.log(origin.parent.clone()).tail(class).await?;
         let shares = parent.as_ref().and_then(|tail| tail.record.machine()).map(|m| &m.shares);
         Ok(shares.into_iter().flatten().any(|share| share.id == origin.share && share.open))
     }
@@ -71,7 +77,7 @@ impl Fence {
     /// Whether a share of `parent` has any pin at all. This changes nothing.
     pub async fn has_pins(
         &self,
-        parent: &Name,
+        parent: &LogName,
         share: Position,
         class: Class,
     ) -> Result<bool, FenceError> {
@@ -82,7 +88,7 @@ impl Fence {
     ///
     /// Removes the pins of forks that lost their position. One that was born removes its own, and
     /// one still pending is left for the reader of the index to forestall.
-    pub async fn is_pinned(&self, parent: &Name, share: Position) -> Result<bool, FenceError> {
+    pub async fn is_pinned(&self, parent: &LogName, share: Position) -> Result<bool, FenceError> {
         let class = Class::Background;
         loop {
             let page = self.bucket.list(&pins_prefix(parent, share), None, class).await?;

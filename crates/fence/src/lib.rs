@@ -13,6 +13,7 @@
 pub mod collect;
 mod entry;
 pub mod fork;
+mod image;
 pub mod index;
 pub mod lease;
 pub mod log;

@@ -45,6 +45,8 @@ pub enum State {
     Volume(Box<Volume>),
     /// A machine token.
     Token(Box<Token>),
+    /// An image.
+    Image(Box<Image>),
 }
 
 /// Tells one life of a name from the others, and from rivals that tried for the same position.
@@ -157,8 +159,8 @@ pub struct Share {
 /// The share that a fork came from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// The parent's name.
-    pub parent: Name,
+    /// The parent: a machine or an image.
+    pub parent: LogName,
     /// Which life of that name.
     pub parent_birth: Position,
     /// The [`Share::id`].
@@ -180,6 +182,21 @@ pub struct Volume {
     pub data: Manifest,
     /// How many writes `data` includes. It never goes back, so it tells one state from all others.
     pub writes: u64,
+}
+
+/// What new machines start from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Image {
+    /// Which life of the name this is.
+    pub birth: Birth,
+    /// The size of the snapshot's memory.
+    pub memory_mib: u32,
+    /// The size of its root disk.
+    pub disk_mib: u32,
+    /// A machine that has booted.
+    pub snapshot: Snapshot,
+    /// Whether its builder has finished, after which it never changes.
+    pub is_ready: bool,
 }
 
 /// The machine that a volume is reserved for.
@@ -240,6 +257,14 @@ impl Record {
         }
     }
 
+    /// The image, if one lives here.
+    pub fn image(&self) -> Option<&Image> {
+        match &self.state {
+            State::Image(image) => Some(image),
+            _ => None,
+        }
+    }
+
     /// The birth of what lives here.
     pub fn birth(&self) -> Option<Birth> {
         match &self.state {
@@ -247,6 +272,7 @@ impl Record {
             State::Token(token) => Some(token.birth),
             State::Machine(machine) => Some(machine.birth),
             State::Volume(volume) => Some(volume.birth),
+            State::Image(image) => Some(image.birth),
         }
     }
 
@@ -256,6 +282,7 @@ impl Record {
             State::Grave(_) | State::Token(_) => false,
             State::Machine(machine) => machine.owner.is_some(),
             State::Volume(volume) => volume.holder.is_some(),
+            State::Image(image) => !image.is_ready,
         }
     }
 
@@ -268,6 +295,7 @@ impl Record {
                 .chain(machine.shares.iter().flat_map(|share| share.packs(log)))
                 .collect(),
             State::Volume(volume) => volume.data.packs().collect(),
+            State::Image(image) => image.snapshot.packs().collect(),
         }
     }
 
@@ -282,6 +310,7 @@ impl Record {
                 settings: machine.settings.clone(),
             }),
             State::Volume(volume) => Value::Volume { size_mib: volume.size_mib },
+            State::Image(_) => Value::Image,
         };
         Row { key: log.clone(), stamp: self.stamp, value }
     }

@@ -10,7 +10,7 @@ use roost_fence::collect::seals;
 use roost_fence::fork::pin_key;
 use roost_fence::index::Marker;
 use roost_fence::log::Tail;
-use roost_fence::record::{Record, State};
+use roost_fence::record::{Record, Snapshot, State};
 use roost_fence::{Fence, FenceError};
 use roost_model::{Env, Kind, LogName};
 use roost_store::{Bucket, Class, Part, StoreError};
@@ -183,7 +183,7 @@ impl Walker {
                 && let Some((_, _, grave)) = self.fence.find_grave(marker, tail).await?
             {
                 for share in &grave.shares {
-                    if self.fence.has_pins(&log.name, share.id, CLASS).await? {
+                    if self.fence.has_pins(log, share.id, CLASS).await? {
                         kept.extend(share.packs(log));
                     }
                 }
@@ -214,6 +214,10 @@ fn manifests(record: &Record) -> Vec<(String, &Manifest)> {
     match &record.state {
         State::Grave(_) | State::Token(_) => Vec::new(),
         State::Volume(volume) => vec![("data".into(), &volume.data)],
+        State::Image(image) => {
+            let Snapshot { memory, devices, disk, .. } = &image.snapshot;
+            vec![("memory".into(), memory), ("devices".into(), devices), ("disk".into(), disk)]
+        }
         State::Machine(machine) => {
             let checkpoints = machine.checkpoints.iter();
             let checkpoints =

@@ -44,6 +44,7 @@ fn settings(settings: &Settings) -> u64 {
 pub fn value(value: &Value) -> u64 {
     match value {
         Value::Gone => 0,
+        Value::Image => 1,
         Value::Volume { size_mib } => pair(0, (*size_mib).into()),
         Value::Token { expires_unix_ms } => pair(1, *expires_unix_ms),
         Value::Machine(machine) => fold_machine(0, machine),

@@ -30,7 +30,7 @@ pub struct Summary {
     /// Whether it is giving its machines away.
     pub draining: bool,
     /// Its guest drivers, one bit each.
-    pub drivers: u8,
+    pub drivers: roost_model::Drivers,
 }
 
 impl Summary {

@@ -104,6 +104,7 @@ impl Machine {
     /// CPU time of all that, in this process and the guest.
     async fn cycle(&mut self, requests: &[Vec<u8>]) -> Result<[Duration; 5]> {
         let launch = Launch {
+            outbound: None,
             name: self.name.clone(),
             settings: Settings::default(),
             memory: self.memory.clone(),

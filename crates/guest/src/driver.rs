@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use roost_chunks::{PageRun, Space};
-use roost_model::{Name, Settings};
+use roost_model::{Drivers, Name, Settings};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// A root disk or a volume, as a guest uses it.
@@ -35,6 +35,13 @@ pub trait Disk: Send + Sync + 'static {
 #[error("{0}")]
 pub struct DiskError(pub String);
 
+/// What a guest's own traffic to the outside must pass.
+#[async_trait]
+pub trait Gate: Send + Sync + 'static {
+    /// Waits until bytes that the guest has *already* produced may leave. False if they never may.
+    async fn cleared(&self) -> bool;
+}
+
 /// All that a guest is started from.
 pub struct Launch {
     /// The machine's name.
@@ -49,11 +56,18 @@ pub struct Launch {
     pub volume: Option<Arc<dyn Disk>>,
     /// The device state from [`Guest::capture`]. `None` boots, and `memory` is then all zeros.
     pub resume: Option<Bytes>,
+    /// The way out, if it may open connections of its own.
+    pub outbound: Option<Arc<dyn Gate>>,
 }
 
 /// Starts guests of one kind.
 #[async_trait]
 pub trait Driver: Send + Sync + 'static {
+    /// What it can run besides probes.
+    fn drivers(&self) -> Drivers {
+        Drivers::NONE
+    }
+
     /// Fetches and installs the working set, and starts the guest. If this fails or is dropped, no
     /// guest is left running and the saved state is untouched.
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError>;
@@ -72,6 +86,17 @@ pub type Stream = Box<dyn Io>;
 pub trait Guest: Any + Send + Sync {
     /// Connects to a port, or to the image's default one. Many connections may be kept open.
     async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError>;
+
+    /// Whether the guest has asked not to be taken for idle. This takes a short, bounded time.
+    async fn is_busy(&self) -> bool {
+        false
+    }
+
+    /// Has the guest write what it has cached to its disks, as far as it does so in a short time.
+    async fn flush_caches(&self) {}
+
+    /// The guest is about to sleep: closes its connections, if it would otherwise wake with them.
+    fn hang_up(&self) {}
 
     /// Pauses the guest with no disk call in flight, writes the pages that have changed since the
     /// start or the last capture into its memory, sets the working set, and returns the device
@@ -103,6 +128,9 @@ pub enum GuestError {
     /// device state, or a kernel that lacks something. Nothing was changed.
     #[error("this host cannot run the guest: {0}")]
     Unsupported(String),
+    /// The saved memory is of no use on this host, but the guest could boot. Nothing was changed.
+    #[error("its memory cannot be resumed here: {0}")]
+    CannotResume(String),
     /// Nothing listens on that port. The guest is well.
     #[error("nothing in the guest listens on port {0}")]
     NoSuchPort(u16),

@@ -9,8 +9,10 @@ mod pages;
 mod probe;
 mod working_set;
 
-pub use driver::{Disk, DiskError, Driver, Guest, GuestError, Io, Launch, Stream};
+pub use driver::{Disk, DiskError, Driver, Gate, Guest, GuestError, Io, Launch, Stream};
+pub use pages::PageSet;
 pub use probe::ProbeDriver;
+pub use working_set::{History, WorkingSet};
 
 /// A setting that is being measured, from `TUNE_<NAME>`.
 fn knob(name: &str, default: usize) -> usize {

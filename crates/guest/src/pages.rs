@@ -12,6 +12,7 @@ const WORD_PAGES: u64 = u64::BITS as u64;
 pub struct PageSet(BTreeMap<u64, u64>);
 
 impl PageSet {
+    /// Adds a run.
     pub fn insert(&mut self, pages: Range<u64>) {
         let mut first = pages.start;
         while first < pages.end {
@@ -22,6 +23,7 @@ impl PageSet {
         }
     }
 
+    /// Whether `page` is in it.
     pub fn contains(&self, page: u64) -> bool {
         self.0.get(&(page / WORD_PAGES)).is_some_and(|bits| bits >> (page % WORD_PAGES) & 1 == 1)
     }

@@ -57,6 +57,12 @@ pub struct Args {
     /// How many machines this host may own, awake or asleep
     #[arg(long, env = "ROOST_SLOTS", value_name = "N", default_value_t = 1000)]
     pub(crate) slots: u32,
+    /// How Linux guests are run
+    #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
+    pub(crate) accel: roost_qemu::Accel,
+    /// Private ranges that machines with outbound network may reach, besides the internet
+    #[arg(long, env = "ROOST_OUTBOUND_ALLOW", value_name = "CIDR", value_delimiter = ',')]
+    pub(crate) outbound_allow: Vec<ipnet::Ipv4Net>,
     /// How many threads serve requests [default: 2, or 1 on a single core]
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     pub(crate) threads: Option<NonZero<u8>>,

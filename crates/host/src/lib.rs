@@ -10,6 +10,7 @@
 mod access;
 mod api;
 mod args;
+mod drivers;
 mod front;
 mod ingress;
 mod linger;

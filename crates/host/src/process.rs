@@ -12,6 +12,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
 use roost_model::{Env, Instant, Service, SystemRuntime};
 use roost_node::{Config, Node, Parts};
+use roost_qemu::Policy;
 use roost_store::{Bucket, ConditionsError};
 use roost_wire::{Body, Handler, PeerPort, Wire};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -21,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::api::Api;
 use crate::args::{Args, Secrets};
+use crate::drivers::{HostDrivers, outbound_policy};
 use crate::front::Front;
 use crate::ingress::Ingress;
 use crate::logbook::Logbook;
@@ -91,7 +93,8 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         .with_context(|| format!("cannot listen on {} (--listen)", args.listen))?;
     let port = PeerPort::bind(env.clone(), &secrets.keys, args.peer_listen, args.peer_advertise)
         .with_context(|| format!("cannot listen on {} (--peer-listen)", args.peer_listen))?;
-    let parts = assemble(&args, &env, port.wire()).await?;
+    let policy = Arc::new(outbound_policy(&args));
+    let parts = assemble(&args, &env, port.wire(), policy.clone()).await?;
     tracing::info!(host = %args.name, listen = %clients.local_addr()?, peers = %port.address(), "starting");
 
     let tokens = Arc::new(secrets.tokens);
@@ -117,7 +120,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         () = signals.next() => return Ok(()),
     };
     let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), port.wire(), tokens));
-    env.spawn(tend(node.clone(), port.wire(), ingress.clone(), metrics));
+    env.spawn(tend(node.clone(), port.wire(), ingress.clone(), policy, metrics));
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
     front.ingress.get_or_init(|| ingress);
     api.open(node.clone());
@@ -135,14 +138,13 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     Ok(outcome?)
 }
 
-async fn assemble(args: &Args, env: &Env, network: Arc<Wire>) -> anyhow::Result<Parts> {
+async fn assemble(args: &Args, env: &Env, network: Arc<Wire>, policy: Arc<Policy>) -> anyhow::Result<Parts> {
     let backend = roost_store::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
     let bucket = Bucket::new(env.clone(), backend);
     let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)
         .with_context(|| format!("cannot keep a cache in {}", args.cache.display()))?;
     let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
-    let driver =
-        Arc::new(roost_guest::ProbeDriver::new().await?.with_spares(args.spare_guests.into()));
+    let driver = Arc::new(HostDrivers::new(args, policy).await?);
     Ok(Parts { env: env.clone(), bucket, network, chunks, driver })
 }
 
@@ -170,10 +172,18 @@ async fn keep_pulse(front: Arc<Front>) {
     }
 }
 
-async fn tend(node: Node, wire: Arc<Wire>, ingress: Arc<Ingress>, metrics: PrometheusHandle) {
+async fn tend(
+    node: Node,
+    wire: Arc<Wire>,
+    ingress: Arc<Ingress>,
+    policy: Arc<Policy>,
+    metrics: PrometheusHandle,
+) {
     let held = metrics::gauge!("roost_requests_held");
     loop {
-        wire.tend(&node.peers());
+        let peers = node.peers();
+        wire.tend(&peers);
+        policy.set_peers(&peers);
         held.set(ingress.held() as f64);
         // Without this, samples would pile up for as long as nobody reads `/metrics`.
         metrics.run_upkeep();

@@ -108,6 +108,11 @@ impl LogName {
         Self { kind: Kind::Token, name: id.clone() }
     }
 
+    /// The log of the image `name`.
+    pub fn image(name: &Name) -> Self {
+        Self { kind: Kind::Image, name: name.clone() }
+    }
+
     /// What every key of this log starts with.
     pub fn prefix(&self) -> String {
         format!("{}s/{}/", self.kind.as_str(), self.name)

@@ -20,7 +20,7 @@ pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
 pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};
 pub use row::{MachineRow, Row, Value};
 pub use runtime::{SystemRuntime, TokioTimeRuntime};
-pub use settings::Settings;
+pub use settings::{Drivers, Settings};
 pub use trace::TraceId;
 
 /// The size of a page of memory or disk, and so of a chunk.

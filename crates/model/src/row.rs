@@ -33,6 +33,8 @@ pub enum Value {
         /// When it can be collected.
         expires_unix_ms: u64,
     },
+    /// An image. The stamp tells whether a record of it that was read earlier still holds.
+    Image,
 }
 
 /// A machine's settings and owner. Whether it is awake is not here: sleeping costs no row.

@@ -61,9 +61,30 @@ impl Settings {
         Err(Code::BadRequest.because(format!("{field} must be from {least} to {most}, not {size}")))
     }
 
+    /// What a host must have to run it.
+    pub fn needs(&self) -> Drivers {
+        if self.image.as_str() == Self::PROBE_IMAGE { Drivers::NONE } else { Drivers::LINUX }
+    }
+
     /// How long the machine stays awake with nothing to do, unless that is for ever.
     pub fn idle_timeout(&self) -> Option<Duration> {
         (self.idle_timeout_ms > 0).then(|| Duration::from_millis(self.idle_timeout_ms))
+    }
+}
+
+/// A set of drivers, besides the probe's, which every host has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drivers(u8);
+
+impl Drivers {
+    /// Only the probe's.
+    pub const NONE: Self = Self(0);
+    /// Linux microVMs.
+    pub const LINUX: Self = Self(1);
+
+    /// Whether it has all of `needed`.
+    pub fn covers(self, needed: Self) -> bool {
+        self.0 & needed.0 == needed.0
     }
 }
 

@@ -55,11 +55,6 @@ impl Node {
         settings.validate()?;
         let profile =
             extras.apply(&Profile::default(), &mut settings, self.env().unix_time_ms())?.into();
-        if settings.image.as_str() != Settings::PROBE_IMAGE {
-            return Err(
-                Code::Unprocessable.because(format!("there is no image {}", settings.image))
-            );
-        }
         let deadline = self.env().now() + PATIENCE;
         let naming = self.naming(name, idempotency_key, &("create", &settings, extras));
         // The first choice may have been taken at the time, and have come free since.
@@ -68,7 +63,7 @@ impl Node {
         }
         let create =
             Create { request: naming.request, call: naming.call, settings, profile, forked: None };
-        Ok(self.place_under_a_name(&naming, create, deadline).await?.0)
+Ok(self.place_new(&naming, create, deadline).await?.0)
     }
 
     /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.
@@ -125,6 +120,29 @@ impl Node {
                 Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
                 placed => return placed,
             }
+        }
+    }
+
+    /// Places a machine that starts from its image.
+    async fn place_new(
+        &self,
+        naming: &Naming,
+        mut create: Create,
+        deadline: Instant,
+    ) -> Result<Made> {
+        create.forked = self.start_from_image(&create.settings, deadline).await?;
+        match self.place_under_a_name(naming, create.clone(), deadline).await {
+            // The image that this host remembered may have been deleted or replaced.
+            Err(error)
+                if error.code == Code::Unavailable
+                    && create.forked.is_some()
+                    && self.env().now() + PLACE_WITHIN < deadline =>
+            {
+                self.host.images.forget(&create.settings.image);
+                create.forked = self.start_from_image(&create.settings, deadline).await?;
+                self.place_under_a_name(naming, create, deadline).await
+            }
+            placed => placed,
         }
     }
 
@@ -208,7 +226,7 @@ impl ThisRun {
         may_have_acted: &mut bool,
     ) -> Result<Made, Bounce> {
         let (mut hosts, full): (Vec<_>, Vec<_>) =
-            self.willing(name).partition(|member| has_room(&member.summary));
+            self.willing_with(name, create.settings.needs()).partition(|member| has_room(&member.summary));
         // A slot may have come free; and even a full host can say whether the name is taken.
         hosts.extend(full.into_iter().take(FULL_HOSTS_ASKED));
         let is_unsure = self.may_miss_a_free_slot();

@@ -6,7 +6,7 @@
 //! | `route` | where a request should go, and what to do when that fails |
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
 //! | `lookout` | whether another host is dead, slow or cut off |
-//! | `api`, `create`, `profiles`, `tokens`, `volumes` | what the API's calls do |
+//! | `api`, `create`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
 //! | `chores` | what nobody is waiting for: rescue, balance, collection |
 
 mod allowance;
@@ -14,6 +14,7 @@ mod api;
 mod calls;
 mod chores;
 mod create;
+mod images;
 mod lookout;
 mod machine;
 mod names;
@@ -27,6 +28,7 @@ mod volumes;
 pub use allowance::Allowance;
 pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
 pub use chores::Unsaved;
+pub use images::ImageInfo;
 pub use machine::{Admission, Pass, Wake};
 pub use node::{Config, Node, Parts};
 pub use profiles::{Extras, Timeout};

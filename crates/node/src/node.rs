@@ -17,6 +17,7 @@ use roost_model::{Code, Env, HostName, Instant, LogName, Name, Network, Result, 
 use roost_store::Bucket;
 
 use crate::api::Hints;
+use crate::images::KnownImages;
 use crate::machine::{Admission, Pass};
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
@@ -62,6 +63,7 @@ pub(crate) struct Host {
     pub bin: Bin,
     pub hints: Hints,
     pub token_lookups: TokenLookups,
+    pub images: KnownImages,
 }
 
 /// One host of the fleet.
@@ -86,6 +88,7 @@ impl Node {
             bin,
             hints: Hints::default(),
             token_lookups: TokenLookups::default(),
+            images: KnownImages::default(),
         });
         let run = ThisRun::new(host.clone(), lease, false);
         watched.get_or_init(|| Arc::downgrade(&run));

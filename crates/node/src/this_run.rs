@@ -6,7 +6,7 @@ use roost_fence::Fence;
 use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Member, Status, Summary};
-use roost_model::{Code, Env, Instant, LogName, Name, Result, Row, RunId, Value};
+use roost_model::{Code, Drivers, Env, Instant, LogName, Name, Result, Row, RunId, Value};
 
 use crate::allowance::Allowance;
 use crate::lookout::Lookout;
@@ -40,7 +40,7 @@ impl ThisRun {
         let env = host.parts.env.scoped();
         let run = Self {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
-            machines: Machines::new(&host.config, on_probation),
+            machines: Machines::new(&host.config, host.parts.driver.drivers(), on_probation),
             lookout: Lookout::default(),
             lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
             doubts: Allowance::new(DOUBTS_PER_S, DOUBT_BURST),
@@ -117,15 +117,22 @@ impl ThisRun {
         self.willing(name).filter(|member| has_room(&member.summary))
     }
 
-    /// The hosts that seem alive and not to be draining, in `name`'s rendezvous order.
+    /// The hosts that could run the machine `name` if they had room, best first.
     pub fn willing(&self, name: &Name) -> impl Iterator<Item = Member> {
-        self.gossip().rank(name.as_str()).into_iter().filter_map(|mut member| {
+        let row = self.gossip().get(&LogName::machine(name));
+        let needs = row.and_then(|row| Some(row.machine()?.settings.needs()));
+        self.willing_with(name, needs.unwrap_or_default())
+    }
+
+    /// The hosts that seem alive, not draining, and to have these drivers, in `name`'s rendezvous order.
+    pub fn willing_with(&self, name: &Name, needs: Drivers) -> impl Iterator<Item = Member> {
+        self.gossip().rank(name.as_str()).into_iter().filter_map(move |mut member| {
             if member.run.id == self.id() {
                 member.summary = self.machines.summary();
             } else if member.status != Status::Alive || self.is_silent(member.run.id) {
                 return None;
             }
-            (!member.summary.draining).then_some(member)
+            (!member.summary.draining && member.summary.drivers.covers(needs)).then_some(member)
         })
     }
 

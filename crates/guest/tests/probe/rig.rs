@@ -131,6 +131,7 @@ impl Machine {
 
     pub fn launch(&self) -> Launch {
         Launch {
+            outbound: None,
             name: self.name.clone(),
             settings: Settings::default(),
             memory: self.memory.clone(),

@@ -27,10 +27,10 @@ pub struct NewMachine {
     /// What it runs.
     #[schema(value_type = Option<String>, default = "probe")]
     image: Option<Name>,
-    /// The size of its memory.
+    /// The size of its memory. A Linux image has its own default.
     #[schema(default = 64, minimum = 1, maximum = 65536)]
     memory_mib: Option<u32>,
-    /// The size of its root disk.
+    /// The size of its root disk. A Linux image has its own default, which is also the least.
     #[schema(default = 64, minimum = 1, maximum = 1048576)]
     disk_mib: Option<u32>,
     /// How long it stays awake with nothing to do; 0 for ever.
@@ -51,10 +51,9 @@ pub struct NewMachine {
 }
 
 impl NewMachine {
-    fn settings(&self) -> Settings {
-        let default = Settings::default();
+    fn settings(&self, default: Settings) -> Settings {
         Settings {
-            image: self.image.clone().unwrap_or(default.image),
+            image: default.image,
             memory_mib: self.memory_mib.unwrap_or(default.memory_mib),
             disk_mib: self.disk_mib.unwrap_or(default.disk_mib),
             idle_timeout_ms: self.idle_timeout_ms.unwrap_or(default.idle_timeout_ms),
@@ -157,7 +156,10 @@ pub async fn create(
     IdempotencyKey(key): IdempotencyKey,
     Input(new): Input<NewMachine>,
 ) -> Reply<Response> {
-    let settings = new.settings();
+    let settings = new.settings(match &new.image {
+        Some(image) => call.node.default_settings(image).await?,
+        None => Settings::default(),
+    });
     let machine = call.node.create(new.name, settings, key.as_deref()).await?;
     Ok(api.present(StatusCode::CREATED, machine))
 }

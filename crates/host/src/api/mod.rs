@@ -6,6 +6,7 @@ mod document;
 mod e2b;
 mod extract;
 mod fleet;
+mod images;
 mod machines;
 mod tokens;
 mod volumes;
@@ -66,6 +67,8 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(volumes::show, volumes::delete))
         .routes(routes!(tokens::create, tokens::list))
         .routes(routes!(tokens::show, tokens::revoke))
+        .routes(routes!(images::list))
+        .routes(routes!(images::show, images::delete))
         .routes(routes!(fleet::hosts))
         .routes(routes!(fleet::drain, fleet::undrain))
         .routes(routes!(fleet::replica))

@@ -38,17 +38,18 @@ async fn tidy(run: &Arc<ThisRun>, name: &Name, machine: &Machine) -> Result<(), 
         let outcome = run.order(name, Order::Tidy(step), None, run.env.now() + PATIENCE).await;
         matches!(outcome, Ok(crate::calls::Answer::Report(_)))
     };
+    let log = LogName::machine(name);
     for share in &machine.shares {
         // Only a listing made after the share was closed shows every pin that it will ever have.
         let is_closed = !share.open
-            || !run.fence.is_pinned(name, share.id).await?
+            || !run.fence.is_pinned(&log, share.id).await?
                 && commit(Tidy::CloseShare(share.id)).await;
-        if is_closed && !run.fence.is_pinned(name, share.id).await? {
+        if is_closed && !run.fence.is_pinned(&log, share.id).await? {
             commit(Tidy::DropShare(share.id)).await;
         }
     }
     if let Some(origin) = &machine.origin
-        && !machine.inherits(&LogName::machine(name))
+        && !machine.inherits(&log)
     {
         run.fence.unpin(origin, name, machine.birth).await?;
         commit(Tidy::ForgetOrigin(machine.birth.position)).await;

@@ -165,6 +165,10 @@ impl Desk {
         {
             return Err(moved());
         }
+        if needs_slot && !run.host.parts.driver.drivers().covers(machine.settings.needs()) {
+            drop(moved());
+            return Err(Bounce::Full);
+        }
         self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
         if !run.lease.is_live() {
             return Err(lapsed());

@@ -5,20 +5,22 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use parking_lot::Mutex;
 use roost_fence::lease::Lease;
-use roost_guest::Guest;
+use roost_guest::{Gate, Guest};
 use roost_model::{Code, Env, Epoch, HostName, Instant, Pairs, Profile, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::disks::Spaces;
+use super::disks::{RootDisk, Spaces};
 use crate::PATIENCE;
 use crate::route::Bounce;
 
 /// How often an answer that is held for a late flush looks again.
 const FLUSH_POLL: Duration = Duration::from_millis(50);
+const BUSY_POLL: Duration = Duration::from_secs(1);
 
 /// The terms on which a request asks for a machine.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +77,36 @@ pub(super) struct Tenure {
     pub profile: Arc<Profile>,
     /// Set *before* the write that ends the epoch is sent.
     pub is_over: AtomicBool,
+}
+
+impl Tenure {
+    /// Whether bytes that a guest with this root disk has *already* produced may leave the host now.
+    fn is_clear(&self, disk: &RootDisk) -> bool {
+        !self.is_over.load(SeqCst) && self.lease.is_live() && !disk.is_overdue(self.env.now())
+    }
+
+    /// Waits until then, through a lapse of the lease or a late flush. False if that is never.
+    async fn cleared(&self, disk: &RootDisk) -> bool {
+        while !self.is_clear(disk) {
+            if self.is_over.load(SeqCst) || !self.lease.until_live().await {
+                return false;
+            }
+            if !self.is_clear(disk) {
+                self.env.sleep(FLUSH_POLL).await;
+            }
+        }
+        true
+    }
+}
+
+/// Holds a guest's own connections to the rule that its answers obey.
+pub(super) struct BackDoor(pub Arc<Tenure>, pub Arc<RootDisk>);
+
+#[async_trait]
+impl Gate for BackDoor {
+    async fn cleared(&self) -> bool {
+        self.0.cleared(&self.1).await
+    }
 }
 
 /// One guest, from its wake to its end.
@@ -143,13 +175,19 @@ impl Door {
     }
 
     /// Shuts the door if nothing has happened for `timeout`, or else says when that could next be.
-    pub fn shut_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
+    /// A guest that says that it is busy is asked again later.
+    pub async fn shut_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
         let now = self.tenure.env.now();
-        let mut activity = self.activity.lock();
-        let idle_at = if activity.passes > 0 { now } else { activity.last } + timeout;
-        if idle_at > now {
-            return Err(idle_at);
+        let check = |activity: &Activity| {
+            let idle_at = if activity.passes > 0 { now } else { activity.last } + timeout;
+            if idle_at > now || activity.passes > 0 { Err(idle_at) } else { Ok(()) }
+        };
+        check(&self.activity.lock())?;
+        if self.guest.is_busy().await {
+            return Err(now + BUSY_POLL);
         }
+        let mut activity = self.activity.lock();
+        check(&activity)?;
         activity.is_open = false;
         Ok(())
     }
@@ -251,25 +289,16 @@ impl Pass {
 
     /// Whether bytes that the guest has *already* produced may leave the host now.
     pub fn is_clear(&self) -> bool {
-        let tenure = &self.door.tenure;
-        !tenure.is_over.load(SeqCst)
-            && tenure.lease.is_live()
-            && !self.door.spaces.disk.is_overdue(tenure.env.now())
+        self.door.tenure.is_clear(&self.door.spaces.disk)
     }
 
     /// Waits until [`Pass::is_clear`], through a short lapse of the lease or a late flush.
     pub async fn cleared(&self) -> Result<()> {
-        let Tenure { env, lease, is_over, .. } = &*self.door.tenure;
+        let Door { tenure, spaces, .. } = &*self.door;
+        let env = &tenure.env;
         let wait = async {
-            while !self.is_clear() {
-                if is_over.load(SeqCst) || !lease.until_live().await {
-                    return Err(Code::Interrupted.because("the machine has moved on meanwhile"));
-                }
-                if !self.is_clear() {
-                    env.sleep(FLUSH_POLL).await;
-                }
-            }
-            Ok(())
+            let moved = || Code::Interrupted.because("the machine has moved on meanwhile");
+            tenure.cleared(&spaces.disk).await.then_some(()).ok_or_else(moved)
         };
         let now = env.now();
         let deadline = if now < self.deadline { self.deadline } else { now + PATIENCE };

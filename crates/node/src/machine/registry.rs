@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use roost_fence::record::Record;
 use roost_gossip::Summary;
-use roost_model::{Code, Epoch, Instant, LogName, Name, Safeguard};
+use roost_model::{Code, Drivers, Epoch, Instant, LogName, Name, Safeguard};
 use tokio::sync::{mpsc, oneshot};
 
 use super::arrival;
@@ -25,6 +25,7 @@ const MAX_ARRIVALS: usize = 2048;
 
 pub(crate) struct Machines {
     slots: u32,
+    drivers: Drivers,
     inner: Mutex<Inner>,
     pub(super) turnstile: Turnstile,
 }
@@ -142,9 +143,14 @@ impl Drop for Slot {
 }
 
 impl Machines {
-    pub fn new(config: &Config, on_probation: bool) -> Self {
+    pub fn new(config: &Config, drivers: Drivers, on_probation: bool) -> Self {
         let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
-        Self { slots: config.slots, inner, turnstile: Turnstile::new(config.starts_at_once) }
+        Self {
+            slots: config.slots,
+            drivers,
+            inner,
+            turnstile: Turnstile::new(config.starts_at_once),
+        }
     }
 
     pub fn summary(&self) -> Summary {
@@ -154,7 +160,7 @@ impl Machines {
             machines: inner.slots_taken,
             running: inner.running,
             draining: inner.draining,
-            drivers: 0,
+            drivers: self.drivers,
         }
     }
 

@@ -83,6 +83,8 @@ pub enum Edit {
     Timeout(Option<u64>),
     /// Begin a new epoch, from a checkpoint or else from the saved state.
     GoBack(Option<String>),
+    /// The same from the saved root disk alone.
+    ForgetMemory,
     Release,
     Delete,
 }
@@ -190,7 +192,7 @@ impl Desk {
             if matches!(edit, Edit::Release | Edit::Delete) {
                 return answer(Box::pin(self.resign(writer, &edit)).await);
             }
-            if must_go_back && !matches!(edit, Edit::GoBack(_)) {
+            if must_go_back && !matches!(edit, Edit::GoBack(_) | Edit::ForgetMemory) {
                 answer(Err(Bounce::Failed(self.lost_state("an earlier commit failed"))));
                 continue;
             }
@@ -249,7 +251,7 @@ impl Desk {
         let mut machine = before.clone();
         contents.apply(&mut machine.saved, added);
         let detail = self.apply(&edit, &mut machine, writer);
-        let goes_back = matches!(edit, Edit::GoBack(_)) && detail.is_ok();
+        let goes_back = matches!(edit, Edit::GoBack(_) | Edit::ForgetMemory) && detail.is_ok();
         if staged.is_some() || goes_back || machine != *before {
             let epoch = if goes_back { writer.last().epoch.next() } else { writer.last().epoch };
             let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
@@ -298,6 +300,7 @@ impl Desk {
             Edit::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
             Edit::GoBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Edit::GoBack(None) => machine.saved = machine.saved.usable(),
+            Edit::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Edit::None | Edit::Release | Edit::Delete => {}
         }
         Ok(Detail::None)
@@ -330,7 +333,7 @@ impl Desk {
             machine.shares.push(new);
         }
         let origin =
-            Origin { parent: self.name.clone(), parent_birth: machine.birth.position, share };
+            Origin { parent: writer.log().name().clone(), parent_birth: machine.birth.position, share };
         let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
         Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
     }

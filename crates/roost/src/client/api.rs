@@ -147,7 +147,7 @@ fn explain(answer: &Answer) -> String {
 
 /// The `roost dev` that the user must mean. With several running, the token and then the working
 /// directory decide; a guess could delete a machine in the wrong fleet.
-fn only_dev(token: Option<&str>) -> anyhow::Result<Notice> {
+pub fn only_dev(token: Option<&str>) -> anyhow::Result<Notice> {
     let mut running = Notice::running()?;
     let here = std::env::current_dir().ok();
     let same_token = |dev: &Notice| Some(dev.token.as_str()) == token;

@@ -3,6 +3,7 @@
 mod api;
 mod guest;
 mod hosts;
+mod images;
 mod machines;
 mod table;
 mod tokens;
@@ -105,6 +106,9 @@ enum Command {
     /// Make, list and revoke tokens that are good for some machines only
     #[command(subcommand)]
     Token(tokens::Token),
+    /// Build, import, list and delete the images that Linux machines start from
+    #[command(subcommand)]
+    Image(images::Image),
     /// List the hosts, as one of them sees the fleet
     Hosts,
     /// Move a host's machines away, with their memory, and give it no more
@@ -154,6 +158,10 @@ impl FromArgMatches for Call {
 pub fn run(Call { flags, command }: Call) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
+        // Making an image needs the bucket, and no host.
+        if let Command::Image(images::Image::Make(make)) = command {
+            return images::make(Output { json: flags.json }, make).await;
+        }
         let api = Api::find(&flags.url, flags.ca_cert.as_deref(), flags.retry_s)?;
         dispatch(&api, Output { json: flags.json }, command).await
     })
@@ -186,6 +194,7 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         }
         Command::Volume(command) => volumes::run(api, output, command).await,
         Command::Token(command) => tokens::run(api, output, command).await,
+        Command::Image(command) => images::run(api, output, command).await,
         Command::Hosts => hosts::list(api, output).await,
         Command::Drain { host, undo } => hosts::drain(api, output, &host, undo).await,
     }

@@ -57,7 +57,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     // A token that came from outside may guard more than this fleet, so it stays off the screen.
     let shown_token = if given_token.is_some() { "$ROOST_TOKEN" } else { &token };
     let welcome = welcome(&fleet, &urls, shown_token);
-    let notice = Notice { dir: home.path.clone(), urls, token }.post();
+    let (endpoint, url) = fleet.bucket_location();
+    let keys = (fleet.spec().access_key_id.clone(), fleet.spec().secret_access_key.clone());
+    let bucket = roost_image::Destination { url, endpoint: Some(endpoint), keys: Some(keys) };
+    let notice = Notice { dir: home.path.clone(), urls, token, bucket }.post();
     if let Err(error) = &notice {
         tracing::warn!("other commands will need ROOST_URL and ROOST_TOKEN: {error:#}");
     }

@@ -21,6 +21,8 @@ pub struct Notice {
     pub urls: Vec<String>,
     /// The operator's token.
     pub token: String,
+    /// Its bucket.
+    pub bucket: roost_image::Destination,
 }
 
 impl Notice {

@@ -108,6 +108,7 @@ impl Oracle {
                     self.effect(&log.name, Effect::VolumeMade);
                 }
             }
+            State::Image(_) => unreachable!("the simulator makes no images"),
             State::Grave(_) if born.is_none() => self.count("births forestalled"),
             State::Grave(_) if log.kind == Kind::Volume => {
                 self.effect(&log.name, Effect::VolumeDeleted)
@@ -194,7 +195,7 @@ impl Oracle {
             self.living(Kind::Machine).filter_map(|(_, it)| it.machine()?.origin.as_ref());
         let (mut origins, mut pinned): (Vec<_>, BTreeSet<_>) = (origins.collect(), BTreeSet::new());
         while let Some(origin) = origins.pop() {
-            let log = LogName::machine(&origin.parent);
+            let log = origin.parent.clone();
             for commit in self.logs.get(&log).into_iter().flatten() {
                 if let State::Grave(grave) = &commit.record.state
                     && let Some(share) = grave.shares.iter().find(|share| share.id == origin.share)

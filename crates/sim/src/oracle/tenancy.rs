@@ -99,7 +99,7 @@ impl Oracle {
         }
         match last.and_then(|last| Some((last.epoch, last.machine()?))) {
             None => {
-                let parent = machine.origin.as_ref().map(|origin| origin.parent.clone());
+                let parent = machine.origin.as_ref().map(|origin| origin.parent.name.clone());
                 self.effect(
                     name,
                     Effect::Born { settings: machine.settings.clone(), parent, saved },

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
-use roost_guest::{Disk, Launch};
-use roost_model::{Code, Error, Instant, Settings, Task};
+use roost_guest::{Disk, GuestError, Launch};
+use roost_model::{Code, Drivers, Error, Instant, Settings, Task};
 use roost_store::Class;
 
 use self::timeout::Alarm;
 use super::arrival::Desk;
 use super::disks::{Spaces, Volume};
-use super::door::{Admission, Door, Pass, Tenure};
+use super::door::{Admission, BackDoor, Door, Pass, Tenure};
 use super::orders::{Detail, Report};
 use super::registry::Mail;
 use super::scribe::{Capture, Contents, Edit, Scribe, Trouble};
@@ -170,6 +170,11 @@ impl<'a> Owner<'a> {
         let fetches_before = resume.as_ref().map(|_| self.spaces.fetches());
         let started = run.env.timeout(START_TIMEOUT, self.start_in_turn(resume.as_ref())).await;
         let guest = started.unwrap_or_else(|late| Err(Bounce::Later(self.cannot_start(late))))?;
+        let Some(guest) = guest else {
+            metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
+            self.go_back(Edit::ForgetMemory).await?;
+            return Box::pin(self.wake()).await;
+        };
 
         let door = Door::open(guest, self.tenure.clone(), self.spaces.clone(), fetches_before);
         run.machines.set_door(&self.desk.notice, Some(door.clone()));
@@ -184,8 +189,12 @@ impl<'a> Owner<'a> {
     async fn start_in_turn(
         &self,
         resume: Option<&Resume>,
-    ) -> Result<Arc<dyn roost_guest::Guest>, Bounce> {
+    ) -> Result<Option<Arc<dyn roost_guest::Guest>>, Bounce> {
         let run = &self.desk.run;
+        // Turns are for starts that keep the host's own threads busy. A microVM waits in its driver.
+        if self.settings.needs() != Drivers::NONE {
+            return self.start_guest(resume).await;
+        }
         let mut turn = Some(run.machines.turnstile.turn(&run.env).await.map_err(Bounce::Failed)?);
         let fetches = self.spaces.fetches();
         let mut starting = std::pin::pin!(self.start_guest(resume));
@@ -197,10 +206,11 @@ impl<'a> Owner<'a> {
         .await
     }
 
+    /// None if the saved memory cannot be resumed on this host.
     async fn start_guest(
         &self,
         resume: Option<&Resume>,
-    ) -> Result<Arc<dyn roost_guest::Guest>, Bounce> {
+    ) -> Result<Option<Arc<dyn roost_guest::Guest>>, Bounce> {
         let run = &self.desk.run;
         let resume = match resume {
             Some(resume) => Some(self.spaces.load_devices(&run.env, &resume.devices).await),
@@ -215,14 +225,23 @@ impl<'a> Owner<'a> {
             disk: self.spaces.disk.clone(),
             volume: self.spaces.volume.clone().map(|volume| volume as Arc<dyn Disk>),
             resume,
+            outbound: self
+                .settings
+                .outbound
+                .then(|| Arc::new(BackDoor(self.tenure.clone(), self.spaces.disk.clone())) as _),
         };
         let (started, ()) =
             futures::join!(run.host.parts.driver.start(launch), self.spaces.prefetch_disks());
-        started.map_err(|error| {
-            tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
-            let bounce = if error.is_retryable() { Bounce::Later } else { Bounce::Failed };
-            bounce(self.cannot_start(error))
-        })
+        let error = match started {
+            Ok(guest) => return Ok(Some(guest)),
+            Err(error) => error,
+        };
+        tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
+        match error {
+            GuestError::CannotResume(_) => Ok(None),
+            error if error.is_retryable() => Err(Bounce::Later(self.cannot_start(error))),
+            error => Err(Bounce::Failed(self.cannot_start(error))),
+        }
     }
 
     fn cannot_start(&self, why: impl std::fmt::Display) -> Error {
@@ -256,7 +275,7 @@ impl<'a> Owner<'a> {
         let can_sleep = run.lease.is_live()
             && self.desk.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
         match self.alarm.idle_timeout(self.settings.idle_timeout(), door.opened, now) {
-            Some(timeout) if can_sleep => match door.shut_if_idle(timeout) {
+            Some(timeout) if can_sleep => match door.shut_if_idle(timeout).await {
                 Ok(()) => return self.sleep().await,
                 Err(idle_at) => *look_at = idle_at.clamp(now + SHORTEST_NAP, *look_at),
             },
@@ -323,6 +342,7 @@ impl<'a> Owner<'a> {
         let Guest::Running { door, .. } = &self.guest else { return Continue(()) };
         let door = door.clone();
         door.shut(GRACE).await;
+        door.guest.hang_up();
         let Some(mut capture) = self.capture().await else { return self.recover("hung").await };
         capture.mark_as_sleep(&self.desk.notice);
         self.guest = Guest::Gone(Some(capture.resume.clone()));
@@ -345,16 +365,13 @@ impl<'a> Owner<'a> {
     async fn recover(&mut self, why: &'static str) -> Step {
         tracing::warn!(machine = %self.desk.name, why, "lost a guest; going back to saved state");
         metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
-        if self.go_back(None).await.is_ok() { Continue(()) } else { Break(()) }
+        if self.go_back(Edit::GoBack(None)).await.is_ok() { Continue(()) } else { Break(()) }
     }
 
     /// Begins a new epoch, from a checkpoint or else from the last commit.
-    async fn go_back(&mut self, checkpoint: Option<String>) -> Result<Report, Bounce> {
+    async fn go_back(&mut self, edit: Edit) -> Result<Report, Bounce> {
         self.stop_answering().await;
-        let (report, ()) = futures::join!(
-            self.scribe.commit(Edit::GoBack(checkpoint)),
-            self.spaces.settle_volume()
-        );
+        let (report, ()) = futures::join!(self.scribe.commit(edit), self.spaces.settle_volume());
         let report = report?;
         self.scribe.clear_trouble();
         let record = self.record();

@@ -29,7 +29,7 @@ impl Owner<'_> {
                 return answer(reply, woken.map(|()| self.report()));
             }
             Order::Restore { id } => {
-                let restored = self.go_back(Some(id)).await;
+                let restored = self.go_back(Edit::GoBack(Some(id))).await;
                 let step = if restored.is_ok() { Continue(()) } else { Break(()) };
                 drop(reply.send(restored));
                 return step;
@@ -38,6 +38,9 @@ impl Owner<'_> {
             Order::Delete => return self.delete(reply).await,
             Order::Suspend => return self.suspend(reply).await,
             Order::Flush => {
+                if let Guest::Running { door, .. } = &self.guest {
+                    self.while_flushing(door.guest.flush_caches()).await;
+                }
                 self.scribe.submit(
                     Contents::Disk(self.spaces.disk.freeze()),
                     Edit::None,

@@ -1,0 +1,108 @@
+//! What comes from Debian: the kernel of every image, and the root filesystem of a built one.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use roost_init::{ARGUMENT, HOME, LOADER};
+use roost_qemu::Boot;
+
+use crate::tools::{Progress, run, tool};
+
+const SUITE: &str = "bookworm";
+const PACKAGES: &str = "ca-certificates,curl,e2fsprogs,git,less,mount,procps,python3,sudo";
+const BOOT_PACKAGES: &str = "busybox-static,linux-image-cloud-amd64";
+/// What the kernel needs to find its disks and network, in the order that they are loaded.
+const MODULES: [&str; 7] = [
+    "virtio_ring",
+    "virtio",
+    "virtio_mmio",
+    "virtio_blk",
+    "failover",
+    "net_failover",
+    "virtio_net",
+];
+const UNWANTED: [&str; 3] = ["doc", "locale", "man"];
+
+pub struct Debian<'a> {
+    pub mirror: Option<&'a str>,
+    pub downloads: &'a Path,
+    pub progress: &'a Progress,
+}
+
+impl Debian<'_> {
+    /// A tar file of a small system, with `more` packages.
+    pub async fn root_filesystem(&self, more: &[String]) -> anyhow::Result<PathBuf> {
+        let packages = [&[PACKAGES.to_owned()], more].concat().join(",");
+        let mut options = vec!["--variant=apt".into(), format!("--include={packages}")];
+        options.extend(UNWANTED.map(|it| format!("--dpkgopt=path-exclude=/usr/share/{it}/*")));
+        let name = [&["root".to_owned()], more].concat().join("+").replace('/', "_");
+        self.fetch(&name, &options, "Installing Debian's packages").await
+    }
+
+    /// The kernel, and a RAM disk that takes it as far as Roost's init.
+    pub async fn boot(&self) -> anyhow::Result<Boot> {
+        let options = ["--variant=extract".into(), format!("--include={BOOT_PACKAGES}")];
+        let archive = self.fetch("kernel", &options, "Fetching Debian's kernel").await?;
+        let mut files = BTreeMap::new();
+        for entry in tar::Archive::new(File::open(archive)?).entries_with_seek()? {
+            let mut entry = entry?;
+            let name = entry.path()?.file_name().unwrap_or_default().display().to_string();
+            let name = match name.strip_suffix(".ko") {
+                _ if !entry.header().entry_type().is_file() => continue,
+                Some(module) if MODULES.contains(&module) => module,
+                _ if name.starts_with("vmlinuz-") => "vmlinuz",
+                _ if entry.path()?.ends_with("bin/busybox") => "busybox",
+                _ => continue,
+            };
+            entry.read_to_end(files.entry(name.to_owned()).or_default())?;
+        }
+        let mut take = |name| files.remove(name).with_context(|| format!("Debian has no {name}"));
+        let mut contents = vec![("init", first_script().into_bytes())];
+        for name in ["busybox"].into_iter().chain(MODULES) {
+            contents.push((name, take(name)?));
+        }
+        let executable = |name| cpio::NewcBuilder::new(name).mode(0o100_755);
+        let contents =
+            contents.into_iter().map(|(name, it)| (executable(name), std::io::Cursor::new(it)));
+        Ok(Boot {
+            kernel: take("vmlinuz")?.into(),
+            initrd: cpio::write_cpio(contents, Vec::new())?.into(),
+        })
+    }
+
+    async fn fetch(
+        &self,
+        name: &str,
+        options: &[String],
+        what: &'static str,
+    ) -> anyhow::Result<PathBuf> {
+        let archive = self.downloads.join(format!("{SUITE}-{name}.tar"));
+        if !archive.exists() {
+            fs::create_dir_all(self.downloads)?;
+            let partial = tempfile::Builder::new().suffix(".tar").tempfile_in(self.downloads)?;
+            let mut command = tool("mmdebstrap");
+            command.args(["--verbose", "--architectures=amd64"]).args(options);
+            command.arg(SUITE).arg(partial.path()).args(self.mirror);
+            run(&mut command, &self.progress.step(what)).await.context(what)?;
+            partial.persist(&archive)?;
+        }
+        Ok(archive)
+    }
+}
+
+fn first_script() -> String {
+    let modules = MODULES.join(" ");
+    format!(
+        "#!/busybox sh
+set -e
+for module in {modules}; do /busybox insmod /$module; done
+/busybox mkdir -p /dev /root
+/busybox mount -t devtmpfs dev /dev
+/busybox mount -t ext4 -o noatime,noinit_itable /dev/vda /root
+exec /busybox switch_root /root {HOME}/{LOADER} --library-path {HOME} {HOME}/roost {ARGUMENT}
+"
+    )
+}

@@ -1,0 +1,78 @@
+//! From a tar file to an ext4 filesystem with Roost's own programs in it. This needs no privilege.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use roost_init::{HOME, LOADER};
+
+use crate::tools::{Progress, run, tool};
+
+/// Under `fakeroot`, so that owners and modes reach the filesystem and not this computer.
+const UNPACK_AND_FORMAT: &str = r#"set -e
+tar --extract --numeric-owner --same-permissions --anchored --exclude=.roost --exclude=./.roost \
+    --force-local --file "$1" --directory "$2" || { echo "it is not a whole tar file" >&2; exit 1; }
+mke2fs -q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d "$2" "$3" "$4" ||
+    { echo "it may need a larger --disk-mib" >&2; exit 1; }
+"#;
+
+/// Makes a filesystem of `size_mib` in a sparse file under `scratch`.
+pub async fn make(
+    archive: &Path,
+    size_mib: u32,
+    scratch: &Path,
+    progress: &Progress,
+) -> anyhow::Result<PathBuf> {
+    let step = progress.step("Making the root filesystem");
+    let (root, disk) = (scratch.join("root"), scratch.join("disk"));
+    // First, since a hostile archive could lead later writes out of the directory.
+    add_own_programs(&root.join(HOME.trim_start_matches('/'))).await?;
+    fs::set_permissions(&root, Permissions::from_mode(0o755))?;
+    let mut command = tool("fakeroot");
+    command.args(["sh", "-c", UNPACK_AND_FORMAT, "sh"]).args([archive, &root, &disk]);
+    let made = run(command.arg(format!("{size_mib}M")), &step).await;
+    made.with_context(|| format!("cannot use {}", archive.display())).map(|()| disk)
+}
+
+/// Copies this very program and `mke2fs`, with their libraries, so that they run in any image.
+async fn add_own_programs(home: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(home)?;
+    let mke2fs = ["/usr/sbin/mke2fs", "/sbin/mke2fs"].map(PathBuf::from);
+    let mke2fs =
+        mke2fs.into_iter().find(|path| path.exists()).context("mke2fs is not installed")?;
+    let this = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
+    let mut files = vec![("roost".to_owned(), this), ("mke2fs".to_owned(), mke2fs)];
+    let listed = tool("ldd").args(files.iter().map(|(_, path)| path)).output().await?;
+    ensure!(listed.status.success(), "ldd cannot list the libraries of roost and mke2fs");
+    for line in String::from_utf8_lossy(&listed.stdout).lines() {
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [name, "=>", path, _] => files.push((name.into(), path.into())),
+            [path, _] if path.starts_with('/') => files.push((LOADER.into(), path.into())),
+            _ => {}
+        }
+    }
+    for (name, path) in files {
+        let mut program = fs::read(&path).with_context(|| path.display().to_string())?;
+        strip(&mut program);
+        fs::write(home.join(&name), program)?;
+        fs::set_permissions(home.join(name), Permissions::from_mode(0o755))?;
+    }
+    Ok(fs::set_permissions(home, Permissions::from_mode(0o755))?)
+}
+
+/// Cuts a 64-bit ELF file off after the last byte that is loaded. The rest is for debuggers.
+fn strip(program: &mut Vec<u8>) -> Option<()> {
+    let number = |at: usize, bytes: usize| {
+        let bytes = program.get(at..at.checked_add(bytes)?)?;
+        Some(bytes.iter().rev().fold(0, |number, &byte| number << 8 | usize::from(byte)))
+    };
+    let (table, entry_bytes, entries) = (number(0x20, 8)?, number(0x36, 2)?, number(0x38, 2)?);
+    let end_of = |entry| {
+        let header = table + entry * entry_bytes;
+        number(header + 0x08, 8)?.checked_add(number(header + 0x20, 8)?)
+    };
+    let end = (0..entries).map(end_of).collect::<Option<Vec<_>>>()?.into_iter().max()?;
+    program.truncate(end);
+    Some(())
+}

@@ -1,0 +1,204 @@
+//! Putting a root disk in the bucket, booting it, and saving the running machine beside it.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use indicatif::HumanBytes;
+use roost_chunks::{Cache, Chunks, Draft, PageRun, Space};
+use roost_fence::Fence;
+use roost_fence::log::Writer;
+use roost_fence::record::{DeviceState, Image, Resume, State};
+use roost_guest::{Disk, DiskError, Driver, Guest, GuestError, Launch};
+use roost_model::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings, SystemRuntime};
+use roost_qemu::{BOOT_AREA_MIB, Boot, QemuDriver};
+use roost_store::{Bucket, Class, S3Backend};
+use rustix::fs::SeekFrom;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::tools::Progress;
+
+const CACHE_BYTES: u64 = 2 << 30;
+/// A commit is made whenever this many pages are held in memory.
+const COMMIT_AT_PAGES: usize = 512 * PAGES_PER_MIB as usize;
+const STEP_BYTES: u64 = 1 << 20;
+/// Two wakes, so that the pages which both use are trusted to be needed at the next.
+const REHEARSALS: usize = 2;
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_ANSWER_BYTES: u64 = 1 << 16;
+
+/// An image that has its name, and is not ready yet.
+pub struct Builder {
+    writer: Writer,
+    image: Image,
+    settings: Settings,
+    driver: QemuDriver,
+    chunks: Chunks,
+    memory: Space,
+    disk: Space,
+}
+
+impl Builder {
+    pub async fn begin(
+        backend: S3Backend,
+        driver: QemuDriver,
+        settings: Settings,
+        scratch: &Path,
+    ) -> anyhow::Result<Self> {
+        let env = Env::new(SystemRuntime::current());
+        let bucket = Bucket::new(env.clone(), Arc::new(backend));
+        let cache = Cache::on_disk(scratch.join("cache"), CACHE_BYTES)?;
+        let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
+        let Settings { image: name, memory_mib, disk_mib, .. } = &settings;
+        let writer = Fence::new(env, bucket).begin_image(name, *memory_mib, *disk_mib).await;
+        let writer = writer.context("cannot use the bucket")?.with_context(|| {
+            format!("there is already an image {name}; `roost image rm {name}` harms no machine")
+        })?;
+        let image = writer.last().image().expect("an image's writer holds an image").clone();
+        let blank = |mib| Space::open(&chunks, Default::default(), u64::from(mib) * PAGES_PER_MIB);
+        let (memory, disk) = (blank(*memory_mib), blank(*disk_mib));
+        Ok(Self { writer, image, settings, driver, chunks, memory, disk })
+    }
+
+    /// Stores the root disk: the kernel, and then the filesystem in this sparse file.
+    pub async fn upload(
+        &mut self,
+        boot: &Boot,
+        filesystem: &Path,
+        progress: &Progress,
+    ) -> anyhow::Result<()> {
+        let step = progress.step("Storing the root disk");
+        self.disk.write(0, &boot.to_pages().context("the kernel is too large")?);
+        let file = File::open(filesystem)?;
+        let (size, mut offset, mut stored) = (file.metadata()?.len(), 0, 0);
+        while let Ok(data) = rustix::fs::seek(&file, SeekFrom::Data(offset)) {
+            let start = data - data % PAGE_BYTES as u64;
+            let mut pages = vec![0; STEP_BYTES.min(size - start) as usize];
+            file.read_exact_at(&mut pages, start)?;
+            let first = u64::from(BOOT_AREA_MIB) * PAGES_PER_MIB + start / PAGE_BYTES as u64;
+            self.disk.write(first, &pages);
+            (offset, stored) = (start + pages.len() as u64, stored + pages.len() as u64);
+            step.set_message(HumanBytes(stored).to_string());
+            if self.disk.unsaved_pages() >= COMMIT_AT_PAGES {
+                self.commit().await?;
+            }
+        }
+        self.commit().await
+    }
+
+    /// Boots the disk, and saves the machine after a few wakes like those that its copies will have.
+    pub async fn boot(&mut self, progress: &Progress) -> anyhow::Result<()> {
+        let mut step = progress.step("Booting");
+        let mut devices = None;
+        for wake in 0..=REHEARSALS {
+            let guest = self.driver.start(self.launch(devices)).await?;
+            let ran = tokio::time::timeout(COMMAND_TIMEOUT, run_a_command(&*guest)).await;
+            ran.context("its agent does not answer")??;
+            guest.hang_up();
+            devices = Some(guest.capture().await?);
+            guest.kill().await;
+            if wake == 0 {
+                step = progress.step("Saving a snapshot");
+            }
+        }
+        let resume = |state| Resume { devices: DeviceState::Inline(state), volume_writes: 0 };
+        self.image.snapshot.resume = devices.map(resume);
+        self.commit().await.map(|()| drop(step))
+    }
+
+    fn launch(&self, resume: Option<Bytes>) -> Launch {
+        Launch {
+            name: self.settings.image.clone(),
+            settings: self.settings.clone(),
+            memory: self.memory.clone(),
+            disk: Arc::new(RootDisk(self.disk.clone())),
+            volume: None,
+            resume,
+            outbound: None,
+        }
+    }
+
+    /// Packs that this drops are few, and go with the image.
+    async fn commit(&mut self) -> anyhow::Result<()> {
+        let (log, last) = (self.writer.log().name().clone(), self.writer.last());
+        let (mut draft, epoch) =
+            (Draft::new(&self.chunks, log, last.next(), Class::Suspend), last.epoch);
+        self.image.snapshot.memory = draft.add(&self.memory.freeze()).await?.manifest;
+        self.image.snapshot.disk = draft.add(&self.disk.freeze()).await?.manifest;
+        let (pack, staged) = draft.finish().await?;
+        let state = State::Image(Box::new(self.image.clone()));
+        let appended = self.writer.append(pack, epoch, state, Class::Suspend).await;
+        appended.ok().context("it was deleted meanwhile")?;
+        staged.committed();
+        Ok(())
+    }
+
+    /// Makes the image ready.
+    pub async fn finish(self) -> anyhow::Result<()> {
+        let state = State::Image(Box::new(Image { is_ready: true, ..self.image }));
+        let sealed = self.writer.resign(state, Class::Waiting).await;
+        sealed.map(drop).ok().context("the image was deleted meanwhile")
+    }
+
+    /// Gives the name up. The hosts collect what was stored.
+    pub async fn abandon(self) {
+        let grave = State::Grave(self.image.grave(self.writer.log().name()));
+        let buried = self.writer.resign(grave, Class::Waiting);
+        // Failing that, the next image of this name does it.
+        let _ = tokio::time::timeout(Duration::from_secs(10), buried).await;
+    }
+}
+
+/// Has the agent run a command as the SDKs do, which both tests the image and shows what it uses.
+async fn run_a_command(guest: &dyn Guest) -> anyhow::Result<()> {
+    let mut agent = loop {
+        match guest.connect(Some(Settings::AGENT_PORT)).await {
+            Err(GuestError::NoSuchPort(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
+            connected => break connected?,
+        }
+    };
+    let script = "if [ -x /bin/bash ]; then exec /bin/bash -l -c true; fi";
+    let message = serde_json::json!({"process": {"cmd": "/bin/sh", "args": ["-c", script]}});
+    let message = message.to_string();
+    let head = format!(
+        "POST /process.Process/Start HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
+         content-type: application/connect+json\r\ncontent-length: {}\r\n\r\n\0",
+        5 + message.len(),
+    );
+    let length = (message.len() as u32).to_be_bytes();
+    agent.write_all(&[head.as_bytes(), &length, message.as_bytes()].concat()).await?;
+    let mut answer = Vec::new();
+    agent.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
+    let answer = String::from_utf8_lossy(&answer);
+    let reason = answer.split("\"message\":\"").nth(1).and_then(|rest| rest.split('"').next());
+    let reason = reason.unwrap_or_default().escape_debug();
+    ensure!(answer.contains("\"end\""), "it boots, but cannot run /bin/sh: {reason}");
+    Ok(())
+}
+
+struct RootDisk(Space);
+
+#[async_trait]
+impl Disk for RootDisk {
+    fn pages(&self) -> u64 {
+        self.0.pages()
+    }
+
+    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        self.0.read(runs, out).await.map_err(|error| DiskError(error.to_string()))
+    }
+
+    async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
+        self.0.write(first, data);
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), DiskError> {
+        Ok(())
+    }
+}

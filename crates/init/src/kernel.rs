@@ -1,0 +1,81 @@
+//! The `ioctl`s that no library wraps.
+
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::os::fd::AsRawFd;
+
+const RNDADDENTROPY: libc::Ioctl = 0x4008_5203;
+const RNDRESEEDCRNG: libc::Ioctl = 0x5207;
+const EXT4_IOC_RESIZE_FS: libc::Ioctl = 0x4008_6610;
+
+/// # Safety
+/// `argument` must be what `request` takes.
+unsafe fn ioctl<T>(on: &impl AsRawFd, request: libc::Ioctl, argument: &T) -> io::Result<()> {
+    // SAFETY: the caller's promise. Every request in this module only reads its argument.
+    match unsafe { libc::ioctl(on.as_raw_fd(), request, std::ptr::from_ref(argument)) } {
+        0.. => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Makes all random numbers from now on depend on `seed`.
+pub fn reseed(random: &File, seed: [u8; 32]) -> io::Result<()> {
+    #[repr(C)]
+    struct PoolInfo {
+        entropy_bits: i32,
+        bytes: i32,
+        seed: [u8; 32],
+    }
+    // SAFETY: the first takes a `rand_pool_info` followed by its bytes, and the second nothing.
+    unsafe {
+        ioctl(random, RNDADDENTROPY, &PoolInfo { entropy_bits: 256, bytes: 32, seed })?;
+        ioctl(random, RNDRESEEDCRNG, &())
+    }
+}
+
+/// Grows the mounted ext4 filesystem that `directory` is on.
+pub fn grow_filesystem(directory: &File, blocks: u64) -> io::Result<()> {
+    // SAFETY: it takes a 64-bit count.
+    unsafe { ioctl(directory, EXT4_IOC_RESIZE_FS, &blocks) }
+}
+
+/// Brings an interface up. With an address it is a link to one peer, which needs no ARP.
+pub fn bring_up(interface: &str, address: Option<Ipv4Addr>) -> io::Result<()> {
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    // SAFETY: all zeros is a valid `ifreq`.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    request.ifr_name.iter_mut().zip(interface.bytes()).for_each(|(to, from)| *to = from as _);
+    let mut flags = libc::IFF_UP;
+    if let Some(address) = address {
+        request.ifr_ifru.ifru_addr = socket_address(address);
+        // SAFETY: it takes an `ifreq`.
+        unsafe { ioctl(&socket, libc::SIOCSIFADDR as _, &request) }?;
+        flags |= libc::IFF_NOARP;
+    }
+    request.ifr_ifru.ifru_flags = flags as _;
+    // SAFETY: so does this.
+    unsafe { ioctl(&socket, libc::SIOCSIFFLAGS as _, &request) }
+}
+
+/// Sends everything by way of `gateway`.
+pub fn add_default_route(gateway: Ipv4Addr) -> io::Result<()> {
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    // SAFETY: all zeros is a valid `rtentry`.
+    let mut route: libc::rtentry = unsafe { std::mem::zeroed() };
+    route.rt_dst = socket_address(Ipv4Addr::UNSPECIFIED);
+    route.rt_genmask = route.rt_dst;
+    route.rt_gateway = socket_address(gateway);
+    route.rt_flags = libc::RTF_UP | libc::RTF_GATEWAY;
+    // SAFETY: it takes an `rtentry`, whose one pointer may be null.
+    unsafe { ioctl(&socket, libc::SIOCADDRT as _, &route) }
+}
+
+fn socket_address(address: Ipv4Addr) -> libc::sockaddr {
+    let mut sa_data = [0; 14];
+    // After the port.
+    sa_data[2..6].copy_from_slice(&address.octets().map(|octet| octet as _));
+    libc::sockaddr { sa_family: libc::AF_INET as _, sa_data }
+}

@@ -1,0 +1,85 @@
+//! The first process of a Linux guest. It sets the system up, keeps the agent running, and answers
+//! the few [`protocol`] calls that the host makes around a sleep.
+//!
+//! It is the `roost` binary itself, which every image carries in [`HOME`] with the libraries that it
+//! needs, so it asks nothing of the image's own files.
+
+mod calls;
+mod kernel;
+pub mod protocol;
+mod setup;
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::process::{Pid, WaitOptions};
+
+/// The directory in every image that holds Roost's own programs.
+pub const HOME: &str = "/.roost";
+/// The dynamic loader in [`HOME`], through which those programs are run.
+pub const LOADER: &str = "ld.so";
+/// The first argument that makes `roost` a guest's init.
+pub const ARGUMENT: &str = "guest-init";
+
+/// Run after every boot, if it is there, so that a machine's servers come back after a crash.
+const START_SCRIPT: &str = "/etc/rc.local";
+const SEARCH_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+const RESTART_AFTER: Duration = Duration::from_millis(200);
+
+/// Becomes a guest's init, and never returns, if this process was started as one.
+pub fn main_if_init() {
+    if std::env::args_os().nth(1).is_some_and(|first| first == ARGUMENT) && std::process::id() == 1
+    {
+        let Err(error) = run();
+        // The kernel then panics, and the host reports the end of the console.
+        eprintln!("roost-init: {error:#}");
+        std::process::exit(1);
+    }
+}
+
+fn run() -> anyhow::Result<std::convert::Infallible> {
+    setup::system()?;
+    let mut agent = start_agent()?;
+    run_start_script();
+    calls::serve().context("cannot listen for the host")?;
+    loop {
+        // Every orphan in the machine is reaped here.
+        let ended = rustix::process::wait(WaitOptions::empty());
+        if ended.is_ok_and(|ended| ended.is_some_and(|(pid, _)| pid == agent)) {
+            agent = loop {
+                std::thread::sleep(RESTART_AFTER);
+                if let Ok(agent) = start_agent() {
+                    break agent;
+                }
+            };
+        }
+    }
+}
+
+fn start_agent() -> anyhow::Result<Pid> {
+    let agent = own_program("roost").arg("guest-agent").spawn();
+    Ok(Pid::from_child(&agent.context("cannot start the agent")?))
+}
+
+fn run_start_script() {
+    match command(START_SCRIPT).spawn() {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+            eprintln!("roost-init: cannot run {START_SCRIPT}: {error}");
+        }
+        _ => {}
+    }
+}
+
+fn own_program(name: &str) -> Command {
+    let mut command = command(&format!("{HOME}/{LOADER}"));
+    command.args(["--library-path", HOME, &format!("{HOME}/{name}")]);
+    command
+}
+
+fn command(program: &str) -> Command {
+    let mut command = Command::new(program);
+    command.env_clear().envs([("PATH", SEARCH_PATH), ("HOME", "/root")]).process_group(0);
+    command
+}

@@ -1,0 +1,187 @@
+//! The few steps between the host's `spawn` and QEMU's first instruction, which take away all that
+//! QEMU does not need.
+//!
+//! It is left with no network, no environment, no capability and a read-only view of the system's
+//! libraries. Its machine is one FUSE mount and three sockets, whose other ends go to the host.
+//! QEMU then adds its own seccomp filter.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
+use rustix::process::{self, Gid, Signal, Uid};
+use rustix::thread;
+
+use crate::kernel;
+
+/// The program name (`argv[0]`) under which a binary is to become the jailer.
+pub const NAME: &str = "roost-jail";
+/// Where QEMU sees the FUSE mount.
+pub const FILES: &str = "/machine";
+/// In QEMU's arguments, each of these stands for a descriptor.
+pub const DISK_FD: &str = "{disk}";
+pub const VOLUME_FD: &str = "{volume}";
+pub const NETWORK_FD: &str = "{network}";
+pub const KVM_FD: &str = "{kvm}";
+
+/// What QEMU may read.
+const SYSTEM: [&str; 5] = ["/usr", "/lib", "/lib64", "/etc/ld.so.cache", "/dev/null"];
+/// The new root is put together on top of a directory that every system has.
+const STAGE: &str = "/tmp";
+/// Under a host that is root, each QEMU has a user of its own: this plus its process id.
+const FIRST_USER_ID: u32 = 0x7000_0000;
+
+/// The host's ends of what the jailer makes.
+pub struct Ends {
+    pub fuse: OwnedFd,
+    pub disk: OwnedFd,
+    pub volume: OwnedFd,
+    pub network: OwnedFd,
+}
+
+/// Jails this process and becomes QEMU, never to return, if it was started for that.
+///
+/// A binary that runs Linux guests calls this first in `main`, before any thread exists.
+pub fn main_if_jailer() {
+    let mut arguments = std::env::args_os();
+    if arguments.next().is_some_and(|name| name == NAME) {
+        let Err(error) = run(arguments.map(|it| it.to_string_lossy().into_owned()).collect());
+        eprintln!("{NAME}: {error:#}");
+        std::process::exit(1);
+    }
+}
+
+/// Says why no jail can be made on this host, if that is so.
+pub fn try_out() -> anyhow::Result<()> {
+    let (_ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+    let mut jailer = Command::new("/proc/self/exe");
+    let output = jailer.arg0(NAME).arg("/usr/bin/true").stdin(OwnedFd::from(theirs)).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}
+
+fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
+    let host = process::getppid();
+    kernel::close_inherited();
+    let mut bind = |placeholder, fd: &dyn AsRawFd| {
+        let number = fd.as_raw_fd().to_string();
+        arguments.iter_mut().for_each(|it| *it = it.replace(placeholder, &number));
+    };
+    let kvm = std::env::args().any(|it| it.contains(KVM_FD));
+    let kvm = kvm.then(|| rustix::fs::open("/dev/kvm", rustix::fs::OFlags::RDWR, 0.into()));
+    let kvm = kvm.transpose().context("cannot open /dev/kvm")?;
+    kvm.iter().for_each(|kvm| bind(KVM_FD, kvm));
+
+    let is_root = process::geteuid().is_root();
+    let (user, group) = enter_namespaces(is_root).context("cannot make namespaces")?;
+    let fuse = change_root(user, group)?;
+    let (mut for_host, mut for_qemu) = (vec![OwnedFd::from(fuse)], Vec::new());
+    for placeholder in [DISK_FD, VOLUME_FD, NETWORK_FD] {
+        let (hosts, qemus) =
+            net::socketpair(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::empty(), None)?;
+        bind(placeholder, &qemus);
+        for_host.push(hosts);
+        for_qemu.push(qemus);
+    }
+    send(for_host).context("cannot reach the host")?;
+
+    if is_root {
+        let (user, group) = (Uid::from_raw(user), Gid::from_raw(group));
+        thread::set_thread_groups(&[])?;
+        thread::set_thread_res_gid(group, group, group)?;
+        thread::set_thread_res_uid(user, user, user)?;
+    }
+    thread::set_no_new_privs(true)?;
+    kernel::confine_signals();
+    // Only now, since a change of user clears it.
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(process::getppid() == host, "the host has gone");
+    let (qemu, arguments) = arguments.split_first().context("there is no program to run")?;
+    Err(Command::new(qemu).args(arguments).exec()).with_context(|| format!("cannot run {qemu}"))
+}
+
+/// Returns the user and group that QEMU will have. Neither is root, so `exec` drops all capabilities.
+fn enter_namespaces(is_root: bool) -> io::Result<(u32, u32)> {
+    let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
+    kernel::unshare(!is_root)?;
+    if is_root {
+        let id = FIRST_USER_ID + std::process::id();
+        return Ok((id, id));
+    }
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
+    fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
+    Ok((user, group))
+}
+
+/// Returns the FUSE connection.
+fn change_root(user: u32, group: u32) -> anyhow::Result<File> {
+    let fuse = File::options().read(true).write(true).open("/dev/fuse");
+    let fuse = fuse.context("cannot open /dev/fuse")?;
+    let inert = MountFlags::NOSUID | MountFlags::NODEV;
+    process::umask(0o022.into());
+    mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    mount::mount("jail", STAGE, "tmpfs", inert, c"mode=755")?;
+    for path in SYSTEM.into_iter().filter(|path| Path::new(path).exists()) {
+        share(path).with_context(|| format!("cannot share {path}"))?;
+    }
+    let files = format!("{STAGE}{FILES}");
+    fs::create_dir(&files)?;
+    let options = format!("fd={},rootmode=40000,user_id={user},group_id={group}", fuse.as_raw_fd());
+    let options = std::ffi::CString::new(options)?;
+    mount::mount("roost", &files, "fuse", inert | MountFlags::NOEXEC, options.as_c_str())
+        .context("cannot mount FUSE")?;
+
+    std::env::set_current_dir(STAGE)?;
+    process::pivot_root(".", ".").context("cannot change root")?;
+    mount::unmount(".", UnmountFlags::DETACH)?;
+    mount::mount_remount("/", inert | MountFlags::BIND | MountFlags::RDONLY, "")?;
+    Ok(fuse)
+}
+
+fn share(path: &str) -> io::Result<()> {
+    let inside = format!("{STAGE}{path}");
+    if let Ok(target) = fs::read_link(path) {
+        return std::os::unix::fs::symlink(target, inside);
+    }
+    if Path::new(path).is_dir() {
+        fs::create_dir(&inside)?;
+    } else {
+        Path::new(&inside).parent().map(fs::create_dir_all).transpose()?;
+        File::create(&inside)?;
+    }
+    mount::mount_bind_recursive(path, &inside)?;
+    kernel::make_read_only(&inside)
+}
+
+fn send(ends: Vec<OwnedFd>) -> io::Result<()> {
+    let ends: Vec<_> = ends.iter().map(AsFd::as_fd).collect();
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+    let mut control = net::SendAncillaryBuffer::new(&mut space);
+    control.push(net::SendAncillaryMessage::ScmRights(&ends));
+    net::sendmsg(io::stdin(), &[IoSlice::new(&[0])], &mut control, net::SendFlags::empty())?;
+    Ok(())
+}
+
+/// Takes the jailer's one message from the socket that is its standard input.
+pub fn receive(socket: impl AsFd) -> io::Result<Ends> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+    let mut control = net::RecvAncillaryBuffer::new(&mut space);
+    let flags = net::RecvFlags::CMSG_CLOEXEC;
+    net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
+    let ends: Vec<_> = match control.drain().next() {
+        Some(net::RecvAncillaryMessage::ScmRights(ends)) => ends.collect(),
+        _ => Vec::new(),
+    };
+    let [fuse, disk, volume, network] =
+        ends.try_into().map_err(|_| io::Error::other("the jailer failed"))?;
+    Ok(Ends { fuse, disk, volume, network })
+}

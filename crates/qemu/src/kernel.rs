@@ -1,0 +1,59 @@
+//! The system calls and instructions that have no safe wrapper.
+
+#![allow(unsafe_code)]
+
+use std::ffi::CString;
+use std::io;
+
+use rustix::thread::UnshareFlags;
+
+/// Closes whatever the host inherited without close-on-exec. For the jailer's first step only.
+pub fn close_inherited() {
+    // SAFETY: `main` has only just begun, so nothing in this process owns a descriptor above 2.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
+}
+
+/// Leaves the host's mounts, network, shared memory and name, and if asked its users.
+pub fn unshare(users_too: bool) -> io::Result<()> {
+    let mut flags =
+        UnshareFlags::NEWNS | UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS;
+    flags.set(UnshareFlags::NEWUSER, users_too);
+    // SAFETY: only unsharing the table of descriptors is unsafe, and this does not.
+    Ok(unsafe { rustix::thread::unshare_unsafe(flags) }?)
+}
+
+/// Makes the mount at `path`, and all below it, read-only.
+pub fn make_read_only(path: &str) -> io::Result<()> {
+    let path = CString::new(path)?;
+    let attributes = [libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID, 0, 0, 0];
+    let (from, how, size) = (libc::AT_FDCWD, libc::AT_RECURSIVE, size_of_val(&attributes));
+    // SAFETY: both pointers outlive the call, and a `mount_attr` is four 64-bit words.
+    match unsafe {
+        libc::syscall(libc::SYS_mount_setattr, from, path.as_ptr(), how, attributes.as_ptr(), size)
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Keeps this process from signalling others of its user, where the kernel has Landlock (6.12).
+pub fn confine_signals() {
+    const SCOPE_SIGNAL: u64 = 2;
+    let ruleset = [0, 0, SCOPE_SIGNAL];
+    // SAFETY: a `landlock_ruleset_attr` is three 64-bit words. The descriptor closes on `exec`, and
+    // if there is none the second call fails too.
+    unsafe {
+        let size = size_of_val(&ruleset);
+        let rules = libc::syscall(libc::SYS_landlock_create_ruleset, ruleset.as_ptr(), size, 0);
+        libc::syscall(libc::SYS_landlock_restrict_self, rules, 0);
+    }
+}
+
+/// The processor's time-stamp counter, which an emulated guest reads as its own.
+pub fn timestamp_counter() -> Option<u64> {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction.
+    return Some(unsafe { std::arch::x86_64::_rdtsc() });
+    #[cfg(not(target_arch = "x86_64"))]
+    None
+}

@@ -1,0 +1,71 @@
+//! QEMU's mapping of a guest's memory, seen from outside through `/proc`.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use roost_chunks::Space;
+use roost_guest::PageSet;
+use roost_model::PAGE_BYTES;
+
+use super::{BATCH_PAGES, MEMORY, batches};
+
+/// Bits of an entry of `pagemap`.
+const PRESENT: u64 = 1 << 63;
+const SWAPPED: u64 = 1 << 62;
+const FROM_FILE: u64 = 1 << 61;
+const ENTRIES_AT_ONCE: u64 = 8192;
+
+/// The files stay tied to the process that they were opened for, even if its id is used again.
+pub struct Mapping {
+    page_table: File,
+    contents: File,
+    address: u64,
+    pages: u64,
+}
+
+impl Mapping {
+    /// Finds the memory of a QEMU whose guest has not run yet.
+    pub fn find(pid: u32, pages: u64) -> io::Result<Self> {
+        let maps = std::fs::read_to_string(format!("/proc/{pid}/maps"))?;
+        let address = (maps.lines().find(|line| line.ends_with(&MEMORY.path())))
+            .and_then(|line| u64::from_str_radix(line.split_once('-')?.0, 16).ok())
+            .ok_or_else(|| io::Error::other("QEMU has not mapped the guest's memory"))?;
+        let open = |name| File::open(format!("/proc/{pid}/{name}"));
+        Ok(Self { page_table: open("pagemap")?, contents: open("mem")?, address, pages })
+    }
+
+    /// Copies every page that the paused guest has written into `space`, and returns the pages that
+    /// it has used. This blocks.
+    pub fn save(&self, space: &Space) -> io::Result<PageSet> {
+        let (used, written) = self.scan()?;
+        let mut buffer = vec![0; BATCH_PAGES as usize * PAGE_BYTES];
+        for run in batches(written.runs()) {
+            let pages = &mut buffer[..run.count as usize * PAGE_BYTES];
+            self.contents.read_exact_at(pages, self.address + run.first * PAGE_BYTES as u64)?;
+            space.write(run.first, pages);
+        }
+        // A dying process's pages vanish one by one, but only after reads like this begin to fail.
+        self.page_table.read_exact_at(&mut [0; 8], 0)?;
+        Ok(used)
+    }
+
+    fn scan(&self) -> io::Result<(PageSet, PageSet)> {
+        let (mut used, mut written) = (PageSet::default(), PageSet::default());
+        let mut entries = vec![[0; 8]; ENTRIES_AT_ONCE as usize];
+        for first in (0..self.pages).step_by(ENTRIES_AT_ONCE as usize) {
+            let entries = &mut entries[..ENTRIES_AT_ONCE.min(self.pages - first) as usize];
+            let offset = (self.address / PAGE_BYTES as u64 + first) * 8;
+            self.page_table.read_exact_at(entries.as_flattened_mut(), offset)?;
+            for (page, entry) in (first..).zip(entries.iter().copied().map(u64::from_le_bytes)) {
+                if entry & (PRESENT | SWAPPED) != 0 {
+                    used.insert(page..page + 1);
+                    if entry & FROM_FILE == 0 {
+                        written.insert(page..page + 1);
+                    }
+                }
+            }
+        }
+        Ok((used, written))
+    }
+}

@@ -1,0 +1,179 @@
+//! Frames on the socket to QEMU: a length, an Ethernet header, and an IPv4 packet.
+
+use std::io;
+use std::net::SocketAddrV4;
+
+use bytes::{Buf, BytesMut};
+use roost_init::protocol::MTU;
+use serde::{Deserialize, Serialize};
+use smoltcp::phy::{self, ChecksumCapabilities, DeviceCapabilities, Medium};
+use smoltcp::time::Instant;
+use smoltcp::wire::{IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket, UdpPacket};
+
+use crate::shape::GUEST_MAC;
+
+const HOST_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0x01];
+const IPV4: [u8; 2] = [0x08, 0];
+const ETHERNET_BYTES: usize = 14;
+const UDP_BYTES: usize = 8;
+const TCP_BYTES: usize = 20;
+/// More than QEMU's own buffer holds.
+const MAX_FRAME_BYTES: usize = 128 << 10;
+/// With this much waiting for a guest, TCP holds back; at twice this, packets are dropped.
+const BACKLOG_BYTES: usize = 512 << 10;
+
+/// The two ends of a TCP connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flow {
+    pub guest: SocketAddrV4,
+    pub far: SocketAddrV4,
+}
+
+pub enum Packet<'a> {
+    Udp { from: SocketAddrV4, to: SocketAddrV4, payload: &'a [u8] },
+    Tcp { flow: Flow, opens: bool, packet: &'a [u8] },
+}
+
+/// Takes the first frame, if all of it is there.
+pub fn take_frame(bytes: &mut BytesMut) -> io::Result<Option<BytesMut>> {
+    let Some(length) = bytes.first_chunk().map(|length| u32::from_be_bytes(*length) as usize)
+    else {
+        return Ok(None);
+    };
+    if length > MAX_FRAME_BYTES {
+        return Err(io::Error::other("QEMU sent an oversized frame"));
+    }
+    Ok((bytes.len() >= 4 + length).then(|| {
+        bytes.advance(4);
+        bytes.split_to(length)
+    }))
+}
+
+pub fn parse(frame: &[u8]) -> Option<Packet<'_>> {
+    let packet = frame.get(ETHERNET_BYTES - 2..)?.strip_prefix(&IPV4)?;
+    let ip = Ipv4Packet::new_checked(packet).ok()?;
+    let ends =
+        |from, to| (SocketAddrV4::new(ip.src_addr(), from), SocketAddrV4::new(ip.dst_addr(), to));
+    match ip.next_header() {
+        IpProtocol::Udp => {
+            let udp = UdpPacket::new_checked(ip.payload()).ok()?;
+            let (from, to) = ends(udp.src_port(), udp.dst_port());
+            Some(Packet::Udp { from, to, payload: udp.payload() })
+        }
+        IpProtocol::Tcp => {
+            let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
+            let (guest, far) = ends(tcp.src_port(), tcp.dst_port());
+            Some(Packet::Tcp { flow: Flow { guest, far }, opens: tcp.syn() && !tcp.ack(), packet })
+        }
+        _ => None,
+    }
+}
+
+/// What is waiting to go to the guest.
+#[derive(Default)]
+pub struct Link(BytesMut);
+
+impl Link {
+    /// Writes as much as `write` takes, and returns whether some is left.
+    pub fn write(&mut self, write: impl Fn(&[u8]) -> io::Result<usize>) -> io::Result<bool> {
+        while !self.0.is_empty() {
+            match write(&self.0) {
+                Ok(count) => self.0.advance(count),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(true),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn send_datagram(&mut self, from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) {
+        self.send_ip(from, to, IpProtocol::Udp, UDP_BYTES + payload.len(), |bytes| {
+            let mut udp = UdpPacket::new_unchecked(bytes);
+            udp.set_src_port(from.port());
+            udp.set_dst_port(to.port());
+            udp.set_len((UDP_BYTES + payload.len()) as u16);
+            udp.payload_mut().copy_from_slice(payload);
+        });
+    }
+
+    /// Sends a segment that is out of place. The guest answers with what it expected, and the stack,
+    /// which knows no such connection, answers that with a reset that the guest believes.
+    pub fn provoke(&mut self, Flow { guest, far }: Flow) {
+        self.send_ip(far, guest, IpProtocol::Tcp, TCP_BYTES, |bytes| {
+            let mut tcp = TcpPacket::new_unchecked(bytes);
+            tcp.set_src_port(far.port());
+            tcp.set_dst_port(guest.port());
+            tcp.set_header_len(TCP_BYTES as u8);
+            tcp.set_ack(true);
+            tcp.fill_checksum(&(*far.ip()).into(), &(*guest.ip()).into());
+        });
+    }
+
+    fn send_ip(
+        &mut self,
+        from: SocketAddrV4,
+        to: SocketAddrV4,
+        next_header: IpProtocol,
+        payload_len: usize,
+        fill: impl FnOnce(&mut [u8]),
+    ) {
+        let (src_addr, dst_addr) = (*from.ip(), *to.ip());
+        let header = Ipv4Repr { src_addr, dst_addr, next_header, payload_len, hop_limit: 64 };
+        phy::TxToken::consume(self, header.buffer_len() + payload_len, |bytes| {
+            let mut ip = Ipv4Packet::new_unchecked(bytes);
+            header.emit(&mut ip, &ChecksumCapabilities::default());
+            fill(ip.payload_mut());
+        });
+    }
+}
+
+impl phy::TxToken for &mut Link {
+    fn consume<R, F: FnOnce(&mut [u8]) -> R>(self, length: usize, fill: F) -> R {
+        let before = self.0.len();
+        self.0.extend_from_slice(&((ETHERNET_BYTES + length) as u32).to_be_bytes());
+        self.0.extend(GUEST_MAC.iter().chain(&HOST_MAC).chain(&IPV4));
+        let start = self.0.len();
+        self.0.resize(start + length, 0);
+        let outcome = fill(&mut self.0[start..]);
+        if before > 2 * BACKLOG_BYTES {
+            self.0.truncate(before);
+        }
+        outcome
+    }
+}
+
+/// The link as the stack sees it, with at most one packet that has arrived.
+pub struct Device<'a>(pub &'a mut Link, pub Option<&'a [u8]>);
+
+pub struct Arrived<'a>(&'a [u8]);
+
+impl phy::RxToken for Arrived<'_> {
+    fn consume<R, F: FnOnce(&[u8]) -> R>(self, read: F) -> R {
+        read(self.0)
+    }
+}
+
+impl phy::Device for Device<'_> {
+    type RxToken<'a>
+        = Arrived<'a>
+    where
+        Self: 'a;
+    type TxToken<'a>
+        = &'a mut Link
+    where
+        Self: 'a;
+
+    fn receive(&mut self, _: Instant) -> Option<(Arrived<'_>, &mut Link)> {
+        Some((Arrived(self.1.take()?), self.0))
+    }
+
+    fn transmit(&mut self, _: Instant) -> Option<&mut Link> {
+        (self.0.0.len() < BACKLOG_BYTES).then_some(self.0)
+    }
+
+    fn capabilities(&self) -> DeviceCapabilities {
+        let mut capabilities = DeviceCapabilities::default();
+        (capabilities.medium, capabilities.max_transmission_unit) = (Medium::Ip, MTU);
+        capabilities
+    }
+}

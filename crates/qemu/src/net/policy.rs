@@ -1,0 +1,86 @@
+//! Where a guest with outbound network may connect: the public internet, less the fleet itself.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use ipnet::Ipv4Net;
+use parking_lot::RwLock;
+
+const fn range(a: u8, b: u8, c: u8, bits: u8) -> Ipv4Net {
+    Ipv4Net::new_assert(Ipv4Addr::new(a, b, c, 0), bits)
+}
+
+/// This host by other names, and the clouds' metadata services, which hand out its credentials.
+const NEVER: [Ipv4Net; 4] =
+    [range(0, 0, 0, 8), range(127, 0, 0, 8), range(169, 254, 0, 16), range(224, 0, 0, 3)];
+const PRIVATE: [Ipv4Net; 6] = [
+    range(10, 0, 0, 8),
+    range(100, 64, 0, 10),
+    range(172, 16, 0, 12),
+    range(192, 0, 0, 24),
+    range(192, 168, 0, 16),
+    range(198, 18, 0, 15),
+];
+
+/// One host's rules, for all its guests.
+#[derive(Default)]
+pub struct Policy {
+    also_allowed: Vec<Ipv4Net>,
+    /// `host:port`.
+    bucket: Option<String>,
+    peers: RwLock<Vec<IpAddr>>,
+    pub(super) name_server: Option<SocketAddr>,
+}
+
+impl Policy {
+    /// Allows the private ranges in `also_allowed` too, and never the `bucket` (a `host:port`).
+    pub fn new(also_allowed: Vec<Ipv4Net>, bucket: Option<String>) -> Self {
+        let settings = std::fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
+        let name_server = settings.lines().find_map(|line| {
+            Some(SocketAddr::new(line.strip_prefix("nameserver")?.trim().parse().ok()?, 53))
+        });
+        Self { also_allowed, bucket, peers: RwLock::default(), name_server }
+    }
+
+    /// Says where the other hosts are now.
+    pub fn set_peers(&self, peers: &[SocketAddr]) {
+        *self.peers.write() = peers.iter().map(SocketAddr::ip).collect();
+    }
+
+    pub(super) fn is_in_range(&self, to: SocketAddrV4) -> bool {
+        let is_in = |ranges: &[Ipv4Net]| ranges.iter().any(|range| range.contains(to.ip()));
+        !is_in(&NEVER) && (!is_in(&PRIVATE) || is_in(&self.also_allowed))
+    }
+
+    pub(super) async fn allows(&self, to: SocketAddrV4) -> bool {
+        // Only an address of this host can be bound. Any other failure leaves that unknown.
+        let bound = std::net::UdpSocket::bind((*to.ip(), 0));
+        let is_foreign =
+            bound.is_err_and(|error| error.kind() == std::io::ErrorKind::AddrNotAvailable);
+        if !self.is_in_range(to) || !is_foreign || self.peers.read().contains(&(*to.ip()).into()) {
+            return false;
+        }
+        let Some(bucket) = &self.bucket else { return true };
+        let found = tokio::net::lookup_host(bucket).await;
+        found.is_ok_and(|mut addresses| addresses.all(|address| address.ip() != *to.ip()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_internet_and_what_the_operator_adds_is_allowed() {
+        let added = ["10.1.0.0/16", "127.0.0.0/8", "169.254.0.0/16"].map(|it| it.parse().unwrap());
+        let policy = Policy::new(added.into(), Some("203.0.113.9:9000".into()));
+        policy.set_peers(&["203.0.113.7:7171".parse().unwrap(), "10.1.0.7:1".parse().unwrap()]);
+        let allows =
+            async |ip: &str| policy.allows(SocketAddrV4::new(ip.parse().unwrap(), 80)).await;
+        assert!(allows("203.0.113.1").await && allows("10.1.2.3").await);
+        let fleet = ["203.0.113.7", "203.0.113.9", "10.1.0.7"];
+        let others = ["10.2.0.1", "192.168.0.1", "127.0.0.1", "0.0.0.0", "169.254.169.254"];
+        for ip in fleet.into_iter().chain(others) {
+            assert!(!allows(ip).await, "{ip}");
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! The host's end of a guest's TCP connections. There is no I/O here.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use roost_init::protocol::HOST;
+use serde::{Deserialize, Serialize};
+use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
+use smoltcp::socket::tcp::{Socket, SocketBuffer, State};
+use smoltcp::time::Instant;
+use smoltcp::wire::{HardwareAddress, IpCidr};
+
+use super::link::{Device, Flow, Link};
+
+/// Each way, for each connection.
+const BUFFER_BYTES: usize = 128 << 10;
+const MAX_CONNECTIONS: usize = 1024;
+const FIRST_PORT: u16 = 1024;
+/// How long a guest has to close its side, after the host has let go of a connection.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// What a saved guest believes about its network.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Leftovers {
+    open: Vec<Flow>,
+    /// So that new connections are not taken for old ones.
+    last_port: u16,
+}
+
+pub struct Stack {
+    pub link: Link,
+    interface: Interface,
+    sockets: SocketSet<'static>,
+    entries: Vec<Entry>,
+    last_port: u16,
+    /// Whether connections have been ended from this side, for a sleep or for good.
+    pub is_closed: bool,
+    began: std::time::Instant,
+}
+
+struct Entry {
+    handle: SocketHandle,
+    flow: Flow,
+    /// When its user let go of it.
+    released: Option<Instant>,
+}
+
+impl Default for Stack {
+    fn default() -> Self {
+        let (mut link, mut config) = (Link::default(), Config::new(HardwareAddress::Ip));
+        config.random_seed = rand::random();
+        let mut interface = Interface::new(config, &mut Device(&mut link, None), Instant::ZERO);
+        // To the guest, the host is every address there is.
+        interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(HOST.into(), 0)]));
+        interface.set_any_ip(true);
+        let (sockets, began) = (SocketSet::new(Vec::new()), std::time::Instant::now());
+        Self {
+            link,
+            interface,
+            sockets,
+            entries: Vec::new(),
+            last_port: 0,
+            is_closed: false,
+            began,
+        }
+    }
+}
+
+impl Stack {
+    fn now(&self) -> Instant {
+        Instant::ZERO + self.began.elapsed().into()
+    }
+
+    pub fn socket(&mut self, handle: SocketHandle) -> &mut Socket<'static> {
+        self.sockets.get_mut(handle)
+    }
+
+    pub fn receive(&mut self, packet: &[u8]) {
+        let (now, mut device) = (self.now(), Device(&mut self.link, Some(packet)));
+        self.interface.poll_ingress_single(now, &mut device, &mut self.sockets);
+    }
+
+    /// Sends what is due, and says when more will be.
+    pub fn poll(&mut self) -> Option<Duration> {
+        let now = self.now();
+        for Entry { handle, released, .. } in &self.entries {
+            let socket = self.sockets.get_mut::<Socket>(*handle);
+            // As in a kernel, what nobody will read is answered with a reset.
+            if released.is_some_and(|at| socket.can_recv() || now - at > LINGER.into()) {
+                socket.abort();
+            }
+        }
+        self.interface.poll(now, &mut Device(&mut self.link, None), &mut self.sockets);
+        let is_over = |entry: &mut Entry| {
+            entry.released.is_some() && !self.sockets.get::<Socket>(entry.handle).is_active()
+        };
+        let over: Vec<_> = self.entries.extract_if(.., is_over).collect();
+        over.into_iter().for_each(|entry| drop(self.sockets.remove(entry.handle)));
+        self.interface.poll_delay(now, &self.sockets).map(Duration::from)
+    }
+
+    /// Begins to connect to the guest, unless there are too many connections.
+    pub fn connect(&mut self, port: u16) -> Option<SocketHandle> {
+        // This reaches servers that listen on every address, and those that listen only on this one.
+        let guest = SocketAddrV4::new(Ipv4Addr::LOCALHOST, port);
+        let flow = loop {
+            self.last_port = self.last_port.wrapping_add(1).max(FIRST_PORT);
+            let flow = Flow { guest, far: SocketAddrV4::new(HOST, self.last_port) };
+            if !self.has(flow) {
+                break flow;
+            }
+        };
+        let mut socket = self.new_socket()?;
+        socket.connect(self.interface.context(), flow.guest, flow.far).ok()?;
+        Some(self.add(socket, flow))
+    }
+
+    /// Makes ready for a connection that the guest is opening, and holds its answer back.
+    pub fn listen(&mut self, flow: Flow) -> Option<SocketHandle> {
+        let mut socket = self.new_socket().filter(|_| !self.has(flow))?;
+        socket.listen(flow.far).ok()?;
+        socket.pause_synack(true);
+        Some(self.add(socket, flow))
+    }
+
+    fn has(&self, flow: Flow) -> bool {
+        self.entries.iter().any(|entry| entry.flow == flow)
+    }
+
+    fn new_socket(&self) -> Option<Socket<'static>> {
+        let buffer = || SocketBuffer::new(vec![0; BUFFER_BYTES]);
+        (self.entries.len() < MAX_CONNECTIONS && !self.is_closed).then(|| {
+            let mut socket = Socket::new(buffer(), buffer());
+            socket.set_nagle_enabled(false);
+            socket.set_ack_delay(None);
+            socket
+        })
+    }
+
+    fn add(&mut self, socket: Socket<'static>, flow: Flow) -> SocketHandle {
+        let handle = self.sockets.add(socket);
+        self.entries.push(Entry { handle, flow, released: None });
+        handle
+    }
+
+    /// Closes a connection, and forgets it once that is done.
+    pub fn release(&mut self, handle: SocketHandle) {
+        let (now, socket) = (self.now(), self.socket(handle));
+        if socket.state() == State::SynReceived {
+            socket.abort()
+        } else {
+            socket.close()
+        }
+        let entry = self.entries.iter_mut().find(|entry| entry.handle == handle);
+        entry.into_iter().for_each(|entry| entry.released = Some(now));
+    }
+
+    pub fn hang_up(&mut self) {
+        self.is_closed = true;
+        for Entry { handle, flow, .. } in &self.entries {
+            let socket = self.sockets.get_mut::<Socket>(*handle);
+            // A download that is cut short must not look complete. To a server, a client has left.
+            if *flow.far.ip() == HOST { socket.close() } else { socket.abort() }
+        }
+    }
+
+    /// The guest is gone: wakes all who wait for it.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+        for Entry { handle, .. } in &self.entries {
+            let socket = self.sockets.get_mut::<Socket>(*handle);
+            socket.abort();
+        }
+    }
+
+    pub fn leftovers(&self) -> Leftovers {
+        let is_open = |entry: &&Entry| self.sockets.get::<Socket>(entry.handle).is_active();
+        let open = self.entries.iter().filter(is_open).map(|entry| entry.flow).collect();
+        Leftovers { open, last_port: self.last_port }
+    }
+
+    pub fn reset(&mut self, leftovers: &Leftovers) {
+        self.last_port = leftovers.last_port;
+        leftovers.open.iter().for_each(|flow| self.link.provoke(*flow));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use smoltcp::wire::{Ipv4Packet, TcpPacket};
+
+    use super::super::link::{Packet, parse};
+    use super::*;
+
+    /// A frame from the guest whose TCP header is `segment`, with checksums that pass.
+    fn frame(from: [u8; 4], to: [u8; 4], segment: &[u8]) -> Vec<u8> {
+        let length = (20 + segment.len() as u16).to_be_bytes();
+        let header = [&[0x45, 0][..], &length, &[0, 0, 0, 0, 64, 6, 0, 0], &from, &to].concat();
+        let mut ip = Ipv4Packet::new_unchecked([&header, segment].concat());
+        ip.fill_checksum();
+        let (from, to) = (ip.src_addr().into(), ip.dst_addr().into());
+        TcpPacket::new_unchecked(ip.payload_mut()).fill_checksum(&from, &to);
+        [&[0; 12][..], &[8, 0], &ip.into_inner()].concat()
+    }
+
+    fn address() -> impl Strategy<Value = [u8; 4]> {
+        prop_oneof![
+            Just([127, 0, 0, 1]),
+            Just(HOST.octets()),
+            Just([0; 4]),
+            Just([255; 4]),
+            any::<[u8; 4]>()
+        ]
+    }
+
+    proptest! {
+        #[test]
+        fn hostile_frames_do_no_harm(
+            segments in prop::collection::vec(
+                (address(), address(), 0..3u8, 5..9u8, any::<u8>(), any::<[u8; 40]>()),
+                0..40,
+            ),
+            junk: Vec<u8>,
+        ) {
+            let mut stack = Stack::default();
+            stack.connect(80).unwrap();
+            parse(&junk);
+            for (from, to, port, words, flags, mut segment) in segments {
+                segment[..4].copy_from_slice(&[0, 40 * port, 4, 0]);
+                segment[12..14].copy_from_slice(&[words << 4, flags]);
+                if let Some(Packet::Tcp { flow, opens, packet }) = parse(&frame(from, to, &segment)) {
+                    if let Some(handle) = opens.then(|| stack.listen(flow)).flatten() {
+                        stack.socket(handle).pause_synack(false);
+                    }
+                    stack.receive(packet);
+                }
+                stack.poll();
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! What this host can run: its QEMU, and its processor.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::kernel::timestamp_counter;
+
+const PROGRAM: &str = "qemu-system-x86_64";
+/// The first that can take `/dev/kvm` as a descriptor.
+const OLDEST_MAJOR: u32 = 9;
+/// An emulated guest's clock runs off the host's counter, at the rate that it was told at boot. One
+/// part in this many is as far off as it may be.
+const CLOCK_TOLERANCE: u32 = 500;
+
+/// How guests' instructions are run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Accel {
+    /// KVM, if it proves able to boot a guest's kernel; otherwise emulation
+    Auto,
+    /// KVM
+    Kvm,
+    /// Software emulation
+    Tcg,
+}
+
+/// All that saved memory depends on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Platform {
+    /// QEMU's major and minor version. Its `microvm` promises nothing from one to the next.
+    qemu: (u32, u32),
+    /// A hash of the processor's model and features.
+    processor: [u8; 8],
+    pub counter_khz: u32,
+}
+
+/// What is installed here.
+pub struct Installed {
+    pub program: PathBuf,
+    pub platform: Platform,
+    /// Whether KVM is worth a try.
+    pub may_have_kvm: bool,
+}
+
+impl Installed {
+    /// This blocks for some 30 ms.
+    pub fn find() -> anyhow::Result<Self> {
+        let path = std::env::var_os("PATH").unwrap_or_default();
+        let program = std::env::split_paths(&path)
+            .find_map(|directory| directory.join(PROGRAM).canonicalize().ok())
+            .with_context(|| format!("{PROGRAM} is not installed"))?;
+        ensure!(program.starts_with("/usr"), "{PROGRAM} must be installed under /usr");
+        let began = read_clocks().context("Linux guests need an x86-64 host")?;
+        let output = std::process::Command::new(&program).arg("--version").output()?;
+        let qemu = parse_version(&String::from_utf8_lossy(&output.stdout))
+            .with_context(|| format!("{PROGRAM} does not tell its version"))?;
+        ensure!(qemu.0 >= OLDEST_MAJOR, "QEMU {} is older than {OLDEST_MAJOR}", qemu.0);
+        std::thread::sleep(Duration::from_millis(10));
+        let ended = read_clocks().unwrap_or(began);
+        let counter_khz = (ended.1 - began.1) as f64 / (ended.0 - began.0).as_secs_f64() / 1e3;
+
+        let cpuinfo = first_processor()?;
+        let line = |name| cpuinfo.lines().find(|line| line.starts_with(name)).unwrap_or_default();
+        let hash = blake3::hash([line("model name"), line("flags")].concat().as_bytes());
+        let processor = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let may_have_kvm = line("flags").split(' ').any(|flag| matches!(flag, "vmx" | "svm"))
+            && std::fs::File::options().read(true).write(true).open("/dev/kvm").is_ok();
+        let platform = Platform { qemu, processor, counter_khz: counter_khz as u32 };
+        Ok(Self { program, platform, may_have_kvm })
+    }
+}
+
+impl Platform {
+    /// Why memory that was saved on `self`, under KVM or not, cannot be resumed `here`.
+    pub fn conflict(&self, under_kvm: bool, here: &Self) -> Option<String> {
+        let [(major, minor), (our_major, our_minor)] = [self.qemu, here.qemu];
+        let (theirs, ours) = (self.counter_khz, here.counter_khz);
+        if self.qemu != here.qemu {
+            Some(format!("it was saved by QEMU {major}.{minor}, not {our_major}.{our_minor}"))
+        } else if under_kvm && self.processor != here.processor {
+            Some("it was saved on another kind of processor".into())
+        } else if theirs.abs_diff(ours) > ours / CLOCK_TOLERANCE {
+            Some(format!("it was saved on a processor of {theirs} kHz, not {ours}"))
+        } else {
+            None
+        }
+    }
+}
+
+fn first_processor() -> std::io::Result<String> {
+    use std::io::BufRead;
+    let lines = std::io::BufReader::new(std::fs::File::open("/proc/cpuinfo")?).lines();
+    let first = lines.take_while(|line| !line.as_ref().is_ok_and(String::is_empty));
+    first.map(|line| line.map(|line| line + "\n")).collect()
+}
+
+/// The clock and the counter at one moment: of several tries, the one least interrupted.
+fn read_clocks() -> Option<(Instant, u64)> {
+    let tries = (0..8).map(|_| {
+        let (before, counter) = (Instant::now(), timestamp_counter()?);
+        Some((before.elapsed(), before, counter))
+    });
+    tries.min()?.map(|(_, time, counter)| (time, counter))
+}
+
+fn parse_version(text: &str) -> Option<(u32, u32)> {
+    let mut numbers = text.strip_prefix("QEMU emulator version ")?.split('.');
+    Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_moves_only_between_hosts_that_are_alike_where_it_matters() {
+        let here = Platform { qemu: (10, 0), processor: [1; 8], counter_khz: 2_300_000 };
+        let fits = |saved: Platform, under_kvm| saved.conflict(under_kvm, &here).is_none();
+        assert!(fits(Platform { counter_khz: 2_300_040, ..here }, true));
+        assert!(fits(Platform { processor: [2; 8], ..here }, false));
+        assert!(!fits(Platform { processor: [2; 8], ..here }, true));
+        assert!(!fits(Platform { counter_khz: 2_500_000, ..here }, false));
+        assert!(!fits(Platform { qemu: (10, 1), ..here }, false));
+    }
+}

@@ -1,0 +1,74 @@
+//! What is saved of a guest besides its memory and disks.
+
+use bytes::Bytes;
+use roost_guest::{GuestError, History};
+use roost_model::codec::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::memory::Files;
+use crate::net::Leftovers;
+use crate::platform::Platform;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    /// Where the guest booted.
+    pub platform: Platform,
+    pub under_kvm: bool,
+    /// QEMU's state of the processor and the devices, compressed: it is mostly zeros.
+    devices: Bytes,
+    pub network: Leftovers,
+    pub history: History,
+}
+
+impl Format for Saved {
+    const NAME: &'static str = "a Linux guest's device state";
+    const VERSION: u8 = 1;
+}
+
+impl Saved {
+    /// For a guest that is about to boot.
+    pub fn blank(platform: Platform, under_kvm: bool) -> Self {
+        let (devices, network, history) = Default::default();
+        Self { platform, under_kvm, devices, network, history }
+    }
+
+    pub fn read(bytes: &[u8]) -> Result<Self, GuestError> {
+        Self::decode(bytes).map_err(|error| GuestError::CannotResume(error.to_string()))
+    }
+
+    pub fn devices(&self) -> Result<Vec<u8>, GuestError> {
+        let unfit = || GuestError::CannotResume("its device state is damaged".into());
+        match lz4_flex::block::uncompressed_size(&self.devices) {
+            Ok((size, block)) if size <= Files::MAX_STATE_BYTES => {
+                lz4_flex::decompress(block, size).map_err(|_| unfit())
+            }
+            _ => Err(unfit()),
+        }
+    }
+
+    pub fn set_devices(&mut self, devices: &[u8]) {
+        self.devices = lz4_flex::compress_prepend_size(devices).into();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn damaged_state_is_refused_or_bounded(devices: Vec<u8>, at: prop::sample::Index, flip: u8) {
+            let platform = serde_json::json!({"qemu": [10, 0], "processor": vec![0; 8], "counter_khz": 1});
+            let mut saved = Saved::blank(serde_json::from_value(platform).unwrap(), false);
+            saved.set_devices(&devices);
+            let mut bytes = saved.encode();
+            prop_assert_eq!(Saved::read(&bytes).unwrap().devices().unwrap(), devices);
+            *at.get_mut(&mut bytes) ^= flip;
+            if let Ok(devices) = Saved::read(&bytes).and_then(|saved| saved.devices()) {
+                prop_assert!(devices.len() <= Files::MAX_STATE_BYTES);
+            }
+        }
+    }
+}
