@@ -138,7 +138,12 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     Ok(outcome?)
 }
 
-async fn assemble(args: &Args, env: &Env, network: Arc<Wire>, policy: Arc<Policy>) -> anyhow::Result<Parts> {
+async fn assemble(
+    args: &Args,
+    env: &Env,
+    network: Arc<Wire>,
+    policy: Arc<Policy>,
+) -> anyhow::Result<Parts> {
     let backend = roost_store::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
     let bucket = Bucket::new(env.clone(), backend);
     let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)

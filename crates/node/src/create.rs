@@ -63,7 +63,7 @@ impl Node {
         }
         let create =
             Create { request: naming.request, call: naming.call, settings, profile, forked: None };
-Ok(self.place_new(&naming, create, deadline).await?.0)
+        Ok(self.place_new(&naming, create, deadline).await?.0)
     }
 
     /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.
@@ -225,8 +225,9 @@ impl ThisRun {
         deadline: Instant,
         may_have_acted: &mut bool,
     ) -> Result<Made, Bounce> {
-        let (mut hosts, full): (Vec<_>, Vec<_>) =
-            self.willing_with(name, create.settings.needs()).partition(|member| has_room(&member.summary));
+        let (mut hosts, full): (Vec<_>, Vec<_>) = self
+            .willing_with(name, create.settings.needs())
+            .partition(|member| has_room(&member.summary));
         // A slot may have come free; and even a full host can say whether the name is taken.
         hosts.extend(full.into_iter().take(FULL_HOSTS_ASKED));
         let is_unsure = self.may_miss_a_free_slot();

@@ -332,8 +332,11 @@ impl Desk {
             }
             machine.shares.push(new);
         }
-        let origin =
-            Origin { parent: writer.log().name().clone(), parent_birth: machine.birth.position, share };
+        let origin = Origin {
+            parent: writer.log().name().clone(),
+            parent_birth: machine.birth.position,
+            share,
+        };
         let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
         Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
     }
