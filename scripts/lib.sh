@@ -38,6 +38,21 @@ install_packages() {
     as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
 }
 
+# What Linux guests and their images need. Debian 12's own QEMU is too old, so there it comes from
+# the backports, which this adds to apt's sources.
+need_qemu() {
+    need fakeroot:fakeroot mke2fs:e2fsprogs mmdebstrap:mmdebstrap
+    qemu-system-x86_64 --version 2>/dev/null | grep -Eq 'version (9|[1-9][0-9])\.' && return
+    if grep -qs '^VERSION_CODENAME=bookworm' /etc/os-release; then
+        grep -rqs bookworm-backports /etc/apt/sources.list /etc/apt/sources.list.d ||
+            echo 'deb http://deb.debian.org/debian bookworm-backports main' |
+            as_root tee /etc/apt/sources.list.d/backports.list >/dev/null
+        install_packages --target-release bookworm-backports qemu-system-x86
+    else
+        install_packages qemu-system-x86
+    fi
+}
+
 need_compilers() {
     have cargo || fail "Roost needs Rust 1.95 or later: see https://rustup.rs"
     need cc:build-essential

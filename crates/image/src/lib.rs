@@ -109,10 +109,10 @@ impl Make {
         let Destination { url, endpoint, keys } = destination;
         let backend = match keys {
             Some((id, secret)) => {
-                S3Backend::connect_with_keys(url, endpoint.as_deref(), id, secret)
+                Arc::new(S3Backend::connect_with_keys(url, endpoint.as_deref(), id, secret)?)
             }
-            None => S3Backend::connect(url, endpoint.as_deref()),
-        }?;
+            None => roost_store::connect(url, endpoint.as_deref())?,
+        };
 
         let scratch = tempfile::Builder::new().prefix("roost-image-").tempdir()?;
         let mut builder = Builder::begin(backend, driver, settings, scratch.path()).await?;

@@ -17,7 +17,7 @@ use roost_fence::record::{DeviceState, Image, Resume, State};
 use roost_guest::{Disk, DiskError, Driver, Guest, GuestError, Launch};
 use roost_model::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings, SystemRuntime};
 use roost_qemu::{BOOT_AREA_MIB, Boot, QemuDriver};
-use roost_store::{Bucket, Class, S3Backend};
+use roost_store::{Backend, Bucket, Class};
 use rustix::fs::SeekFrom;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -45,13 +45,13 @@ pub struct Builder {
 
 impl Builder {
     pub async fn begin(
-        backend: S3Backend,
+        backend: Arc<dyn Backend>,
         driver: QemuDriver,
         settings: Settings,
         scratch: &Path,
     ) -> anyhow::Result<Self> {
         let env = Env::new(SystemRuntime::current());
-        let bucket = Bucket::new(env.clone(), Arc::new(backend));
+        let bucket = Bucket::new(env.clone(), backend);
         let cache = Cache::on_disk(scratch.join("cache"), CACHE_BYTES)?;
         let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
         let Settings { image: name, memory_mib, disk_mib, .. } = &settings;

@@ -30,6 +30,8 @@ enum Format {
 pub fn start(args: &Args) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(&args.filter)
         .with_context(|| format!("`{}` is not a log filter", args.filter))?;
+    // It warns of every file operation that a guest's QEMU tries and has no need of.
+    let filter = filter.add_directive("fuser=error".parse()?);
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     match args.format {
         Format::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),

@@ -22,6 +22,7 @@ mod front_door;
 mod fsck;
 mod guests;
 mod https;
+mod linux;
 mod moves;
 mod rescue;
 mod sleep;

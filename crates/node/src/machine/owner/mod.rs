@@ -150,7 +150,7 @@ impl<'a> Owner<'a> {
     pub async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
         // Writes that the last guest made may be lost with it, and that must not be within an epoch.
         if self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed()) {
-            Box::pin(self.go_back(None)).await.map_err(|_| Bounce::Moved(None))?;
+            Box::pin(self.go_back(Edit::GoBack(None))).await.map_err(|_| Bounce::Moved(None))?;
         }
         let resume = match &self.guest {
             Guest::Running { door, .. } => return Ok(door.clone()),

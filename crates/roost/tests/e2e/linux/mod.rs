@@ -1,0 +1,44 @@
+//! Linux machines under QEMU. `scripts/test linux` installs what these need.
+
+mod state;
+
+use serde::Deserialize;
+
+use crate::harness::processes::{children, succeeds};
+use crate::harness::*;
+
+/// What `counter.py` answers.
+#[derive(Debug, Deserialize)]
+struct Counter {
+    count: u64,
+    identity: String,
+    name: String,
+    time: f64,
+    random: String,
+}
+
+/// Starts a Python program, and waits until it answers at the machine's address.
+async fn serve(lab: &Lab, name: &str, program: &str) {
+    succeeds(lab.cli(&format!("exec {name} --detach -- python3 -c")).arg(program)).await;
+    let request = Request::machine(name, Method::GET, "/");
+    retried(async || lab.client(lab.running()[0]).call(&request).await).await;
+}
+
+async fn start_counter(lab: &Lab, name: &str, flags: &str) {
+    lab.create_linux(name, flags).await;
+    serve(lab, name, include_str!("counter.py")).await;
+}
+
+async fn ask(client: &Client, name: &str, method: Method) -> (Counter, Answer) {
+    let answer = client.call(&Request::machine(name, method, "/")).await.unwrap();
+    (answer.json().unwrap(), answer)
+}
+
+/// The QEMU processes of a host, spares included.
+fn qemus(lab: &Lab, host: usize) -> Vec<u32> {
+    let name = |pid| std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+    children(lab.pid(host).unwrap())
+        .into_iter()
+        .filter(|&pid| name(pid).starts_with("qemu"))
+        .collect()
+}

@@ -1,0 +1,188 @@
+//! What a Linux machine keeps, through sleeps, moves, forks and crashes.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use tokio::process::Command;
+
+use super::*;
+use crate::harness::processes::{fails, is_alive};
+
+async fn is_asleep(lab: &Lab, name: &str) -> bool {
+    lab.client(0).machine(name).await.unwrap().state == "asleep"
+}
+
+#[tokio::test]
+async fn a_python_server_keeps_its_memory_through_a_sleep_a_drain_and_a_wiped_host() {
+    let lab = Lab::with_linux(3).await;
+    start_counter(&lab, "vole", "--idle-timeout-ms 1000").await;
+    let owner = lab.owner("vole").await;
+    let (first, answer) = ask(&lab.client(owner), "vole", Method::POST).await;
+    assert_eq!((first.count, answer.epoch()), (1, Some(1)));
+
+    until("it sleeps", async || is_asleep(&lab, "vole").await).await;
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--fail", "--include", "--noproxy", "*", "-X", "POST"]);
+    curl.args(["-H", "Host: vole.localhost", "-H", &format!("Roost-Token: {}", lab.spec().token)]);
+    let woken = succeeds(curl.arg(lab.besides(owner).addr().to_string())).await;
+    assert!(woken.contains("\"count\": 2") && woken.contains(&first.identity), "{woken}");
+    assert!(woken.contains("roost-epoch: 1") && !woken.contains("roost-wake: none"), "{woken}");
+
+    lab.client(0).drain(&lab.name(owner)).await.unwrap();
+    until("it has moved", async || {
+        let host = lab.client(0).machine("vole").await.unwrap().host;
+        host.is_some_and(|host| host != lab.name(owner))
+    })
+    .await;
+    let (moved, answer) = ask(&lab.client(owner), "vole", Method::POST).await;
+    assert_eq!((moved.count, &moved.identity), (3, &first.identity));
+    assert_ne!(answer.host(), Some(&*lab.name(owner)));
+
+    lab.client(0).suspend("vole").await.unwrap();
+    let survivor = lab.destroy_owner("vole").await;
+    retried(async || survivor.wake("vole").await).await;
+    let (rescued, _) = ask(&survivor, "vole", Method::POST).await;
+    assert_eq!((rescued.count, rescued.identity), (4, first.identity));
+}
+
+#[tokio::test]
+async fn sqlite_on_a_volume_keeps_every_acknowledged_row_when_its_host_is_killed_and_wiped() {
+    let lab = Lab::with_linux(3).await;
+    lab.client(0).create_volume("data", 64).await.unwrap();
+    lab.create_linux("vole", "--volume data").await;
+    retried(async || lab.client(0).wake("vole").await).await;
+    serve(&lab, "vole", include_str!("ledger.py")).await;
+
+    let owner = lab.owner("vole").await;
+    let (client, guests) = (lab.besides(owner), qemus(&lab, owner));
+    let acknowledged = Mutex::new(BTreeSet::new());
+    // Several at once, so that the guest is always in the middle of a commit.
+    let write = async |first: u64| {
+        for row in (first..).step_by(3) {
+            match client.call(&Request::machine("vole", Method::POST, format!("/{row}"))).await {
+                Ok(_) => acknowledged.lock().insert(row),
+                Err(_) => return,
+            };
+        }
+    };
+    let kill = async {
+        until("rows are written", async || acknowledged.lock().len() >= 100).await;
+        lab.destroy_owner("vole").await;
+    };
+    tokio::join!(write(0), write(1), write(2), kill);
+    until("its guests have died with it", async || !guests.iter().copied().any(is_alive)).await;
+
+    retried(async || client.wake("vole").await).await;
+    let query = "import sqlite3; ask = sqlite3.connect('/volume/ledger.db').execute; \
+        print(*ask('pragma integrity_check').fetchone(), *(n for n, in ask('select number from rows')))";
+    let found = lab.sh("vole", &format!("python3 -c \"{query}\"")).await;
+    let rows = found.strip_prefix("ok ").unwrap_or_else(|| panic!("{found}"));
+    let rows: BTreeSet<u64> = rows.split(' ').map(|row| row.parse().unwrap()).collect();
+    assert_eq!(acknowledged.lock().difference(&rows).next(), None);
+    lab.sh("vole", "sudo umount /volume && sudo e2fsck -fn /dev/vdb").await;
+}
+
+#[tokio::test]
+async fn forks_go_their_own_ways_with_their_own_names_and_randomness() {
+    let lab = Lab::with_linux(3).await;
+    let client = lab.client(0);
+    start_counter(&lab, "vole", "").await;
+    lab.sh("vole", "echo shared >file").await;
+    let (parent, _) = ask(&client, "vole", Method::POST).await;
+    let checkpoint = client.checkpoint("vole").await.unwrap();
+
+    let mut randoms = BTreeSet::new();
+    for (name, counts) in [("left", 1), ("right", 3)] {
+        succeeds(&mut lab.cli(&format!("fork vole {name} --checkpoint {checkpoint}"))).await;
+        for count in 1..=counts {
+            let (child, _) = ask(&client, name, Method::POST).await;
+            assert_eq!(
+                (child.count, &child.identity, &*child.name),
+                (1 + count, &parent.identity, name)
+            );
+            assert!(randoms.insert(child.random));
+        }
+        lab.sh(name, &format!("echo {name} >>file")).await;
+        client.suspend(name).await.unwrap();
+    }
+    for (name, count, file) in
+        [("vole", 1, "shared"), ("left", 2, "shared\nleft"), ("right", 4, "shared\nright")]
+    {
+        let (counter, _) = ask(&client, name, Method::GET).await;
+        assert_eq!((counter.count, &*lab.sh(name, "cat file").await), (count, file));
+        assert!(randoms.insert(counter.random));
+    }
+
+    // The very same memory, twice over, must not give the same random bytes.
+    for _ in 0..2 {
+        client.restore("vole", &checkpoint).await.unwrap();
+        let (restored, _) = ask(&client, "vole", Method::POST).await;
+        assert!(restored.count == 2 && randoms.insert(restored.random));
+    }
+}
+
+#[tokio::test]
+async fn the_clock_is_right_after_a_sleep() {
+    let lab = Lab::with_linux(1).await;
+    start_counter(&lab, "vole", "").await;
+    // The error is far larger than any delay, so the check holds on a busy computer.
+    lab.sh("vole", "sudo date --set '2 days ago'").await;
+    lab.client(0).suspend("vole").await.unwrap();
+    let now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+    let (sent, (counter, _)) = (now(), ask(&lab.client(0), "vole", Method::GET).await);
+    let (answered, took) = (now(), now() - sent);
+    assert!((sent - took..answered).contains(&counter.time), "{counter:?} at {answered}");
+}
+
+#[tokio::test]
+async fn a_flush_saves_what_the_guest_has_not_synced_and_a_boot_starts_its_servers() {
+    let lab = Lab::with_linux(2).await;
+    lab.create_linux("vole", "--default-port 80").await;
+    let script = "printf '#!/bin/sh\\nexec python3 -m http.server -d /home/user 80\\n' | \
+        sudo install /dev/stdin /etc/rc.local && echo kept >file";
+    lab.sh("vole", script).await;
+    lab.client(0).flush("vole").await.unwrap();
+    let client = lab.destroy_owner("vole").await;
+    let file = retried(async || client.call(&Request::machine("vole", Method::GET, "/file")).await);
+    assert_eq!(file.await.body, "kept\n");
+    assert_eq!(
+        client.call(&Request::machine("80-vole", Method::GET, "/file")).await.unwrap().body,
+        "kept\n"
+    );
+    assert!(fails(&mut lab.cli("create 80-vole")).await.contains("port 80 of vole"));
+}
+
+#[tokio::test]
+async fn a_process_can_keep_its_machine_awake() {
+    let lab = Lab::with_linux(1).await;
+    for name in ["busy", "idle"] {
+        lab.create_linux(name, "--idle-timeout-ms 500").await;
+    }
+    let hold =
+        "flock --shared /run/roost/awake sh -c 'touch held; exec sleep 1000' >/dev/null 2>&1 &";
+    lab.sh("busy", &format!("{hold} until [ -e held ]; do sleep 0.1; done")).await;
+    lab.sh("idle", "true").await;
+    until("the idle one sleeps", async || is_asleep(&lab, "idle").await).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(!is_asleep(&lab, "busy").await);
+    lab.sh("busy", "pkill -x sleep").await;
+    until("the other sleeps too", async || is_asleep(&lab, "busy").await).await;
+}
+
+#[tokio::test]
+async fn megabytes_cross_the_network_and_the_disk_unharmed() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "--disk-mib 3000 --memory-mib 128").await;
+    retried(async || lab.client(0).wake("vole").await).await;
+    let size_mib = lab.sh("vole", "df --output=size -m / | tail -1").await;
+    assert!(size_mib.parse::<u32>().unwrap() > 2800, "{size_mib}");
+
+    let bytes: Vec<u8> = (0..12_345_678).map(|_| rand::random()).collect();
+    std::fs::write(lab.dir().join("sent"), &bytes).unwrap();
+    succeeds(&mut lab.cli("cp sent vole:/tmp/file")).await;
+    lab.sh("vole", "sync; echo 3 | sudo tee /proc/sys/vm/drop_caches").await;
+    lab.client(0).suspend("vole").await.unwrap();
+    succeeds(&mut lab.cli("cp vole:/tmp/file back")).await;
+    assert!(std::fs::read(lab.dir().join("back")).unwrap() == bytes);
+}
