@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -86,6 +87,11 @@ pub type Stream = Box<dyn Io>;
 pub trait Guest: Any + Send + Sync {
     /// Connects to a port, or to the image's default one. Many connections may be kept open.
     async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError>;
+
+    /// How long a connection may be kept with nothing to do, unless that is for ever.
+    fn idle_connection_limit(&self) -> Option<Duration> {
+        None
+    }
 
     /// Whether the guest has asked not to be taken for idle. This takes a short, bounded time.
     async fn is_busy(&self) -> bool {

@@ -26,6 +26,9 @@ const BOOT_TIMEOUT: Duration = Duration::from_secs(28);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(25);
 /// A refresh that took longer has left the clock behind, and is made again.
 const CLOCK_SLACK: Duration = Duration::from_millis(100);
+/// A server with one thread takes no new connection until the last is closed; and others close idle
+/// ones after a few seconds, which could cross with a request.
+const IDLE_CONNECTION_LIMIT: Duration = Duration::from_millis(500);
 /// How long init is given for what the host can do without.
 const COURTESY: Duration = Duration::from_secs(2);
 
@@ -145,6 +148,10 @@ async fn refresh(qemu: &Qemu, name: &Name) -> Result<(), GuestError> {
 impl Guest for Vm {
     async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError> {
         Ok(Box::new(self.qemu.network.connect(port.unwrap_or(self.default_port)).await?))
+    }
+
+    fn idle_connection_limit(&self) -> Option<Duration> {
+        Some(IDLE_CONNECTION_LIMIT)
     }
 
     async fn is_busy(&self) -> bool {

@@ -8,7 +8,7 @@ use http::header::UPGRADE;
 use http::{HeaderValue, Response, StatusCode, Version};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
-use roost_model::{CallError, Code, Env, Instant};
+use roost_model::{CallError, Code, Env, Instant, Task};
 use roost_node::{Admission, Bounce, Node, Pass};
 use roost_wire::{Link, Parcel};
 use tokio::sync::Semaphore;
@@ -27,15 +27,22 @@ const OVERDUE_CHECK: Duration = Duration::from_millis(500);
 
 /// The kept connections to one guest. They go when it does.
 struct Links {
-    idle: Mutex<Vec<(Option<u16>, Link)>>,
+    idle: Mutex<Vec<IdleLink>>,
     turns: Semaphore,
+}
+
+struct IdleLink {
+    port: Option<u16>,
+    link: Link,
+    /// Closes it if it stays here too long.
+    expiry: Option<(Instant, Task)>,
 }
 
 impl Links {
     fn take(&self, port: Option<u16>) -> Option<Link> {
         let mut idle = self.idle.lock();
-        let newest = idle.iter().rposition(|(to, _)| *to == port)?;
-        Some(idle.remove(newest).1)
+        let newest = idle.iter().rposition(|idle| idle.port == port)?;
+        Some(idle.remove(newest).link)
     }
 }
 
@@ -80,7 +87,7 @@ pub async fn visit(
         };
         match outcome {
             Ok(response) => {
-                keep(&links, ticket.port, link);
+                keep(env, &pass, &links, ticket.port, link);
                 break response;
             }
             Err(CallError::NotDelivered) if !is_new => {}
@@ -118,13 +125,24 @@ async fn link(
     Ok((link.map_err(not_listening)?, true))
 }
 
-fn keep(links: &Arc<Links>, port: Option<u16>, link: Link) {
-    let links = Arc::downgrade(links);
+fn keep(env: &Env, pass: &Pass, links: &Arc<Links>, port: Option<u16>, link: Link) {
+    let kept = Arc::downgrade(links);
+    let limit = pass.guest().idle_connection_limit().map(|limit| (env.clone(), limit));
     link.when_free(move |link| {
-        let Some(links) = links.upgrade() else { return };
+        let Some(links) = kept.upgrade() else { return };
+        let expiry = limit.map(|(env, limit)| {
+            let at = env.now() + limit;
+            let due = env.sleep_until(at);
+            let expire = async move {
+                due.await;
+                let is_due = |idle: &IdleLink| idle.expiry.as_ref().is_some_and(|it| it.0 <= at);
+                kept.upgrade().inspect(|links| links.idle.lock().retain(|idle| !is_due(idle)));
+            };
+            (at, env.spawn_owned(expire))
+        });
         let mut idle = links.idle.lock();
         if idle.len() < MAX_IDLE_LINKS {
-            idle.push((port, link));
+            idle.push(IdleLink { port, link, expiry });
         }
     });
 }

@@ -30,7 +30,8 @@ async fn start_counter(lab: &Lab, name: &str, flags: &str) {
 }
 
 async fn ask(client: &Client, name: &str, method: Method) -> (Counter, Answer) {
-    let answer = client.call(&Request::machine(name, method, "/")).await.unwrap();
+    let answer = client.call(&Request::machine(name, method, "/")).await;
+    let answer = answer.unwrap_or_else(|error| panic!("{name}: {error}"));
     (answer.json().unwrap(), answer)
 }
 

@@ -123,6 +123,16 @@ async fn forks_go_their_own_ways_with_their_own_names_and_randomness() {
 }
 
 #[tokio::test]
+async fn a_server_with_one_thread_is_not_blocked_by_the_hosts_idle_connections() {
+    let lab = Lab::with_linux(1).await;
+    start_counter(&lab, "vole", "").await;
+    let client = lab.client(0);
+    let answers = futures::future::join_all((0..4).map(|_| ask(&client, "vole", Method::POST)));
+    let counts: BTreeSet<_> = answers.await.iter().map(|(counter, _)| counter.count).collect();
+    assert_eq!(counts, (1..=4).collect());
+}
+
+#[tokio::test]
 async fn the_clock_is_right_after_a_sleep() {
     let lab = Lab::with_linux(1).await;
     start_counter(&lab, "vole", "").await;
