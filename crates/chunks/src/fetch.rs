@@ -31,6 +31,9 @@ const GLEANING_GAP_CHUNKS: u32 = 128;
 /// A miss brings this many chunks on each side too. Packs are sorted by page, so they are its
 /// neighbours in the space, and they add little to the time of a read.
 const NEIGHBOUR_CHUNKS: u32 = 8;
+/// A longer read is hashed and cached on another thread: to write new pages of a file costs several
+/// times as much as to hash them, and other machines' requests would wait behind it.
+const INLINE_FETCH_CHUNKS: usize = 32;
 /// How many reads one caller has in flight.
 const PARALLEL_READS: usize = 64;
 /// A read's task ends without a word only when the host is stopping.
@@ -179,7 +182,7 @@ impl Chunks {
             cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, Admission::OnTrial);
             Arc::new(fetched)
         };
-        Ok(self.compute(slots.len(), keep).await)
+        Ok(if slots.len() <= INLINE_FETCH_CHUNKS { keep() } else { self.0.env.offload(keep).await })
     }
 }
 

@@ -11,6 +11,7 @@
 
 mod allowance;
 mod api;
+mod backlog;
 mod calls;
 mod chores;
 mod create;

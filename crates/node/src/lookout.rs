@@ -19,6 +19,7 @@ use roost_model::{Instant, RunId};
 use roost_store::Class;
 use tokio::sync::Notify;
 
+use crate::backlog::Backlog;
 use crate::calls::{Answer, Call};
 use crate::route::Route;
 use crate::this_run::ThisRun;
@@ -39,6 +40,7 @@ const GOSSIP_POLL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Lookout {
+    pub backlog: Backlog,
     concerns: Mutex<BTreeMap<RunId, Concern>>,
     verdicts: Notify,
     census: tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>,

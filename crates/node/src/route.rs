@@ -12,6 +12,7 @@ use roost_store::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::backlog::Held;
 use crate::this_run::ThisRun;
 
 /// How long a forward may go unanswered before the owner's lease is looked at.
@@ -148,6 +149,7 @@ struct Search {
     stranger: Option<Run>,
     /// Hosts that could not take the orphan.
     declined: Vec<RunId>,
+    held: Option<Held>,
     no_slot_since: Option<Instant>,
     doubts_replica: bool,
     looked_up_at: Option<Instant>,
@@ -166,6 +168,7 @@ impl Search {
             followed: None,
             stranger: None,
             declined: Vec::new(),
+            held: None,
             no_slot_since: None,
             doubts_replica: false,
             looked_up_at: None,
@@ -179,6 +182,11 @@ impl Search {
     /// Chooses where to try next, waiting for as long as there is nowhere.
     async fn next_hop(&mut self, run: &Arc<ThisRun>) -> Result<Hop> {
         while run.env.now() < self.deadline {
+            if let Some(held) = self.held.take_if(|held| run.gossip().has_ended(held.owner)) {
+                let now = run.env.now();
+                run.env.sleep_until(self.deadline.min(now + held.delay(now))).await;
+                continue;
+            }
             if run.owns(&self.log.name) {
                 return Ok(Hop::Here);
             }
@@ -250,10 +258,18 @@ impl Search {
             || seems_dead && verdict != Verdict::Renewing
         {
             run.suspect(owner);
+            self.hold(run, owner);
             return None;
         }
         let via = detour.or_else(|| self.go_round.then(|| run.third_host(owner)).flatten());
         Some(Hop::There { peer: owner, route: Route { owner: address, via }, is_owner: true })
+    }
+
+    fn hold(&mut self, run: &ThisRun, owner: RunId) {
+        // A request that was in the dead host's hands until the end has done its waiting.
+        if !run.gossip().has_ended(owner) {
+            self.held.get_or_insert_with(|| run.lookout.backlog.hold(owner, run.env.now()));
+        }
     }
 
     fn hop_to_taker(&mut self, run: &ThisRun) -> Result<Option<Hop>> {
@@ -290,6 +306,7 @@ impl Search {
                 Hop::There { peer, is_owner: false, .. },
             ) => return self.declined.push(*peer),
             (Bounce::Unreachable | Bounce::Unanswered, Hop::There { peer, route, .. }) => {
+                self.hold(run, *peer);
                 self.go_round = route.via.is_none();
                 // If it lives, it may have handed the machine on without our hearing.
                 self.doubts_replica |= run.concern(*peer).0 == Verdict::Renewing;
