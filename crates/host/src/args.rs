@@ -10,6 +10,9 @@ use roost_wire::Keys;
 
 use crate::access::Tokens;
 
+/// A sandbox's token follows from the operator's, so its holder can test guesses at leisure.
+const ADVISED_TOKEN_BYTES: usize = 24;
+
 const SECRETS_HELP: &str = "\
 Secrets come from the environment:
   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY  for the bucket
@@ -112,7 +115,11 @@ impl Secrets {
         let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
         let also: Vec<_> = also.lines().collect();
         let keys = Keys::new(&key, &also).context("ROOST_CLUSTER_KEY_ALSO")?;
-        let tokens = Tokens::new(&secret("ROOST_TOKEN")?, &key, &also);
+        let operator = secret("ROOST_TOKEN")?;
+        if operator.len() < ADVISED_TOKEN_BYTES {
+            tracing::warn!("ROOST_TOKEN is short enough to be guessed; try `openssl rand -hex 32`");
+        }
+        let tokens = Tokens::new(&operator, &key, &also);
         secret("AWS_ACCESS_KEY_ID")?;
         secret("AWS_SECRET_ACCESS_KEY")?;
         Ok(Self { keys, tokens })

@@ -1,5 +1,6 @@
 //! Clients' connections: HTTP/1.1 and HTTP/2, bounded in number, and closed when slow or unused.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::front::Front;
@@ -38,23 +39,27 @@ pub async fn serve(
     stop: CancellationToken,
 ) {
     let http = Arc::new(http_settings());
-    let connections = TaskTracker::new();
+    let (connections, mut line) = (TaskTracker::new(), Line::default());
     while let Some((stream, _)) =
         stop.run_until_cancelled(roost_wire::socket::accept(&listener)).await
     {
+        // Or anyone could lock the host, with no token, by sitting on every connection.
+        if connections.len() >= max_connections / 8 * 7 {
+            line.dismiss_oldest();
+        }
         if connections.len() >= max_connections {
             metrics::counter!("roost_connections_refused_total").increment(1);
             continue;
         }
         let (stream, http) = (Lingering::new(stream), http.clone());
-        let (front, stop) = (front.clone(), stop.child_token());
+        let (front, place) = (front.clone(), line.join(&stop, connections.len()));
         match &tls {
-            None => connections.spawn(converse(stream, http, front, stop)),
+            None => connections.spawn(converse(stream, http, front, place)),
             Some(tls) => {
                 let handshake = tokio::time::timeout(HANDSHAKE, tls.accept(stream));
                 connections.spawn(async move {
-                    match stop.run_until_cancelled(handshake).await {
-                        Some(Ok(Ok(stream))) => converse(stream, http, front, stop).await,
+                    match place.token().run_until_cancelled(handshake).await {
+                        Some(Ok(Ok(stream))) => converse(stream, http, front, place).await,
                         _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
                     }
                 })
@@ -65,6 +70,31 @@ pub async fn serve(
     connections.close();
     if tokio::time::timeout(FINISHING, connections.wait()).await.is_err() {
         tracing::warn!(connections = connections.len(), "cutting off unfinished answers");
+    }
+}
+
+/// What tells each connection to finish its answers and close, the oldest first.
+#[derive(Default)]
+struct Line(VecDeque<CancellationToken>);
+
+impl Line {
+    /// A place for one connection more than the `open` ones, until the guard is dropped.
+    fn join(&mut self, stop: &CancellationToken, open: usize) -> DropGuard {
+        if self.0.len() > 2 * open {
+            self.0.retain(|place| !place.is_cancelled());
+        }
+        let place = stop.child_token();
+        self.0.push_back(place.clone());
+        place.drop_guard()
+    }
+
+    fn dismiss_oldest(&mut self) {
+        if let Some(oldest) =
+            std::iter::from_fn(|| self.0.pop_front()).find(|it| !it.is_cancelled())
+        {
+            metrics::counter!("roost_connections_dismissed_total").increment(1);
+            oldest.cancel();
+        }
     }
 }
 
@@ -84,8 +114,9 @@ async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     http: Arc<Builder<TokioExecutor>>,
     front: Arc<Front>,
-    stop: CancellationToken,
+    place: DropGuard,
 ) {
+    let stop = place.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
     let service = service_fn(|request| {

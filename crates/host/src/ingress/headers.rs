@@ -17,6 +17,8 @@ pub const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
 /// hyper reads at most 100 headers, and hosts add a few of their own on the way.
 const MAX_HEADERS: usize = 90;
+/// Half of what hosts read from each other.
+const MAX_ANSWER_HEAD_BYTES: usize = 64 << 10;
 const WEBSOCKET: HeaderValue = HeaderValue::from_static("websocket");
 
 /// The machine whose address `request` is for, if it is for one.
@@ -66,6 +68,17 @@ pub fn prepare_request<B>(request: &mut Request<B>) -> Result<()> {
     }
     if headers.len() > MAX_HEADERS {
         return Err(Code::TooLarge.because(format!("a request may have {MAX_HEADERS} headers")));
+    }
+    Ok(())
+}
+
+/// Refuses a guest's answer that the next host could not read. That host would blame this one.
+pub fn check_answer(headers: &HeaderMap) -> Result<()> {
+    let bytes: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    if headers.len() > MAX_HEADERS || bytes > MAX_ANSWER_HEAD_BYTES {
+        return Err(Code::Interrupted.because(format!(
+            "a guest's answer may have {MAX_HEADERS} headers, of {MAX_ANSWER_HEAD_BYTES} bytes in all"
+        )));
     }
     Ok(())
 }

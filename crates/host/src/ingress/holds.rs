@@ -7,8 +7,12 @@ use parking_lot::Mutex;
 use roost_model::{Code, Name, Result};
 
 const MAX_IN_ALL: usize = 16_384;
-/// Enough for a herd, and yet it takes four busy machines to crowd out the others.
+/// Enough for a herd.
 const MAX_PER_MACHINE: usize = 4096;
+/// Past this many in all, the rest is kept for machines that have few requests. So it takes
+/// hundreds of busy machines to crowd out a quiet one.
+const CROWDED: usize = 12_288;
+const MAX_PER_MACHINE_WHEN_CROWDED: usize = 16;
 
 /// Counts the requests in hand.
 #[derive(Clone, Default)]
@@ -33,8 +37,10 @@ impl Holds {
         if counts.in_all >= MAX_IN_ALL {
             return Err(Code::Overloaded.because("this host has too many requests in hand"));
         }
+        let most =
+            if counts.in_all < CROWDED { MAX_PER_MACHINE } else { MAX_PER_MACHINE_WHEN_CROWDED };
         let count = counts.by_machine.entry(machine.clone()).or_default();
-        if *count >= MAX_PER_MACHINE {
+        if *count >= most {
             return Err(Code::Overloaded.because(format!("{machine} has too many requests")));
         }
         *count += 1;
@@ -70,8 +76,9 @@ mod tests {
             let name = name.parse().unwrap();
             std::iter::from_fn(|| holds.take(&name).ok()).collect()
         };
-        let held = ["a", "b", "c", "d", "e"].map(fill);
-        assert_eq!(held.each_ref().map(Vec::len), [4096, 4096, 4096, 4096, 0]);
+        let held: Vec<_> = (0..260).map(|number| fill(&format!("m{number}"))).collect();
+        let counts: Vec<_> = held.iter().map(Vec::len).collect();
+        assert_eq!(counts, [&[4096; 3][..], &[16; 256], &[0]].concat());
         drop(held);
         assert_eq!(holds.count(), 0);
         assert!(holds.0.lock().by_machine.is_empty());

@@ -172,6 +172,8 @@ fn sign(
 ) -> Result<(), Bounce> {
     let switches = response.status() == StatusCode::SWITCHING_PROTOCOLS;
     *response.version_mut() = Version::HTTP_11;
+    // It means nothing, and the guest can make it as long as a head.
+    response.extensions_mut().remove::<hyper::ext::ReasonPhrase>();
     let head = response.headers_mut();
     if switches && !(parcel.headers.contains_key(UPGRADE) && headers::is_websocket(head)) {
         return Err(Bounce::Failed(
@@ -179,6 +181,7 @@ fn sign(
         ));
     }
     headers::strip(head, switches);
+    headers::check_answer(head).map_err(Bounce::Failed)?;
     let (wake, guest) = (milliseconds(pass.wake_time()), milliseconds(in_guest));
     let timing = format!("wake;dur={wake}, guest;dur={guest}");
     head.insert(OWNER, pass.host().as_str().try_into().expect("a host's name is checked"));

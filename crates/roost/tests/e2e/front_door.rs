@@ -64,6 +64,56 @@ async fn a_request_cannot_be_smuggled_in_the_body_of_another() {
     }
 }
 
+/// One HTTP/2 request, written by hand because a library would refuse to.
+fn http2(fields: &[(&str, &str)], body: &str) -> Vec<u8> {
+    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
+        let length = (payload.len() as u32).to_be_bytes();
+        [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    let literal = |text: &str| [&[u8::try_from(text.len()).unwrap()], text.as_bytes()].concat();
+    let field = |&(name, value)| [vec![0], literal(name), literal(value)].concat();
+    let (data, headers, settings, go_away, end_stream, end_headers) = (0, 1, 4, 7, 1, 4);
+    let frames = [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
+        frame(settings, 0, 0, &[]),
+        frame(headers, end_headers, 1, &fields.iter().flat_map(field).collect::<Vec<_>>()),
+        frame(data, end_stream, 1, body.as_bytes()),
+        frame(go_away, 0, 0, &[0; 8]),
+    ];
+    frames.concat()
+}
+
+#[tokio::test]
+async fn a_request_cannot_be_smuggled_where_http2_becomes_http1() {
+    let (lab, owner, entry) = awake_machine().await;
+    let send = async |host: usize, method, path, extra: (&str, &str), body: &str| {
+        let pseudo = [
+            (":method", method),
+            (":path", path),
+            (":scheme", "http"),
+            (":authority", "vole.localhost"),
+        ];
+        let fields = [&pseudo[..], &[("roost-token", &lab.spec().token), extra]].concat();
+        let mut stream = TcpStream::connect(lab.client(host).addr()).await.unwrap();
+        stream.write_all(&http2(&fields, body)).await.unwrap();
+        read(stream).await
+    };
+    let hidden = "POST /count HTTP/1.1\r\nHost: v\r\nContent-Length: 0\r\n\r\n";
+    let (split, chunked) = (format!("1\r\n\r\n{hidden}"), format!("0\r\n\r\n{hidden}"));
+    let path = format!("/ HTTP/1.1\r\n\r\n{hidden}");
+    for host in [owner, entry] {
+        send(host, "GET", "/", ("content-length", "0"), hidden).await;
+        send(host, "GET", "/", ("transfer-encoding", "chunked"), &chunked).await;
+        send(host, "GET", "/", ("x-note", &split), "").await;
+        send(host, "GET", "/", ("x-note", "1"), hidden).await;
+        send(host, "GET", &path, ("x-note", "1"), "").await;
+        send(host, "POST /count HTTP/1.1\r\nX:", "/", ("x-note", "1"), "").await;
+    }
+    // An honest request, written in the same way, is the first to count.
+    let answer = send(entry, "POST", "/count", ("x-note", "1"), "").await;
+    assert!(answer.contains(r#""counter":1,"#), "{answer}");
+}
+
 #[tokio::test]
 async fn a_client_cannot_speak_as_a_host() {
     let (lab, _, entry) = awake_machine().await;
@@ -145,4 +195,63 @@ async fn hosts_halfway_through_a_rotation_of_the_cluster_key_are_one_fleet() {
         client.count("vole").await.unwrap();
     }
     assert_eq!(counter(&lab, 0).await, 2);
+}
+
+/// Release builds abort on a panic, so one would let a client stop a host.
+#[tokio::test]
+async fn mutated_requests_never_panic_a_host() {
+    let (lab, owner, entry) = awake_machine().await;
+    let token = &lab.spec().token;
+    let call = |line: &str, headers: &str, body: &str| {
+        let length = body.len();
+        format!("{line} HTTP/1.1\r\n{headers}Content-Length: {length}\r\n\r\n{body}")
+    };
+    let api = format!("Host: api\r\nAuthorization: Bearer {token}\r\nIdempotency-Key: k\r\n");
+    let address = format!("Host: 8080-vole.localhost:7\r\nRoost-Token: {token}\r\n");
+    let e2b =
+        format!("E2b-Sandbox-Id: vole\r\nE2b-Sandbox-Port: 49983\r\nX-Access-Token: {token}\r\n");
+    let samples = [
+        call("POST /v1/machines", &api, r#"{"name":"pup","memory_mib":16,"idle_timeout_ms":9}"#),
+        call(
+            "POST /v1/machines/vole/restore",
+            &format!("{api}Roost-If-Epoch: 1\r\n"),
+            r#"{"checkpoint":"a"}"#,
+        ),
+        call("POST /v1/volumes", &api, r#"{"name":"data","size_mib":1}"#),
+        call("POST /v1/tokens", &api, r#"{"machines":["vole"],"expires_in_s":9}"#),
+        call("GET /v1/machines?limit=1&after=a", &api, ""),
+        call(
+            "POST /sandboxes",
+            &api,
+            r#"{"templateID":"a:default","timeout":9,"metadata":{"a":"b"}}"#,
+        ),
+        call("GET /v2/sandboxes?metadata=a%3Db&state=running&limit=1&nextToken=a", &api, ""),
+        call("GET /health", &e2b, ""),
+        call("POST /work", &address, r#"{"read":[{"space":"disk","page":1,"count":1}]}"#),
+    ];
+    let splices =
+        ["", "%", "%ff", "é", "\r\n", "-1", "0", "18446744073709551615", "4294967295", "\"", "/"];
+    for round in 0..3000 {
+        let mut request = samples[round % samples.len()].clone();
+        let at = rand::random_range(0..request.len());
+        let end = request.len().min(at + rand::random_range(0..3));
+        let splice = splices[rand::random_range(0..splices.len())];
+        let body = request.find("\r\n\r\n").unwrap() + 4;
+        let length = |text: &str| format!("Content-Length: {}\r\n", text.len() - body);
+        let before = length(&request);
+        request.replace_range(at..end, splice);
+        if at >= body {
+            request = request.replacen(&before, &length(&request), 1);
+        }
+        let mut stream = write(&lab, [owner, entry][round % 2], &request).await;
+        // A request that was made incomplete is waited for; hanging up on it is an attack too.
+        let _ = timeout(Duration::from_millis(50), stream.read(&mut [0; 64])).await;
+        for host in [owner, entry] {
+            let log = std::fs::read_to_string(lab.log_path(host)).unwrap();
+            assert!(!log.contains("panicked"), "at or before {request:?}");
+        }
+    }
+    for client in lab.clients() {
+        retried(async || client.hosts().await).await;
+    }
 }

@@ -47,7 +47,12 @@ async fn a_token_is_good_for_its_own_machines_and_for_nothing_else() {
     tenant.call(&post("/v1/machines/vole/fork").json(&json!({"name": "pup"}))).await.unwrap();
     assert_eq!(tenant.status("pup").await.unwrap().0.counter, 1);
 
+    let as_key = |path| get(path).header("authorization", "").header("x-api-key", &made.token);
+    let found = operator.send(&as_key("/sandboxes/vole")).await.unwrap();
+    assert!(String::from_utf8_lossy(&found.body).contains("vole is a probe"), "{found}");
+
     let mut attempts = vec![
+        as_key("/sandboxes/vole-2"),
         visit("vole-2"),
         visit("8080-vole-2"),
         visit("49983-open"),

@@ -1,14 +1,25 @@
-//! Stands in front of a host's peer port, so that a test can break connections to a healthy host.
+//! Stands in front of a host's peer port, so that a test can break connections to a healthy host,
+//! or record what it is sent.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::Notify;
+use tokio_util::io::InspectReader;
+
+/// All that has been passed on to the host.
+#[derive(Clone, Default)]
+pub struct Tape {
+    pub datagrams: Vec<Vec<u8>>,
+    pub connections: Vec<Vec<u8>>,
+}
 
 pub struct Relay {
     /// What the host should advertise.
     pub front: SocketAddr,
+    pub tape: Arc<Mutex<Tape>>,
     broken: Arc<Notify>,
     sockets: Option<(TcpListener, UdpSocket)>,
 }
@@ -19,7 +30,8 @@ impl Relay {
             let streams = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let front = streams.local_addr().unwrap();
             if let Ok(datagrams) = UdpSocket::bind(front).await {
-                return Self { front, broken: Arc::default(), sockets: Some((streams, datagrams)) };
+                let (tape, broken) = Default::default();
+                return Self { front, tape, broken, sockets: Some((streams, datagrams)) };
             }
         }
     }
@@ -27,17 +39,24 @@ impl Relay {
     /// Passes everything on to the host's real peer port.
     pub fn lead_to(&mut self, host: SocketAddr) {
         let (streams, datagrams) = self.sockets.take().unwrap();
+        let tape = self.tape.clone();
         tokio::spawn(async move {
             let mut buffer = vec![0; 1 << 16];
             while let Ok(length) = datagrams.recv(&mut buffer).await {
                 drop(datagrams.send_to(&buffer[..length], host).await);
+                tape.lock().datagrams.push(buffer[..length].to_vec());
             }
         });
-        let broken = self.broken.clone();
+        let (broken, tape) = (self.broken.clone(), self.tape.clone());
         tokio::spawn(async move {
-            while let Ok((mut near, _)) = streams.accept().await {
+            while let Ok((near, _)) = streams.accept().await {
                 let Ok(mut far) = TcpStream::connect(host).await else { continue };
                 let broken = broken.clone().notified_owned();
+                let (tape, track) = (tape.clone(), tape.lock().connections.len());
+                tape.lock().connections.push(Vec::new());
+                let (from_near, to_near) = near.into_split();
+                let record = move |bytes: &[u8]| tape.lock().connections[track].extend(bytes);
+                let mut near = tokio::io::join(InspectReader::new(from_near, record), to_near);
                 tokio::spawn(async move {
                     tokio::select! {
                         _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}

@@ -1,0 +1,126 @@
+//! One client that sends too much, and the others that must not notice.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use http_body_util::Empty;
+use hyper::client::conn::http2::{self, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::*;
+
+async fn multiplexed(client: &Client) -> SendRequest<Empty<Bytes>> {
+    let stream = TokioIo::new(TcpStream::connect(client.addr()).await.unwrap());
+    let (sender, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn status(mut sender: SendRequest<Empty<Bytes>>, machine: String, token: String) -> u16 {
+    let request = http::Request::get(format!("http://{machine}.localhost/"));
+    let request = request.header("roost-token", token).body(Empty::new()).unwrap();
+    sender.send_request(request).await.unwrap().status().as_u16()
+}
+
+#[tokio::test]
+async fn a_flood_of_unknown_names_with_a_good_token_reaches_the_bucket_within_a_budget() {
+    let lab = Lab::start(1).await;
+    let (client, token) = (lab.client(0), &lab.spec().token);
+    client.make("vole").await;
+    let (sender, started) = (multiplexed(&client).await, Instant::now());
+    let (mut sent, mut looks, mut refused) = (0, 0, 0);
+    while refused < 2000 {
+        let names = (sent..sent + 500).map(|number| format!("m{number}"));
+        let flood = join_all(names.map(|name| status(sender.clone(), name, token.clone())));
+        let (statuses, counted) = tokio::join!(flood, client.count("vole"));
+        counted.unwrap();
+        assert!(statuses.iter().all(|status| matches!(status, 404 | 503)), "{statuses:?}");
+        refused += statuses.iter().filter(|&&status| status == 503).count();
+        sent += 500;
+        // The budget is a burst of 1,000, and then 100 a second.
+        looks += lab.tap.take_calls("machines/m").len();
+        let budget = 1000.0 + 100.0 * started.elapsed().as_secs_f64();
+        assert!(looks as f64 <= budget, "{looks} looks for {sent} names");
+    }
+}
+
+#[tokio::test]
+async fn machines_that_are_swamped_do_not_starve_their_neighbour() {
+    let lab = Lab::start(1).await;
+    let (client, token) = (lab.client(0), &lab.spec().token);
+    client.make("quiet").await;
+    // These guests answer nothing, so what they are sent piles up: more than a host holds in all.
+    let busy = ["busy-a", "busy-b", "busy-c", "busy-d"];
+    for name in busy {
+        client.make(name).await;
+        processes::freeze(client.status(name).await.unwrap().0.pid).await;
+    }
+    let mut flood = FuturesUnordered::new();
+    for name in busy.repeat(5) {
+        let sender = multiplexed(&client).await;
+        let one = |_| tokio::spawn(status(sender.clone(), name.into(), token.clone()));
+        flood.extend((0..1000).map(one));
+    }
+    while flood.len() > 16_384 {
+        assert_eq!(flood.next().await.unwrap().unwrap(), 503);
+        if flood.len() % 250 == 0 {
+            client.count("quiet").await.unwrap();
+        }
+    }
+    client.suspend("quiet").await.unwrap();
+    assert_eq!(client.count("quiet").await.unwrap().0.counter, 15);
+}
+
+#[tokio::test]
+async fn connections_that_dawdle_hold_nobody_else_up() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    // Together these promise more bytes than a host keeps for all the bodies that it has in hand.
+    let head = format!(
+        "PUT /memory/16 HTTP/1.1\r\nHost: vole.localhost\r\nRoost-Token: {}\r\n\
+         Content-Length: 131072\r\n\r\nx",
+        lab.spec().token
+    );
+    let mut dawdlers = Vec::new();
+    for (address, text) in
+        [(client.addr(), &*head), (client.addr(), "GET /"), (lab.peer_addr(0), "")]
+    {
+        for _ in 0..280 {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(text.as_bytes()).await.unwrap();
+            dawdlers.push(stream);
+        }
+    }
+    let newcomer = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
+    newcomer.make("pup").await;
+    for (seed, client) in [(1, &client), (2, &newcomer)] {
+        client.mark("pup", seed).await;
+        client.check_mark("pup", seed).await;
+    }
+}
+
+#[tokio::test]
+async fn strangers_cannot_lock_a_host_by_taking_every_connection() {
+    let lab = Lab::start(0).await;
+    // With so few descriptors, it takes 512 connections.
+    let mut spec = HostSpec::default();
+    spec.process.prefix =
+        ["sh", "-c", r#"ulimit -n 1024 && exec "$0" "$@""#].map(Into::into).into();
+    let client = lab.client(lab.add_host(spec).await.unwrap());
+    client.make("vole").await;
+    let mut squatters = Vec::new();
+    for number in 0..800 {
+        let mut stream = TcpStream::connect(client.addr()).await.unwrap();
+        stream.write_all(b"GET /healthz HTTP/1.1\r\nHost: x\r\n\r\nGET /hea").await.unwrap();
+        let answered = stream.read(&mut [0; 512]).await;
+        assert!(matches!(answered, Ok(1..)), "connection {number} was turned away");
+        squatters.push(stream);
+    }
+    Client::new(client.addr()).with_token(&lab.spec().token).count("vole").await.unwrap();
+}

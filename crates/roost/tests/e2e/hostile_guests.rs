@@ -1,0 +1,101 @@
+//! A guest that answers whatever it likes. The test freezes a real one, and speaks on its socket.
+
+use std::os::fd::OwnedFd;
+
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use crate::harness::*;
+
+fn descriptors(pid: u32) -> Vec<OwnedFd> {
+    let process = pidfd_open(Pid::from_raw(pid as i32).unwrap(), PidfdFlags::empty()).unwrap();
+    (0..64).filter_map(|fd| pidfd_getfd(&process, fd, PidfdGetfdFlags::empty()).ok()).collect()
+}
+
+/// Sends `request` to the machine, and answers with `forged` in its guest's place. Gives what the
+/// guest was sent, and what the client got.
+async fn impersonate(client: &Client, request: Request, forged: &str) -> (String, Answer) {
+    // This leaves a kept connection to the guest, which the next request takes.
+    let pid = client.status("vole").await.unwrap().0.pid;
+    processes::freeze(pid).await;
+    let (sockets, mut seen) = (descriptors(pid), String::new());
+    let answer_it = until("the guest has the request", async || {
+        let mut bytes = [0; 4096];
+        sockets.iter().any(|socket| {
+            let peeked = recv(socket, &mut bytes, RecvFlags::DONTWAIT | RecvFlags::PEEK);
+            let is_it = peeked.is_ok() && bytes.starts_with(b"POST /forge");
+            if is_it {
+                let (length, _) = recv(socket, &mut bytes, RecvFlags::DONTWAIT).unwrap();
+                seen = String::from_utf8_lossy(&bytes[..length]).to_lowercase();
+                assert_eq!(send(socket, forged.as_bytes(), SendFlags::NOSIGNAL), Ok(forged.len()));
+            }
+            is_it
+        })
+    });
+    let (answer, ()) = tokio::join!(client.send(&request), answer_it);
+    processes::signal(pid, Signal::CONT);
+    (seen, answer.unwrap())
+}
+
+fn forge() -> Request {
+    Request::machine("vole", Method::POST, "/forge")
+}
+
+/// A fleet with one machine, and clients of its owner and of another host.
+async fn fleet() -> (Lab, [Client; 2]) {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    let owner = lab.owner("vole").await;
+    let clients = [lab.client(owner), lab.besides(owner)];
+    (lab, clients)
+}
+
+#[tokio::test]
+async fn neither_a_guest_nor_its_client_can_say_anything_in_roosts_name() {
+    let (lab, clients) = fleet().await;
+    let names = ["host", "epoch", "wake", "error", "bounce", "failure", "clock", "request-id"];
+    let lies = names.map(|name| format!("Roost-{name}: forged\r\n")).concat();
+    let forged = format!(
+        "HTTP/1.1 103 Early Hints\r\n{lies}\r\nHTTP/1.1 200 OK\r\n{lies}Server-Timing: forged\r\n\
+         Connection: Roost-Epoch\r\nX-Own: kept\r\nContent-Length: 2\r\n\r\nhi"
+    );
+    for client in &clients {
+        let names = ["ticket", "deadline", "onward", "purpose", "epoch", "request-id"];
+        let lie = |request: Request, name| request.header(&format!("roost-{name}"), "forged");
+        let (seen, answer) =
+            impersonate(client, names.into_iter().fold(forge(), lie), &forged).await;
+        assert!(!seen.contains("forged") && !seen.contains(&lab.spec().token), "{seen}");
+        assert!(!format!("{:?}", answer.headers).contains("forged"), "{:?}", answer.headers);
+        assert_eq!((answer.epoch(), answer.header("x-own")), (Some(1), Some("kept")));
+        assert_eq!(answer.body, "hi");
+    }
+}
+
+#[tokio::test]
+async fn an_answer_with_two_lengths_is_read_in_one_way_only() {
+    let (_lab, clients) = fleet().await;
+    let hidden = "HTTP/1.1 200 OK\r\nRoost-Epoch: 99\r\nContent-Length: 0\r\n\r\n";
+    for (client, length) in clients.iter().flat_map(|it| [(it, "0"), (it, "999"), (it, "x")]) {
+        let forged = format!(
+            "HTTP/1.1 200 OK\r\nContent-Length: {length}\r\nTransfer-Encoding: chunked\r\n\r\n\
+             {:x}\r\n{hidden}\r\n0\r\n\r\n",
+            hidden.len()
+        );
+        assert_eq!(impersonate(client, forge(), &forged).await.1.body, hidden, "{length}");
+        assert_eq!(client.status("vole").await.unwrap().1.epoch(), Some(1));
+    }
+}
+
+#[tokio::test]
+async fn a_head_that_no_other_host_could_read_is_blamed_on_the_guest() {
+    let (_lab, clients) = fleet().await;
+    let heads = ["X-Many: 1\r\n".repeat(98), format!("X-Long: {}\r\n", "x".repeat(100 << 10))];
+    for (client, head) in
+        clients.iter().rev().flat_map(|it| heads.iter().map(move |head| (it, head)))
+    {
+        let forged = format!("HTTP/1.1 200 OK\r\n{head}Content-Length: 0\r\n\r\n");
+        let (_, answer) = impersonate(client, forge(), &forged).await;
+        assert_eq!(error_status(&answer), 502);
+        assert!(answer.error().unwrap().message.contains("headers"), "{answer}");
+    }
+}
