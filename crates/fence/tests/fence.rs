@@ -381,6 +381,42 @@ proptest! {
         });
     }
 
+    /// With its hash made good again, the damage gets as far as the decoder.
+    #[test]
+    fn a_mutated_record_never_panics_its_reader(
+        damage in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![0..8u8, any::<u8>()]), 1..4),
+    ) {
+        block_on(async {
+            let [host] = hosts();
+            host.claim(None).await.unwrap();
+            tamper(&host, "volumes/", |bytes| {
+                let (record, footer) = { let length = bytes.len(); bytes.split_at_mut(length - 40) };
+                damage.iter().for_each(|(at, byte)| *at.get_mut(record) = *byte);
+                footer[..32].copy_from_slice(blake3::hash(record).as_bytes());
+            }).await;
+            match host.log.tail(CLASS).await {
+                Ok(tail) => {
+                    let record = tail.expect("the entry is still there").record;
+                    drop((record.next(), record.row(host.log.name()), record.packs(host.log.name())));
+                }
+                Err(error) => assert!(matches!(error, FenceError::Unreadable { .. }), "{error}"),
+            }
+        });
+    }
+
+    #[test]
+    fn a_stray_key_in_the_index_is_skipped(
+        key in "index/[0-9a-f]/[0-9a-f]/(machine|token|é|)\\.?[a-cA-]{0,3}\\.?(0{7,8}-0{11,12}|[-+.é0-9]{0,9})",
+    ) {
+        block_on(async {
+            let [host] = hosts();
+            host.link.store.put(&key, Vec::new(), Condition::None).await.unwrap();
+            for marker in host.fence.markers(None, CLASS).await.unwrap() {
+                assert_eq!(marker.key().rsplit('/').next(), key.rsplit('/').next());
+            }
+        });
+    }
+
     #[test]
     fn junk_in_place_of_a_lease_is_an_error_and_not_an_ending(junk: Vec<u8>) {
         block_on(async {

@@ -188,3 +188,52 @@ impl Errand for Courier<'_> {
         self.order.needs_slot(self.if_epoch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use roost_model::{LogName, MachineRow, Position, Row, Settings, Value};
+
+    use super::*;
+    use crate::machine::{Create, Detail};
+
+    /// The largest call and the largest answer.
+    fn samples() -> [Vec<u8>; 2] {
+        let (name, settings, epoch) = ("vole".parse().unwrap(), Settings::default(), Epoch(3));
+        let machine = MachineRow { epoch, owner: Some(RunId(7)), settings: settings.clone() };
+        let (key, value) = (LogName::machine(&name), Value::Machine(machine));
+        let row = Row { key, stamp: Position::default(), value };
+        let detail = Detail::Profile(Arc::default());
+        let report = Report { row, epoch, host: "host".parse().ok(), is_awake: true, detail };
+        let request = roost_fence::record::RequestId([1; 16]);
+        let create = Create { request, call: 1, settings, profile: Arc::default(), forked: None };
+        let call = Call::Order { name, order: Order::Create(create.into()), if_epoch: Some(epoch) };
+        [
+            Request { trace: None, pass_on_to: "10.0.0.1:7".parse().ok(), call }.encode(),
+            Response(Ok(Answer::Report(report.into()))).encode(),
+        ]
+    }
+
+    fn is_refused_or_read_whole<T: Format>(bytes: &[u8]) -> bool {
+        let Ok(bytes) = T::decode(bytes).map(|value| value.encode()) else { return true };
+        T::decode(&bytes).is_ok_and(|again| again.encode() == bytes)
+    }
+
+    proptest! {
+        #[test]
+        fn junk_and_mutations_from_a_peer_never_panic(
+            junk in vec(prop_oneof![0..16u8, any::<u8>()], 0..100),
+            damage in vec((any::<prop::sample::Index>(), prop_oneof![0..16u8, any::<u8>()]), 1..4),
+        ) {
+            let mut samples = samples();
+            for bytes in &mut samples {
+                damage.iter().for_each(|(at, byte)| *at.get_mut(bytes) = *byte);
+            }
+            for bytes in samples.iter().chain([&[&[1], &junk[..]].concat()]) {
+                prop_assert!(is_refused_or_read_whole::<Request>(bytes));
+                prop_assert!(is_refused_or_read_whole::<Response>(bytes));
+            }
+        }
+    }
+}

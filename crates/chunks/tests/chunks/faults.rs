@@ -210,6 +210,36 @@ proptest! {
     }
 
     #[test]
+    fn mutated_packs_give_the_right_bytes_or_an_error(
+        damage in vec((any::<[prop::sample::Index; 2]>(), 0..=255u8, any::<bool>()), 1..4),
+    ) {
+        let manifest = postcard::from_bytes::<Manifest>(&SAMPLE.1).unwrap();
+        run(async {
+            let rig = Rig::new();
+            let store = async |key: &str, bytes| rig.store.put(key, vec![bytes], Condition::None).await;
+            for (key, bytes) in &SAMPLE.0 {
+                store(key, bytes.clone()).await.unwrap();
+            }
+            let open = || Space::open(&rig.host(), manifest.clone(), PAGES);
+            let right = read(&open(), &[PageRun { first: 0, count: 130 }]).await;
+            for ([object, place], byte, aims_at_the_map) in damage {
+                let (key, bytes) = object.get(&SAMPLE.0);
+                let mut bytes = bytes.to_vec();
+                let span = if aims_at_the_map { bytes.len().min(PAGE_BYTES) } else { bytes.len() };
+                let at = bytes.len() - 1 - place.index(span);
+                if byte < 32 { bytes.truncate(at) } else { bytes[at] ^= byte }
+                store(key, bytes.into()).await.unwrap();
+            }
+            let space = open();
+            let _ = space.prefetch().await;
+            for (number, right) in (0..).zip(right.chunks(PAGE_BYTES)) {
+                let mut found = page(0);
+                assert!(space.read(&one(number), &mut found).await.is_err() || found == right);
+            }
+        });
+    }
+
+    #[test]
     fn a_mutated_manifest_never_panics_its_users(
         damage in vec((any::<prop::sample::Index>(), prop_oneof![0..8u8, any::<u8>()]), 1..3),
     ) {
