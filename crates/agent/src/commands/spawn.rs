@@ -122,6 +122,11 @@ fn become_on_exec(command: &mut Command, user: &User, has_terminal: bool) {
     let (uid, gid) = (Uid::from_raw(user.uid), Gid::from_raw(user.gid));
     let groups: Vec<_> = user.groups.iter().copied().map(Gid::from_raw).chain([gid]).collect();
     let become_user = move || {
+        // A signal that the agent was started ignoring would stay ignored, and Ctrl-C do nothing.
+        for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT] {
+            // SAFETY: the default action runs none of our code.
+            unsafe { libc::signal(signal, libc::SIG_DFL) };
+        }
         process::setsid()?;
         if has_terminal {
             process::ioctl_tiocsctty(stdio::stdin())?;

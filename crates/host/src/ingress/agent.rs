@@ -3,6 +3,7 @@
 //! The host never reads what an agent answers, so a hostile one is no more than a hostile guest.
 
 use base64::Engine;
+use http::header::AUTHORIZATION;
 use http::{HeaderMap, Request, Response, StatusCode};
 use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER};
 use roost_model::{Code, Name, Pairs, Result, Settings};
@@ -25,8 +26,13 @@ pub fn sandbox_addressed(headers: &HeaderMap) -> Option<Result<(Option<u16>, Nam
     })
 }
 
-/// Makes E2B's token into Roost's, which the guest never sees.
+/// Makes E2B's token into Roost's, which the guest never sees. Nor does it see the API's token,
+/// which a client may well send with everything that goes to the API's own URL.
 pub fn adopt_token(headers: &mut HeaderMap) {
+    headers.remove("x-api-key");
+    if headers.get_all(AUTHORIZATION).iter().any(|value| !value.as_bytes().starts_with(b"Basic ")) {
+        headers.remove(AUTHORIZATION);
+    }
     if let Some(token) = headers.remove("x-access-token") {
         headers.entry(TOKEN).or_insert(token);
     }

@@ -103,15 +103,14 @@ impl NewSandbox {
     async fn make(&self, node: &Node, key: Option<&str>) -> Result<MachineInfo> {
         let (template, extras) = (snapshots::untagged(&self.template)?, self.extras());
         refuse_any([(template.as_str() == Settings::PROBE_IMAGE, "`probe` as a template")])?;
-        let settings = Settings {
-            image: template.clone(),
-            memory_mib: self.memory_mib.unwrap_or(256),
-            volume: self.volume()?,
-            ..Settings::default()
-        };
-        let no_image = match node.create_with(None, settings, &extras, key).await {
+        let no_image = match node.default_settings(&template).await {
             Err(error) if error.code == Code::Unprocessable => error,
-            made => return made,
+            usual => {
+                let usual = usual?;
+                let memory_mib = self.memory_mib.unwrap_or(usual.memory_mib);
+                let settings = Settings { memory_mib, volume: self.volume()?, ..usual };
+                return node.create_with(None, settings, &extras, key).await;
+            }
         };
         let snapshot = match snapshots::find(node, (&template).into()).await {
             Err(error) if error.code == Code::NotFound => return Err(no_image),

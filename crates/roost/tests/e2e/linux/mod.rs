@@ -1,6 +1,8 @@
 //! Linux machines under QEMU. `scripts/test linux` installs what these need.
 
+mod e2b;
 mod state;
+mod working;
 
 use serde::Deserialize;
 

@@ -1,0 +1,95 @@
+//! E2B's SDKs at work on three hosts, and what of their state outlives a host.
+
+use std::path::Path;
+
+use tokio::process::Command;
+
+use crate::harness::*;
+
+const SDKS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sdks");
+/// Where `scripts/test` installs them.
+const TOOLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools");
+
+async fn run_sdk(program: &str, script: &str, arguments: &[&str]) {
+    let program = Path::new(TOOLS).join("venv/bin").join(program);
+    assert!(program.exists(), "run scripts/test once, which installs the SDKs");
+    let lab = Lab::with_linux(3).await;
+    let url = |host| format!("http://{}", lab.client(host).addr());
+    let mut command = Command::new(program);
+    command.arg(Path::new(SDKS).join(script)).args(arguments).env_clear().kill_on_drop(true);
+    command.env("NODE_PATH", Path::new(TOOLS).join("sdks/node_modules"));
+    command.env("E2B_API_URL", url(0)).env("E2B_SANDBOX_URL", url(1)).env("OTHER_URL", url(2));
+    assert!(command.env("E2B_API_KEY", &lab.spec().token).status().await.unwrap().success());
+}
+
+async fn python(class: &str) {
+    run_sdk("python", "python_sdk.py", &["--verbose", class]).await;
+}
+
+#[tokio::test]
+async fn python_runs_commands_and_terminals() {
+    python("Commands").await;
+}
+
+#[tokio::test]
+async fn python_reads_writes_and_watches_files() {
+    python("Files").await;
+}
+
+#[tokio::test]
+async fn python_makes_lists_pauses_and_forks_sandboxes() {
+    python("Sandboxes").await;
+}
+
+#[tokio::test]
+async fn python_sees_machines_sleep_and_stay_awake_by_the_rules() {
+    python("Sleep").await;
+}
+
+#[tokio::test]
+async fn javascript_does_the_same() {
+    run_sdk("node", "node_sdk.cjs", &[]).await;
+}
+
+async fn call(client: &Client, request: Request) -> Value {
+    let answer = client.send(&request).await.unwrap();
+    assert!(answer.status.is_success(), "{answer}");
+    answer.json().unwrap_or_default()
+}
+
+async fn create(client: &Client, body: Value) -> String {
+    call(client, post("/v2/sandboxes").json(&body)).await["sandboxID"].as_str().unwrap().into()
+}
+
+#[tokio::test]
+async fn metadata_variables_and_timeouts_outlive_every_host_and_cost_no_row() {
+    let lab = Lab::with_linux(3).await;
+    let client = lab.client(0);
+    let kept = json!({"templateID": "base", "metadata": {"m": "1"}, "envVars": {"A": "kept"}});
+    let kept = create(&client, kept).await;
+    let doomed = create(&client, json!({"templateID": "base", "autoPause": false})).await;
+    let set_timeout = |name, seconds: u32| {
+        post(format!("/sandboxes/{name}/timeout")).json(&json!({"timeout": seconds}))
+    };
+    let rows = lab.total("roost_gossip_rows_written_total").await;
+    for seconds in 1000..1010 {
+        call(&client, set_timeout(&kept, seconds)).await;
+    }
+    assert_eq!(lab.total("roost_gossip_rows_written_total").await, rows);
+    let before = call(&client, get(format!("/sandboxes/{kept}"))).await;
+    call(&client, set_timeout(&doomed, 5)).await;
+
+    lab.replace_every_host().await;
+    let client = lab.client(1);
+    let listed = call(&client, get("/v2/sandboxes?metadata=m%3D1")).await;
+    assert_eq!(listed.as_array().unwrap().len(), 1);
+    for field in ["sandboxID", "metadata", "startedAt", "endAt"] {
+        assert_eq!(listed[0][field], before[field], "{field}");
+    }
+    let mut printenv = lab.cli(&format!("exec {kept} -- printenv A"));
+    assert_eq!(processes::succeeds(&mut printenv).await, "kept\n");
+    until("the other is destroyed, though nobody wakes it", async || {
+        client.send(&get(format!("/sandboxes/{doomed}"))).await.unwrap().status == 404
+    })
+    .await;
+}

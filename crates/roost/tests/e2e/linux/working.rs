@@ -1,0 +1,217 @@
+//! `roost exec`, `roost shell` and `roost cp`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout, Command};
+
+use crate::harness::processes::{fails, succeeds};
+use crate::harness::*;
+
+const HOSTILE_AGENT: &str = include_str!("../../sdks/hostile_agent.py");
+
+/// Three hosts, and a Linux machine `vole`.
+async fn lab(flags: &str) -> Lab {
+    let lab = Lab::with_linux(3).await;
+    text(&lab, &format!("create vole --image base {flags}")).await;
+    lab
+}
+
+async fn text(lab: &Lab, words: &str) -> String {
+    succeeds(&mut lab.cli(words)).await
+}
+
+fn script(lab: &Lab, flags: &str, script: &str) -> Command {
+    let mut command = lab.cli(&format!("exec vole {flags} -- sh -c"));
+    command.arg(script);
+    command
+}
+
+/// A running `roost`, to talk to.
+struct Talk {
+    child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Talk {
+    fn start(mut command: Command) -> Self {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
+    async fn say(&mut self, words: &str) {
+        self.child.stdin.as_mut().unwrap().write_all(words.as_bytes()).await.unwrap();
+    }
+
+    async fn hear(&mut self) -> Option<String> {
+        tokio::time::timeout(PATIENCE, self.lines.next_line()).await.unwrap().unwrap()
+    }
+
+    /// Its exit code and its complaint, once it has no more to say.
+    async fn end(mut self) -> (i32, String) {
+        assert_eq!(self.hear().await, None);
+        let output = self.child.wait_with_output().await.unwrap();
+        (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+    }
+}
+
+#[tokio::test]
+async fn exec_joins_a_command_to_its_input_output_signals_and_exit_code() {
+    let lab = lab("").await;
+    let mut who = script(&lab, "--user root --cwd /etc --env A=b=c", "echo $USER $PWD $A");
+    assert_eq!(succeeds(&mut who).await, "root /etc b=c\n");
+
+    let mut talk = Talk::start(script(&lab, "", "wc -c; echo complaint >&2; exit 42"));
+    talk.say(&"x".repeat(3 << 20)).await;
+    talk.child.stdin = None;
+    assert_eq!(talk.hear().await.unwrap(), (3 << 20).to_string());
+    assert_eq!(talk.end().await, (42, "complaint\n".into()));
+
+    let mut talk = Talk::start(script(&lab, "", "echo ready; exec sleep 1000"));
+    talk.hear().await;
+    let pid = rustix::process::Pid::from_raw(talk.child.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, Signal::INT).unwrap();
+    assert_eq!(talk.end().await.0, 130);
+
+    assert!(fails(&mut lab.cli("exec vole -- nonesuch")).await.contains("cannot run nonesuch"));
+    assert!(fails(&mut lab.cli("exec nonesuch -- true")).await.contains("not_found"));
+    text(&lab, "create probing").await;
+    assert!(fails(&mut lab.cli("shell probing")).await.contains("is a probe"));
+}
+
+#[tokio::test]
+async fn exec_follows_a_drain_without_losing_a_line_and_does_not_undo_a_suspend() {
+    let lab = lab("").await;
+    let counting = "n=0; while [ ! -e stop ]; do echo $((n += 1)); sleep 0.02; done; echo end; cat";
+    let mut talk = Talk::start(script(&lab, "", counting));
+    assert_eq!(talk.hear().await.unwrap(), "1");
+    let owner = lab.owner("vole").await;
+    text(&lab, &format!("drain {}", lab.name(owner))).await;
+    until("it has moved", async || {
+        let machine = lab.client(owner).machine("vole").await.unwrap();
+        machine.host.is_some_and(|host| host != lab.name(owner))
+    })
+    .await;
+    succeeds(&mut script(&lab, "", "sleep 0.2; touch stop")).await;
+    for expected in 2.. {
+        match &*talk.hear().await.unwrap() {
+            "end" => break,
+            line => assert_eq!(line, expected.to_string()),
+        }
+    }
+
+    text(&lab, "suspend vole").await;
+    let (code, complaint) = talk.end().await;
+    assert_eq!(code, 1);
+    assert_eq!(lab.client(0).machine("vole").await.unwrap().state, "asleep");
+    let advice = complaint.split('`').nth(1).unwrap_or_else(|| panic!("{complaint}"));
+    let mut talk = Talk::start(lab.cli(advice.strip_prefix("roost ").unwrap()));
+    talk.say("carried on\n").await;
+    talk.child.stdin = None;
+    assert_eq!(talk.hear().await.unwrap(), "carried on");
+    assert_eq!(talk.end().await.0, 0);
+}
+
+#[tokio::test]
+async fn a_detached_command_keeps_its_machine_awake_only_if_asked_to() {
+    let lab = lab("--idle-timeout-ms 200").await;
+    let sleeps = async || {
+        until("it sleeps", async || lab.client(0).machine("vole").await.unwrap().state == "asleep")
+            .await;
+    };
+    let plain = succeeds(&mut script(&lab, "--detach", "sleep 1000")).await;
+    sleeps().await;
+    succeeds(&mut script(&lab, "--detach --keep-awake", "sleep 4; touch /tmp/done")).await;
+    sleeps().await;
+    succeeds(&mut script(&lab, "", &format!("test -e /tmp/done && kill -0 {plain}"))).await;
+}
+
+#[tokio::test]
+async fn a_shell_gets_a_terminal_if_it_is_run_on_one() {
+    use rustix::pty::{self, OpenptFlags};
+    use rustix::termios::{LocalModes, Winsize, tcgetattr, tcsetwinsize};
+
+    let lab = lab("").await;
+    let mut piped = Talk::start(lab.cli("shell vole"));
+    piped.say("tty; exit 3\n").await;
+    assert_eq!(piped.hear().await.unwrap(), "not a tty");
+    assert_eq!(piped.end().await.0, 3);
+
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let ours = pty::openpt(flags).unwrap();
+    pty::unlockpt(&ours).unwrap();
+    tcsetwinsize(&ours, Winsize { ws_row: 31, ws_col: 97, ws_xpixel: 0, ws_ypixel: 0 }).unwrap();
+    let its = pty::ioctl_tiocgptpeer(&ours, flags).unwrap();
+    let mut command = lab.cli("shell vole");
+    let shell = command.stdin(its).stdout(Stdio::piped()).spawn().unwrap();
+    let is_raw = || !tcgetattr(&ours).unwrap().local_modes.contains(LocalModes::ICANON);
+    until("keys go straight through", async || is_raw()).await;
+    rustix::io::write(&ours, b"stty size; exit 5\r").unwrap();
+    let output = tokio::time::timeout(PATIENCE, shell.wait_with_output()).await.unwrap().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("31 97"), "{output:?}");
+    assert_eq!((output.status.code(), is_raw()), (Some(5), false));
+}
+
+#[tokio::test]
+async fn cp_copies_files_and_directories_both_ways() {
+    let lab = lab("").await;
+    let large: Vec<u8> = (0..3 << 20).map(|_| rand::random()).collect();
+    let tree = lab.dir().join("tree");
+    fs::create_dir_all(tree.join("a b/empty")).unwrap();
+    fs::write(tree.join("a b/é&?"), &large).unwrap();
+    fs::write(tree.join("run"), "#!/bin/sh\necho ran\n").unwrap();
+    fs::set_permissions(tree.join("run"), fs::Permissions::from_mode(0o750)).unwrap();
+
+    text(&lab, "cp tree vole:").await;
+    text(&lab, "cp tree/run vole:/tmp/renamed").await;
+    assert_eq!(succeeds(&mut script(&lab, "", "tree/run; /tmp/renamed")).await, "ran\nran\n");
+    succeeds(&mut script(&lab, "", "ln -s /etc tree/link")).await;
+    text(&lab, "cp vole:tree back").await;
+    succeeds(Command::new("diff").args(["-r", "tree", "back"]).current_dir(lab.dir())).await;
+    assert_eq!(
+        fs::metadata(lab.dir().join("back/run")).unwrap().permissions().mode() & 0o777,
+        0o750
+    );
+
+    for (words, complaint) in
+        [("vole:no .", "No such file"), ("no vole:", "cannot read"), ("a b", "one of the two")]
+    {
+        assert!(fails(&mut lab.cli(&format!("cp {words}"))).await.contains(complaint), "{words}");
+    }
+}
+
+#[tokio::test]
+async fn a_hostile_agent_gets_clear_errors_and_harms_nothing_else() {
+    let lab = lab("--idle-timeout-ms 0").await;
+    text(&lab, "create neighbour --image base").await;
+    fs::write(lab.dir().join("hostile.py"), HOSTILE_AGENT).unwrap();
+    text(&lab, "cp hostile.py vole:/hostile.py").await;
+    text(&lab, "exec vole --user root --detach -- python3 /hostile.py").await;
+    let client = lab.client(0);
+    let ask = async |path: &str| {
+        let request = get(path).header("e2b-sandbox-id", "vole");
+        client.send(&request.header("x-access-token", lab.spec().token.clone())).await
+    };
+    until("it has taken the agent's place", async || {
+        ask("/echo").await.is_ok_and(|answer| answer.status == 200)
+    })
+    .await;
+
+    let echo = ask("/echo").await.unwrap();
+    assert!(!String::from_utf8_lossy(&echo.body).contains(&lab.spec().token));
+    assert_eq!((echo.error_code(), echo.epoch()), (None, Some(1)));
+    for path in ["/junk", "/endless-head", "/upgrade"] {
+        assert!(matches!(error_status(&ask(path).await.unwrap()), 502 | 503), "{path}");
+    }
+    assert!(fails(&mut lab.cli("exec vole -- true")).await.contains("a message may have"));
+    assert!(fails(&mut lab.cli("cp vole:d back")).await.contains("which cannot be"));
+    assert!(!lab.dir().join("escaped").exists());
+
+    assert_eq!(text(&lab, "exec neighbour -- echo well").await, "well\n");
+    text(&lab, "suspend vole").await;
+    text(&lab, "rm vole").await;
+    assert_eq!(lab.running().len(), 3);
+}

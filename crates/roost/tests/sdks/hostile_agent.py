@@ -1,0 +1,60 @@
+"""Run as root in a guest: takes the agent's place, and answers as no agent should."""
+
+import ctypes
+import json
+import os
+import signal
+import socket
+
+SYS_PIDFD_GETFD = 438
+
+
+def steal_listener(agent):
+    """Its very socket, so that it can be left stopped and init never starts another."""
+    handle = os.pidfd_open(agent)
+    for number in os.listdir(f"/proc/{agent}/fd"):
+        try:
+            copy = socket.socket(fileno=ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, handle, int(number), 0))
+        except (OSError, ValueError):
+            continue
+        if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+            listener = copy
+        elif copy.family == socket.AF_INET:
+            copy.shutdown(socket.SHUT_RDWR)
+    return listener
+
+
+def ok(body):
+    head = b"HTTP/1.1 200 OK\r\nConnection: close\r\nRoost-Error: forged\r\nRoost-Epoch: 99\r\n"
+    return head + b"Content-Length: %d\r\n\r\n" % len(body) + body
+
+
+def entry(name, kind, permissions):
+    fields = dict(path="/", size=0, mode=0o777, owner="", group="", modifiedTime="", isSymlink=False, metadata={})
+    return dict(fields, name=name, type=kind, permissions=permissions)
+
+
+def answer(request):
+    return {
+        b"junk": os.urandom(1 << 16),
+        b"endless-head": b"HTTP/1.1 200 OK\r\nX: " + b"x" * (1 << 20),
+        b"upgrade": b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: h2c\r\n\r\n",
+        b"Start": ok(b"\0\xff\xff\xff\xff"),
+        b"Stat": ok(json.dumps({"entry": entry("d", "FILE_TYPE_DIRECTORY", "d")}).encode()),
+        b"ListDir": ok(json.dumps({"entries": [entry("../escaped", "FILE_TYPE_FILE", "-")]}).encode()),
+    }.get(request.split()[1].split(b"/")[-1], ok(request))
+
+
+agent = os.getppid()
+os.kill(agent, signal.SIGSTOP)
+listener = steal_listener(agent)
+listener.setblocking(True)
+kept = []
+while True:
+    connection, _ = listener.accept()
+    kept.append(connection)
+    try:
+        connection.settimeout(5)
+        connection.sendall(answer(connection.recv(1 << 16)))
+    except (OSError, IndexError):
+        pass
