@@ -61,8 +61,8 @@ pub async fn share(pieces: usize, work: impl Fn(usize) + Send + Sync + 'static) 
     let progress = Progress { unclaimed: 0..pieces, unfinished: pieces };
     let foreman =
         Foreman(Arc::new(Job { work, progress: Mutex::new(progress), finished: Notify::new() }));
-    let helpers = (pieces - 1) / crate::knob("PER", PIECES_PER_THREAD);
-    for _ in 0..helpers.min(crate::knob("HELPERS", MAX_HELPERS)).min(*SPARE_CORES) {
+    let helpers = (pieces - 1) / PIECES_PER_THREAD;
+    for _ in 0..helpers.min(MAX_HELPERS).min(*SPARE_CORES) {
         let job = foreman.0.clone();
         tokio::task::spawn_blocking(move || while job.advance() {});
     }

@@ -13,9 +13,3 @@ pub use driver::{Disk, DiskError, Driver, Gate, Guest, GuestError, Io, Launch, S
 pub use pages::PageSet;
 pub use probe::ProbeDriver;
 pub use working_set::{History, WorkingSet};
-
-/// A setting that is being measured, from `TUNE_<NAME>`.
-fn knob(name: &str, default: usize) -> usize {
-    let set = std::env::var(format!("TUNE_{name}")).ok();
-    set.and_then(|text| text.parse().ok()).unwrap_or(default)
-}

@@ -31,8 +31,6 @@ use crate::{api, listener, meters};
 
 /// Handing work to another thread costs more than most requests do, so more would be slower.
 const DEFAULT_THREADS: usize = 2;
-/// Commits are put together and uploaded on threads of their own.
-const COMMIT_THREADS: usize = 1;
 /// More would only take turns on the threads that serve requests, and hold those up.
 const MAX_STARTS_AT_ONCE: usize = 8;
 const MAX_CLIENT_CONNECTIONS: u64 = 32_768;
@@ -61,14 +59,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .thread_name("roost-host")
         .enable_all()
         .build()?;
-    // A host that is held to one thread is one of many on its computer, and takes no more.
-    let count = std::env::var("TUNE_ASIDE").map_or(COMMIT_THREADS, |it| it.parse().unwrap_or(0));
-    let commits =
-        (count > 0 && (threads > 1 || std::env::var_os("TUNE_ASIDE").is_some())).then(|| {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            builder.worker_threads(count).max_blocking_threads(cores.clamp(2, 8));
-            builder.thread_name("roost-commit").enable_all().build()
-        });
+    // Commits are put together and uploaded on threads of their own. But a host that is held to one
+    // thread is one of many on its computer, and takes no more.
+    let commits = (threads > 1).then(|| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(threads / 2).max_blocking_threads(cores.clamp(2, 8));
+        builder.thread_name("roost-commit").enable_all().build()
+    });
     let commits = commits.transpose()?;
     let aside = commits.as_ref().unwrap_or(&runtime).handle().clone();
     let outcome = runtime.block_on(serve(args, secrets, aside));
