@@ -33,6 +33,8 @@ use crate::{api, listener, meters};
 const DEFAULT_THREADS: usize = 2;
 /// More would only take turns on the threads that serve requests, and hold those up.
 const MAX_STARTS_AT_ONCE: usize = 8;
+/// Room for a thousand running guests and their clients. It costs the kernel 128 KiB.
+const DESCRIPTOR_TABLE: u64 = 16_384;
 const MAX_CLIENT_CONNECTIONS: u64 = 32_768;
 /// How long a bucket that is only just starting is waited for.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(15);
@@ -46,6 +48,7 @@ const FAREWELL: Duration = Duration::from_millis(500);
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.check_advertised()?;
     let secrets = Secrets::from_environment()?;
+    grow_descriptor_table();
     let cores = cores();
     let threads = args.threads.map_or(DEFAULT_THREADS.min(cores), |threads| threads.get().into());
     let mut builder = if threads == 1 {
@@ -191,6 +194,14 @@ async fn tend(
         metrics.run_upkeep();
         tokio::time::sleep(TENDING).await;
     }
+}
+
+/// The kernel doubles a process's table of descriptors when it is full. Once there are threads, that
+/// stalls each one that opens anything for some 20 ms, and just when a herd arrives.
+fn grow_descriptor_table() {
+    let highest = DESCRIPTOR_TABLE.min(raise_descriptor_limit()).saturating_sub(1);
+    // If this fails, the table grows on demand.
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));
 }
 
 /// Raises the limit on open files as far as is allowed, and returns it.
