@@ -15,3 +15,6 @@ Each with how it was found, and the test that now holds it.
 - **One create could be carried out twice, around a delete.** When a host's answer was lost the call went to the next host too. The client got 201 and deleted the machine, and the first host, still in time, created it again. Found by reading the fix for the stuck create. A birth now names its call, and no host creates on the grave of its own call. Only the last grave is looked at, so a further life of the name within the same 9 s would hide it. `slow_bucket::a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine`.
 - **`/v1/hosts` did not count a machine that the same host had just created,** because the counts came from summaries that travel slowly. They now come from the replica. `api::a_hosts_count_of_machines_shows_a_create_and_a_delete_at_once`.
 - **Two found by reading, never reproduced, and without tests.** A wake that raced with the loss of a volume's writer could boot within the same epoch; it now goes back first. A conditional delete of an orphan could leave a full host over its slots; it now needs a slot.
+- **A stranger could lock a host by sitting on every connection.** One request for `/healthz` kept a place for over a minute, and a full host turned newcomers away. Found by reading, then reproduced. Near the limit, the oldest connection is now closed. `floods::strangers_cannot_lock_a_host_by_taking_every_connection`.
+- **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.
+- **A guest could make its host look broken to the others.** With 98 headers, and Roost's own added, its answer was more than the next host would read, and that host took it for a failed forward. Found by reading, then reproduced. The owner now refuses such an answer and says why. `hostile_guests::a_head_that_no_other_host_could_read_is_blamed_on_the_guest`. The same reading suspected answers with two lengths; that guess was wrong, and its test passed at once.

@@ -109,12 +109,13 @@ impl Oracle {
                 }
             }
             State::Image(_) => unreachable!("the simulator makes no images"),
+            State::Token(_) => {}
+            State::Grave(_) if log.kind == Kind::Token => {}
             State::Grave(_) if born.is_none() => self.count("births forestalled"),
             State::Grave(_) if log.kind == Kind::Volume => {
                 self.effect(&log.name, Effect::VolumeDeleted)
             }
             State::Grave(_) => self.effect(&log.name, Effect::Deleted),
-            State::Token(_) => {}
         }
         self.commits += 1;
         self.count("commits");

@@ -6,3 +6,4 @@ mod hosts;
 mod itself;
 mod regressions;
 mod script;
+mod tokens;

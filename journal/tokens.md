@@ -1,0 +1,57 @@
+# Machine tokens
+
+## The problem
+
+A token must work on any host the moment it is made, before gossip has brought it. Checking it may not call
+the bucket for each request, and junk may not call it at all. It must stay revoked after every host is wiped.
+It must outlive a rotation of the cluster key, or rotation is an outage for every tenant.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| option | new token, lagging host | a lost row means | after a rotation |
+| --- | --- | --- | --- |
+| signed with the cluster key; revocations are rows | works | a revoked token works again | every token dies, or the old key is kept and can still mint |
+| random; its hash is a row | 401, or a look in the bucket that any junk can cause | a good token is refused | unharmed |
+| random, with a tag; its hash is a row | one look in the bucket | one look in the bucket | unharmed |
+
+The first was the plan. It fails open: the replica forgets a deletion after five minutes and drops a retired
+host's rows, so revocations would have needed rules of their own. And a stolen key would mint tokens that
+no list shows.
+
+## The choice
+
+The fleet keeps a list of the tokens that stand. Each is a log in the bucket and a row in the replica, as a
+volume is, so rebuilding, audits and dead authors needed almost no new code. The id is a hash of the whole
+token. The token carries its own names and expiry, so a row is the same size for one machine or a thousand.
+
+The tag is made with the cluster key, and grants nothing. It only says that a token missing from the replica is
+worth a look in the bucket. Requests with one token share that look, and a dead token is remembered. In the
+test, 50 requests at once to a host that gossip could not reach made one look.
+
+After a rotation an old token's tag no longer checks, and its row alone carries it. So while a row is
+missing, such a token gets 401 where a newer one would get a look. That can happen for some seconds after a large fleet
+is wiped, because each host reads only its own part of the bucket.
+
+## Measured
+
+Eight hosts of a development build (`roost dev --hosts 8`), on a shared 32-core machine at a load average near 100.
+
+| what | result |
+| --- | --- |
+| a request to an awake machine at its owner, median of 10,000 each, interleaved | 121 µs with the operator's token, 126 µs with a machine token |
+| from a revocation's answer until all eight hosts refuse, 40 times | median 7 ms, worst 20 ms |
+| a token for one short name | 88 characters |
+
+## What went wrong, and what is left
+
+- The first build passed every test of scope and could revoke nothing. The parser of keys knew only machines and
+  volumes, so a token's log read as empty. Its test had the same two kinds. It now takes every kind.
+- Expiry needs a wall clock, which nothing about ownership does. A host whose clock jumps ahead deletes its share of
+  the tokens early. That fails closed, but for good.
+- An expired or revoked token leaves two small objects for ever, as any deleted name does. Without the grave, a write
+  that landed late could bring the token back.
+- A token names machines, not lives of a name. Tying it to a life would need the birth in every row, and would not
+  let a token be made before its machine.
+- A repeated create makes a second token. Answering with the first would mean keeping its secret.
