@@ -3,6 +3,9 @@
 All figures are from a shared 32-core virtual machine that was busy with other work (load 14 to 70). Medians
 repeat to about 20%. The p99 figures mostly show the other work.
 
+Working sets have since been mapped from a file, and not copied in: see [warm-wakes.md](warm-wakes.md). The policy
+and the tracking of writes are as told here.
+
 ## The problem
 
 A wake must not cost what the machine holds. So pages come on demand. But a fault that the host must answer

@@ -56,6 +56,8 @@ volume, and goes on serving. Writers that arrive meanwhile share the next sync.
 
 ## Left for later
 
+This was done later, and the guess below was wrong: see [warm-wakes.md](warm-wakes.md).
+
 Guests are started on demand. A new guest maps the largest memory that any machine may have, and is told its
 machine last. So starting them ahead of need means keeping a few of what `Nursery::hatch` returns. By the table
 that would save 0.2 ms at most, and only for wakes with small working sets. The large mapping has a price:
