@@ -134,8 +134,20 @@ impl Membership {
     pub fn on_time(&mut self, now: Instant) {
         while let Some(due) = self.requests.timers.first_entry().filter(|due| due.key().0 <= now) {
             let timer = due.remove();
-            if !self.was_refuted(&timer) {
-                note(self.foca.handle_timer(timer, self.requests.at(now)));
+            if self.was_refuted(&timer) {
+                continue;
+            }
+            let suspect = match &timer {
+                Timer::ChangeSuspectToDown { member_id, .. } => Some(member_id.clone()),
+                _ => None,
+            };
+            note(self.foca.handle_timer(timer, self.requests.at(now)));
+            // Foca ignores timers from this host's earlier life, and would suspect for ever.
+            if let Some(who) =
+                suspect.filter(|who| self.foca.iter_members().any(|it| it.id() == who))
+            {
+                let down = std::iter::once(Rumour::down(who));
+                note(self.foca.apply_many(down, true, self.requests.at(now)));
             }
         }
         if self.has_news() && self.next_gossip <= now {

@@ -321,7 +321,8 @@ impl ThisRun {
     /// A machine as far as this host knows without asking.
     fn describe(&self, row: &Row) -> Option<MachineInfo> {
         let (name, machine) = (row.name(), row.machine()?);
-        if let Some(report) = self.machines.report(name) {
+        // This host may have lost the machine and not know it yet.
+        if let Some(report) = self.machines.report(name).filter(|own| own.row.stamp >= row.stamp) {
             return from_report(report);
         }
         let owner = machine.owner.and_then(|owner| self.gossip().member(owner));

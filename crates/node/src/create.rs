@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_fence::record::{Receipt, RequestId};
+use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status};
-use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Profile, Result, Settings};
+use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Profile, Result, RunId, Settings};
 use serde::Serialize;
 
 use crate::calls::{Answer, Call};
@@ -61,8 +62,14 @@ impl Node {
         if let Some((made, _)) = self.already_made(&naming, &naming.names[1..], deadline).await? {
             return Ok(made);
         }
-        let create =
-            Create { request: naming.request, call: naming.call, settings, profile, forked: None };
+        let create = Create {
+            request: naming.request,
+            call: naming.call,
+            offered_to: None,
+            settings,
+            profile,
+            forked: None,
+        };
         Ok(self.place_new(&naming, create, deadline).await?.0)
     }
 
@@ -109,6 +116,7 @@ impl Node {
             let create = Create {
                 request: naming.request,
                 call: naming.call,
+                offered_to: None,
                 settings,
                 profile,
                 forked: Some(*forked),
@@ -235,7 +243,8 @@ impl ThisRun {
         let mut outcome = if is_unsure { Bounce::Later(unreachable()) } else { Bounce::Full };
 
         for host in hosts {
-            let order = Order::Create(Box::new(create.clone()));
+            let create = Create { offered_to: Some(host.run.id), ..create.clone() };
+            let order = Order::Create(Box::new(create));
             let call = Call::Order { name: name.clone(), order, if_epoch: None };
             match self.call_on(&host.run, call, deadline).await {
                 Ok(Answer::Report(report)) => {
@@ -249,11 +258,28 @@ impl ThisRun {
                 Err(Bounce::Full) => continue,
                 Err(bounce @ (Bounce::Failed(_) | Bounce::Later(_))) => return Err(bounce),
                 Err(Bounce::Unreachable | Bounce::Moved(_)) => self.suspect(host.run.id),
-                Ok(_) | Err(Bounce::Unanswered) => *may_have_acted = true,
+                Ok(_) => *may_have_acted = true,
+                Err(Bounce::Unanswered) => {
+                    *may_have_acted = true;
+                    self.outlive_offer(host.run.id, deadline).await?;
+                }
             }
             outcome = Bounce::Later(unreachable());
         }
         Err(outcome)
+    }
+
+    /// Waits until an unanswered offer to `peer` can have no more effect. Were the call answered
+    /// before then, that copy could bring the machine back after its client had deleted it.
+    async fn outlive_offer(self: &Arc<Self>, peer: RunId, deadline: Instant) -> Result<(), Bounce> {
+        while !self.gossip().has_ended(peer) {
+            if self.env.now() >= deadline || self.concern(peer).0 == Verdict::Renewing {
+                return Err(Bounce::Failed(Code::Interrupted.because("its host did not answer")));
+            }
+            self.suspect(peer);
+            self.await_verdict().await;
+        }
+        Ok(())
     }
 
     /// Whether a host that will not be asked might have room. "The fleet is full" is final, so only

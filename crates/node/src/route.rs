@@ -19,6 +19,8 @@ use crate::this_run::ThisRun;
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 /// How often to look again while a forward stays unanswered and gossip finds nothing wrong.
 const SUSPECT_AGAIN_EVERY: Duration = Duration::from_secs(10);
+/// A host that ends its own lease still answers what it was asked, within this time.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
 /// How often one request may ask the bucket where its machine is.
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 /// How long a request for an orphan waits for a slot to come free.
@@ -357,6 +359,9 @@ impl ThisRun {
                     _ => self.suspect(peer),
                 }
                 suspect_at = self.env.now() + SUSPECT_AGAIN_EVERY;
+            }
+            if self.gossip().member(peer).is_some_and(|member| member.summary.draining) {
+                self.env.sleep(LAST_ANSWERS).await;
             }
         };
         tokio::select! {

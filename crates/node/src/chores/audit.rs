@@ -116,9 +116,6 @@ impl<'a> Audit<'a> {
             let row = self.run.gossip().get(&lives[0].log).filter(|row| row.value != Value::Gone);
             let living =
                 row.as_ref().and_then(|row| lives.iter().rfind(|m| m.position <= row.stamp));
-            // It may be known only from an answer, and so be in no author's care.
-            let is_orphan = row.as_ref().is_some_and(|row| self.run.is_orphan(row));
-            row.filter(|_| is_orphan).into_iter().for_each(|row| self.run.gossip().publish(row));
             unexplained.extend(lives.iter().filter(|&marker| Some(marker) != living).cloned());
         }
         unexplained.retain(|marker| match left.get(marker) {

@@ -120,8 +120,9 @@ async fn adopt(node: &Node, run: &Arc<ThisRun>, row: Row) {
             tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");
         }
     }
-    // Nobody took it. Under a live author it stays listed, and that author tries again.
+    // Nobody took it. Under a live author it stays listed, and that author tries again. The bucket
+    // is asked first, because its owner may have deleted it just before dying.
     if is_current() {
-        run.gossip().publish(row);
+        republish(run, row.key).await;
     }
 }

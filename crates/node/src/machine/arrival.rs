@@ -192,6 +192,9 @@ impl Desk {
         create: &Create,
         terms: &Terms,
     ) -> Result<Arrival, Bounce> {
+        if create.offered_to != Some(self.run.id()) {
+            return Err(Bounce::Moved(None));
+        }
         if self.run.machines.is_on_probation() {
             // Not `Full`: it has room, and will soon be allowed to use it.
             return Err(Bounce::Moved(None));

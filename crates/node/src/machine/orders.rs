@@ -57,6 +57,8 @@ pub(crate) struct Create {
     pub request: RequestId,
     /// The same in each host's copy of one call, but unlike `request`, not in a client's repeat.
     pub call: u32,
+    /// Only this run may act on it, and not the next one at its address.
+    pub offered_to: Option<roost_model::RunId>,
     pub settings: Settings,
     pub profile: Arc<Profile>,
     pub forked: Option<Forked>,

@@ -1,6 +1,7 @@
 //! Bugs that seeds found, each scripted so that it does not depend on a seed's luck.
 
 use roost_model::{Code, Kind, LogName, Settings};
+use roost_node::HostStatus;
 use roost_sim::{Ask, BucketFault, Call, NetworkFault, Setup, Symptom, Work, name, ways};
 
 use crate::script::*;
@@ -211,5 +212,93 @@ fn a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest() {
         let deletes = volumes.map(|volume| world.call_at(&away, Ask::DeleteVolume.of(&volume)));
         assert!(futures::future::join_all(deletes).await.iter().all(Result::is_ok));
         world.settle(false).await;
+    });
+}
+
+#[test]
+fn a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (stale, others) = owner_and_others(world, name);
+        let _cut_off = world.break_bucket(bucket(Some(&stale), Symptom::Refused));
+        world.executor.sleep(seconds(3)).await;
+        world.call_at(&others[0], Ask::Delete.of(name)).await.expect("it is rescued and deleted");
+        let made = world.call_at(&others[0], create(0).of(name)).await.expect("the name is free");
+        world.pass_ms(1000).await;
+        assert_eq!(world.list_at(&stale).expect("it runs")[0].epoch, made.epoch);
+    });
+}
+
+/// In some of these a host is told that it is down while it still suspects the other.
+#[test]
+fn no_suspicion_outlasts_a_short_partition() {
+    scenario_times(400, hosts(2), async |world| {
+        let hosts = world.hosts();
+        let partition = split(world, &hosts[..1], &hosts[1..]);
+        world.executor.sleep(world.chance.millis(3000..4500)).await;
+        drop(partition);
+        world.executor.sleep(seconds(10)).await;
+        for node in hosts.iter().filter_map(|host| host.node()) {
+            assert!(node.hosts().iter().all(|host| host.status == HostStatus::Alive));
+        }
+    });
+}
+
+/// In some of these the stray copy's connection survives the cut.
+#[test]
+fn a_stray_copy_of_an_answered_create_brings_no_machine_back() {
+    scenario_times(100, hosts(3), async |world| {
+        let hosts = world.hosts();
+        let call = Call { key: Some("key".into()), ..create(0).of(&name("m")) };
+        // The first attempt goes to host 0, the only one that is willing, and is held up.
+        futures::join!(world.drain(&hosts[1], true), world.drain(&hosts[2], true));
+        world.pass_ms(500).await;
+        let cut = world.break_network(NetworkFault::Cut(ways(&hosts[1..2], &hosts[..1])));
+        let outage = world.break_bucket(bucket(Some(&hosts[0]), Symptom::Refused));
+        let repeat = async {
+            world.pass_ms(300).await;
+            world.drain(&hosts[2], false).await;
+            world.call_at(&hosts[2], call.clone()).await
+        };
+        let (first, second) = futures::join!(world.call_at(&hosts[1], call.clone()), repeat);
+        drop(outage);
+        if first.is_ok() && second.is_ok() {
+            world.call_at(&hosts[2], Ask::Delete.of(&name("m"))).await.expect("its host is well");
+            world.pass_ms(1500).await;
+            drop(cut);
+            world.executor.sleep(seconds(10)).await;
+            assert_eq!(world.living(Kind::Machine), []);
+        }
+    });
+}
+
+#[test]
+fn a_deleted_machine_is_not_listed_as_an_orphan_of_a_full_fleet() {
+    scenario(Setup { slots: 1, is_crowded: true, ..hosts(2) }, async |world| {
+        let names = populate(world, "m", 2, 0).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let deaf = world.break_network(NetworkFault::Deaf(ways(&world.hosts(), &others)));
+        world.call_at(&owner, Ask::Delete.of(&names[0])).await.expect("its owner can delete it");
+        world.pass_ms(1000).await;
+        world.kill(&owner);
+        drop(deaf);
+        world.demand_agreement(seconds(20)).await;
+    });
+}
+
+/// Others may read in the bucket that the lease has ended before its holder has heard so.
+#[test]
+fn a_request_that_waits_at_a_host_as_it_leaves_is_served() {
+    scenario_times(100, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (leaver, others) = owner_and_others(world, name);
+        let _slow = world.break_bucket(bucket(Some(&leaver), Symptom::Slow(400)));
+        let ask = async |number: u64| {
+            world.pass_ms(20 * number).await;
+            count_at(world, &others[0], name).await
+        };
+        let asks = futures::future::join_all((0..100).map(ask));
+        let (outcomes, _) = futures::join!(asks, world.terminate(&leaver));
+        assert!(outcomes.iter().all(Result::is_ok), "{:?}", outcomes.iter().find(|it| it.is_err()));
     });
 }
