@@ -18,3 +18,24 @@ Each with how it was found, and the test that now holds it.
 - **A stranger could lock a host by sitting on every connection.** One request for `/healthz` kept a place for over a minute, and a full host turned newcomers away. Found by reading, then reproduced. Near the limit, the oldest connection is now closed. `floods::strangers_cannot_lock_a_host_by_taking_every_connection`.
 - **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.
 - **A guest could make its host look broken to the others.** With 98 headers, and Roost's own added, its answer was more than the next host would read, and that host took it for a failed forward. Found by reading, then reproduced. The owner now refuses such an answer and says why. `hostile_guests::a_head_that_no_other_host_could_read_is_blamed_on_the_guest`. The same reading suspected answers with two lengths; that guess was wrong, and its test passed at once.
+
+## Found by the simulator
+
+A seed names a run of the code as it was then, and may mean another run now. So each bug has a scripted test, in
+`crates/sim/tests/sim` unless another place is named.
+
+- **A late copy of a create brought a deleted machine back.** One offer went unanswered, a repeat with the same key made the machine elsewhere, both got 201, and the client deleted it. Then the first offer arrived. Seed 1017177. An offer now names the run that may act on it, and a call goes on to another host only once that run has ended. `a_stray_copy_of_an_answered_create_brings_no_machine_back`.
+- **A call that had had effect got a 404 or a 409,** which says that nothing changed. Its first answer was lost, and the machine was deleted before the second try. Seeds 97 and 108. It is now a 502. `a_call_that_had_effect_is_not_then_refused_as_if_it_had_none`.
+- **A host listed an older epoch than it had just answered with,** because it believed that it still owned the name's last life. Seed 1015250. `a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
+- **Machines dropped out of a list.** A row went 3 s after a peer said that it was superseded, whether or not its successor had come. Seed 2328. It now waits until the host has been level with a peer, or for a minute. In `crates/gossip`, `a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing`.
+- **A repeated fork told another epoch than the first time,** even epoch 0. Seeds 2849 and 5258. The receipt now holds the parent's epoch. `a_repeated_fork_tells_the_epoch_of_the_first_time`.
+- **A fork took over 10 s** (12.1 s in seed 54), because each of its steps had a deadline of its own. `a_fork_is_answered_within_ten_seconds_however_its_steps_share_them`.
+- **A healthy host stayed suspect for ever,** and so was given no machines. SWIM's library drops its timers when a host is told that it is down itself. Seed 1016173. `no_suspicion_outlasts_a_short_partition`.
+- **Service came back 3.007 s after a bucket outage,** past the 3 s allowed. An overdue flush was waiting out the timeout of a write sent into the outage. Small calls are now given up when a lease call shows that the bucket is back. `a_bucket_outage_of_a_minute_only_pauses_the_fleet`.
+- **A SIGTERM cost a 502, in two ways.** A volume being made was dropped with the lease (seed 1001). And a forward was given up because the lease had ended, a moment before its host's answer came (seed 1007961). `a_volume_that_is_being_made_when_its_host_leaves_is_made`, `a_request_that_waits_at_a_host_as_it_leaves_is_served`.
+- **A host that was revoked while leaving joined again,** and then exited without handing over. Seed 1619. `a_host_that_is_revoked_while_it_leaves_does_not_join_again`.
+- **A busy name got a 503 with no fault,** because a reader gave up after its log had moved four times. Seed 1389. In `crates/fence`, `a_reader_follows_a_tail_that_keeps_moving`.
+- **Deleted things stayed listed, in four ways,** each when the deleter died or had been forgotten before it told anyone: a machine known only from an answer (seed 400), an orphan of a full fleet (seed 1015650), a volume (foreseen from the first of these), and a deletion by a retired run (seed 7358). Each is now looked up in the bucket. `a_machine_known_only_from_an_answer_is_not_listed_after_its_owner_deleted_it_and_died`, `a_deleted_machine_is_not_listed_as_an_orphan_of_a_full_fleet`, `a_volume_is_not_listed_after_a_host_deleted_it_and_died_without_telling`, `a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest`.
+- **A dead host's lease was never removed.** One host held a row of it from beyond a gap, which is never passed on, so nobody took the row over. Seed 6724. `rows_that_only_one_host_got_from_a_dead_author_reach_the_rest`.
+- **A deleted machine's volume kept its garbage** if the host died, until the volume was attached again. Seed 331. Clearing the grave now fences and sweeps the volume. `what_a_deleted_machine_left_in_its_volume_is_collected_though_its_host_died`.
+- **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`.

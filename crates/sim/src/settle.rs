@@ -121,6 +121,8 @@ impl World {
     pub async fn settle(&self, clear_out: bool) {
         self.until(COLLECT_WITHIN, || self.oracle().troubles.is_over()).await;
         self.executor.sleep(AFTERMATH).await;
+        // A client may have repeated a call only just now.
+        self.until(AFTERMATH, || !self.oracle().has_open_calls()).await;
         while self.living(Kind::Machine).len() > self.hosts().len() * self.setup.slots as usize {
             self.add_host();
         }

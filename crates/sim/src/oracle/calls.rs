@@ -119,6 +119,13 @@ impl Oracle {
         }
     }
 
+    /// Whether some call may still rightly begin to have effect.
+    pub(crate) fn has_open_calls(&self) -> bool {
+        let attempts = self.ledger.attempts.iter().rev();
+        let mut recent = attempts.take_while(|it| self.now() - it.began < PROMISED_WAIT);
+        recent.any(|it| it.outcome.is_none())
+    }
+
     pub(crate) fn has_reached_guest(&self, id: CallId) -> bool {
         self.ledger.attempts[id.0].deliveries > 0
     }

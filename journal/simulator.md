@@ -1,0 +1,87 @@
+# The simulator
+
+## The problem
+
+The model checks the protocol, but not the code. The trial runs the code, but one fleet at a time and in real time, and
+a failure cannot be run again. The bugs that remain need three or four rare things at once. To meet them takes thousands
+of fleet hours, and to fix them takes the same run twice.
+
+```sh
+cargo run --release -p roost-sim -- --fresh 1000            # new seeds, on every core
+cargo run --release -p roost-sim -- --seed 7 --trace        # one again, with the hosts' logs
+cargo run --release -p roost-sim -- --seeds 0..500 --without lease-check    # see it fail
+ROOST_LOG=debug cargo test -p roost-sim bucket_outage -- --nocapture        # a scripted scenario
+```
+
+## What runs
+
+The shipping node, fence, chunks, gossip and bucket budget. Around them are a simulated clock, network, bucket, guest and
+ingress. A seed picks 1 to 5 hosts, 10 to 70 s of calls on a few names, and faults that overlap. Then the faults end, and
+every machine must answer, every replica must agree with the bucket, `roost fsck` must pass, and the garbage must go.
+
+| part | what goes wrong |
+| --- | --- |
+| host | killed, alone or all at once; paused for up to 90 s; SIGTERM; drained; new ones join; back under its old name or a new one |
+| clock | up to 2% fast or slow; the wall clock jumps; tasks run in any order, and some are held up |
+| network | even, one-way and partial cuts; gossip alone cut; loss, repeats and up to 3 s of delay; connections break |
+| bucket | for one host or all, leases included or not: slow, busy, refused, swallowed, applied but reported failed, applied up to 40 s later; listings in pages of 3 |
+| cache | wiped, damaged, rolled back, full, or 16 pages in all |
+| guest | crashes, hangs, cannot be captured |
+
+Each seed leaves out some kinds of call and fault and stresses others. Half of the faults wait for some host to send a
+write, and strike that host.
+
+## Choices
+
+**An executor of our own.** Tokio's paused clock is one clock for all, and cannot pause or kill one host's tasks. Turmoil
+and madsim simulate sockets, which the node does not use, and we did not try them. The node already takes time, tasks and
+chance from one trait, so the executor is one file.
+
+**An oracle that reads the bucket, not a history checker.** The trial's checker sees only what clients see, and must search
+for an order that explains it. Here we can do better. Each write of a guest makes a numbered version, and puts the number
+in page 0. Whenever an entry lands, the oracle reads which versions it holds. So it knows at every instant what is
+durable, and a promise is checked at the moment that it breaks: an answer as it leaves its host, a pack as it is deleted.
+The trace then ends at the bug.
+
+**Faults excuse things; nothing else does.** A lost lease, lost memory or any 5xx must follow a fault that could have
+caused it. That is more than clients are promised. It found the host that stayed suspect for ever, and both 502s of a SIGTERM.
+
+## Runs
+
+All on a shared 32-core machine, at optimisation level 2 without LTO, on 9 or 10 cores. Each line is after fixes for the
+one before. The bugs are in [bugs.md](bugs.md).
+
+| seeds | failed | what |
+| --- | --- | --- |
+| 0..300 | 39 | leaks, slow forks, refusals that had effect, a waiting guest taken for hung |
+| 0..2000 | 215 | 201 were the two leaks that a review had found at the same time |
+| 0..2000 | 18 | garbage, and deleted machines that stayed listed |
+| 0..11000 | 7 | epochs of repeated forks, rows out of view, a lease never removed, overload |
+| 0..8000 | 1 | a deleted volume stayed listed |
+| from 1000000, stopped after about 43,000 | 11 | five bugs; one brought a deleted machine back |
+RUN2
+
+PLANTED
+
+## What we got wrong
+
+- We expected lost data, and no seed has shown any beyond guests that were taken for hung while they waited for the
+  bucket. The fence and the lease held. Most bugs were in what is built on gossip, and in calls that are tried twice.
+- 7,000 seeds in a row passed before the first long run, which then found five bugs. The worst showed once in 43,000.
+- Three checks were wrong, and were replaced.
+  - A suspend was compared with what was durable when its answer arrived. By then the machine may rightly have been woken
+    and flushed. Now some commit of that epoch must hold all that the guest had when the call began (seeds 736 and 1209).
+  - The last phase began while a client's repeat of a create was still rightly under way, and then could not delete a volume
+    (seed 1002343). It now waits for open calls first.
+  - "No 5xx without a fault" counted overload as no fault. A long queue of calls on one machine cannot all commit in 9 s,
+    and nor can a long log be listed 3 entries at a time. More than 32 calls waiting on a name (a birth counts as 6), or a
+    listing of over 16 pages, now excuses a retryable error, and nothing else (seeds 1552, 1911, 5751 and 7110). This one
+    is less strict than it was.
+
+## What it does not cover
+
+- HTTP, TLS, tokens, images, the real guest drivers and the real peer transport. The ingress here copies the real one's steps.
+- Races between threads: a task runs undisturbed from one `await` to the next. A hung loop is a paused process.
+- Large fleets: seeds have about 7 hosts at the most, and the stampede has 8.
+- Work takes no time, so it shows that a wake does not wait for the bucket, but not how fast it is.
+- What a writer sends after it has lost its log may stay in the bucket, and so may a pin that lands late. That is not counted as garbage.
