@@ -38,4 +38,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **Deleted things stayed listed, in four ways,** each when the deleter died or had been forgotten before it told anyone: a machine known only from an answer (seed 400), an orphan of a full fleet (seed 1015650), a volume (foreseen from the first of these), and a deletion by a retired run (seed 7358). Each is now looked up in the bucket. `a_machine_known_only_from_an_answer_is_not_listed_after_its_owner_deleted_it_and_died`, `a_deleted_machine_is_not_listed_as_an_orphan_of_a_full_fleet`, `a_volume_is_not_listed_after_a_host_deleted_it_and_died_without_telling`, `a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest`.
 - **A dead host's lease was never removed.** One host held a row of it from beyond a gap, which is never passed on, so nobody took the row over. Seed 6724. `rows_that_only_one_host_got_from_a_dead_author_reach_the_rest`.
 - **A deleted machine's volume kept its garbage** if the host died, until the volume was attached again. Seed 331. Clearing the grave now fences and sweeps the volume. `what_a_deleted_machine_left_in_its_volume_is_collected_though_its_host_died`.
-- **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`.
+- **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`; in `crates/fence`, `pins_that_lost_do_not_count_however_many_pages_they_fill`.

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use proptest::prelude::*;
 use roost_fence::collect::{Bin, strays};
+use roost_fence::fork::pin_key;
 use roost_fence::index::{Fate, Marker};
 use roost_fence::lease::{Lease, TERM};
 use roost_fence::log::{Fenced, Log, Writer};
-use roost_fence::record::{Birth, Holder, Record, RequestId, State, Volume};
+use roost_fence::record::{Birth, Holder, Origin, Record, RequestId, State, Volume};
 use roost_fence::watch::{Verdict, Watch};
 use roost_fence::{Fence, FenceError};
 use roost_model::{Env, Epoch, LogName, Position, TokioTimeRuntime};
@@ -211,6 +212,19 @@ async fn a_slow_reader_does_not_take_a_doomed_claim_for_the_tail() {
     };
     let (found, ()) = tokio::join!(reader.tail(), between_its_list_and_its_read);
     assert_eq!(writes(&found), Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pins_that_lost_do_not_count_however_many_pages_they_fill() {
+    let [host] = hosts();
+    let (child, position) = (host.fence.log(LogName::machine(&name())), Position::default());
+    child.claim(None, Epoch(1), state(0), CLASS).await.unwrap();
+    let origin = Origin { parent: name(), parent_birth: position, share: position };
+    for nonce in 2..1100 {
+        let pin = pin_key(&origin, &name(), Birth { position, nonce });
+        host.link.put(&pin, Vec::new(), Condition::None).await.unwrap();
+    }
+    assert!(!host.fence.is_pinned(&name(), position).await.unwrap());
 }
 
 #[tokio::test(start_paused = true)]
