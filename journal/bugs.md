@@ -24,7 +24,7 @@ Each with how it was found, and the test that now holds it.
 A seed names a run of the code as it was then, and may mean another run now. So each bug has a scripted test, in
 `crates/sim/tests/sim` unless another place is named.
 
-- **A late copy of a create brought a deleted machine back.** One offer went unanswered, a repeat with the same key made the machine elsewhere, both got 201, and the client deleted it. Then the first offer arrived. Seed 1017177. An offer now names the run that may act on it, and a call goes on to another host only once that run has ended. `a_stray_copy_of_an_answered_create_brings_no_machine_back`.
+- **A late copy of a create brought a deleted machine back.** One offer went unanswered, a repeat with the same key made the machine elsewhere, both got 201, and the client deleted it. Then the first offer arrived. Seed 1017177. An offer now names the run that may act on it, and a call that finds a repeat's machine answers only once the runs that left it unanswered have ended. (Our first fix never went on to another host before then. That cost a 502 in a SIGTERM, seed 1028612.) `a_stray_copy_of_an_answered_create_brings_no_machine_back`.
 - **A call that had had effect got a 404 or a 409,** which says that nothing changed. Its first answer was lost, and the machine was deleted before the second try. Seeds 97 and 108. It is now a 502. `a_call_that_had_effect_is_not_then_refused_as_if_it_had_none`.
 - **A host listed an older epoch than it had just answered with,** because it believed that it still owned the name's last life. Seed 1015250. `a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
 - **Machines dropped out of a list.** A row went 3 s after a peer said that it was superseded, whether or not its successor had come. Seed 2328. It now waits until the host has been level with a peer, or for a minute. In `crates/gossip`, `a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing`.

@@ -59,9 +59,9 @@ one before. The bugs are in [bugs.md](bugs.md).
 | 0..11000 | 7 | epochs of repeated forks, rows out of view, a lease never removed, overload |
 | 0..8000 | 1 | a deleted volume stayed listed |
 | from 1000000, stopped after about 43,000 | 11 | five bugs; one brought a deleted machine back |
-RUN2
 
-PLANTED
+Planted bugs, over seeds 0..200: without the fence 114 seeds fail, without the lease check 26, and with volume writes
+acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that each is caught, and that a seed replays exactly.
 
 ## What we got wrong
 

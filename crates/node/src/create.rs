@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_fence::record::{Receipt, RequestId};
-use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status};
 use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Profile, Result, RunId, Settings};
 use serde::Serialize;
@@ -208,10 +207,10 @@ impl Node {
                 format!("{name} cannot be a name: it is the address of port {port} of {machine}");
             return Err(Code::BadRequest.because(why));
         }
-        let mut may_have_acted = false;
+        let mut unanswered = Vec::new();
         let refusal = loop {
             let run = self.this_run();
-            match run.offer(name, create, deadline, &mut may_have_acted).await {
+            match run.offer(name, create, deadline, &mut unanswered).await {
                 Ok(made) => return Ok(made),
                 Err(Bounce::Later(_)) if run.env.now() + 2 * RETRY_AFTER < deadline => {
                     run.env.sleep(run.env.jitter(RETRY_AFTER)).await;
@@ -220,7 +219,7 @@ impl Node {
                 Err(_) => break Code::FleetFull.because("no host has a free slot"),
             }
         };
-        Err(if may_have_acted { refusal.after_possible_effect() } else { refusal })
+        Err(if unanswered.is_empty() { refusal } else { refusal.after_possible_effect() })
     }
 }
 
@@ -231,7 +230,7 @@ impl ThisRun {
         name: &Name,
         create: &Create,
         deadline: Instant,
-        may_have_acted: &mut bool,
+        unanswered: &mut Vec<RunId>,
     ) -> Result<Made, Bounce> {
         let (mut hosts, full): (Vec<_>, Vec<_>) = self
             .willing_with(name, create.settings.needs())
@@ -243,37 +242,36 @@ impl ThisRun {
         let mut outcome = if is_unsure { Bounce::Later(unreachable()) } else { Bounce::Full };
 
         for host in hosts {
-            let create = Create { offered_to: Some(host.run.id), ..create.clone() };
-            let order = Order::Create(Box::new(create));
+            let offer = Create { offered_to: Some(host.run.id), ..create.clone() };
+            let order = Order::Create(Box::new(offer));
             let call = Call::Order { name: name.clone(), order, if_epoch: None };
             match self.call_on(&host.run, call, deadline).await {
                 Ok(Answer::Report(report)) => {
-                    if let (Some(row), Detail::Created(receipt)) =
+                    if let (Some(row), Detail::Created { receipt, call }) =
                         (report.row.machine(), &report.detail)
                     {
                         self.gossip().learn(report.row.clone());
+                        for &peer in unanswered.iter().filter(|_| *call != create.call) {
+                            self.outlive_offer(peer, deadline).await?;
+                        }
                         return Ok(first_answer(name, &row.settings, receipt.clone()));
                     }
                 }
                 Err(Bounce::Full) => continue,
                 Err(bounce @ (Bounce::Failed(_) | Bounce::Later(_))) => return Err(bounce),
                 Err(Bounce::Unreachable | Bounce::Moved(_)) => self.suspect(host.run.id),
-                Ok(_) => *may_have_acted = true,
-                Err(Bounce::Unanswered) => {
-                    *may_have_acted = true;
-                    self.outlive_offer(host.run.id, deadline).await?;
-                }
+                Ok(_) | Err(Bounce::Unanswered) => unanswered.push(host.run.id),
             }
             outcome = Bounce::Later(unreachable());
         }
         Err(outcome)
     }
 
-    /// Waits until an unanswered offer to `peer` can have no more effect. Were the call answered
-    /// before then, that copy could bring the machine back after its client had deleted it.
+    /// Waits until an unanswered offer to `peer` can have no more effect. It would know the grave
+    /// of a machine that this call made, but not of one that a repeat made, and bring that back.
     async fn outlive_offer(self: &Arc<Self>, peer: RunId, deadline: Instant) -> Result<(), Bounce> {
         while !self.gossip().has_ended(peer) {
-            if self.env.now() >= deadline || self.concern(peer).0 == Verdict::Renewing {
+            if self.env.now() >= deadline {
                 return Err(Bounce::Failed(Code::Interrupted.because("its host did not answer")));
             }
             self.suspect(peer);

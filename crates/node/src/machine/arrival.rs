@@ -305,9 +305,10 @@ pub(super) fn answer_repeated_create(
     record: &Record,
     create: &Create,
 ) -> Result<Report, Bounce> {
-    match record.machine().map(|machine| &machine.receipt) {
-        Some(receipt) if receipt.request == create.request => {
-            Ok(desk.notice.report(&desk.name, record, Detail::Created(receipt.clone())))
+    match record.machine() {
+        Some(Machine { receipt, birth, .. }) if receipt.request == create.request => {
+            let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };
+            Ok(desk.notice.report(&desk.name, record, created))
         }
         _ => Err(Bounce::Failed(crate::create::name_taken(&LogName::machine(&desk.name)))),
     }

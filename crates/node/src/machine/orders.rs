@@ -100,7 +100,11 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Detail {
     None,
-    Created(Receipt),
+    /// `call` is the [`Create::call`] that the machine was born of.
+    Created {
+        receipt: Receipt,
+        call: u32,
+    },
     Checkpoints(Vec<CheckpointInfo>),
     Shared(Box<Forked>, Arc<Profile>),
     Profile(Arc<Profile>),

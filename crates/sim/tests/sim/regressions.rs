@@ -106,16 +106,19 @@ fn a_machine_known_only_from_an_answer_is_not_listed_after_its_owner_deleted_it_
 
 #[test]
 fn a_volume_is_not_listed_after_a_host_deleted_it_and_died_without_telling() {
-    // Before and after it has removed the volume from the index.
-    for lives_on_ms in [0, 2000] {
+    // Before and after it has removed every trace of the volume from the index.
+    for lives_on_ms in [0, 2000, 40_000] {
         scenario(hosts(2), async |world| {
             let hosts = world.hosts();
             world.call_at(&hosts[0], Ask::CreateVolume.of(&name("v"))).await.expect("all is well");
             let deaf = world.break_network(NetworkFault::Deaf(ways(&hosts[1..], &hosts[..1])));
             world.call_at(&hosts[1], Ask::DeleteVolume.of(&name("v"))).await.expect("it is free");
+            let blind =
+                BucketFault { spares_leases: true, ..bucket(Some(&hosts[0]), Symptom::Refused) };
+            let blind = world.break_bucket(blind);
             world.pass_ms(lives_on_ms).await;
             world.kill(&hosts[1]);
-            drop(deaf);
+            drop((deaf, blind));
             world.settle(false).await;
         });
     }
