@@ -76,6 +76,8 @@ drain that stalls between saving and releasing will be taken for a suspend. Noth
   goes to the API's URL. Now only Basic, which names the user, passes.
 - Ctrl-C did nothing in a terminal. The agent had been started in the background of a script, with
   SIGINT ignored, and commands inherited that. They now get the default.
+- Found by reading: init learns whether a keep-awake command runs by taking the lock for a moment.
+  A command that started in that moment was refused. The agent now waits for the lock.
 
 ## Times
 

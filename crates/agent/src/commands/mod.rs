@@ -19,6 +19,7 @@ use roost_model::Pairs;
 use rustix::process::{self, Pid};
 use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::spawn::{Pipe, spawn};
 use self::transcript::{Channel, Reader, Transcript};
@@ -32,6 +33,7 @@ use crate::protocol::{Code, Empty, Fault};
 /// The machine is not put to sleep for idleness while any process has a lock on this file.
 pub const AWAKE_LOCK: &str = "/run/roost/awake";
 
+const LOCK_RETRY: Duration = Duration::from_millis(20);
 const MAX_RUNNING: usize = 256;
 /// How many commands that have ended are kept for clients that were away.
 const MAX_ENDED: usize = 16;
@@ -213,12 +215,16 @@ impl Command {
     }
 }
 
-fn stay_awake() -> Result<File, Fault> {
-    let lock = File::open(AWAKE_LOCK).and_then(|file| {
-        file.try_lock_shared()?;
-        Ok(file)
-    });
-    lock.map_err(|error| Fault::of(AWAKE_LOCK, error))
+/// Keeps the machine awake until the task is dropped. Init asks whether anyone does by taking the
+/// lock itself for a moment, and so may any process, so it may have to be waited for.
+fn stay_awake() -> Result<AbortOnDropHandle<()>, Fault> {
+    let file = File::open(AWAKE_LOCK).map_err(|error| Fault::of(AWAKE_LOCK, error))?;
+    Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        while file.try_lock_shared().is_err() {
+            tokio::time::sleep(LOCK_RETRY).await;
+        }
+        std::future::pending().await
+    })))
 }
 
 fn events(pid: u32, reader: Reader) -> impl Stream<Item = Result<Told, Fault>> {

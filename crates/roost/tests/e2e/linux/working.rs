@@ -124,6 +124,8 @@ async fn a_detached_command_keeps_its_machine_awake_only_if_asked_to() {
     };
     let plain = succeeds(&mut script(&lab, "--detach", "sleep 1000")).await;
     sleeps().await;
+    // As init does whenever it asks who keeps the machine awake, but for longer.
+    succeeds(&mut script(&lab, "", "exec 3</run/roost/awake; flock 3; sleep 2 >&- 2>&- &")).await;
     succeeds(&mut script(&lab, "--detach --keep-awake", "sleep 4; touch /tmp/done")).await;
     sleeps().await;
     succeeds(&mut script(&lab, "", &format!("test -e /tmp/done && kill -0 {plain}"))).await;
