@@ -1,6 +1,6 @@
 //! Making the load's machines, and checking and removing them afterwards.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
@@ -106,9 +106,10 @@ impl Setup {
         )
         .await?;
         // A filled machine starts in its host's cache. One fork's wake does that for all its kin there.
+        // They go in the map's random order, which spreads them over the hosts and the parents.
         let forks = (0..load.machines).filter(|number| parent_of(*number).is_some());
         let kin = |fork: usize| (machines[fork].state.lock().owner.clone(), fork % parents.len());
-        let firsts: BTreeMap<_, _> =
+        let firsts: HashMap<_, _> =
             forks.map(|fork| (kin(fork), machines[fork].clone())).collect();
         self.each("caching", FILLS, firsts.into_values(), |setup, machine| async move {
             setup.cycle(&machine).await

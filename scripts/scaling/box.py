@@ -1,0 +1,164 @@
+"""A whole fleet on this computer: the reference load, and then the faults that need no network."""
+
+import asyncio
+import contextlib
+import json
+import os
+import random
+import secrets
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from . import report, watch
+
+# Below the ephemeral range, so that no outgoing connection takes the port of a host that is down.
+FIRST_PORT = 22000
+PATIENCE_S = 600
+AFTER_A_FAULT_S = 30
+
+
+class Fleet:
+    def __init__(self, args, size, scratch, results):
+        self.args, self.size, self.scratch, self.results = args, size, scratch, results
+        ip = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        self.bucket, *ports = (f"{ip}:{FIRST_PORT + n}" for n in range(1 + 2 * size))
+        self.addresses, self.peer_addresses = ports[:size], ports[size:]
+        self.processes = {}
+
+    def spawn(self, name, *command):
+        """Each process dies with this one."""
+        with open(self.results / f"{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", self.args.binary, *map(str, command)], stdout=log, stderr=log
+            )
+
+    def kill(self, names):
+        doomed = [self.processes.pop(name) for name in names]
+        for process in doomed:
+            process.kill()
+        for process in doomed:
+            process.wait()
+
+    def start_wiped(self, names):
+        for name in names:
+            number, cache = int(name.removeprefix("host-")), self.scratch / name
+            shutil.rmtree(cache, ignore_errors=True)
+            self.spawn(
+                *(name, "host", "--name", name, "--listen", self.addresses[number]),
+                *("--peer-listen", self.peer_addresses[number], "--cache", cache, "--threads", self.args.threads),
+                *("--bucket", "s3://roost", "--bucket-endpoint", f"http://{self.bucket}"),
+            )
+
+    def event(self, event, hosts=()):
+        print(f"{self.size} hosts: {event}", flush=True)
+        with open(self.results / "events.jsonl", "a") as events:
+            print(json.dumps({"at": time.time(), "event": event, "hosts": hosts}), file=events)
+
+    async def until(self, what, is_so):
+        give_up = time.monotonic() + PATIENCE_S
+        while not await is_so():
+            for name, process in self.processes.items():
+                if process.poll() is not None:
+                    raise SystemExit(f"{name} ended: see {self.results / name}.log")
+            if time.monotonic() > give_up:
+                raise SystemExit(f"waited {PATIENCE_S} s for {what}: see {self.results}")
+            await asyncio.sleep(0.25)
+
+    async def is_settled(self, machines=0):
+        reading = await watch.read_replicas([watch.Server(address) for address in self.addresses])
+        return reading["healthy"] == self.size and reading["digests"] == 1 and reading["fewest_listed"] >= machines
+
+    async def run(self):
+        hosts = [f"host-{number}" for number in range(self.size)]
+        self.spawn("bucket", "bucket", "--listen", self.bucket, "--dir", self.scratch / "bucket", "--get-ms=25", "--put-ms=50")
+        self.start_wiped(hosts)
+        await self.until("the hosts to meet", self.is_settled)
+        watcher = asyncio.create_task(watch.watch(self.addresses, [self.bucket], self.results / "watch.jsonl"))
+        await self.start_load()
+        self.event("steady")
+        await asyncio.sleep(self.args.seconds)
+        if self.args.faults:
+            await self.harm(hosts)
+        self.event("audit")
+        load = self.processes.pop("load")
+        load.send_signal(signal.SIGUSR1)
+        load_status = await asyncio.to_thread(load.wait)
+        await self.until("the replicas to agree", lambda: self.is_settled(self.size * self.args.machines_per_host))
+        watcher.cancel()
+        await asyncio.sleep(10)
+        with open(self.results / "watch.jsonl", "a") as out:
+            print(json.dumps(await watch.idle_cost(self.addresses, self.args.idle_s)), file=out)
+        return load_status
+
+    async def start_load(self):
+        timeline = self.results / "load-0.jsonl"
+        self.event("set-up")
+        self.spawn(
+            *("load", "bench", "--addresses", ",".join(self.addresses), "--timeline", timeline, "--keep-machines"),
+            *("--machines", self.size * self.args.machines_per_host, "--load", self.args.load, "--parents", 2),
+            *("--warm-up-s", 0, "--seconds", 86400, "--at-once", 32 * os.cpu_count()),
+        )
+
+        async def has_begun():
+            return timeline.exists()
+
+        await self.until("the load's machines", has_begun)
+        self.event("warm-up")
+        await asyncio.sleep(3 + 10 / self.args.load)
+
+    async def harm(self, hosts):
+        for event, doomed in (("kill-one", hosts[:1]), ("kill-a-tenth", hosts[-max(1, self.size // 10) :])):
+            self.event(event, doomed)
+            self.kill(doomed)
+            await asyncio.sleep(AFTER_A_FAULT_S)
+            self.event(f"back-after-{event}")
+            self.start_wiped(doomed)
+            await asyncio.sleep(AFTER_A_FAULT_S / 2)
+        self.event("kill-all", hosts)
+        self.kill(hosts)
+        self.start_wiped(hosts)
+        await asyncio.sleep(AFTER_A_FAULT_S)
+
+
+def broken(summary, size):
+    """What must hold on any computer that can carry the load at all. Waits are only reported."""
+    phases = {phase["event"]: phase for phase in summary["phases"]}
+    steady, answers = phases["steady"], summary["answers"]
+    rules = {
+        "the load is served": steady.get("wakes_per_s", 0) > 0,
+        "no answer is wrong": answers["wrong"] == 0,
+        "only killed hosts' machines go back": not answers["went_back_from_unharmed_hosts"]
+        and not any(phases[name]["went_back"] for name in ("set-up", "warm-up", "steady")),
+        "no healthy host loses its lease": not any(report.counted(it, "roost_leases_lost") for it in phases.values()),
+        "nothing is refused without a fault": not any(
+            name == "never" or name.startswith("refused:") for name in steady.get("waits", {})
+        ),
+        "gossip is at most 50 kB/s a host": steady["busiest_gossip_kb_s"] <= 50,
+        "a host writes at most a row a second": steady["rows_per_host_s"] <= 1,
+        "a host takes at most 150 MB": steady["most_resident_mb"] <= 150,
+    }
+    return [f"{size} hosts: it is not so that {rule}" for rule, holds in rules.items() if not holds]
+
+
+def run(args):
+    for secret in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "ROOST_TOKEN", "ROOST_CLUSTER_KEY"):
+        os.environ[secret] = secrets.token_hex(20)
+    failures = []
+    for size in args.hosts:
+        results = args.dir / f"{size}-hosts"
+        shutil.rmtree(results, ignore_errors=True)
+        results.mkdir(parents=True)
+        with contextlib.ExitStack() as tidy:
+            scratch = tidy.enter_context(tempfile.TemporaryDirectory(prefix="roost-scale-", dir=args.scratch))
+            fleet = Fleet(args, size, Path(scratch), results)
+            tidy.callback(lambda: fleet.kill(list(fleet.processes)))
+            if asyncio.run(fleet.run()) != 0:
+                failures.append(f"{size} hosts: the load failed: see {results}/load.log")
+        summary = report.Run(results).summary()
+        print(report.describe(summary))
+        failures += broken(summary, size)
+    return "\n".join(failures) or None
