@@ -104,16 +104,16 @@ impl Fence {
     /// Revokes a lease that is still being renewed. Its machines can be taken a term later.
     ///
     /// Only a host that reaches a majority of the unrevoked leases may do this, or the two sides of
-    /// a partition would rob each other.
-    pub async fn revoke(&self, run: RunId) -> Result<(), FenceError> {
+    /// a partition would rob each other. Returns whether it was this call that revoked it.
+    pub async fn revoke(&self, run: RunId) -> Result<bool, FenceError> {
         for _ in 0..REVOKE_ATTEMPTS {
             let seen = self.read_lease(run, Class::Waiting).await?;
             let Some(seen) = seen.filter(|seen| seen.record.standing == Standing::Held) else {
-                return Ok(());
+                return Ok(false);
             };
             match self.swap_lease(&seen, Standing::Revoked).await {
                 Err(StoreError::Refused) => {}
-                outcome => return Ok(outcome?),
+                outcome => return Ok(outcome.map(|()| true)?),
             }
         }
         Err(StoreError::Busy.into())

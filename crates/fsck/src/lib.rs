@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let report = tokio::runtime::Runtime::new()?.block_on(async {
         let env = Env::new(SystemRuntime::current());
-        let backend = roost_store::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
+        let backend = roost_store::connect(&env, &args.bucket, args.bucket_endpoint.as_deref())?;
         let bucket = Bucket::new(env.clone(), backend);
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} names, {eta} left")?;
         let bar = ProgressBar::no_length().with_style(style);

@@ -84,6 +84,11 @@ impl Gossip {
         protocol.roster.all().map(|seat| protocol.member(seat)).collect()
     }
 
+    /// How many [`Gossip::members`] there are.
+    pub fn member_count(&self) -> usize {
+        self.0.read().roster.count()
+    }
+
     /// One member.
     pub fn member(&self, run: RunId) -> Option<Member> {
         let protocol = self.0.read();

@@ -97,6 +97,10 @@ impl Roster {
         self.all().filter(|seat| seat.status == Status::Dead)
     }
 
+    pub fn count(&self) -> usize {
+        self.seats.len()
+    }
+
     pub fn live_count(&self) -> usize {
         self.live
     }

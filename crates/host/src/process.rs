@@ -144,7 +144,7 @@ async fn assemble(
     network: Arc<Wire>,
     policy: Arc<Policy>,
 ) -> anyhow::Result<Parts> {
-    let backend = roost_store::connect(&args.bucket, args.bucket_endpoint.as_deref())?;
+    let backend = roost_store::connect(env, &args.bucket, args.bucket_endpoint.as_deref())?;
     let bucket = Bucket::new(env.clone(), backend);
     let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)
         .with_context(|| format!("cannot keep a cache in {}", args.cache.display()))?;

@@ -3,10 +3,14 @@
 //! Suspicion takes nothing: it starts a watch on the peer's lease. A silent lease is ended after a
 //! term. A lease that is still renewed means that the peer is cut off, so requests go round by a
 //! third host; only if that fails too, and this host reaches a majority, is the lease revoked.
+//!
+//! In a large fleet everyone misses the same peers at the same moment. So only a few hosts watch each
+//! lease, the rest hear of its end by gossip, and a census reads no lease of a host that it knows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -26,6 +30,16 @@ use crate::this_run::ThisRun;
 
 /// After a mass failure, hosts hear of most endings by gossip rather than each watching for all.
 const MAX_WATCHES: usize = 64;
+/// A large fleet shares this many between its hosts, down to a quarter of that each.
+const FLEET_WATCHES: usize = 6400;
+const MAX_CONCERNS: usize = 2048;
+/// About this many of the hosts that miss a peer watch its lease at once. In a fleet no larger, all do.
+const APPOINTED_PER_PEER: u64 = 16;
+/// The others give them this long, in case they too are dead or have had no request for the peer.
+const STAND_IN_AFTER: Duration = Duration::from_secs(4);
+/// And then watch it only if they are watching hardly anyone else.
+const MAX_WATCHES_TO_STAND_IN: usize = 4;
+const AWAIT_TURN_POLL: Duration = Duration::from_millis(200);
 /// How long a renewing lease is watched after the last suspicion.
 const WATCH_FOR: Duration = Duration::from_secs(2);
 /// How long a way round is used before the direct way is tried again.
@@ -33,6 +47,10 @@ const DETOUR_FOR: Duration = Duration::from_secs(5);
 /// How long requests must have failed to reach a live host before it may be revoked.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 const CENSUS_LASTS: Duration = Duration::from_secs(1);
+/// One that found no majority allows nothing, so it is safe to keep for longer.
+const MINORITY_LASTS_PER_HOST: Duration = Duration::from_millis(10);
+/// A split does not heal for all hosts in one instant. The first to regain a majority wait for the rest.
+const HEALING_TAKES: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PINGS_AT_ONCE: usize = 256;
 /// How soon a waiting request notices an ending that came by gossip.
@@ -42,6 +60,7 @@ const GOSSIP_POLL: Duration = Duration::from_millis(50);
 pub(crate) struct Lookout {
     pub backlog: Backlog,
     concerns: Mutex<BTreeMap<RunId, Concern>>,
+    watches: AtomicUsize,
     verdicts: Notify,
     census: tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>,
 }
@@ -58,11 +77,18 @@ struct Concern {
 pub(crate) struct Census {
     reached: BTreeSet<RunId>,
     unrevoked: usize,
+    /// When this host last found a majority after having lacked one.
+    regained: Option<Instant>,
 }
 
 impl Census {
     pub fn is_majority(&self) -> bool {
         self.reached.len() * 2 > self.unrevoked
+    }
+
+    fn lasts(&self) -> Duration {
+        let hosts = if self.is_majority() { 0 } else { self.unrevoked as u32 };
+        CENSUS_LASTS.max(MINORITY_LASTS_PER_HOST * hosts)
     }
 }
 
@@ -76,7 +102,7 @@ impl ThisRun {
         let mut concerns = self.lookout.concerns.lock();
         if let Some(concern) = concerns.get_mut(&peer) {
             concern.watch_until = concern.watch_until.max(watch_until);
-        } else if concerns.len() < MAX_WATCHES {
+        } else if concerns.len() < MAX_CONCERNS {
             let verdict = Verdict::Unknown;
             let concern = Concern { verdict, watch_until, unreachable_since: None, detour: None };
             concerns.insert(peer, concern);
@@ -134,6 +160,9 @@ impl ThisRun {
     }
 
     async fn watch(self: Arc<Self>, peer: RunId) {
+        if !self.await_turn_to_watch(peer).await {
+            return;
+        }
         let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer);
         loop {
             let verdict = watch.step().await;
@@ -146,7 +175,32 @@ impl ThisRun {
                 tracing::debug!(%peer, %error, "cannot revoke a host that is cut off");
             }
         }
+        self.lookout.watches.fetch_sub(1, Relaxed);
         self.lookout.verdicts.notify_waiters();
+    }
+
+    /// Takes one of this host's watches. False if the concern passes first.
+    async fn await_turn_to_watch(&self, peer: RunId) -> bool {
+        let stand_in_at = self.env.now() + STAND_IN_AFTER;
+        loop {
+            // Worked out afresh, since a host that has just started knows few of the others.
+            let hosts = self.gossip().member_count().max(1);
+            let lot = (self.id().0 ^ peer.0) % hosts as u64;
+            let is_appointed = lot < APPOINTED_PER_PEER || self.is_watcher_of(peer);
+            let limit = match self.env.now() >= stand_in_at {
+                _ if is_appointed => (FLEET_WATCHES / hosts).clamp(MAX_WATCHES / 4, MAX_WATCHES),
+                true => MAX_WATCHES_TO_STAND_IN,
+                false => 0,
+            };
+            let one_more = |watches| (watches < limit).then_some(watches + 1);
+            if self.lookout.watches.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
+                return true;
+            }
+            self.env.sleep(AWAIT_TURN_POLL).await;
+            if self.weigh(peer, Verdict::Unknown).is_none() {
+                return false;
+            }
+        }
     }
 
     /// Records a verdict. Returns whether `peer` is alive but cut off, or None to end the watch.
@@ -168,14 +222,17 @@ impl ThisRun {
 
     async fn revoke_from_majority(&self, peer: RunId) -> Result<(), FenceError> {
         let census = self.census().await?;
-        if !census.is_majority() || census.reached.contains(&peer) {
+        let is_healing = census.regained.is_some_and(|at| self.env.now() - at < HEALING_TAKES);
+        if !census.is_majority() || is_healing || census.reached.contains(&peer) {
             return Ok(());
         }
         // If an even split healed during the census, it missed the peer before and found its
         // majority after. Only a failure that comes after the majority shows the peer cut off.
-        if self.roll_call(peer).await? == Some(false) && self.lease.is_live() {
-            tracing::warn!(%peer, "revoking the lease of a host that is cut off from the majority");
-            self.fence.revoke(peer).await?;
+        if self.roll_call(peer).await? == Some(false)
+            && self.lease.is_live()
+            && self.fence.revoke(peer).await?
+        {
+            tracing::warn!(%peer, "revoked the lease of a host that is cut off from the majority");
             metrics::counter!("roost_leases_revoked_total").increment(1);
         }
         Ok(())
@@ -186,7 +243,7 @@ impl ThisRun {
     pub async fn census(&self) -> Result<Arc<Census>, FenceError> {
         let mut last = self.lookout.census.lock().await;
         if let Some((taken, census)) = &*last
-            && self.env.now() - *taken < CENSUS_LASTS
+            && self.env.now() - *taken < census.lasts()
         {
             return Ok(census.clone());
         }
@@ -194,16 +251,23 @@ impl ThisRun {
         let mut answers = stream::iter(leases)
             .map(|peer| async move { (peer, self.roll_call(peer).await) })
             .buffered(PINGS_AT_ONCE);
-        let mut census = Census { reached: BTreeSet::new(), unrevoked: 0 };
+        let mut census = Census { reached: BTreeSet::new(), unrevoked: 0, regained: None };
         while let Some((peer, answer)) = answers.next().await {
             let answer = answer?;
             census.unrevoked += usize::from(answer.is_some());
             census.reached.extend((answer == Some(true)).then_some(peer));
         }
+        if let Some((_, before)) = &*last {
+            census.regained =
+                if before.is_majority() { before.regained } else { Some(self.env.now()) };
+        }
         Ok(last.insert((self.env.now(), Arc::new(census))).1.clone())
     }
 
-    /// Whether `peer` can be reached, or None if its lease is revoked.
+    /// Whether `peer` can be reached, or None if its lease is known to be revoked.
+    ///
+    /// A member that is revoked counts as unreached until its lease has ended too. That can only
+    /// delay a majority, never make one.
     async fn roll_call(&self, peer: RunId) -> Result<Option<bool>, FenceError> {
         if peer == self.id() {
             return Ok(Some(true));
@@ -211,17 +275,12 @@ impl ThisRun {
         if self.gossip().has_ended(peer) {
             return Ok(None);
         }
-        let member = self.gossip().member(peer);
-        if let Some(member) = &member
-            && self.ping(peer, member.run.address).await
-        {
-            return Ok(Some(true));
+        if let Some(member) = self.gossip().member(peer) {
+            return Ok(Some(self.ping(peer, member.run.address).await));
         }
         let lease = self.fence.read_lease(peer, Class::Waiting).await?;
         Ok(match lease.filter(|lease| lease.record.standing == Standing::Held) {
-            Some(lease) => {
-                Some(member.is_none() && self.ping(peer, lease.record.run.address).await)
-            }
+            Some(lease) => Some(self.ping(peer, lease.record.run.address).await),
             None => None,
         })
     }

@@ -218,8 +218,7 @@ impl Search {
     async fn row(&mut self, run: &ThisRun) -> Result<Option<Row>> {
         let known = run.gossip().get(&self.log).filter(|row| row.machine().is_some());
         let now = run.env.now();
-        let is_due = self.looked_up_at.is_none_or(|last| now - last > LOOK_UP_EVERY);
-        if known.is_some() && !(self.doubts_replica && is_due) {
+        if known.is_some() && !(self.doubts_replica && self.may_look_up(now)) {
             return Ok(known);
         }
         self.looked_up_at = Some(now);
@@ -236,6 +235,10 @@ impl Search {
                 Ok(known)
             }
         }
+    }
+
+    fn may_look_up(&self, now: Instant) -> bool {
+        self.looked_up_at.is_none_or(|last| now - last > LOOK_UP_EVERY)
     }
 
     fn hop_to_owner(&mut self, run: &Arc<ThisRun>, owner: RunId) -> Option<Hop> {
@@ -311,7 +314,11 @@ impl Search {
                 self.hold(run, *peer);
                 self.go_round = route.via.is_none();
                 // If it lives, it may have handed the machine on without our hearing.
-                self.doubts_replica |= run.concern(*peer).0 == Verdict::Renewing;
+                let now = run.env.now();
+                self.doubts_replica = self.doubts_replica
+                    || run.concern(*peer).0 == Verdict::Renewing
+                        && self.may_look_up(now)
+                        && run.second_thoughts.spend(now);
             }
             (Bounce::Moved(_) | Bounce::Full, hop) => {
                 // Perhaps another run now has the owner's address.

@@ -16,6 +16,9 @@ use crate::route::Bounce;
 
 const LOOKUPS_PER_S: u32 = 100;
 const LOOKUP_BURST: u32 = 1000;
+const SECOND_THOUGHTS_PER_S: u32 = 2;
+const SECOND_THOUGHT_BURST: u32 = 20;
+const FIRST_CHOICES: usize = 3;
 const DOUBTS_PER_S: u32 = 1;
 const DOUBT_BURST: u32 = 20;
 
@@ -29,6 +32,8 @@ pub(crate) struct ThisRun {
     pub lookout: Lookout,
     /// Keeps a flood of unknown names from becoming a flood of bucket calls.
     pub lookups: Allowance,
+    /// For looking up a machine whose owner is alive but out of reach. In a partition that is half of them.
+    pub second_thoughts: Allowance,
     /// Likewise for requests without a token that are held until gossip may have named their machine.
     pub doubts: Allowance,
 }
@@ -43,6 +48,7 @@ impl ThisRun {
             machines: Machines::new(&host.config, host.parts.driver.drivers(), on_probation),
             lookout: Lookout::default(),
             lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
+            second_thoughts: Allowance::new(SECOND_THOUGHTS_PER_S, SECOND_THOUGHT_BURST),
             doubts: Allowance::new(DOUBTS_PER_S, DOUBT_BURST),
             host,
             env,
@@ -126,7 +132,12 @@ impl ThisRun {
 
     /// The hosts that seem alive, not draining, and to have these drivers, in `name`'s rendezvous order.
     pub fn willing_with(&self, name: &Name, needs: Drivers) -> impl Iterator<Item = Member> {
-        self.gossip().rank(name.as_str()).into_iter().filter_map(move |mut member| {
+        // Most callers want only the first, and the whole order of a large fleet costs ten times as much.
+        let rest = std::iter::once_with(|| self.gossip().rank(name.as_str()));
+        let first = self.gossip().rank_top(name.as_str(), FIRST_CHOICES);
+        let seen: Vec<_> = first.iter().map(|member| member.run.id).collect();
+        let rest = rest.flatten().filter(move |member| !seen.contains(&member.run.id));
+        first.into_iter().chain(rest).filter_map(move |mut member| {
             if member.run.id == self.id() {
                 member.summary = self.machines.summary();
             } else if member.status != Status::Alive || self.is_silent(member.run.id) {

@@ -5,11 +5,15 @@
 //! data is wanted: nothing moves keys between them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use md5::{Digest, Md5};
+use roost_model::{Env, Instant};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
     Backend, Condition, ConnectError, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, S3Backend,
@@ -19,13 +23,24 @@ use crate::{
 /// Has the first server to itself, so that a renewal never queues behind an upload.
 const LEASES: &str = "leases/";
 
+/// The most calls that one host has in flight to a server, and what is left of that when it is slow.
+const WIDEST: u32 = 32;
+const NARROWEST: u32 = 2;
+const SLOW: Duration = Duration::from_millis(800);
+/// Leaves a call most of its time limit, or those that did get through would be cut short.
+const AWAIT_TURN_FOR: Duration = Duration::from_millis(500);
+
 /// A client for `url` at `endpoints`: none for Amazon's, one, or several separated by commas.
-pub fn connect(url: &str, endpoints: Option<&str>) -> Result<Arc<dyn Backend>, ConnectError> {
+pub fn connect(
+    env: &Env,
+    url: &str,
+    endpoints: Option<&str>,
+) -> Result<Arc<dyn Backend>, ConnectError> {
     let one = |endpoint| Ok(Arc::new(S3Backend::connect(url, endpoint)?) as Arc<dyn Backend>);
     match endpoints {
         Some(list) if list.contains(',') => {
             let servers = list.split(',').map(Some).map(one).collect::<Result<_, _>>()?;
-            Ok(Arc::new(Spread { servers }))
+            Ok(Arc::new(Spread::new(env, servers)))
         }
         endpoint => one(endpoint),
     }
@@ -36,9 +51,54 @@ pub fn connect(url: &str, endpoints: Option<&str>) -> Result<Arc<dyn Backend>, C
 struct Spread {
     /// At least two.
     servers: Vec<Arc<dyn Backend>>,
+    windows: Vec<Window>,
+    env: Env,
+}
+
+/// A small server that is swamped does not say SlowDown: it gets slow, calls time out half sent,
+/// and their repeats keep it swamped. So each slow call halves the calls that may be in flight.
+struct Window {
+    room: Semaphore,
+    /// How much of the room a call takes.
+    weight: AtomicU32,
+}
+
+/// A call in flight. It is judged when dropped, since that is how a timeout shows here.
+struct Turn<'a> {
+    window: &'a Window,
+    env: &'a Env,
+    sent: Instant,
+    _room: SemaphorePermit<'a>,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let weight = self.window.weight.load(Relaxed);
+        let weight = if self.env.now() - self.sent > SLOW { weight * 2 } else { weight - 1 };
+        self.window.weight.store(weight.clamp(1, WIDEST / NARROWEST), Relaxed);
+    }
 }
 
 impl Spread {
+    fn new(env: &Env, servers: Vec<Arc<dyn Backend>>) -> Self {
+        let window = |_| Window { room: Semaphore::new(WIDEST as usize), weight: 1.into() };
+        Self { windows: servers.iter().map(window).collect(), servers, env: env.clone() }
+    }
+
+    /// Waits for room at a server. Leases never wait.
+    async fn turn(&self, server: usize) -> Result<Option<Turn<'_>>, StoreError> {
+        if server == 0 {
+            return Ok(None);
+        }
+        let Self { env, windows, .. } = self;
+        let window = &windows[server];
+        let room = window.room.acquire_many(window.weight.load(Relaxed));
+        match env.timeout(AWAIT_TURN_FOR, room).await {
+            Ok(Ok(_room)) => Ok(Some(Turn { window, env, sent: env.now(), _room })),
+            _ => Err(StoreError::Unreachable(format!("its server {server} is swamped"))),
+        }
+    }
+
     /// The server of every key that starts with `prefix`, if they all have the same.
     fn home_of_all(&self, prefix: &str) -> Option<usize> {
         if prefix.starts_with(LEASES) {
@@ -61,7 +121,9 @@ impl Spread {
 #[async_trait]
 impl Backend for Spread {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
-        self.servers[self.home(key)].get(key, part).await
+        let home = self.home(key);
+        let _turn = self.turn(home).await?;
+        self.servers[home].get(key, part).await
     }
 
     async fn put(
@@ -70,11 +132,14 @@ impl Backend for Spread {
         body: Vec<Bytes>,
         condition: Condition,
     ) -> Result<ETag, StoreError> {
-        self.servers[self.home(key)].put(key, body, condition).await
+        let home = self.home(key);
+        let _turn = self.turn(home).await?;
+        self.servers[home].put(key, body, condition).await
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         if let Some(home) = self.home_of_all(prefix) {
+            let _turn = self.turn(home).await?;
             return self.servers[home].list(prefix, after).await;
         }
         let pages = self.servers.iter().map(|server| server.list(prefix, after));
@@ -103,6 +168,34 @@ mod tests {
     use super::*;
     use crate::MemoryBackend;
 
+    fn over_memory(servers: usize) -> Spread {
+        let servers = (0..servers).map(|_| Arc::new(MemoryBackend::default()) as _).collect();
+        Spread::new(&Env::new(roost_model::TokioTimeRuntime::seeded(1)), servers)
+    }
+
+    async fn take_all_turns(spread: &Spread, server: usize) -> Vec<Turn<'_>> {
+        let mut turns = Vec::new();
+        while let Ok(turn) = spread.turn(server).await {
+            turns.extend(turn);
+        }
+        turns
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_server_gets_few_calls_until_it_is_quick_again() {
+        let spread = over_memory(3);
+        let slow = take_all_turns(&spread, 1).await;
+        assert_eq!(slow.len(), WIDEST as usize);
+        spread.env.sleep(SLOW).await;
+        drop(slow);
+        assert_eq!(take_all_turns(&spread, 2).await.len(), WIDEST as usize);
+        assert_eq!(take_all_turns(&spread, 1).await.len(), NARROWEST as usize);
+        for _ in 0..WIDEST {
+            drop(spread.turn(1).await.unwrap());
+        }
+        assert_eq!(take_all_turns(&spread, 1).await.len(), WIDEST as usize);
+    }
+
     async fn keys_under(store: &dyn Backend, prefix: &str) -> Vec<String> {
         let mut keys = Vec::<String>::new();
         loop {
@@ -117,8 +210,7 @@ mod tests {
 
     #[tokio::test]
     async fn several_servers_act_as_one_and_keep_each_log_together() {
-        let servers: Vec<_> = (0..4).map(|_| Arc::new(MemoryBackend::default()) as _).collect();
-        let (spread, single) = (Spread { servers }, MemoryBackend::default());
+        let (spread, single) = (over_memory(4), MemoryBackend::default());
         let logs = (0..1500).flat_map(|log| (0..3).map(move |at| format!("machines/m{log}/{at}")));
         let loose = (0..50).flat_map(|n| [format!("leases/{n}"), format!("machines/{n}")]);
         let keys: Vec<_> = logs.chain(loose).collect();

@@ -109,8 +109,7 @@ impl Setup {
         // They go in the map's random order, which spreads them over the hosts and the parents.
         let forks = (0..load.machines).filter(|number| parent_of(*number).is_some());
         let kin = |fork: usize| (machines[fork].state.lock().owner.clone(), fork % parents.len());
-        let firsts: HashMap<_, _> =
-            forks.map(|fork| (kin(fork), machines[fork].clone())).collect();
+        let firsts: HashMap<_, _> = forks.map(|fork| (kin(fork), machines[fork].clone())).collect();
         self.each("caching", FILLS, firsts.into_values(), |setup, machine| async move {
             setup.cycle(&machine).await
         })

@@ -15,6 +15,9 @@ use super::Pace;
 use crate::this_run::ThisRun;
 
 const AUDIT_EVERY: Duration = Duration::from_secs(20);
+/// Time for hosts that start together to meet, and so to agree on who has which shard.
+const FIRST_AUDIT_AFTER: Duration = Duration::from_secs(4);
+const POLL: Duration = Duration::from_millis(100);
 /// Up to this many hosts, one listing of the whole index is cheaper than one for each shard.
 const SMALL_FLEET: usize = 16;
 /// A grave that forks still read is looked at less often. The last of them clears it anyway.
@@ -22,8 +25,8 @@ const REVISIT_AFTER: Duration = Duration::from_secs(120);
 /// How long a birth may be pending before it is made impossible.
 const PENDING_FOR: Duration = Duration::from_secs(15);
 /// A look is two or three bucket calls.
-const FLEET_LOOKS_PER_S: usize = 2000;
-const LEAST_LOOKS_PER_S: usize = 10;
+const FLEET_LOOKS_PER_S: usize = 3000;
+const SHARDS: usize = 256;
 /// Collecting a token is about a dozen bucket calls.
 const FLEET_COLLECTIONS_PER_S: usize = 50;
 const LEAST_COLLECTIONS_PER_S: usize = 1;
@@ -39,9 +42,14 @@ const MAX_ANCESTORS: usize = 1000;
 /// Audits this host's shards for as long as it runs.
 pub async fn keep(run: Arc<ThisRun>) {
     let audit = Audit::new(&run, Class::Background);
+    while !run.gossip().is_caught_up() {
+        run.env.sleep(POLL).await;
+    }
+    // A large fleet that has lost every replica rebuilds them by this first audit.
+    let mut pause = if run.live_hosts() > SMALL_FLEET { FIRST_AUDIT_AFTER } else { AUDIT_EVERY };
     loop {
-        run.env.sleep(run.env.jitter(AUDIT_EVERY)).await;
-        if run.gossip().is_caught_up() && run.lease.is_live() {
+        run.env.sleep(run.env.jitter(std::mem::replace(&mut pause, AUDIT_EVERY))).await;
+        if run.lease.is_live() {
             match audit.markers().await {
                 Ok((own, _)) => {
                     audit.lay_ghosts(Kind::Volume, &own).await;
@@ -55,9 +63,25 @@ pub async fn keep(run: Arc<ThisRun>) {
     }
 }
 
-/// Brings the replica up to the bucket, when no peer has done so yet. In a large fleet each host
-/// reads only its own shards, and gossip brings the rest.
+/// Brings the replica up to the bucket, when no peer has done so yet.
+///
+/// A large fleet does not wait for that: each host audits its own shards, gossip brings the rest,
+/// and a request meanwhile looks its machine up. The first few hosts cannot know that they will be
+/// a large fleet, so they give up when they find out.
 pub async fn rebuild(run: &Arc<ThisRun>) -> Result<(), FenceError> {
+    let is_large = async {
+        while run.live_hosts() <= SMALL_FLEET {
+            run.env.sleep(POLL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = is_large => Ok(()),
+        outcome = read_everything(run) => outcome,
+    }
+}
+
+async fn read_everything(run: &Arc<ThisRun>) -> Result<(), FenceError> {
     let audit = Audit::new(run, Class::Suspend);
     let (own, others) = audit.markers().await?;
     audit.look_at(own).await;
@@ -87,13 +111,15 @@ impl<'a> Audit<'a> {
         Self { run, class, left: Mutex::default(), failure: Mutex::default() }
     }
 
+    fn shards(&self) -> BTreeSet<Shard> {
+        let all = (0..=u8::MAX).map(Shard);
+        all.filter(|shard| self.run.gossip().is_first(&shard.prefix())).collect()
+    }
+
     /// This host's markers, and any others that were listed along with them.
     async fn markers(&self) -> Result<(Vec<Marker>, Vec<Marker>), FenceError> {
         let Self { run, class, .. } = *self;
-        let shards: BTreeSet<_> = (0..=u8::MAX)
-            .map(Shard)
-            .filter(|shard| run.gossip().is_first(&shard.prefix()))
-            .collect();
+        let shards = self.shards();
         let mut markers = Vec::new();
         if run.live_hosts() <= SMALL_FLEET {
             markers = run.fence.markers(None, class).await?;
@@ -149,13 +175,14 @@ impl<'a> Audit<'a> {
 
     /// The keys of the rows in this host's shards that are `wanted`.
     async fn own_rows(&self, kind: Kind, wanted: impl Fn(&Row) -> bool) -> Vec<LogName> {
-        let gossip = self.run.gossip();
+        let (gossip, shards) = (self.run.gossip(), self.shards());
         let is_own = |row: &Row| {
             let marker = Marker { log: row.key.clone(), position: row.stamp };
-            gossip.is_first(&marker.shard().prefix())
+            shards.contains(&marker.shard())
         };
         let (mut found, mut after) = (Vec::new(), None);
-        while let page = gossip.list(kind, after.as_ref(), ROWS_AT_ONCE)
+        while !shards.is_empty()
+            && let page = gossip.list(kind, after.as_ref(), ROWS_AT_ONCE)
             && let Some(last) = page.last()
         {
             after = Some(last.name().clone());
@@ -166,7 +193,9 @@ impl<'a> Audit<'a> {
     }
 
     async fn look_at(&self, markers: Vec<Marker>) {
-        let pace = Pace::new(self.run, FLEET_LOOKS_PER_S, LEAST_LOOKS_PER_S);
+        // By shard, since hashing gives some hosts of a large fleet four and others none.
+        let shards: BTreeSet<_> = markers.iter().map(Marker::shard).collect();
+        let pace = Pace::new(self.run, 0, FLEET_LOOKS_PER_S * shards.len().max(1) / SHARDS);
         let look = |marker: Marker| async move {
             match self.look(&marker).await {
                 Ok(()) => {}

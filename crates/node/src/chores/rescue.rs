@@ -22,7 +22,7 @@ const LEAST_RESCUES_PER_S: usize = 5;
 const RESCUES_AT_ONCE: usize = 32;
 
 impl ThisRun {
-    pub(super) fn is_watcher_of(&self, peer: RunId) -> bool {
+    pub fn is_watcher_of(&self, peer: RunId) -> bool {
         let ranking = self.gossip().rank_top(&peer.to_string(), 8 * WATCHERS).into_iter();
         ranking.filter(|m| m.status == Status::Alive).take(WATCHERS).any(|m| m.run.id == self.id())
     }

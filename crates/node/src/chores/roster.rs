@@ -17,6 +17,8 @@ use crate::this_run::ThisRun;
 const READ_EVERY: Duration = Duration::from_secs(15);
 /// While the bucket shows leases that gossip knows nothing of.
 const READ_SOON: Duration = Duration::from_secs(1);
+/// Every host lists every lease, so past this many the listings are spaced out in proportion.
+const MANY_LEASES: usize = 100;
 /// A few are enough to get into gossip, which knows the rest.
 const STRANGERS_READ_AT_ONCE: usize = 12;
 /// How long an ended run stays in the roster, and so among the hosts that the API lists.
@@ -30,12 +32,18 @@ struct Roster {
     /// Runs that held a lease when it was last read.
     strangers: BTreeMap<RunId, Run>,
     ended_since: BTreeMap<RunId, Instant>,
+    /// How many there were when last listed.
+    leases: usize,
 }
 
 /// Joins the fleet, and then keeps gossip and the bucket's leases in step.
 pub async fn keep(run: Arc<ThisRun>) {
-    let mut roster =
-        Roster { run: run.clone(), strangers: BTreeMap::new(), ended_since: BTreeMap::new() };
+    let mut roster = Roster {
+        run: run.clone(),
+        strangers: BTreeMap::new(),
+        ended_since: BTreeMap::new(),
+        leases: 0,
+    };
     loop {
         let mut outcome = roster.read().await;
         if outcome.is_ok() && !run.gossip().is_caught_up() {
@@ -43,7 +51,12 @@ pub async fn keep(run: Arc<ThisRun>) {
         }
         let is_settled =
             outcome.inspect_err(|error| tracing::debug!(%error, "cannot read the roster"));
-        let pause = if is_settled == Ok(true) { READ_EVERY } else { READ_SOON };
+        let crowding = (roster.leases / MANY_LEASES).max(1) as u32;
+        let pause = match is_settled {
+            Ok(true) => READ_EVERY.max(READ_SOON * crowding),
+            _ if run.gossip().is_caught_up() => READ_SOON * crowding,
+            _ => READ_SOON,
+        };
         run.env.sleep(run.env.jitter(pause)).await;
     }
 }
@@ -56,6 +69,7 @@ impl Roster {
         // Before the listing: a run that is heard of after it may rightly be missing from it.
         let authors = gossip.authors();
         let leases: BTreeSet<_> = run.fence.leases(self.class()).await?.into_iter().collect();
+        self.leases = leases.len();
         for gone in authors.into_iter().filter(|author| !leases.contains(author)) {
             gossip.announce_ended(gone);
             gossip.retire(gone);
@@ -96,7 +110,10 @@ impl Roster {
         }
         let strangers = unknown.iter().filter_map(|id| self.strangers.get(id).cloned());
         run.gossip().introduce(&strangers.collect::<Vec<_>>());
-        unknown.iter().filter(|&&id| run.is_watcher_of(id)).for_each(|&id| run.suspect(id));
+        // A host that has met nobody yet ranks first for everything, as do all that started with it.
+        if self.leases <= MANY_LEASES || run.gossip().is_caught_up() {
+            unknown.iter().filter(|&&id| run.is_watcher_of(id)).for_each(|&id| run.suspect(id));
+        }
         Ok(is_settled)
     }
 
