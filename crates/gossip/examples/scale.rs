@@ -30,6 +30,9 @@ struct Args {
     /// How many machines to create, at 2,000 a second.
     #[arg(long, default_value_t = 180_000)]
     machines: usize,
+    /// The share that is awake. More of fewer machines gives a larger fleet's traffic in less memory.
+    #[arg(long, default_value_t = 10)]
+    awake_percent: usize,
     /// The share of datagrams that is lost.
     #[arg(long, default_value_t = 1)]
     loss_percent: u64,
@@ -42,6 +45,7 @@ struct Fleet {
     world: Arc<World>,
     /// Each machine's owner, by the host's number.
     owners: Vec<usize>,
+    awake_percent: usize,
     generation: u32,
     lags: Arc<Mutex<Vec<Duration>>>,
 }
@@ -53,7 +57,13 @@ async fn main() {
     let world = World::settled(args.seed, args.hosts).await;
     println!("{} hosts that started at once all met in {:.1?}", args.hosts, began.elapsed());
     world.set_loss(args.loss_percent);
-    let mut fleet = Fleet { world, owners: Vec::new(), generation: 1, lags: Arc::default() };
+    let mut fleet = Fleet {
+        world,
+        owners: Vec::new(),
+        awake_percent: args.awake_percent,
+        generation: 1,
+        lags: Arc::default(),
+    };
 
     fleet.world.env.sleep(secs(15)).await;
     fleet.measure("idle", async |fleet| fleet.world.env.sleep(secs(10)).await).await;
@@ -140,12 +150,13 @@ impl Fleet {
         }
     }
 
-    /// Each second, a different tenth of each host's machines is awake, and some change owner.
+    /// Each second, a different part of each host's machines is awake, and some change owner.
     async fn peak(&mut self, duration: Duration, rows_a_second: usize) {
         let hosts = self.world.hosts();
         for second in 0..duration.as_secs() as usize {
             let mut awake = vec![Vec::new(); hosts.len()];
-            for number in (second % 10..self.owners.len()).step_by(10) {
+            let is_awake = |number: &usize| (number + 10 * second) % 100 < self.awake_percent;
+            for number in (0..self.owners.len()).filter(is_awake) {
                 awake[self.owners[number]].push(key(number).name);
             }
             for (Host { gossip, .. }, awake) in hosts.iter().zip(awake) {
