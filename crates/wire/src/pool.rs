@@ -35,8 +35,8 @@ const MAX_WAITING: usize = 16_384;
 const MAX_IDLE: usize = 256;
 /// How long a connection beyond the warm ones stays open unused.
 const SURPLUS_LIFE: Duration = Duration::from_secs(20);
-/// An idle connection's clock is read again when it has lost this much to drift: every 30 s.
-const MAX_IDLE_ALLOWANCE: Duration = Duration::from_millis(300);
+/// An idle connection's clock is read again when it has lost this much to drift: every 90 s.
+const MAX_IDLE_ALLOWANCE: Duration = Duration::from_millis(900);
 /// How many times a request is offered that each time is shown never to have been delivered.
 const MAX_OFFERS: usize = 3;
 
