@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import report, watch
+from . import plot, report, watch
 
 # Below the ephemeral range, so that no outgoing connection takes the port of a host that is down.
 FIRST_PORT = 22000
@@ -100,7 +100,7 @@ class Fleet:
         self.spawn(
             *("load", "bench", "--addresses", ",".join(self.addresses), "--timeline", timeline, "--keep-machines"),
             *("--machines", self.size * self.args.machines_per_host, "--load", self.args.load, "--parents", 2),
-            *("--warm-up-s", 0, "--seconds", 86400, "--at-once", 32 * os.cpu_count()),
+            *("--warm-up-s", 0, "--seconds", 86400, "--at-once", 32 * len(os.sched_getaffinity(0))),
         )
 
         async def has_begun():
@@ -133,7 +133,7 @@ def broken(summary, size):
         "no answer is wrong": answers["wrong"] == 0,
         "only killed hosts' machines go back": not answers["went_back_from_unharmed_hosts"]
         and not any(phases[name]["went_back"] for name in ("set-up", "warm-up", "steady")),
-        "no healthy host loses its lease": not any(report.counted(it, "roost_leases_lost") for it in phases.values()),
+        "no healthy host loses its lease": not any(phase["leases_lost"] for phase in phases.values()),
         "nothing is refused without a fault": not any(
             name == "never" or name.startswith("refused:") for name in steady.get("waits", {})
         ),
@@ -160,5 +160,8 @@ def run(args):
                 failures.append(f"{size} hosts: the load failed: see {results}/load.log")
         summary = report.Run(results).summary()
         print(report.describe(summary))
+        (args.dir / f"{size}-hosts.json").write_text(report.as_json(summary) + "\n")
         failures += broken(summary, size)
+    if not failures:
+        plot.draw(args.dir)
     return "\n".join(failures) or None

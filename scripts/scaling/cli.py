@@ -6,7 +6,7 @@ import json
 import resource
 from pathlib import Path
 
-from . import box, report, watch
+from . import box, plot, report, watch
 
 
 def addresses(text):
@@ -25,7 +25,7 @@ def run_watch(args):
 
 def run_report(args):
     summary = report.Run(args.dir).summary()
-    print(json.dumps(summary, indent=1) if args.json else report.describe(summary))
+    print(report.as_json(summary) if args.json else report.describe(summary))
 
 
 def main():
@@ -58,6 +58,9 @@ def main():
     flag = command("report", run_report, "join a run's files, and give each phase's figures")
     flag("dir", type=Path, help="the run's directory")
     flag("--json", action="store_true")
+
+    flag = command("plot", lambda args: plot.draw(args.dir), "draw plots.svg from the N-hosts.json in a directory")
+    flag("dir", type=Path)
 
     args = parser.parse_args()
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

@@ -73,6 +73,16 @@ class Run:
         waits["wakes"] = spread(sum((series[name] for name in WAKES), collections.Counter()))
         return {"served_per_s": per_s(SERVED), "wakes_per_s": per_s(WAKES), "waits": waits}
 
+    def first_answer(self, start):
+        """By when, at the latest, a machine had answered from a new host or after a boot."""
+        bounds = [
+            second + 1 - start + min(times) / 1e6
+            for second, series in self.seconds.items()
+            for name, times in series.items()
+            if second >= start and name in ("moved", "boot")
+        ]
+        return round(min(bounds), 1) if bounds else None
+
     def hosts(self, start, end):
         readings = self.readings("resident", start, end)
         if len(readings) < 2:
@@ -94,8 +104,14 @@ class Run:
             "host_cores": round(sum(cpu_s.values()) / host_s, 4),
             "median_resident_mb": round(statistics.median(resident) / 1e6, 1),
             "most_resident_mb": round(max(resident) / 1e6, 1),
-            "counters": {name: round(rise, 1) for name, rise in sorted(counters.items())},
-            "counted_s": round(seconds, 1),
+        }
+
+    def leases(self, start, end):
+        """Counted by the first reading after it happened, so some fall in the next phase."""
+        readings = self.readings("counters", start, end)
+        return {
+            name: round(sum(reading["counters"].get(f"roost_{name}_total", 0) for reading in readings))
+            for name in ("leases_lost", "leases_ended", "leases_revoked", "lease_lapses")
         }
 
     def bucket(self, start, end):
@@ -141,10 +157,11 @@ class Run:
             last = self.readings("machines", start - 12, start - 1)[-1:]
             owned = [reading["machines"].get(host.rsplit("-", 1)[1], 0) for reading in last for host in harmed]
             figures |= {"hosts": len(harmed), "their_machines": sum(owned)}
+            figures["first_answer_within_s"] = self.first_answer(start)
             figures["bucket_calls_per_s_30_s_before_and_after"] = [
                 self.bucket(at, at + 30).get("bucket_per_s", {}).get("calls") for at in (start - 30, start)
             ]
-        for part in (self.load, self.hosts, self.bucket, self.replicas):
+        for part in (self.load, self.hosts, self.leases, self.bucket, self.replicas):
             figures |= part(start, end)
         return figures
 
@@ -168,8 +185,11 @@ class Run:
         return summary | {"answers": verdicts}
 
 
-def counted(phase, name):
-    return sum(rise for series, rise in phase.get("counters", {}).items() if series.startswith(name))
+def as_json(summary):
+    """With a line for each phase."""
+    phases = ",\n  ".join(map(json.dumps, summary["phases"]))
+    rest = json.dumps({name: value for name, value in summary.items() if name != "phases"})
+    return f'{rest[:-1]}, "phases": [\n  {phases}\n]}}'
 
 
 def describe(summary):
@@ -177,10 +197,8 @@ def describe(summary):
     out = [f"{name}: {value}" for name, value in summary.items() if name != "phases"]
     for phase in summary["phases"]:
         out.append(f"\n== {phase['event']}")
-        skipped = ("at", "event", "waits", "counters")
+        skipped = ("at", "event", "waits")
         out.append("   " + ", ".join(f"{name} {value}" for name, value in phase.items() if name not in skipped))
-        leases = ("leases_lost", "leases_ended", "leases_revoked", "lease_lapses")
-        out.append("   " + ", ".join(f"{name} {counted(phase, 'roost_' + name):.0f}" for name in leases))
         for name, wait in phase.get("waits", {}).items():
             if wait["count"]:
                 out.append(f"   {name:26}{wait['count']:>9}  p50 {wait['p50']:>8}  p99 {wait['p99']:>8}  max {wait['max']:>8} ms")

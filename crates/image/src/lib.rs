@@ -111,7 +111,10 @@ impl Make {
             Some((id, secret)) => {
                 Arc::new(S3Backend::connect_with_keys(url, endpoint.as_deref(), id, secret)?)
             }
-            None => roost_store::connect(url, endpoint.as_deref())?,
+            None => {
+                let env = roost_model::Env::new(roost_model::SystemRuntime::current());
+                roost_store::connect(&env, url, endpoint.as_deref())?
+            }
         };
 
         let scratch = tempfile::Builder::new().prefix("roost-image-").tempdir()?;

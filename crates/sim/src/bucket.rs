@@ -141,6 +141,8 @@ impl Backend for Remote {
         self.call(key, move |world| {
             if matches!(part, Part::Range(_)) {
                 world.oracle().chunks_were_read(&owned);
+            } else if owned.starts_with("leases/") {
+                world.oracle().count("leases read");
             }
             at_once(world.store.get(&owned, part))
         })

@@ -168,3 +168,49 @@ fn a_rescued_machine_that_nobody_asks_for_is_not_read() {
         assert!(!unasked.iter().any(|name| read.contains(&LogName::machine(name))));
     });
 }
+
+#[test]
+fn an_even_split_that_heals_for_one_host_a_little_later_takes_nothing() {
+    scenario_times(8, hosts(6), async |world| {
+        let names = populate(world, "m", 18, 0).await;
+        let (before, hosts) = (epochs(world, &names), world.hosts());
+        let partition = split(world, &hosts[..3], &hosts[3..]);
+        let heal = async {
+            world.pass_ms(15_000).await;
+            let straggler = split(world, &hosts[..5], &hosts[5..]);
+            drop(partition);
+            world.pass_ms(4000).await;
+            drop(straggler);
+        };
+        futures::join!(traffic(world, &hosts, &names, seconds(30)), heal);
+        assert_eq!(world.oracle().counted("leases revoked"), 0);
+        assert_eq!(epochs(world, &names), before);
+    });
+}
+
+/// When every host watched every peer that it missed, and every census read their leases, this
+/// grew with the square of the fleet, and at 400 hosts kept leases from being renewed.
+#[test]
+fn a_large_fleet_that_is_split_in_two_reads_few_leases() {
+    scenario_times(1, hosts(80), async |world| {
+        let names = populate(world, "m", 160, 0).await;
+        let (before, hosts) = (epochs(world, &names), world.hosts());
+        let _partition = split(world, &hosts[..40], &hosts[40..]);
+        let reads_before = world.oracle().counted("leases read");
+        let ask = |(number, host)| {
+            let (entry, names) = (std::slice::from_ref(host), &names[number % 2 * 80..][..80]);
+            async move {
+                for _ in 0..2 {
+                    traffic(world, entry, names, seconds(1)).await;
+                }
+            }
+        };
+        let began = world.now();
+        futures::future::join_all(hosts.iter().enumerate().map(ask)).await;
+        let reads = world.oracle().counted("leases read") - reads_before;
+        let per_host_s = reads as f64 / 80.0 / (world.now() - began).as_secs_f64();
+        println!("{per_host_s:.1} leases read a second, by each host");
+        assert!(per_host_s < 15.0);
+        assert_eq!(epochs(world, &names), before);
+    });
+}
