@@ -18,7 +18,6 @@ from . import plot, report, watch
 # Below the ephemeral range, so that no outgoing connection takes the port of a host that is down.
 FIRST_PORT = 22000
 PATIENCE_S = 600
-AFTER_A_FAULT_S = 30
 
 
 class Fleet:
@@ -81,7 +80,7 @@ class Fleet:
         await self.start_load()
         self.event("steady")
         await asyncio.sleep(self.args.seconds)
-        if self.args.faults:
+        if self.args.fault_s:
             await self.harm(hosts)
         self.event("audit")
         load = self.processes.pop("load")
@@ -114,14 +113,14 @@ class Fleet:
         for event, doomed in (("kill-one", hosts[:1]), ("kill-a-tenth", hosts[-max(1, self.size // 10) :])):
             self.event(event, doomed)
             self.kill(doomed)
-            await asyncio.sleep(AFTER_A_FAULT_S)
+            await asyncio.sleep(self.args.fault_s)
             self.event(f"back-after-{event}")
             self.start_wiped(doomed)
-            await asyncio.sleep(AFTER_A_FAULT_S / 2)
+            await asyncio.sleep(self.args.fault_s / 2)
         self.event("kill-all", hosts)
         self.kill(hosts)
         self.start_wiped(hosts)
-        await asyncio.sleep(AFTER_A_FAULT_S)
+        await asyncio.sleep(self.args.fault_s)
 
 
 def broken(summary, size):
@@ -137,6 +136,7 @@ def broken(summary, size):
         "nothing is refused without a fault": not any(
             name == "never" or name.startswith("refused:") for name in steady.get("waits", {})
         ),
+        "every request is served in the end": not any("never" in phase.get("waits", {}) for phase in phases.values()),
         "gossip is at most 50 kB/s a host": steady["busiest_gossip_kb_s"] <= 50,
         "a host writes at most a row a second": steady["rows_per_host_s"] <= 1,
         "a host takes at most 150 MB": steady["most_resident_mb"] <= 150,

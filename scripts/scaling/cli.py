@@ -44,7 +44,7 @@ def main():
     flag("--seconds", type=int, default=60, help="of steady load, at least 15")
     flag("--idle-s", type=int, default=20, help="for how long to measure idle hosts")
     flag("--threads", type=int, default=2, help="for each host")
-    flag("--no-faults", dest="faults", action="store_false")
+    flag("--fault-s", type=int, default=30, help="of load after each fault; 0 for no faults")
     flag("--binary", default="target/release/roost")
     flag("--scratch", help="where the bucket and the caches go [default: the system's temporary directory]")
     flag("--dir", type=Path, default=Path("target/scale"), help="where the results go")
