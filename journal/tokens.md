@@ -44,6 +44,10 @@ Eight hosts of a development build (`roost dev --hosts 8`), on a shared 32-core 
 | from a revocation's answer until all eight hosts refuse, 40 times | median 7 ms, worst 20 ms |
 | a token for one short name | 88 characters |
 
+In one run of `secrets::the_cluster_key_is_rotated_under_load_and_no_request_fails`, three hosts were each restarted
+three times while 12 machines were asked, with a token from before the rotation. All 4,352 requests were answered at
+the first attempt, and no counter went back.
+
 ## What went wrong, and what is left
 
 - The first build passed every test of scope and could revoke nothing. The parser of keys knew only machines and

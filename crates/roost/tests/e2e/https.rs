@@ -17,10 +17,10 @@ use crate::harness::processes::{fails, roost, succeeds};
 use crate::harness::*;
 
 /// A self-signed certificate for every machine's address, and for the first host's own.
-struct Issued {
+pub struct Issued {
     chain: String,
     key: String,
-    file: PathBuf,
+    pub file: PathBuf,
 }
 
 impl Issued {
@@ -54,15 +54,21 @@ fn respawn_with(lab: &Lab, chain: &str, key: &str) {
     lab.spawn(0).unwrap();
 }
 
+/// Restarts the first host so that it serves HTTPS.
+pub async fn secure(lab: &Lab) -> Issued {
+    let issued = Issued::new(lab, "first.pem");
+    lab.terminate(0, PATIENCE).await.unwrap();
+    respawn_with(lab, &issued.chain, &issued.key);
+    let client = issued.client(lab);
+    until("it serves HTTPS", async || client.is_healthy().await).await;
+    issued
+}
+
 /// One host, which serves HTTPS, and has a machine.
 async fn secure_host() -> (Lab, Issued) {
     let lab = Lab::start(1).await;
-    let issued = Issued::new(&lab, "first.pem");
-    lab.terminate(0, PATIENCE).await.unwrap();
-    respawn_with(&lab, &issued.chain, &issued.key);
-    let client = issued.client(&lab);
-    until("it serves HTTPS", async || client.is_healthy().await).await;
-    client.make("vole").await;
+    let issued = secure(&lab).await;
+    issued.client(&lab).make("vole").await;
     (lab, issued)
 }
 

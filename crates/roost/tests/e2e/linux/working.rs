@@ -217,3 +217,19 @@ async fn a_hostile_agent_gets_clear_errors_and_harms_nothing_else() {
     text(&lab, "rm vole").await;
     assert_eq!(lab.running().len(), 3);
 }
+
+#[tokio::test]
+async fn a_tenant_runs_a_command_over_https_and_its_token_is_good_for_no_other_machine() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let token = lab.client(0).create_token(&["vole"], 600).await.unwrap().token;
+    let issued = crate::https::secure(&lab).await;
+    let exec = |name: &str| {
+        let mut command = lab.cli(&format!("exec {name} -- echo hello"));
+        command.env("ROOST_URL", format!("https://{}", lab.client(0).addr()));
+        command.env("ROOST_CA_CERT", &issued.file).env("ROOST_TOKEN", &token);
+        command
+    };
+    assert_eq!(succeeds(&mut exec("vole")).await, "hello\n");
+    assert!(fails(&mut exec("other")).await.contains("forbidden"));
+}
