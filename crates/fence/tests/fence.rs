@@ -219,12 +219,13 @@ async fn pins_that_lost_do_not_count_however_many_pages_they_fill() {
     let [host] = hosts();
     let (child, position) = (host.fence.log(LogName::machine(&name())), Position::default());
     child.claim(None, Epoch(1), state(0), CLASS).await.unwrap();
-    let origin = Origin { parent: name(), parent_birth: position, share: position };
+    let origin =
+        Origin { parent: LogName::machine(&name()), parent_birth: position, share: position };
     for nonce in 2..1100 {
         let pin = pin_key(&origin, &name(), Birth { position, nonce });
         host.link.put(&pin, Vec::new(), Condition::None).await.unwrap();
     }
-    assert!(!host.fence.is_pinned(&name(), position).await.unwrap());
+    assert!(!host.fence.is_pinned(&origin.parent, position).await.unwrap());
 }
 
 #[tokio::test(start_paused = true)]

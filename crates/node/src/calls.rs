@@ -207,7 +207,14 @@ mod tests {
         let detail = Detail::Profile(Arc::default());
         let report = Report { row, epoch, host: "host".parse().ok(), is_awake: true, detail };
         let request = roost_fence::record::RequestId([1; 16]);
-        let create = Create { request, call: 1, settings, profile: Arc::default(), forked: None };
+        let create = Create {
+            request,
+            call: 1,
+            offered_to: None,
+            settings,
+            profile: Arc::default(),
+            forked: None,
+        };
         let call = Call::Order { name, order: Order::Create(create.into()), if_epoch: Some(epoch) };
         [
             Request { trace: None, pass_on_to: "10.0.0.1:7".parse().ok(), call }.encode(),
