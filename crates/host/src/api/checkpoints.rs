@@ -65,7 +65,9 @@ pub struct Fork {
 /// Make a checkpoint
 #[utoipa::path(post, path = "/v1/machines/{name}/checkpoints", operation_id = "create_checkpoint",
     tag = "checkpoints", params(Named, IfEpoch, IdempotencyKey),
-    responses((status = 201, description = "Memory and root disk are durable", body = Checkpoint)))]
+    responses((status = 201, description = "Memory and root disk are durable", body = Checkpoint,
+        links(("restore" = (operation_id = "restore", parameters(("name" = "$request.path.name")),
+            request_body = json!({"checkpoint": "$response.body#/id"})))))))]
 pub async fn create(call: MachineCall, IdempotencyKey(key): IdempotencyKey) -> Reply<Response> {
     let (checkpoint, epoch) = call.node.checkpoint(call.target(), key.as_deref()).await?;
     Ok(at_epoch(epoch, (StatusCode::CREATED, Json(Checkpoint::from(checkpoint)))))
@@ -103,7 +105,7 @@ pub async fn restore(
 
 /// Make a new machine from this one, copying no data
 #[utoipa::path(post, path = "/v1/machines/{name}/fork", tag = "checkpoints",
-    params(Named, IfEpoch, IdempotencyKey), request_body = Option<Fork>,
+    params(Named, IfEpoch, IdempotencyKey), request_body = Fork,
     responses(
         (status = 201, description = "It has that memory and root disk, and no volume", body = Machine),
         (status = 507, description = "No slot is free", body = ErrorBody)))]

@@ -4,10 +4,9 @@ use std::sync::LazyLock;
 
 use axum::response::IntoResponse;
 use http::header::CONTENT_TYPE;
-use utoipa::openapi::path::Operation;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
-use utoipa::{OpenApi, openapi};
+use roost_model::Settings;
+use serde_json::{Value, json};
+use utoipa::OpenApi;
 
 use crate::refusal::ErrorBody;
 
@@ -29,24 +28,50 @@ const ERRORS: [(&str, &str); 3] = [
 )]
 struct Outline;
 
-fn describe() -> openapi::OpenApi {
-    let mut document = Outline::openapi().merge_from(super::routes().into_openapi());
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", bearer);
-    for (_, item) in document.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/")) {
-        [&mut item.get, &mut item.post, &mut item.delete].into_iter().flatten().for_each(complete);
+/// What the routes declare, with what they have in common filled in.
+fn describe() -> Value {
+    let mut document = json!(Outline::openapi().merge_from(super::routes().into_openapi()));
+    let components = &mut document["components"];
+    components["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});
+    components["schemas"]["NewMachine"]["properties"]["port"]["not"] =
+        json!({"const": Settings::AGENT_PORT});
+    let schemas = components["schemas"].clone();
+    for (path, item) in members(&mut document["paths"]).filter(|(path, _)| path.starts_with("/v1/"))
+    {
+        members(item).for_each(|(_, call)| complete(path, call, &schemas));
     }
     document
 }
 
-/// Adds what every call has in common.
-fn complete(call: &mut Operation) {
-    call.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
+fn members(object: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
+    object.as_object_mut().into_iter().flatten()
+}
+
+fn complete(path: &str, call: &mut Value, schemas: &Value) {
+    call["security"] = json!([{"token": []}]);
+    // No body counts as `{}`, which will do if no field is required.
+    let body = call.pointer("/requestBody/content/application~1json/schema/$ref");
+    if let Some(name) = body.and_then(Value::as_str).and_then(|it| it.rsplit('/').next()) {
+        call["requestBody"]["required"] = schemas[name].get("required").is_some().into();
+    }
+    let error = json!({"application/json": {"schema": {"$ref": "#/components/schemas/ErrorBody"}}});
     for (status, meaning) in ERRORS {
-        let body = Content::new(Some(Ref::from_schema_name("ErrorBody")));
-        let response =
-            ResponseBuilder::new().description(meaning).content("application/json", body);
-        call.responses.responses.insert(status.into(), response.build().into());
+        call["responses"][status] = json!({"description": meaning, "content": error});
+    }
+    for (status, response) in members(&mut call["responses"]) {
+        let mut promise = |header: &str, kind, meaning| {
+            response["headers"][header] =
+                json!({"required": true, "schema": {"type": kind}, "description": meaning});
+        };
+        promise("Roost-Request-Id", "string", "Finds this call in the logs of the hosts.");
+        if !status.starts_with('2') {
+            promise("Roost-Error", "string", "The error's code.");
+        } else if path.starts_with("/v1/machines/{name}") {
+            promise("Roost-Epoch", "integer", "The epoch that the call acted on.");
+        }
+        if matches!(status.as_str(), "502" | "503") {
+            promise("Retry-After", "integer", "In seconds.");
+        }
     }
 }
 
@@ -54,8 +79,7 @@ fn complete(call: &mut Operation) {
 #[utoipa::path(get, path = "/openapi.json", operation_id = "describe", tag = "host",
     responses((status = 200, description = "An OpenAPI document", body = Object)))]
 pub async fn serve() -> impl IntoResponse {
-    static JSON: LazyLock<String> =
-        LazyLock::new(|| describe().to_json().expect("it is plain data"));
+    static JSON: LazyLock<String> = LazyLock::new(|| describe().to_string());
     ([(CONTENT_TYPE, "application/json")], JSON.as_str())
 }
 
@@ -68,16 +92,19 @@ mod tests {
     #[test]
     fn every_reference_leads_somewhere_and_no_two_calls_share_an_id() {
         let document = describe();
-        let json = document.to_json().unwrap();
+        let json = document.to_string();
         let after = |marker| json.split(marker).skip(1).map(|rest| rest.split('"').next().unwrap());
-        let schemas = document.components.unwrap().schemas;
+        let schemas = document["components"]["schemas"].as_object().unwrap();
         for name in after("#/components/schemas/") {
             assert!(schemas.contains_key(name), "{name}");
         }
         let mut ids = BTreeSet::new();
-        for id in after(r#""operationId":""#) {
-            assert!(ids.insert(id), "{id}");
+        let paths = document["paths"].as_object().unwrap().values();
+        for call in paths.flat_map(|path| path.as_object().unwrap().values()) {
+            assert!(ids.insert(call["operationId"].as_str().unwrap()), "{call}");
         }
+        // Links name calls in the same way.
+        assert!(after(r#""operationId":""#).all(|id| ids.contains(id)));
         assert!(ids.contains("create_machine"));
     }
 }

@@ -12,6 +12,7 @@ use roost_model::{Code, Epoch, Error, Instant, Name};
 use roost_node::{Node, PATIENCE, Target};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
 use utoipa::IntoParams;
 
 use super::Api;
@@ -141,7 +142,7 @@ pub struct Named {
 #[into_params(names("Roost-If-Epoch"), parameter_in = Header)]
 pub struct IfEpoch(
     /// The call gets 409, and does nothing, unless this is the machine's epoch.
-    #[param(nullable = false)]
+    #[param(nullable = false, format = "uint64", maximum = 18446744073709551615u64)]
     Option<u64>,
 );
 
@@ -204,9 +205,10 @@ impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
 #[into_params(parameter_in = Query)]
 pub struct Page {
     /// How many at most. More than 1,000 counts as 1,000.
-    #[param(minimum = 1, default = 1000)]
-    limit: Option<usize>,
+    #[param(minimum = 1, default = 1000, format = "uint64", maximum = 18446744073709551615u64)]
+    limit: Option<u64>,
     /// Only names after this one: the `next` of the page before.
+    #[param(pattern = "^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?)?$")]
     after: Option<String>,
 }
 
@@ -225,7 +227,7 @@ impl Page {
         list: impl AsyncFnOnce(Option<Name>, usize) -> Vec<T>,
         name: impl FnOnce(&T) -> &Name,
     ) -> Reply<(Vec<T>, Option<String>)> {
-        let limit = self.limit.unwrap_or(MAX_PAGE).min(MAX_PAGE);
+        let limit = self.limit.map_or(MAX_PAGE, |limit| limit.min(MAX_PAGE as u64) as usize);
         if limit == 0 {
             return Err(bad("limit must be at least 1"));
         }
@@ -281,8 +283,27 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Reply<T> {
         _ => return Err(bad("the body must be a JSON object")),
     };
     let mut json = serde_json::Deserializer::from_slice(body);
-    let value = serde_path_to_error::deserialize(&mut json).map_err(bad)?;
-    json.end().map(|()| value).map_err(bad)
+    match serde_path_to_error::deserialize(&mut json) {
+        Ok(value) => json.end().map(|()| value).map_err(bad),
+        Err(error) => match with_whole_numbers(body) {
+            Some(fields) => serde_path_to_error::deserialize(fields).map_err(bad),
+            None => Err(bad(error)),
+        },
+    }
+}
+
+/// To JSON Schema, and in languages with one kind of number, `64.0` is an integer. None if no field
+/// is written like that.
+fn with_whole_numbers(body: &[u8]) -> Option<Value> {
+    let mut fields: Map<String, Value> = serde_json::from_slice(body).ok()?;
+    let is_whole = |number: &f64| number.fract() == 0.0 && (0.0..u64::MAX as f64).contains(number);
+    let mut has_any = false;
+    for field in fields.values_mut().filter(|field| field.is_f64()) {
+        if let Some(number) = field.as_f64().filter(is_whole) {
+            (*field, has_any) = (Value::from(number as u64), true);
+        }
+    }
+    has_any.then(|| fields.into())
 }
 
 #[cfg(test)]
@@ -302,6 +323,8 @@ mod tests {
         assert!(complaint(r#"{"memory_mib": -1}"#).unwrap().starts_with("memory_mib: "));
         assert!(complaint(r#"{"name": "No"}"#).unwrap().starts_with("name: "));
         assert!(complaint(r#"{"memory": 1}"#).unwrap().contains("unknown field `memory`"));
+        assert_eq!(complaint(r#"{"memory_mib": 64.0, "disk_mib": 1e3}"#), None);
+        assert!(complaint(r#"{"memory_mib": 64.0, "port": 1.5}"#).unwrap().starts_with("port: "));
         for junk in ["[]", "null", "{", "{} {}"] {
             assert!(complaint(junk).is_some(), "{junk}");
         }

@@ -25,7 +25,7 @@ pub struct NewMachine {
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     name: Option<Name>,
     /// What it runs.
-    #[schema(value_type = Option<String>, default = "probe")]
+    #[schema(value_type = Option<String>, default = "probe", pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     image: Option<Name>,
     /// The size of its memory. A Linux image has its own default.
     #[schema(default = 64, minimum = 1, maximum = 65536)]
@@ -34,7 +34,7 @@ pub struct NewMachine {
     #[schema(default = 64, minimum = 1, maximum = 1048576)]
     disk_mib: Option<u32>,
     /// How long it stays awake with nothing to do; 0 for ever.
-    #[schema(default = 30000)]
+    #[schema(default = 30000, format = "uint64", maximum = 18446744073709551615u64)]
     idle_timeout_ms: Option<u64>,
     /// The name of a volume to attach.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
@@ -145,7 +145,7 @@ impl Api {
 
 /// Make a machine
 #[utoipa::path(post, path = "/v1/machines", operation_id = "create_machine", tag = "machines",
-    params(IdempotencyKey), request_body = Option<NewMachine>,
+    params(IdempotencyKey), request_body = NewMachine,
     responses(
         (status = 201, description = "It is durable, and boots at its first request", body = Machine),
         (status = 409, description = "The name is taken, or the volume attached", body = ErrorBody),

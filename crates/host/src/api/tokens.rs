@@ -20,12 +20,17 @@ const DEFAULT_LIFE_S: u32 = 86_400;
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
     /// Names of machines. The token is good for whichever machine has one of them, now or later.
-    #[schema(value_type = Vec<String>, min_items = 1)]
+    #[schema(value_type = Vec<Label>, min_items = 1)]
     machines: Vec<Name>,
     /// How long it is good for.
     #[schema(default = 86400, minimum = 1, maximum = 4294967295u32)]
     expires_in_s: Option<u32>,
 }
+
+/// A DNS label.
+#[derive(ToSchema)]
+#[schema(pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+struct Label(#[expect(dead_code, reason = "it only describes a `Name`")] String);
 
 /// A token for some machines' addresses, and for the calls on those machines.
 #[derive(Serialize, ToSchema)]
