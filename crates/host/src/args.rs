@@ -74,20 +74,18 @@ pub struct Args {
     pub(crate) spare_guests: u8,
 }
 
-impl Args {
-    /// Refuses an address that would mean "yourself" to every other host.
-    pub(crate) fn check_advertised(&self) -> anyhow::Result<()> {
-        let address = self.peer_advertise.unwrap_or(self.peer_listen);
-        ensure!(
-            !address.ip().is_unspecified() && self.peer_advertise.is_none_or(|it| it.port() != 0),
-            "other hosts cannot reach this one at {address}: give --peer-advertise an address that they can"
-        );
-        Ok(())
-    }
+/// Refuses a peer address that would mean "yourself" to every other host.
+pub fn check_advertised(listen: SocketAddr, advertise: Option<SocketAddr>) -> anyhow::Result<()> {
+    let address = advertise.unwrap_or(listen);
+    ensure!(
+        !address.ip().is_unspecified() && advertise.is_none_or(|it| it.port() != 0),
+        "other hosts cannot reach this one at {address}: give --peer-advertise an address that they can"
+    );
+    Ok(())
 }
 
 /// `IP:PORT` or `NAME:PORT`. IPv4 is preferred, so that every host makes the same of `localhost`.
-fn resolve(text: &str) -> anyhow::Result<SocketAddr> {
+pub fn resolve(text: &str) -> anyhow::Result<SocketAddr> {
     match text.to_socket_addrs() {
         Ok(found) => found.min_by_key(SocketAddr::is_ipv6).context("the name has no address"),
         Err(error) => bail!("{error}; expected IP:PORT or NAME:PORT"),
@@ -126,7 +124,8 @@ impl Secrets {
     }
 }
 
-fn secret(variable: &str) -> anyhow::Result<String> {
+/// A variable that must be set.
+pub fn secret(variable: &str) -> anyhow::Result<String> {
     let value = std::env::var(variable).ok().filter(|value| !value.is_empty());
     value.with_context(|| format!("{variable} is not set, and a host does not start without it"))
 }

@@ -21,7 +21,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::api::Api;
-use crate::args::{Args, Secrets};
+use crate::args::{Args, Secrets, check_advertised};
 use crate::drivers::{HostDrivers, outbound_policy};
 use crate::front::Front;
 use crate::ingress::Ingress;
@@ -46,7 +46,7 @@ const FAREWELL: Duration = Duration::from_millis(500);
 
 /// Runs a host until SIGTERM or SIGINT.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.check_advertised()?;
+    check_advertised(args.peer_listen, args.peer_advertise)?;
     let secrets = Secrets::from_environment()?;
     grow_descriptor_table();
     let cores = cores();
@@ -205,7 +205,7 @@ fn grow_descriptor_table() {
 }
 
 /// Raises the limit on open files as far as is allowed, and returns it.
-fn raise_descriptor_limit() -> u64 {
+pub fn raise_descriptor_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

@@ -4,6 +4,7 @@ mod client;
 mod dev;
 mod logs;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -32,6 +33,8 @@ enum Command {
     Bench(Box<roost_load::Args>),
     /// Run one host of a fleet
     Host(roost_host::Args),
+    /// Check that this computer can run a host, and say how to fix what is wrong
+    Doctor(roost_host::doctor::Args),
     /// Run a fleet under load and faults, and check the record against every promise
     Trial(Box<roost_trial::Args>),
     Soak(roost_load::soak::Args),
@@ -69,14 +72,17 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bucket(args) => roost_bucket::run(args),
         Command::Bench(args) => roost_load::run(*args),
         Command::Host(args) => roost_host::run(args),
+        Command::Doctor(args) => roost_host::doctor::run(args),
         Command::Trial(args) => roost_trial::run(*args),
         Command::Soak(args) => roost_load::soak::run(args),
         Command::Fsck(args) => roost_fsck::run(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();
-            clap_complete::generate(shell, &mut command, "roost", &mut std::io::stdout());
-            Ok(())
+            // The generator panics if it cannot write, as into a pipe that has been closed.
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut command, "roost", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
         }
     }
 }

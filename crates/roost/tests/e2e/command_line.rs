@@ -140,3 +140,25 @@ async fn a_tokens_whole_life() {
     let refused = fails(command(&lab, "wake vole").env("ROOST_TOKEN", token)).await;
     assert!(refused.contains("unauthorized"), "{refused}");
 }
+
+#[tokio::test]
+async fn bash_completes_commands_flags_and_values() {
+    let scratch = tempfile::tempdir().unwrap();
+    let script = succeeds(&mut roost(scratch.path(), "completions bash")).await;
+    std::fs::write(scratch.path().join("completions"), script).unwrap();
+    for (typed, expected) in [
+        ("susp", "suspend"),
+        ("host --peer-l", "--peer-listen"),
+        ("volume create --si", "--size-mib"),
+        ("ls --js", "--json"),
+        ("host --log-format j", "json"),
+    ] {
+        let press_tab = format!(
+            r#"source completions; COMP_WORDS=(roost {typed}); COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1))
+            _roost roost "${{COMP_WORDS[-1]}}" "${{COMP_WORDS[-2]}}"; echo "${{COMPREPLY[@]}}""#
+        );
+        let mut bash = Command::new("bash");
+        let offered = succeeds(bash.args(["-c", &press_tab]).current_dir(&scratch)).await;
+        assert_eq!(offered.trim(), expected);
+    }
+}

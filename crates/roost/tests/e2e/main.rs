@@ -17,6 +17,7 @@ mod collection;
 mod command_line;
 mod dashboard;
 mod dev;
+mod doctor;
 mod floods;
 mod forks;
 mod front_door;

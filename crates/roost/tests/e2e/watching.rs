@@ -49,6 +49,7 @@ async fn a_new_host_already_shows_every_series_that_the_alerts_name() {
     }
     assert_eq!(metrics.sum("roost_ready", ""), Some(1.0));
     assert_eq!(metrics.sum("roost_slots", ""), Some(1000.0));
+    until("it counts itself", async || lab.total("roost_gossip_live_members").await == 1.0).await;
 
     lab.tap.set(Mode::Away);
     until("the host says that it is not ready", async || lab.total("roost_ready").await == 0.0)

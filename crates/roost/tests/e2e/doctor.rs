@@ -1,0 +1,72 @@
+//! `roost doctor`.
+
+use std::net::UdpSocket;
+
+use crate::harness::processes::roost;
+use crate::harness::*;
+
+/// Whether it passed, and what it printed, when given a lab's bucket and these flags.
+async fn examine(lab: &Lab, flags: &str) -> (bool, String) {
+    let spec = lab.spec();
+    let BucketSpec::Outside { url, endpoint } = &spec.bucket else { panic!("a lab has a tap") };
+    let mut command = roost(lab.dir(), &format!("doctor --bucket {url} {flags}"));
+    command.envs([
+        ("ROOST_BUCKET_ENDPOINT", endpoint),
+        ("ROOST_TOKEN", &spec.token),
+        ("ROOST_CLUSTER_KEY", &spec.cluster_key),
+        ("AWS_ACCESS_KEY_ID", &spec.access_key_id),
+        ("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key),
+    ]);
+    let output = tokio::time::timeout(PATIENCE, command.output()).await.unwrap().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    for secret in [&spec.token, &spec.cluster_key, &spec.secret_access_key] {
+        assert!(!report.contains(secret));
+    }
+    (output.status.success(), report)
+}
+
+/// The mark of a check, and all that is said of it.
+fn finding<'a>(report: &'a str, subject: &str) -> (&'a str, String) {
+    let mut lines = report.lines().skip_while(|line| !line[6..].starts_with(subject));
+    let first = lines.next().unwrap_or_else(|| panic!("no {subject} in\n{report}"));
+    let fix = lines.next().filter(|line| line.trim().starts_with("fix: "));
+    (first[..4].trim(), [first, fix.unwrap_or_default()].concat())
+}
+
+#[tokio::test]
+async fn it_passes_where_a_host_runs_and_leaves_nothing_behind() {
+    let lab = Lab::start(1).await;
+    let flags = "--listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --cache new/cache --cache-mib 1";
+    let (passed, report) = examine(&lab, flags).await;
+    assert!(passed, "{report}");
+    for subject in ["kernel", "port", "peer port", "cache", "secrets"] {
+        assert_eq!(finding(&report, subject).0, "ok", "{report}");
+    }
+    assert!(finding(&report, "bucket").1.contains("write"), "{report}");
+    assert_eq!(lab.objects("selftest/").await, []);
+    assert!(!lab.dir().join("new").exists());
+}
+
+#[tokio::test]
+async fn it_reports_everything_that_is_wrong_at_once_with_what_to_do() {
+    let lab = Lab::start(1).await;
+    let taken = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (listen, peer_listen) = (lab.client(0).addr(), taken.local_addr().unwrap());
+    std::fs::write(lab.dir().join("file"), "").unwrap();
+    lab.tap.set(Mode::Careless);
+    let flags = format!(
+        "--listen {listen} --peer-listen {peer_listen} --cache file/cache --tls-cert file --tls-key file"
+    );
+    let (passed, report) = examine(&lab, &flags).await;
+    assert!(!passed, "{report}");
+    for (subject, advice) in [
+        ("port", "choose another port"),
+        ("peer port", "choose another port"),
+        ("HTTPS", "PEM"),
+        ("cache", "a folder of its own"),
+        ("bucket", "Use a store with atomic If-Match"),
+    ] {
+        let (mark, said) = finding(&report, subject);
+        assert!(mark == "FAIL" && said.contains(advice), "{report}");
+    }
+}
