@@ -10,6 +10,8 @@ use roost_chunks::{PageRun, Space};
 use roost_model::{Drivers, Name, Settings};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::Console;
+
 /// A root disk or a volume, as a guest uses it.
 ///
 /// A driver asks only for pages in range. Reads and writes may be made while a sync is waiting, and
@@ -59,6 +61,8 @@ pub struct Launch {
     pub resume: Option<Bytes>,
     /// The way out, if it may open connections of its own.
     pub outbound: Option<Arc<dyn Gate>>,
+    /// Where what it prints goes.
+    pub console: Console,
 }
 
 /// Starts guests of one kind.

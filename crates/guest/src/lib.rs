@@ -3,12 +3,14 @@
 //! Nothing above [`Driver`] and [`Guest`] knows what kind of guest it has. [`ProbeDriver`] runs the
 //! `probe` image, each guest a process.
 
+mod console;
 mod crew;
 mod driver;
 mod pages;
 mod probe;
 mod working_set;
 
+pub use console::Console;
 pub use driver::{Disk, DiskError, Driver, Gate, Guest, GuestError, Io, Launch, Stream};
 pub use pages::PageSet;
 pub use probe::ProbeDriver;

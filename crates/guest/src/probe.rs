@@ -100,7 +100,7 @@ impl ProbeDriver {
 #[async_trait]
 impl Driver for ProbeDriver {
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
-        let Launch { name, settings, memory, disk, volume, resume, outbound: _ } = launch;
+        let Launch { name, settings, memory, disk, volume, resume, outbound: _, console } = launch;
         if settings.image.as_str() != Settings::PROBE_IMAGE {
             return Err(GuestError::Unsupported(format!("no driver runs {}", settings.image)));
         }
@@ -130,7 +130,7 @@ impl Driver for ProbeDriver {
         let pager = Pager::new(memory, preload, self.buffers.clone());
 
         let disks = Disks { disk, volume };
-        let parts = supervisor::Parts { name, process, channel, inbox, pager, disks };
+        let parts = supervisor::Parts { name, console, process, channel, inbox, pager, disks };
         Ok(Arc::new(supervisor::start(parts, connection, self.nursery.clone())))
     }
 }

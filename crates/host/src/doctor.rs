@@ -3,6 +3,7 @@
 //! Wherever it can, a check does the very thing that a host does, and not something like it.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use roost_guest::ProbeDriver;
 use roost_model::{Env, SystemRuntime};
+use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
 
 use crate::args::{Secrets, check_advertised, resolve, secret};
@@ -107,6 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let without = |flag: &str| Skipped.because(format!("give {flag} to have it checked"));
 
     tell("kernel", runtime.block_on(kernel()));
+    tell("QEMU", qemu());
     tell("open files", descriptors());
     tell("port", args.listen.map_or_else(|| without("--listen"), client_port));
     if let Some((chain, key)) = args.tls_cert.zip(args.tls_key) {
@@ -135,6 +138,22 @@ async fn kernel() -> Finding {
             "use Linux 6.7 or later, with `sysctl kernel.yama.ptrace_scope=1`; a container must \
              allow userfaultfd and process_vm_readv",
         ),
+    }
+}
+
+/// A host without it runs probes, and is given no Linux machine.
+fn qemu() -> Finding {
+    if let Err(error) = QemuDriver::new(Accel::Auto, Policy::new(Vec::new(), None).into()) {
+        return Weak.because(format!("Linux guests cannot run here: {error:#}")).fix(
+            "install QEMU 9 or later (on Debian 12: `apt install -t bookworm-backports \
+             qemu-system-x86`), and let the host's user open /dev/fuse and make user namespaces",
+        );
+    }
+    match File::options().read(true).write(true).open("/dev/kvm") {
+        Ok(_) => Fine.because("it and its jail are fit; a host tries KVM at its first boot"),
+        Err(error) => Weak
+            .because(format!("Linux guests will be emulated, and slow: /dev/kvm: {error}"))
+            .fix("use a computer with KVM, and put the host's user in the group kvm"),
     }
 }
 

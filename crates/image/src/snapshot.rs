@@ -120,6 +120,7 @@ impl Builder {
             volume: None,
             resume,
             outbound: None,
+            console: Default::default(),
         }
     }
 

@@ -30,12 +30,15 @@ pub(crate) enum Call {
     },
     Drain(bool),
     Ping,
+    Console {
+        name: Name,
+    },
 }
 
 impl Call {
     fn machine(&self) -> Option<&Name> {
         match self {
-            Self::Order { name, .. } | Self::Status { name } => Some(name),
+            Self::Order { name, .. } | Self::Status { name } | Self::Console { name } => Some(name),
             _ => None,
         }
     }
@@ -49,6 +52,7 @@ pub(crate) enum Answer {
     Done,
     /// Who is there, if its lease is live.
     Pong(Option<RunId>),
+    Console(Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +146,10 @@ impl ThisRun {
             Call::Status { name } => {
                 let report = self.machines.report(&name).filter(|_| self.lease.is_live());
                 report.map(|report| Answer::Report(Box::new(report))).ok_or(Bounce::Moved(None))
+            }
+            Call::Console { name } => {
+                let console = self.machines.console(&name).filter(|_| self.lease.is_live());
+                console.map(Answer::Console).ok_or(Bounce::Moved(None))
             }
             Call::Drain(draining) => {
                 self.machines.set_draining(draining);

@@ -6,7 +6,7 @@
 //! | `route` | where a request should go, and what to do when that fails |
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
 //! | `lookout` | whether another host is dead, slow or cut off |
-//! | `api`, `create`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
+//! | `api`, `console`, `create`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
 //! | `chores` | what nobody is waiting for: rescue, balance, collection |
 
 mod allowance;
@@ -14,6 +14,7 @@ mod api;
 mod backlog;
 mod calls;
 mod chores;
+mod console;
 mod create;
 mod images;
 mod lookout;

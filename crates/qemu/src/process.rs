@@ -3,11 +3,10 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::process::Stdio;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use roost_guest::{Disk, Launch};
+use roost_guest::{Console, Disk, Launch};
 use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
@@ -24,7 +23,7 @@ use crate::platform::Installed;
 use crate::qmp::Monitor;
 use crate::shape::Shape;
 
-/// How much of the end of the console is kept.
+/// How much of the console is read at a time.
 const CONSOLE_BYTES: usize = 8192;
 /// The pause after each read of it, so that a guest that floods it slows only itself.
 const CONSOLE_PAUSE: Duration = Duration::from_millis(2);
@@ -46,7 +45,10 @@ pub struct Life {
     pub stop: CancellationToken,
     /// Cancelled once the process is reaped, and its disks are no longer used.
     pub gone: CancellationToken,
-    console: Arc<Mutex<Vec<u8>>>,
+    /// What this process has printed, its guest included.
+    console: Console,
+    /// Gets a copy of that, once there is a machine.
+    machines_console: Arc<OnceLock<Console>>,
 }
 
 impl Life {
@@ -54,7 +56,7 @@ impl Life {
     pub async fn last_words(&self) -> String {
         self.stop.cancel();
         self.gone.cancelled().await;
-        let console = String::from_utf8_lossy(&self.console.lock()).into_owned();
+        let console = String::from_utf8_lossy(&self.console.read()).into_owned();
         let lines: Vec<_> = console.lines().filter(|line| !line.trim().is_empty()).collect();
         // After a panic's first line come pages of registers.
         let panic = lines.iter().position(|line| line.contains("Kernel panic"));
@@ -129,6 +131,7 @@ impl Qemu {
 
     /// Gives it its machine.
     pub fn assign(&self, launch: &Launch) {
+        self.life.machines_console.get_or_init(|| launch.console.clone());
         self.files.source.get_or_init(|| Source::new(launch.memory.clone()));
         for (slot, disk) in self.disks.iter().zip([&launch.disk].into_iter().chain(&launch.volume))
         {
@@ -154,11 +157,8 @@ async fn supervise(
     let record = async {
         let mut bytes = vec![0; CONSOLE_BYTES];
         while let Ok(count @ 1..) = console.read(&mut bytes).await {
-            {
-                let mut kept = life.console.lock();
-                let excess = (kept.len() + count).saturating_sub(CONSOLE_BYTES);
-                kept.drain(..excess);
-                kept.extend(&bytes[..count]);
+            for kept in [&life.console].into_iter().chain(life.machines_console.get()) {
+                kept.write(&bytes[..count]);
             }
             tokio::time::sleep(CONSOLE_PAUSE).await;
         }

@@ -20,7 +20,7 @@ use super::nursery::Nursery;
 use super::pager::{Pager, Saved};
 use super::process::Process;
 use super::{DeviceState, Failure, is_shortage, unavailable};
-use crate::{Guest, GuestError, Stream};
+use crate::{Console, Guest, GuestError, Stream};
 
 /// Commands waiting behind a guest that is slow to pause.
 const QUEUED_COMMANDS: usize = 4;
@@ -28,6 +28,8 @@ const QUEUED_COMMANDS: usize = 4;
 /// A guest that has been launched.
 pub struct Parts {
     pub name: Name,
+    /// A probe prints nothing, so this only tells how one ended.
+    pub console: Console,
     pub process: Process,
     pub channel: Channel,
     pub inbox: Inbox,
@@ -51,7 +53,7 @@ pub struct ProbeGuest {
 
 /// Starts the task. It holds `nursery` because guests end with it.
 pub fn start(parts: Parts, first_connection: Connection, nursery: Arc<Nursery>) -> ProbeGuest {
-    let Parts { name, process, channel, inbox, pager, disks } = parts;
+    let Parts { name, console, process, channel, inbox, pager, disks } = parts;
     let (conversation, letters) = Conversation::new(channel, disks);
     let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
     let guest = ProbeGuest {
@@ -76,6 +78,7 @@ pub fn start(parts: Parts, first_connection: Connection, nursery: Arc<Nursery>) 
         if let Some(failure) = failure {
             metrics::counter!("roost_guest_failures_total").increment(1);
             tracing::warn!(machine = %name, "a guest has ended: {failure}");
+            console.note(format_args!("the probe has ended: {failure}"));
         }
         supervisor.process.kill().await;
         drop((supervisor, nursery, gone));

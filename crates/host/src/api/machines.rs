@@ -220,3 +220,18 @@ pub async fn wake(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Respo
 pub async fn flush(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
     Ok(api.present(StatusCode::OK, call.node.flush(call.target()).await?))
 }
+
+/// The last 32 KiB of a machine's console. They are in its host's memory, and do not move with it.
+#[derive(Serialize, ToSchema)]
+pub struct Console {
+    /// Whatever the guest chose to print, and the host's own lines, which start with `[roost]`.
+    text: String,
+}
+
+/// Read a machine's console, which does not count as activity
+#[utoipa::path(get, path = "/v1/machines/{name}/console", tag = "machines",
+    params(Named, IfEpoch), responses((status = 200, description = "From its owner", body = Console)))]
+pub async fn console(call: MachineCall) -> Reply<Response> {
+    let (bytes, epoch) = call.node.console(call.target()).await?;
+    Ok(at_epoch(epoch, Json(Console { text: String::from_utf8_lossy(&bytes).into_owned() })))
+}

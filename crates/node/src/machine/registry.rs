@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use roost_fence::record::Record;
 use roost_gossip::Summary;
+use roost_guest::Console;
 use roost_model::{Code, Drivers, Epoch, Instant, LogName, Name, Safeguard};
 use tokio::sync::{mpsc, oneshot};
 
@@ -56,6 +57,7 @@ pub(super) struct Notice {
     pub sleeps_in_flight: AtomicU32,
     /// Whether a large commit is being uploaded.
     pub is_uploading: AtomicBool,
+    pub console: Console,
 }
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, Bounce>>;
@@ -195,6 +197,12 @@ impl Machines {
         let notice = self.notice(name)?;
         let record = notice.record.lock().clone()?;
         Some(notice.report(name, &record, Detail::Profile(record.machine()?.profile.clone())))
+    }
+
+    /// What the machine has printed, if this host owns it.
+    pub fn console(&self, name: &Name) -> Option<Vec<u8>> {
+        let notice = self.notice(name).filter(|notice| notice.record.lock().is_some())?;
+        Some(notice.console.read())
     }
 
     /// Each machine that this host owns: its name, its last commit, and whether it is awake.

@@ -96,6 +96,21 @@ pub async fn show(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> 
     output.fields(&api.call(Method::GET, &format!("/v1/machines/{name}"), None).await?)
 }
 
+/// A guest may print anything, so what would command the terminal is spelled out instead.
+pub async fn logs(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
+    let console = api.call(Method::GET, &format!("/v1/machines/{name}/console"), None).await?;
+    let mut text = String::new();
+    for character in console["text"].as_str().unwrap_or_default().chars() {
+        match character {
+            '\r' => {}
+            '\n' | '\t' => text.push(character),
+            _ if character.is_control() => text.extend(character.escape_unicode()),
+            _ => text.push(character),
+        }
+    }
+    output.say(&console, format_args!("{}", text.trim_end()))
+}
+
 /// Suspends, wakes or flushes a machine. `outcome` says what is then true of it.
 pub async fn act(
     api: &Api,

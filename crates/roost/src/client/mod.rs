@@ -52,6 +52,11 @@ enum Command {
         /// The machine's name
         machine: Name,
     },
+    /// Print the end of a machine's console, since it came to its present host
+    Logs {
+        /// The machine's name
+        machine: Name,
+    },
     /// Run a command in a Linux machine, and exit as it does
     Exec(guest::exec::Exec),
     /// Open a shell in a Linux machine
@@ -172,6 +177,7 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         Command::Create(create) => machines::create(api, output, create).await,
         Command::Ls => machines::list(api, output).await,
         Command::Show { machine } => machines::show(api, output, &machine).await,
+        Command::Logs { machine } => machines::logs(api, output, &machine).await,
         Command::Exec(exec) => guest::exec::exec(api, exec).await,
         Command::Shell(shell) => guest::exec::shell(api, shell).await,
         Command::Cp(copy) => guest::copy::copy(api, copy).await,

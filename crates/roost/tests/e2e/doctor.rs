@@ -59,6 +59,8 @@ async fn it_reports_everything_that_is_wrong_at_once_with_what_to_do() {
     );
     let (passed, report) = examine(&lab, &flags).await;
     assert!(!passed, "{report}");
+    // There is no PATH to find it on.
+    assert!(finding(&report, "QEMU").1.contains("fix: install QEMU"), "{report}");
     for (subject, advice) in [
         ("port", "choose another port"),
         ("peer port", "choose another port"),

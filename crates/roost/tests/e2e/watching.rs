@@ -109,6 +109,27 @@ async fn by_default_only_requests_in_trouble_are_logged() {
 }
 
 #[tokio::test]
+async fn any_host_shows_a_console_without_waking_it_and_never_to_the_names_next_holder() {
+    let lab = Lab::start(2).await;
+    lab.client(0).create(&sleepless("vole")).await.unwrap();
+    let other = lab.besides(lab.owner("vole").await);
+    processes::signal(other.status("vole").await.unwrap().0.pid, Signal::KILL);
+    let logs = async || processes::succeeds(&mut lab.cli("logs vole")).await;
+    until("the crash is told", async || logs().await.contains("was lost (crashed)")).await;
+    assert!(logs().await.starts_with("[roost] booting, in epoch 1\n[roost] the probe has ended"));
+
+    let console = get("/v1/machines/vole/console");
+    let far = other.call(&console).await.unwrap().json::<Value>().unwrap();
+    assert_eq!(far["text"], logs().await);
+    assert_eq!(other.machine("vole").await.unwrap().state, "asleep");
+
+    other.delete("vole").await.unwrap();
+    assert_eq!(refusal(other.call(&console).await), 404);
+    other.create(&sleepless("vole")).await.unwrap();
+    assert_eq!(logs().await.trim(), "");
+}
+
+#[tokio::test]
 async fn a_host_that_leaves_a_machine_unsaved_exits_with_a_failure() {
     let lab = Lab::start(1).await;
     lab.client(0).create(&sleepless("vole")).await.unwrap();

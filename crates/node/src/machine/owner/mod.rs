@@ -95,6 +95,8 @@ impl<'a> Owner<'a> {
         }
         self.stop_answering().await;
         *self.desk.notice.record.lock() = None;
+        // This desk may go on to serve a stranger's machine of the same name.
+        self.desk.notice.console.clear();
     }
 
     async fn next_event(&mut self) -> Event {
@@ -218,7 +220,12 @@ impl<'a> Owner<'a> {
         };
         let resume =
             resume.transpose().map_err(|error| Bounce::Failed(self.cannot_start(error)))?;
+        let console = &self.desk.notice.console;
+        if resume.is_none() {
+            console.note(format_args!("booting, in epoch {}", self.tenure.epoch));
+        }
         let launch = Launch {
+            console: console.clone(),
             name: self.desk.name.clone(),
             settings: self.settings.clone(),
             memory: self.spaces.memory.clone(),
@@ -237,6 +244,7 @@ impl<'a> Owner<'a> {
             Err(error) => error,
         };
         tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
+        console.note(&error);
         match error {
             GuestError::CannotResume(_) => Ok(None),
             error if error.is_retryable() => Err(Bounce::Later(self.cannot_start(error))),
@@ -365,6 +373,8 @@ impl<'a> Owner<'a> {
     async fn recover(&mut self, why: &'static str) -> Step {
         tracing::warn!(machine = %self.desk.name, why, "lost a guest; going back to saved state");
         metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
+        let console = &self.desk.notice.console;
+        console.note(format_args!("the guest was lost ({why}); going back to saved state"));
         if self.go_back(Edit::GoBack(None)).await.is_ok() { Continue(()) } else { Break(()) }
     }
 

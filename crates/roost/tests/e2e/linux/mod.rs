@@ -1,5 +1,6 @@
 //! Linux machines under QEMU. `scripts/test linux` installs what these need.
 
+mod console;
 mod e2b;
 mod state;
 mod working;
