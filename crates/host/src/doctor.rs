@@ -240,7 +240,7 @@ async fn bucket(url: &str, endpoint: Option<&str>) -> Finding {
         return Skipped.because("it cannot be checked without its keys");
     }
     let env = Env::new(SystemRuntime::current());
-    let bucket = match roost_store::connect(url, endpoint) {
+    let bucket = match roost_store::connect(&env, url, endpoint) {
         Ok(backend) => Bucket::new(env.clone(), backend),
         Err(error) => return Broken.because(error),
     };
