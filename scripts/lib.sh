@@ -44,9 +44,14 @@ need_qemu() {
     need fakeroot:fakeroot mke2fs:e2fsprogs mmdebstrap:mmdebstrap
     qemu-system-x86_64 --version 2>/dev/null | grep -Eq 'version (9|[1-9][0-9])\.' && return
     if grep -qs '^VERSION_CODENAME=bookworm' /etc/os-release; then
-        grep -rqs bookworm-backports /etc/apt/sources.list /etc/apt/sources.list.d ||
-            echo 'deb http://deb.debian.org/debian bookworm-backports main' |
-            as_root tee /etc/apt/sources.list.d/backports.list >/dev/null
+        if ! grep -rqs bookworm-backports /etc/apt/sources.list /etc/apt/sources.list.d; then
+            # From the mirror that this system already uses.
+            as_root apt-get update -qq
+            # shellcheck disable=SC2016 # apt expands it
+            apt-get indextargets --format 'deb $(REPO_URI) bookworm-backports main' \
+                'Origin: Debian' 'Release: bookworm' | sed -n 1p |
+                as_root tee /etc/apt/sources.list.d/backports.list >/dev/null
+        fi
         install_packages --target-release bookworm-backports qemu-system-x86
     else
         install_packages qemu-system-x86
