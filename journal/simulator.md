@@ -48,7 +48,7 @@ caused it. That is more than clients are promised. It found the host that stayed
 
 ## Runs
 
-All on a shared 32-core machine, at optimisation level 2 without LTO, on 9 or 10 cores. Each line is after fixes for the
+All on a shared 32-core machine, at optimisation level 2 without LTO, on up to 10 cores. Each line is after fixes for the
 one before. The bugs are in [bugs.md](bugs.md).
 
 | seeds | failed | what |
@@ -59,6 +59,12 @@ one before. The bugs are in [bugs.md](bugs.md).
 | 0..11000 | 7 | epochs of repeated forks, rows out of view, a lease never removed, overload |
 | 0..8000 | 1 | a deleted volume stayed listed |
 | from 1000000, stopped after about 43,000 | 11 | five bugs; one brought a deleted machine back |
+| **1000000..1100000** | **10** | nine 502s with no fault, from our first fix for that; one wrong check |
+| 0..2000, and each seed that had failed in the two long runs | 0 | |
+
+The 100,000 seeds were 3,185 fleet hours, with 1.7 million faults and changes, 14 million commits, 331,000 rescues and
+291,000 forks. None lost data, gave an outdated answer or left garbage. They took 25 minutes, and 0.096 core-seconds
+a seed. The whole run has not been made again since the ten were dealt with.
 
 Planted bugs, over seeds 0..200: without the fence 114 seeds fail, without the lease check 26, and with volume writes
 acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that each is caught, and that a seed replays exactly.
@@ -85,3 +91,6 @@ acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that eac
 - Large fleets: seeds have about 7 hosts at the most, and the stampede has 8.
 - Work takes no time, so it shows that a wake does not wait for the bucket, but not how fast it is.
 - What a writer sends after it has lost its log may stay in the bucket, and so may a pin that lands late. That is not counted as garbage.
+
+One hole is known from reading, and no seed has shown it. A stray copy of a create knows its own machine's grave only while
+that is the end of the log. If the name goes through another life within the call's 9 s, the copy can still make the machine again.
