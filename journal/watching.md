@@ -51,6 +51,8 @@ The document is made from the routes, so we expected it to be right. The first r
 | an optional body was described as one that may be `null` | the document |
 | `1136.0` is an integer to JSON Schema, but the host refused it | the host takes it |
 | (second run) `limit` was described as signed, and 2^63 was taken | the document |
+| (2 of 8 later seeds) so was `expires_in_s`, and 2^31 was taken | the document |
+| (1 of those 8) a body of one space counted as none, and made a machine | the host refuses it |
 
 The document now promises `Roost-Epoch`, `Roost-Error`, `Roost-Request-Id` and `Retry-After`, so these
 are checked too. Two of its expectations are widened: a valid request may get 422 (no such image) or

@@ -277,7 +277,7 @@ impl<T: DeserializeOwned> FromRequest<Arc<Api>> for Input<T> {
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Reply<T> {
     let body = match body.trim_ascii() {
-        [] => b"{}",
+        [] if body.is_empty() => b"{}",
         object @ [b'{', ..] => object,
         // serde would take an array for the fields in order.
         _ => return Err(bad("the body must be a JSON object")),
@@ -325,7 +325,7 @@ mod tests {
         assert!(complaint(r#"{"memory": 1}"#).unwrap().contains("unknown field `memory`"));
         assert_eq!(complaint(r#"{"memory_mib": 64.0, "disk_mib": 1e3}"#), None);
         assert!(complaint(r#"{"memory_mib": 64.0, "port": 1.5}"#).unwrap().starts_with("port: "));
-        for junk in ["[]", "null", "{", "{} {}"] {
+        for junk in [" ", "[]", "null", "{", "{} {}"] {
             assert!(complaint(junk).is_some(), "{junk}");
         }
     }

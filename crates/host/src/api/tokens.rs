@@ -23,7 +23,7 @@ pub struct NewToken {
     #[schema(value_type = Vec<Label>, min_items = 1)]
     machines: Vec<Name>,
     /// How long it is good for.
-    #[schema(default = 86400, minimum = 1, maximum = 4294967295u32)]
+    #[schema(default = 86400, minimum = 1, format = Int64, maximum = 4294967295u32)]
     expires_in_s: Option<u32>,
 }
 
