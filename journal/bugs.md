@@ -39,3 +39,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A dead host's lease was never removed.** One host held a row of it from beyond a gap, which is never passed on, so nobody took the row over. Seed 6724. `rows_that_only_one_host_got_from_a_dead_author_reach_the_rest`.
 - **A deleted machine's volume kept its garbage** if the host died, until the volume was attached again. Seed 331. Clearing the grave now fences and sweeps the volume. `what_a_deleted_machine_left_in_its_volume_is_collected_though_its_host_died`.
 - **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`; in `crates/fence`, `pins_that_lost_do_not_count_however_many_pages_they_fill`.
+- **A stray copy of a create could still bring a machine back if its name had had another life meanwhile.** Only the last grave was looked at. Found by reading, then reproduced. The graves since the call began are now read, up to 32 lives. `slow_bucket::a_stray_create_brings_nothing_back_when_the_name_has_had_other_lives_meanwhile`.

@@ -28,6 +28,9 @@ const FIRST_READ_BYTES: u64 = 2048;
 /// Each failure is someone else's progress, and a name that is fought over makes several in a row.
 const TAIL_ATTEMPTS: usize = 16;
 
+/// A life takes two seals, so this looks back over the last 32 lives of a name.
+const MAX_SEALS_RECALLED: usize = 64;
+
 /// One name's log.
 #[derive(Clone)]
 pub struct Log {
@@ -116,6 +119,24 @@ impl Log {
             }
         };
         Err(FenceError::Unreadable { key, cause })
+    }
+
+    /// Whether something that `call` gave birth to has been deleted, after `since` and up to `tail`.
+    ///
+    /// A copy of the call that is still about must not create it again. The name may have had
+    /// other lives meanwhile, so the last grave alone does not tell.
+    pub async fn has_buried(
+        &self,
+        call: u32,
+        tail: &Tail,
+        since: Position,
+    ) -> Result<bool, FenceError> {
+        let is_it = |record: &Record| matches!(&record.state, State::Grave(grave) if grave.birth.is_some_and(|b| b.call() == call));
+        let earlier = crate::collect::seals(&tail.objects).into_iter().rev();
+        let earlier = earlier.filter(|&seal| since < seal && seal < tail.record.position);
+        let reads = earlier.take(MAX_SEALS_RECALLED).map(|seal| self.read(seal, Class::Waiting));
+        let earlier = futures::future::try_join_all(reads).await?;
+        Ok(is_it(&tail.record) || earlier.iter().flatten().any(is_it))
     }
 
     /// Becomes the log's writer by sealing it after `last`, the record that was read as its tail.

@@ -219,6 +219,7 @@ mod tests {
             request,
             call: 1,
             offered_to: None,
+            since: Default::default(),
             settings,
             profile: Arc::default(),
             forked: None,

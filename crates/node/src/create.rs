@@ -65,6 +65,7 @@ impl Node {
             request: naming.request,
             call: naming.call,
             offered_to: None,
+            since: Default::default(),
             settings,
             profile,
             forked: None,
@@ -116,6 +117,7 @@ impl Node {
                 request: naming.request,
                 call: naming.call,
                 offered_to: None,
+                since: Default::default(),
                 settings,
                 profile,
                 forked: Some(*forked),
@@ -207,6 +209,9 @@ impl Node {
                 format!("{name} cannot be a name: it is the address of port {port} of {machine}");
             return Err(Code::BadRequest.because(why));
         }
+        let known = self.host.gossip.get(&LogName::machine(name));
+        let create =
+            &Create { since: known.map(|row| row.stamp).unwrap_or_default(), ..create.clone() };
         let mut unanswered = Vec::new();
         let refusal = loop {
             let run = self.this_run();

@@ -206,22 +206,23 @@ impl Desk {
             && self.run.gossip().get(log.name()).is_none();
         let mut volume_refusal = None;
         for _ in 0..CLAIM_ATTEMPTS {
-            let last = match std::mem::take(&mut is_guessing) {
+            let tail = match std::mem::take(&mut is_guessing) {
                 true => None,
-                false => log.tail(Class::Waiting).await?.map(|tail| tail.record),
+                false => log.tail(Class::Waiting).await?,
             };
-            if let Some(last) = last.as_ref().filter(|last| last.machine().is_some()) {
+            let last = tail.as_ref().map(|tail| &tail.record);
+            if let Some(last) = last.filter(|last| last.machine().is_some()) {
                 self.run.observe(log.name(), last);
                 return answer_repeated_create(self, last, create).map(Arrival::Repeated);
             }
-            if let Some(State::Grave(grave)) = last.as_ref().map(|last| &last.state)
-                && grave.birth.is_some_and(|birth| birth.call() == create.call)
+            if let Some(tail) = &tail
+                && log.has_buried(create.call, tail, create.since).await?
             {
                 let why = format!("{} was created, and has been deleted since", log.name());
                 return Err(Bounce::Failed(Code::Interrupted.because(why)));
             }
             volume_refusal.take().map_or(has_slot.clone(), Err)?;
-            match self.give_birth(log, last.as_ref(), create, terms).await {
+            match self.give_birth(log, last, create, terms).await {
                 Ok(Ok(arrival)) => return Ok(arrival),
                 Ok(Err(Fenced)) => {}
                 // The volume may have gone to an earlier copy of this very request.

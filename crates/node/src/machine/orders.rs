@@ -59,6 +59,8 @@ pub(crate) struct Create {
     pub call: u32,
     /// Only this run may act on it, and not the next one at its address.
     pub offered_to: Option<roost_model::RunId>,
+    /// The name's log had got at least this far before any host was offered the call.
+    pub since: Position,
     pub settings: Settings,
     pub profile: Arc<Profile>,
     pub forked: Option<Forked>,

@@ -39,6 +39,15 @@ async fn a_create_that_was_stuck_does_not_bring_back_a_deleted_machine() {
 
 #[tokio::test]
 async fn a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine() {
+    delete_under_a_stray_create(0).await;
+}
+
+#[tokio::test]
+async fn a_stray_create_brings_nothing_back_when_the_name_has_had_other_lives_meanwhile() {
+    delete_under_a_stray_create(2).await;
+}
+
+async fn delete_under_a_stray_create(later_lives: usize) {
     let lab = Lab::start(1).await;
     let (client, mut relay) = (lab.client(0).with_timeout(PATIENCE), Relay::bind().await);
     let mut spec = HostSpec::default();
@@ -64,6 +73,20 @@ async fn a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine()
     let machine = sleepless(&name);
     tokio::join!(client.create(&machine), lose_the_answer).0.unwrap();
     client.delete(&name).await.unwrap();
+    if later_lives > 0 {
+        // The far host is still busy with its copy, so these must go to the near one.
+        lab.client(far).drain(&lab.name(far)).await.unwrap();
+        until("it is known to be draining", async || {
+            client.hosts().await.unwrap().hosts.iter().any(|host| host.status == "draining")
+        })
+        .await;
+        for _ in 0..later_lives {
+            client.create(&machine).await.unwrap();
+            client.delete(&name).await.unwrap();
+        }
+        let undrain = Request::api(Method::DELETE, format!("/v1/hosts/{}/drain", lab.name(far)));
+        lab.client(far).call(&undrain).await.unwrap();
+    }
     hold.release().await;
 
     // This queues behind the far host's copy, and finds the name taken if that goes through.
