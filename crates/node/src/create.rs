@@ -263,7 +263,12 @@ impl ThisRun {
                     }
                 }
                 Err(Bounce::Full) => continue,
-                Err(bounce @ (Bounce::Failed(_) | Bounce::Later(_))) => return Err(bounce),
+                Err(bounce @ Bounce::Failed(_)) => return Err(bounce),
+                // If it has lost the bucket, it will soon be seen to be silent and passed over.
+                Err(bounce @ Bounce::Later(_)) => {
+                    self.suspect(host.run.id);
+                    return Err(bounce);
+                }
                 Err(Bounce::Unreachable | Bounce::Moved(_)) => self.suspect(host.run.id),
                 Ok(_) | Err(Bounce::Unanswered) => unanswered.push(host.run.id),
             }

@@ -23,6 +23,7 @@ const SUSPECT_AGAIN_EVERY: Duration = Duration::from_secs(10);
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 /// How often one request may ask the bucket where its machine is.
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 /// How long a request for an orphan waits for a slot to come free.
 const AWAIT_SLOT_FOR: Duration = Duration::from_secs(2);
 
@@ -327,7 +328,14 @@ impl Search {
                 }
                 self.doubts_replica = true;
             }
-            (Bounce::Later(error), _) => self.last_error = Some(error),
+            (Bounce::Later(error), hop) => {
+                self.last_error = Some(error);
+                if let Hop::There { peer, .. } = hop {
+                    run.suspect(*peer);
+                }
+                // With the bucket away for all, held requests must not keep asking.
+                run.await_lease(self.deadline.min(run.env.now() + OUTAGE_PAUSE)).await;
+            }
             _ => {}
         }
         self.pause(run).await;

@@ -81,16 +81,20 @@ impl ThisRun {
         self.gossip().set_summary(summary);
     }
 
-    /// Holds a request through a lapse of the lease.
-    pub async fn await_lease(&self, deadline: Instant) -> Result<(), Bounce> {
-        match self.env.timeout_at(deadline, self.lease.until_live()).await {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Bounce::Moved(None)),
-            Err(_) => Err(Bounce::Failed(Code::Unavailable.because(format!(
-                "host {} cannot renew its lease; the bucket may be unreachable",
-                self.host.config.host
-            )))),
+    /// Turns a request back during a lapse of the lease, to be held by the host that it entered at.
+    /// Were it held here and the lease then ended, that host could not know that it had no effect.
+    pub fn check_lease(&self) -> Result<(), Bounce> {
+        if self.lease.is_live() {
+            return Ok(());
         }
+        let host = &self.host.config.host;
+        let why = format!("host {host} cannot renew its lease; the bucket may be unreachable");
+        Err(Bounce::Later(Code::Unavailable.because(why)))
+    }
+
+    /// Waits out a lapse of the lease. False if it is over, or `deadline` has come.
+    pub async fn await_lease(&self, deadline: Instant) -> bool {
+        self.env.timeout_at(deadline, self.lease.until_live()).await == Ok(true)
     }
 
     /// Whether the machine in `row` is known to be free for anyone to take.

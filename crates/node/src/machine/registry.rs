@@ -257,7 +257,7 @@ impl ThisRun {
         admission: Admission,
     ) -> Result<Pass, Bounce> {
         let arrived = self.env.now();
-        self.await_lease(admission.deadline).await?;
+        self.check_lease()?;
         if !self.env.upholds(Safeguard::QuietActivity) {
             self.gossip_activity(name);
         }
@@ -291,7 +291,7 @@ impl ThisRun {
         if_epoch: Option<Epoch>,
         deadline: Instant,
     ) -> Result<Answer, Bounce> {
-        self.await_lease(deadline).await?;
+        self.check_lease()?;
         let may_repeat = order.may_repeat();
         let decided = Arc::new(OnceLock::new());
         let terms = Terms { if_epoch, deadline, has_begun: decided.clone() };
@@ -304,7 +304,7 @@ impl ThisRun {
             || self.machines.notice(name).is_some_and(|n| n.is_uploading.load(SeqCst));
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         match outcome {
-            Ok(Ok(Ok(report))) if self.await_lease(deadline).await.is_ok() => {
+            Ok(Ok(Ok(report))) if self.await_lease(deadline).await => {
                 Ok(Answer::Report(Box::new(report)))
             }
             Ok(Ok(Err(bounce))) => Err(bounce),
