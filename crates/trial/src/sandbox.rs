@@ -17,8 +17,8 @@ const CACHE_SIZE: &str = "size=8g";
 pub struct Sandbox(());
 
 impl Sandbox {
-    /// The trial's and the bucket's address.
-    pub const HUB: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 77, 0, 1));
+    /// The trial's and the bucket's address, in the range that is set aside for tests of networks.
+    pub const HUB: IpAddr = IpAddr::V4(Ipv4Addr::new(198, 18, 0, 1));
 
     /// Starts this program again inside new namespaces, where this call returns a sandbox. It
     /// returns none if the system does not allow them.
@@ -51,7 +51,7 @@ impl Sandbox {
     }
 
     pub fn address(host: usize) -> IpAddr {
-        Ipv4Addr::from_bits(Ipv4Addr::new(10, 77, 1, 1).to_bits() + host as u32).into()
+        Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 1, 1).to_bits() + host as u32).into()
     }
 
     /// Put before a command, runs it in a host's network.
