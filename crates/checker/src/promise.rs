@@ -47,6 +47,7 @@ promises! {
     Address "address" "an address reaches its own machine, and never changes",
     Never404 "never-404" "an acknowledged machine is never unknown",
     Private "private" "a private machine answers only with a token",
+    TokenScope "token-scope" "a machine token opens only its machines, and only until it is revoked",
     OwnWrites "own-writes" "a host shows the effect of every call that it answered",
     UniqueName "unique-name" "a name is given out once",
     UniqueAttachment "unique-attachment" "a volume has one machine, and outlives it",

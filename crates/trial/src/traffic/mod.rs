@@ -1,6 +1,7 @@
 //! A trial's clients: the reference load, and others that give the checks something to bite on.
 
 mod audit;
+mod bearer;
 mod racer;
 mod witness;
 
@@ -33,7 +34,7 @@ pub enum Company {
     Alone,
     /// Witnesses that write, suspend and flush, and leave the set of machines and their epochs be.
     Settled,
-    /// Witnesses that make every life-cycle call, and racers.
+    /// Witnesses that make every life-cycle call, racers, and a bearer of machine tokens.
     Restless,
 }
 
@@ -81,6 +82,7 @@ impl Traffic {
             for index in 0..RACERS {
                 tasks.spawn(racer::run(caller(Role::Other, format!("r{index}"))).map(Ok));
             }
+            tasks.spawn(bearer::run(caller(Role::Other, "b".to_owned())).map(Ok));
         }
         Ok(Self { stop, tasks })
     }
@@ -92,7 +94,7 @@ impl Traffic {
     }
 }
 
-/// What witnesses and racers have in common: they make things, and see their calls through.
+/// What witnesses, racers and the bearer have in common: they make things, and see their calls through.
 struct Caller {
     doors: Doors,
     role: Role,
