@@ -46,6 +46,18 @@ writes alone.
 - `failover` counted from the kill even when every host was dead. The promise holds while a host is up. The run that
   showed this still fails the corrected check.
 
+**A second look at those three,** by someone who wrote neither them nor the hosts.
+
+- `minority` is as strict as a client can be. It cannot see who revoked a host, so in an uneven split it would miss a
+  host of the small side that wrongly revoked its neighbour. The even split, where nothing may move, covers that.
+- `suspend-sleeps` had become weaker than the documents: a rescue moves only ownership, and a move must not undo a suspend.
+  It applies across epochs again, unless a fault overlaps the next request, which may then have woken the machine on one host
+  and been served on the next. So a SIGTERM that undoes a suspend is still seen only once it is over; an end-to-end test covers that.
+- `failover` is right to count only while a host is up. But it could raise a false alarm, and did when the record of seed
+  1511811170 was checked again. Six requests, first sent after the 10 s were up, were refused because the bucket had just been
+  throttled to 60 calls a second. Now such a late request counts only if no new fault began within its first second.
+  The real miss, seed 2392561025, still fails. This correction has not had a second look yet.
+
 **Checks that were too weak.**
 
 - The first `lazy-rescue` compared totals, and would have let 250 KiB a machine through. Now it counts the bytes read for
@@ -54,5 +66,5 @@ writes alone.
 - In a random schedule a kill nearly always overlaps something that excuses a slow failover. Now each ends with a lone kill.
 
 **What a trial does not see.** Requests to guests are HTTP/1.1 `GET` and `POST /work`: no `PUT`, no WebSockets, no
-machine tokens, no Linux guests. Clocks neither jump nor drift. No power is cut. While a fault touches a host, any loss of
+HTTPS, no Linux guests. One client makes, tries and revokes machine tokens, but lets none expire. Clocks neither jump nor drift. Power is cut only from outside. While a fault touches a host, any loss of
 that host's unsaved state is excused, so a needless takeover is caught only by the scenarios that forbid one.

@@ -29,10 +29,14 @@ fn failover_due_us(kill: &Fault, history: &History<'_>) -> Option<u64> {
     let mut later = history.ops.iter().filter(|op| op.sent_us() > kill.end_us);
     let up_us = later.find(|op| op.exchange.answer().is_some())?.sent_us();
     let end_us = up_us.saturating_add(BOUND_US);
-    let disturbed = history.faults.during(kill.start_us, end_us).any(|other| {
+    (!is_disturbed(kill, end_us, &history.faults)).then_some(end_us.saturating_add(TRANSIT_US))
+}
+
+/// Whether another fault can have held up a rescue, between `kill` and `until_us`.
+fn is_disturbed(kill: &Fault, until_us: u64, faults: &Faults<'_>) -> bool {
+    faults.during(kill.start_us, until_us).any(|other| {
         other.may_block() || other.kind == FaultKind::Kill && other.start_us > kill.end_us
-    });
-    (!disturbed).then_some(end_us.saturating_add(TRANSIT_US))
+    })
 }
 
 fn check_failover(
@@ -55,13 +59,18 @@ fn check_failover(
     // Nobody may have asked. It takes a request that a live host left waiting, or turned down.
     let failed = name.ops.iter().find(|op| {
         let waited = op.sent_us().saturating_add(BOUND_US / 10) < due_us;
+        // One that came only about when the time was up may have met the next fault instead.
+        let had_until_us = op.sent_us().saturating_add(BOUND_US / 10).min(op.done_us());
+        let turned_down = !op.is_done()
+            && op.sent_us() < due_us.saturating_add(BOUND_US / 10)
+            && !is_disturbed(kill, had_until_us, faults);
         op.is_to_guest()
             && !op.exchange.request.anonymous
             && !matches!(op.exchange.outcome, Outcome::NotSent(_))
             && !faults.may_restart(&op.exchange.via, op.sent_us(), op.done_us())
             && op.sent_us() > kill.end_us
             && op.done_us() > due_us
-            && (waited || !op.is_done() && op.sent_us() < due_us.saturating_add(BOUND_US / 10))
+            && (waited || turned_down)
     });
     if let Some(failed) = failed {
         let what = format!(

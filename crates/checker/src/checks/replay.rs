@@ -43,17 +43,19 @@ pub(super) fn check(lives: &[Life<'_>], faults: &Faults<'_>, report: &mut Report
     }
 }
 
-/// The request after a suspend has to wake the machine, unless a stray one got there first. In
-/// a later epoch the guest is another anyway, and nothing forbids a new owner to start it early.
+/// The request after a suspend has to wake the machine, unless a stray one got there first. A
+/// move or a rescue leaves it asleep. But during a fault the request itself may wake it on one host
+/// and be served on the next.
 fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
     let mut stray_until_us = 0;
     for pair in life.ops.windows(2) {
         let [suspend, next] = pair else { continue };
+        let is_undisturbed = || faults.during(next.sent_us(), next.done_us()).next().is_none();
         if !suspend.is_done() {
             stray_until_us = stray_until_us.max(faults.deadline_us(suspend).max(suspend.done_us()));
         } else if matches!(suspend.call, Call::Suspend)
             && stray_until_us < suspend.sent_us()
-            && suspend.epoch() == next.epoch()
+            && (suspend.epoch() == next.epoch() || is_undisturbed())
             && let Some(answer) = next.exchange.success().filter(|_| next.is_to_guest())
         {
             report.judge(Promise::SuspendSleeps, answer.wake.as_deref() != Some("none"), || {

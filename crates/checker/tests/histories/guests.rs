@@ -184,6 +184,23 @@ fn a_dead_hosts_machine_may_be_refused_for_ten_seconds() {
 }
 
 #[test]
+fn a_refusal_that_the_next_fault_explains_is_no_slow_failover() {
+    tells_apart(Promise::Failover, |bad| {
+        let mut s = machine();
+        s.crashes(s.booted(&s.guest));
+        s.list(&[s.name]);
+        s.wait(10);
+        if !bad {
+            s.fault(FaultKind::BucketDown, "a", 1);
+        }
+        s.failed_work(&[], 503, false);
+        s.wait(2);
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
 fn the_ten_seconds_count_only_while_a_host_is_up() {
     tells_apart(Promise::Failover, |bad| {
         let mut s = machine();

@@ -259,6 +259,19 @@ fn a_fork_of_a_machine_with_a_volume_boots() {
 }
 
 #[test]
+fn a_move_does_not_undo_a_suspend() {
+    tells_apart(Promise::SuspendSleeps, |bad| {
+        let mut s = witness();
+        s.call("suspend");
+        s.moves(s.guest.clone());
+        s.wait(1);
+        s.wake = if bad { "none" } else { "cold" };
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
 fn after_a_suspend_the_guest_is_gone() {
     tells_apart(Promise::SuspendSleeps, |bad| {
         let mut s = witness();
