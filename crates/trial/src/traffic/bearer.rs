@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use roost_checker::Promise;
 use roost_load::client::{Client, Method, Request};
 use tokio::time::{Instant, sleep};
@@ -38,7 +39,7 @@ pub(super) async fn run(mut caller: Caller) {
         sleep(Duration::from_millis(rand::random_range(0..1000))).await;
         bearer.use_a_token().await;
     }
-    bearer.try_revoked_everywhere().await;
+    join_all((0..bearer.caller.doors.count()).map(|host| bearer.try_all_revoked(host))).await;
 }
 
 impl Bearer {
@@ -80,26 +81,25 @@ impl Bearer {
         recorder.find(Promise::TokenScope, got == status, detail);
     }
 
-    /// The faults are over, so every host must come to refuse every token that was revoked.
-    async fn try_revoked_everywhere(&self) {
-        let (doors, began) = (&self.caller.doors, Instant::now());
-        for host in 0..doors.count() {
-            for token in &self.revoked {
-                let client = doors.client(host, self.caller.role).with_token(token);
-                let status = loop {
-                    let answer = client.send(&visit(&self.spare)).await;
-                    let status = answer.ok().map(|answer| answer.status.as_u16());
-                    if status == Some(401) || began.elapsed() > REVOCATION_PATIENCE {
-                        break status;
-                    }
-                    sleep(RETRY_PAUSE).await;
-                };
-                let detail =
-                    format!("in the end, {} gave a revoked token {status:?}", doors.name(host));
-                doors.recorder.find(Promise::TokenScope, status == Some(401), detail);
-                if status != Some(401) {
-                    break;
+    /// The faults are over, so `host` must come to refuse every token that was revoked.
+    async fn try_all_revoked(&self, host: usize) {
+        let doors = &self.caller.doors;
+        for token in &self.revoked {
+            let client = doors.client(host, self.caller.role).with_token(token);
+            let began = Instant::now();
+            let status = loop {
+                let answer = client.send(&visit(&self.spare)).await;
+                let status = answer.ok().map(|answer| answer.status.as_u16());
+                if status == Some(401) || began.elapsed() > REVOCATION_PATIENCE {
+                    break status;
                 }
+                sleep(RETRY_PAUSE).await;
+            };
+            let detail =
+                format!("in the end, {} gave a revoked token {status:?}", doors.name(host));
+            doors.recorder.find(Promise::TokenScope, status == Some(401), detail);
+            if status != Some(401) {
+                return;
             }
         }
     }
