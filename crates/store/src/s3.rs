@@ -39,7 +39,13 @@ impl S3Backend {
     /// A client for `s3://BUCKET[/PREFIX]`, with the region and credentials of the usual AWS
     /// environment. Nothing is sent until the first call.
     pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Self, ConnectError> {
-        Self::build(AmazonS3Builder::from_env(), url, endpoint)
+        let builder = AmazonS3Builder::from_env();
+        // Left without keys, the client would go asking the network for an instance's role.
+        if builder.get_config_value(&object_store::aws::AmazonS3ConfigKey::AccessKeyId).is_none() {
+            let why = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+            return Err(ConnectError::Settings(why.into()));
+        }
+        Self::build(builder, url, endpoint)
     }
 
     /// Like [`S3Backend::connect`], but with these keys and nothing from the environment.
