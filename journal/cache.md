@@ -29,7 +29,7 @@ working, and a wake after a wipe would look better than it is.
 
 A sleeping machine keeps only its manifest and the list of its working set: 2.9 kB of heap each, counted over 1,000.
 Its map is read from the cache again at each wake, which is part of the prefetch above. The index for those 1,000
-machines took 7.9 MB, about 30 bytes a chunk.
+machines took 7.9 MB, about 30 bytes a chunk. A stamp has since added 4.
 
 ## Verifying
 
@@ -69,7 +69,7 @@ Slots are reused in this order:
    the size of the live data. They linger for 16 MiB more, in case a fork reads them.
 2. Slots never used.
 3. **Chunks that came in bulk** (side packs and bucket reads) and were never read, once they are a tenth of the cache.
-4. CLOCK, with up to three turns for a chunk that is read often.
+4. The least recently used. It was CLOCK at first; [cold-wakes.md](cold-wakes.md) says why that failed.
 
 Take out either 1 or 3, and the test `neither_a_scan_nor_rewriting_evicts_a_sleeping_machine` fails.
 

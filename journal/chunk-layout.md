@@ -54,7 +54,8 @@ Every sleep in the first two rows was one write. A volume that commits one rando
 median and 124 KiB at p99. It had at most 65 packs and 853 bytes of manifest.
 
 The last row is bad, and I know no cure in the layout. Nobody can prefetch pages that are chosen at random, so each
-run that jumped costs a read, and often one more for its leaf of the map.
+run that jumped costs a read, and often one more for its leaf of the map. Fetching the rest in the background has since
+brought it to 9.2 rounds, for 111 MiB read: see [cold-wakes.md](cold-wakes.md).
 
 ## What was tried
 
@@ -120,4 +121,4 @@ These are estimates.
 - A space with no changes does not compact. A root disk that has stopped changing can keep a few entries alive whose
   memory pages are dead.
 - Duplicates are found only among a commit's own pages, the pages that it overwrites and the working set.
-- Nothing is compressed. The stored manifest is an enum whose one variant says so.
+- Nothing is compressed. The stored manifest is an enum whose one variant says so. See [compression.md](compression.md).

@@ -28,6 +28,8 @@ use crate::store::Store;
 
 /// More threads than this only pass connections back and forth, on a box shared with a fleet.
 const MAX_THREADS: usize = 16;
+/// How many descriptors there is room for from the start.
+const DESCRIPTOR_TABLE: u64 = 16_384;
 
 /// Run a local object store: S3's protocol, path style, with one bucket named `roost`.
 ///
@@ -75,6 +77,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    // Once there are threads, each doubling of the table of descriptors stalls them for some 20 ms.
+    let highest = maximum.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE).saturating_sub(1);
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));
 
     let open = |name: &str| {
         let dir = args.dir.join(name);

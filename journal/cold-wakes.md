@@ -1,0 +1,121 @@
+# Cold wakes, a small cache, and a killed host
+
+A cold wake is made of bucket round trips. Times here are often given in median bucket reads, about
+26 ms. *Quiet* means a 32-core machine that ran nothing else. *Busy* means a shared one with a load
+average of 50 to 100, which adds little to waits of this size while the load is light. The commands
+and the results are in [docs/performance.md](../docs/performance.md).
+
+The first version met the target on the reference load, at about 2 reads. It had three cliffs beside it.
+
+## The recorded working set or whole packs, hedged or not
+
+Both alternatives are in commit `3334c01`, behind `ROOST_TRY_WHOLE_PACKS` and `ROOST_TRY_NO_HEDGING`,
+and were removed in `04483b0`. Quiet, three runs of about 2,100 cold wakes, the four fleets side by side:
+`roost bench --hosts 2 --load 10 --wipe-every-s 1 --seconds 14`.
+
+| | p50 ms | p90 ms | p99 ms | calls for each wake |
+| --- | --- | --- | --- | --- |
+| **working set, hedged** | 54, 53, 53 | 89, 86, 86 | 194, 184, 181 | 7.4, 7.2, 7.3 |
+| working set | 53, 53, 54 | 102, 102, 100 | 207, 218, 200 | 6.4, 6.5, 6.5 |
+| whole packs, hedged | 53, 54, 54 | 86, 88, 88 | 182, 181, 186 | 7.0, 7.3, 7.3 |
+| whole packs | 54, 54, 54 | 97, 102, 103 | 200, 214, 210 | 6.6, 6.7, 6.6 |
+
+Hedging takes about a tenth off the tail, for about an eighth more calls. The simulation in
+[chunk-layout.md](chunk-layout.md) promised 30%. A likely cause of the difference is the benchmark: about
+one wake in twenty loses its cache halfway through, and those make the p99.
+
+Whole packs are no worse here, because a reference machine holds little but its working set. With 64 MiB
+in each (`--load 1 --fill-mib 64 --parents 8 --volume-share 0`, about 70 wakes a run):
+
+| | p50 ms | MiB read for each wake | hosts' CPU for each wake, ms |
+| --- | --- | --- | --- |
+| **working set** | 41, 45, 49 | 1.3 | 14 to 15 |
+| whole packs | 111, 123, 100 | 43 to 47 | 113 to 121 |
+
+## Cliff 1: a working set that jumps
+
+With half of the set moving to random pages, each run that jumped cost a read, and often one more for
+its leaf of the map. That was 28 reads for a 64 MiB machine. And it never got better: the host only
+ever had the pages that had been asked for, so none of 75 wakes was warm.
+
+The table above says when whole packs win: they cost about four rounds. So the host now does both. Each
+miss earns 32 MiB. From the second miss, once the earnings cover the map or all the live data, that is
+fetched in the background (`gleaning.rs`). A guest that misses once costs nothing more.
+
+| busy, one run each | before | after |
+| --- | --- | --- |
+| 4 MiB of data: cold p50, p99 in reads | 15.9, 26.3 | 6.0, 10.9 |
+| wakes that were warm | 1% | 58% |
+| 64 MiB of data: cold p50, p99 | 27.8, 42.2 | 11.7, 17.6 |
+| wakes that were warm | 0% | 59% |
+
+The price is bytes: the 64 MiB machines read 27 MiB for each wake, not 2.6. It is bounded. Nothing over
+160 MiB is gleaned, so a larger machine gets only its map, and still pays one read for each jump. The
+reads are of the lowest class. When gleaning has to evict, a host does at most 80 MiB a second of it.
+
+## Cliff 2: a cache a third the size of the data
+
+Under Zipf, a third of the data should keep most wakes warm. In the benchmark it kept 0 of 914. One
+missing chunk makes a wake cold, and the cache lost a few chunks of every machine. In a test with
+150 machines (`cargo test -p roost-chunks a_third -- --nocapture`), step by step:
+
+| | warm |
+| --- | --- |
+| at first | 22% |
+| a commit counts the margins of the working set as used | 39% |
+| new chunks get as many turns of the clock as old ones | 36% |
+| a commit fetches the few margins that are missing | 59% |
+| every use gives the same turns, 3 | 68% |
+| the same with 7 | 71% |
+| **the least recently used go, by a stamp on each slot** | 72% |
+
+My first guess was the third row, and by itself it did nothing. The real fault was the margins. They
+came in with every cold wake, were never read, and so were the first to go.
+
+The clock with equal turns failed an older test. When all slots have the same count, one eviction
+winds them all down to zero, and the order is lost. Stamps cost 4 bytes a slot.
+
+In the benchmark 38% are now warm. That is less than in the test, probably because the most popular
+machines are awake most of the time, so that wakes are spread more evenly than Zipf.
+
+## Cliff 3: a killed host
+
+Its own machines were within the target from the start: p99 2.8 to 3.5 s. So I did not overlap the
+takeover's calls with the lease's term. A head, with the fewest calls possible, gained 0.1 s.
+
+The trouble was everyone else. Requests for the dead host are held for a term, and all went on in the
+instant that its lease ended. With 3 hosts, the p99 of the *other* machines' wakes rose from 4 ms to over 400.
+
+Now the backlog goes on in the order that it came, 4 ms apart, within half a term (`backlog.rs`). The
+request that has waited longest waits no more, so the dead host's p99 does not move. Long reads are
+also hashed and cached off the serving threads. Quiet, 8 hosts at 10×, in ms:
+
+| | before, `128dc90` | after, `2bd0c7e` |
+| --- | --- | --- |
+| the dead host's machines, p50 | 1,589, 1,185, 1,259 | 1,828, 1,613, 1,503 |
+| the same, p99 | 3,493, 2,792, 2,794 | 2,832, 2,837, 2,804 |
+| warm wakes in the whole run, p99 by `Server-Timing` | 225, 5.2, 10.8 | 4.5, 4.5, 3.9 |
+| others' wakes at the client, p99 before the kill | 4.6, 3.7, 4.1 | 3.6, 4.0, 4.1 |
+| the same after it | 332, 27.7, 57.5 | 41.2, 41.3, 5.8 |
+
+Other work landed between the two commits, and the first run lost some CPU to its hypervisor.
+
+Inside the hosts the stall is gone. At the client it is not, so what is left lies before a host starts
+its clock. Each held request opens a connection, and the kernel stalls a threaded process whenever its
+table of descriptors doubles: a small program measured 22 ms at each of 256, 512, 1,024 and 2,048. Hosts
+and the generator have since grown their tables at the start. This row has not been timed again with that.
+
+## What went wrong in measuring
+
+- Four fleets at 10× on the busy machine gave waits of seconds, and said nothing about the variants.
+- Ageing 3,600 machines by 20 wakes took longer than the time allowed for the run. So the comparisons
+  above are of young machines, which have fewer packs than old ones.
+
+## Still open
+
+- **Cold wakes are not shed under overload.** A wake gives up its turn while it waits for the bucket, so
+  admission control does not see that queue. In one run the hypervisor withheld 352 CPU-seconds while
+  every cache was being wiped each second. Wakes came to outlast their caches, read everything twice
+  over, and took 8 s at the median. No answer was wrong.
+- A stampede's wakes still advance together: see [bucket-budget.md](bucket-budget.md).
+- The CPU of a commit and of the S3 client was not profiled. A cold wake costs a host 13 ms in all.
