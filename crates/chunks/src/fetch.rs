@@ -12,7 +12,7 @@ use metrics::counter;
 use parking_lot::Mutex;
 use roost_model::{Env, PAGE_BYTES};
 use roost_store::{Bucket, Class, Part, StoreError};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::cache::Admission;
 use crate::gleaning::Allowance;
@@ -34,6 +34,8 @@ const NEIGHBOUR_CHUNKS: u32 = 8;
 /// A longer read is hashed and cached on another thread: to write new pages of a file costs several
 /// times as much as to hash them, and other machines' requests would wait behind it.
 const INLINE_FETCH_CHUNKS: usize = 32;
+/// Cold wakes may have a quarter of the cache on the way, within these limits (32 to 512 MiB).
+const LANDING_CHUNKS: Range<u64> = 8192..131_072;
 /// How many reads one caller has in flight.
 const PARALLEL_READS: usize = 64;
 /// A read's task ends without a word only when the host is stopping.
@@ -49,6 +51,9 @@ pub(crate) struct Parts {
     pub cache: Cache,
     pub gleaning: Allowance,
     hedger: Hedger,
+    /// A permit for each chunk that cold wakes may have on the way.
+    landing: Semaphore,
+    landing_chunks: u64,
     flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
 }
 
@@ -101,7 +106,11 @@ pub(crate) async fn read_slots(
 impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
+        let landing_chunks =
+            (cache.room_in_chunks().0 / 4).clamp(LANDING_CHUNKS.start, LANDING_CHUNKS.end);
         Self(Arc::new(Parts {
+            landing: Semaphore::new(landing_chunks as usize),
+            landing_chunks,
             env,
             bucket,
             cache,
@@ -128,6 +137,7 @@ impl Chunks {
         needed: Range<u32>,
         wanted: Range<u32>,
         class: Class,
+        admission: Admission,
     ) -> Arrival {
         let mut flights = self.0.flights.lock();
         let flights = flights.entry(id.clone()).or_default();
@@ -145,7 +155,7 @@ impl Chunks {
         flights.push(Flight { slots: wanted.clone(), class, arrival: arrival.clone() });
         let (chunks, id) = (self.clone(), id.clone());
         self.0.env.spawn(async move {
-            let fetched = chunks.fetch(&id, &wanted, class).await;
+            let fetched = chunks.fetch(&id, &wanted, class, admission).await;
             let mut all = chunks.0.flights.lock();
             if let Some(flights) = all.get_mut(&id) {
                 flights.retain(|flight| (&flight.slots, flight.class) != (&wanted, class));
@@ -163,6 +173,7 @@ impl Chunks {
         id: &PackId,
         slots: &Range<u32>,
         class: Class,
+        admission: Admission,
     ) -> Result<Arc<Fetched>, ReadError> {
         let read = || {
             let (bucket, id, slots) = (self.0.bucket.clone(), id.clone(), slots.clone());
@@ -179,7 +190,7 @@ impl Chunks {
         let (first, cache) = (slots.start, self.0.cache.clone());
         let keep = move || {
             let fetched = Fetched::new(first, bytes);
-            cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, Admission::OnTrial);
+            cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, admission);
             Arc::new(fetched)
         };
         Ok(if slots.len() <= INLINE_FETCH_CHUNKS { keep() } else { self.0.env.offload(keep).await })
@@ -250,9 +261,30 @@ impl Source<'_> {
         self.warm_extents(&self.chunks.compute(count, sift).await).await
     }
 
+    /// Brings in what the manifest says that a wake needs, in its turn. Wakes take turns in the order
+    /// that they came, and only as many at once as the cache can hold without their evicting each other.
+    pub async fn warm_for_wake(&self) -> Result<(), ReadError> {
+        let Parts { landing, landing_chunks, .. } = &*self.chunks.0;
+        let extents = &self.layout.wake_reads;
+        let chunks: u64 = extents.iter().map(|extent| u64::from(extent.count)).sum();
+        // No wake takes more than half, so that one which is stuck holds up nobody.
+        let chunks = chunks.min(landing_chunks / 2) as u32;
+        let _turn = match landing.try_acquire_many(chunks) {
+            Ok(turn) => turn,
+            Err(_) => {
+                self.fetches.fetch_add(1, Ordering::Relaxed);
+                landing.acquire_many(chunks).await.map_err(|_| STOPPING)?
+            }
+        };
+        self.warm_extents(extents).await
+    }
+
     /// Brings whole extents into the cache, where their chunks name themselves by their hashes.
-    pub async fn warm_extents(&self, extents: &[Extent]) -> Result<(), ReadError> {
-        let reads = stream::iter(0..extents.len()).map(|at| self.read(extents[at], 0));
+    async fn warm_extents(&self, extents: &[Extent]) -> Result<(), ReadError> {
+        // On trial, a wake's first reads could be evicted by other wakes' before its last came.
+        let admission =
+            if self.class == Class::Waiting { Admission::Likely } else { Admission::OnTrial };
+        let reads = stream::iter(0..extents.len()).map(|at| self.read(extents[at], 0, admission));
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
         while let Some(read) = reads.next().await {
             read?;
@@ -277,7 +309,8 @@ impl Source<'_> {
             })
             .collect();
         let reads = stream::iter(plan).map(|(extent, indexes)| {
-            self.read(extent, NEIGHBOUR_CHUNKS).map(move |fetched| (fetched, indexes))
+            self.read(extent, NEIGHBOUR_CHUNKS, Admission::OnTrial)
+                .map(move |fetched| (fetched, indexes))
         });
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
         while let Some((fetched, indexes)) = reads.next().await {
@@ -289,14 +322,19 @@ impl Source<'_> {
         Ok(())
     }
 
-    async fn read(&self, extent: Extent, margin: u32) -> Result<Arc<Fetched>, ReadError> {
+    async fn read(
+        &self,
+        extent: Extent,
+        margin: u32,
+        admission: Admission,
+    ) -> Result<Arc<Fetched>, ReadError> {
         let pack = self.layout.pack(extent.places().next_back().ok_or(ReadError::Malformed)?)?;
         let Range { start, end } = extent.slots();
         let needed = pack.start + start..pack.start + end;
         let wanted =
             pack.start + start.saturating_sub(margin)..pack.start + pack.slots.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
-        let arrival = self.chunks.join_or_start(&pack.id, needed, wanted, self.class);
+        let arrival = self.chunks.join_or_start(&pack.id, needed, wanted, self.class, admission);
         arrival.await.unwrap_or(Err(STOPPING))
     }
 }

@@ -191,6 +191,11 @@ impl Space {
         Arc::strong_count(&self.0.readers) > 1
     }
 
+    /// How many writes it has taken.
+    pub fn writes(&self) -> u64 {
+        self.0.state.lock().writes
+    }
+
     /// How many pages were written and not yet committed.
     pub fn unsaved_pages(&self) -> usize {
         self.0.state.lock().unsaved.len()
@@ -273,7 +278,7 @@ impl Space {
         keys.extend(layout.layers.first().map(|layer| layer.root()).transpose()?);
         source.chunks.0.cache.retain_absent(&mut keys, |chunk| chunk.hash);
         if !keys.is_empty() {
-            source.warm_extents(&layout.wake_reads).await?;
+            source.warm_for_wake().await?;
         }
 
         let set = match known {
@@ -289,7 +294,7 @@ impl Space {
             Some(found) => found,
             None => {
                 if keys.is_empty() {
-                    source.warm_extents(&layout.wake_reads).await?;
+                    source.warm_for_wake().await?;
                 }
                 map.find(&pages).await?
             }

@@ -29,7 +29,7 @@ const CRAMPED_INSERTS: u32 = 1024;
 /// How likely a new chunk is to be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Admission {
-    /// A sleep wrote it, so the next wake will read it.
+    /// A sleep wrote it, or a wake is waiting for it.
     Likely,
     /// It came in bulk, and must be read once to earn its place.
     OnTrial,

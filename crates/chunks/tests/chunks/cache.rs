@@ -143,6 +143,25 @@ fn a_cache_too_small_for_everyone_keeps_those_that_wake_often() {
 }
 
 #[test]
+fn a_herd_larger_than_the_cache_reads_each_working_set_once() {
+    run(async {
+        let mut rig = Rig::new();
+        let (old, new) = (rig.host(), Cache::in_memory(MemoryMedium::default(), pages(32_768)));
+        let new = rig.host_with(new);
+        let mut herd = Vec::new();
+        for seed in (1..=300).map(|machine| machine * 1000) {
+            let manifest = sleeper(&mut rig, &old, &format!("vole-{seed}"), seed).await.manifest();
+            herd.push((Space::open(&new, manifest, 1 << 16), seed));
+        }
+        futures::future::join_all(herd.iter().map(|(space, seed)| wakes_warm(space, *seed))).await;
+        // Some reads are hedged.
+        let gets = rig.meter().gets;
+        println!("{gets} reads for 300 wakes");
+        assert!(gets < 360);
+    });
+}
+
+#[test]
 fn unsaved_pages_do_not_depend_on_the_cache() {
     run(async {
         let rig = Rig::new();

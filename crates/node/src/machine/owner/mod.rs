@@ -331,12 +331,14 @@ impl<'a> Owner<'a> {
         });
         let devices = loop {
             let began = run.env.now();
-            let traffic = bucket_traffic();
+            let (traffic, copied) = (bucket_traffic(), self.spaces.memory.writes());
             match run.env.timeout(limit, &mut capturing).await {
                 Ok(captured) => break captured.ok()?,
                 // A guest that is waiting for the bucket has not hung.
                 Err(_) if run.lease.live_since().is_none_or(|since| since > began) => {}
                 Err(_) if traffic.is_none() || traffic != bucket_traffic() => {}
+                // Nor has one whose pages are being copied, however slowly a busy host does that.
+                Err(_) if copied != self.spaces.memory.writes() => {}
                 Err(_) => return None,
             }
         };
