@@ -44,7 +44,7 @@ impl Driver for HostDrivers {
 
 /// Where this host's guests may connect.
 pub fn outbound_policy(args: &Args) -> Policy {
-    let endpoint = args.bucket_endpoint.as_deref().and_then(|url| url.parse::<http::Uri>().ok());
-    let bucket = endpoint.as_ref().and_then(http::Uri::host).map(|host| format!("{host}:0"));
-    Policy::new(args.outbound_allow.clone(), bucket)
+    let endpoints = args.bucket_endpoint.iter().flat_map(|list| list.split(','));
+    let servers = endpoints.filter_map(|url| Some(url.parse::<http::Uri>().ok()?.host()?.into()));
+    Policy::new(args.outbound_allow.clone(), servers.collect())
 }

@@ -38,6 +38,8 @@ const SYSTEM: [&str; 5] = ["/usr", "/lib", "/lib64", "/etc/ld.so.cache", "/dev/n
 const STAGE: &str = "/tmp";
 /// Under a host that is root, each QEMU has a user of its own: this plus its process id.
 const FIRST_USER_ID: u32 = 0x7000_0000;
+/// Under any other, it is the one user of a namespace of its own.
+const INNER_ID: u32 = 1000;
 
 /// The host's ends of what the jailer makes.
 pub struct Ends {
@@ -80,7 +82,9 @@ fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
     let kvm = kvm.transpose().context("cannot open /dev/kvm")?;
     kvm.iter().for_each(|kvm| bind(KVM_FD, kvm));
 
-    let is_root = process::geteuid().is_root();
+    // The root of a container may have no other users to become.
+    let has_every_user = fs::read_to_string("/proc/self/uid_map")?.trim().ends_with("4294967295");
+    let is_root = process::geteuid().is_root() && has_every_user;
     let (user, group) = enter_namespaces(is_root).context("cannot make namespaces")?;
     let fuse = change_root(user, group)?;
     let (mut for_host, mut for_qemu) = (vec![OwnedFd::from(fuse)], Vec::new());
@@ -117,9 +121,9 @@ fn enter_namespaces(is_root: bool) -> io::Result<(u32, u32)> {
         return Ok((id, id));
     }
     fs::write("/proc/self/setgroups", "deny")?;
-    fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
-    fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
-    Ok((user, group))
+    fs::write("/proc/self/uid_map", format!("{INNER_ID} {user} 1"))?;
+    fs::write("/proc/self/gid_map", format!("{INNER_ID} {group} 1"))?;
+    Ok((INNER_ID, INNER_ID))
 }
 
 /// Returns the FUSE connection.

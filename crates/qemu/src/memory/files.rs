@@ -153,7 +153,8 @@ impl Files {
         }
     }
 
-    fn attributes(&self, ino: INodeNo) -> FileAttr {
+    /// The files belong to whoever asks: the kernel opens none whose owner is outside the jail.
+    fn attributes(&self, ino: INodeNo, asker: &Request) -> FileAttr {
         let size = match ino {
             _ if ino == MEMORY.0 => self.memory_pages * PAGE_BYTES as u64,
             _ => self.contents(ino).len() as u64,
@@ -169,8 +170,8 @@ impl Files {
             kind: if ino == INodeNo::ROOT { FileType::Directory } else { FileType::RegularFile },
             perm: 0o755,
             nlink: 1,
-            uid: rustix::process::geteuid().as_raw(),
-            gid: rustix::process::getegid().as_raw(),
+            uid: asker.uid().unwrap_or_default(),
+            gid: asker.gid().unwrap_or_default(),
             rdev: 0,
             blksize: PAGE_BYTES as u32,
             flags: 0,
@@ -192,15 +193,17 @@ impl fuser::Filesystem for Server {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, asker: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
         match [MEMORY, KERNEL, INITRD, STATE].into_iter().find(|entry| name == entry.1) {
-            Some(entry) => reply.entry(&FOR_EVER, &self.0.attributes(entry.0), Generation(0)),
+            Some(entry) => {
+                reply.entry(&FOR_EVER, &self.0.attributes(entry.0, asker), Generation(0))
+            }
             None => reply.error(Errno::ENOENT),
         }
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        reply.attr(&FOR_EVER, &self.0.attributes(inode));
+    fn getattr(&self, asker: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply.attr(&FOR_EVER, &self.0.attributes(inode, asker));
     }
 
     fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {

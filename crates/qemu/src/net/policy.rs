@@ -25,15 +25,15 @@ const PRIVATE: [Ipv4Net; 6] = [
 #[derive(Default)]
 pub struct Policy {
     also_allowed: Vec<Ipv4Net>,
-    /// `host:port`.
-    bucket: Option<String>,
+    /// The names of the bucket's servers.
+    bucket: Vec<String>,
     peers: RwLock<Vec<IpAddr>>,
     pub(super) name_server: Option<SocketAddr>,
 }
 
 impl Policy {
-    /// Allows the private ranges in `also_allowed` too, and never the `bucket` (a `host:port`).
-    pub fn new(also_allowed: Vec<Ipv4Net>, bucket: Option<String>) -> Self {
+    /// Allows the private ranges in `also_allowed` too, and never the `bucket`'s servers.
+    pub fn new(also_allowed: Vec<Ipv4Net>, bucket: Vec<String>) -> Self {
         let settings = std::fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
         let name_server = settings.lines().find_map(|line| {
             Some(SocketAddr::new(line.strip_prefix("nameserver")?.trim().parse().ok()?, 53))
@@ -59,9 +59,13 @@ impl Policy {
         if !self.is_in_range(to) || !is_foreign || self.peers.read().contains(&(*to.ip()).into()) {
             return false;
         }
-        let Some(bucket) = &self.bucket else { return true };
-        let found = tokio::net::lookup_host(bucket).await;
-        found.is_ok_and(|mut addresses| addresses.all(|address| address.ip() != *to.ip()))
+        for server in &self.bucket {
+            let found = tokio::net::lookup_host(format!("{server}:0")).await;
+            if !found.is_ok_and(|mut addresses| addresses.all(|it| it.ip() != *to.ip())) {
+                return false;
+            }
+        }
+        true
     }
 }
 
@@ -72,7 +76,7 @@ mod tests {
     #[tokio::test]
     async fn only_the_internet_and_what_the_operator_adds_is_allowed() {
         let added = ["10.1.0.0/16", "127.0.0.0/8", "169.254.0.0/16"].map(|it| it.parse().unwrap());
-        let policy = Policy::new(added.into(), Some("203.0.113.9:9000".into()));
+        let policy = Policy::new(added.into(), vec!["203.0.113.9".into()]);
         policy.set_peers(&["203.0.113.7:7171".parse().unwrap(), "10.1.0.7:1".parse().unwrap()]);
         let allows =
             async |ip: &str| policy.allows(SocketAddrV4::new(ip.parse().unwrap(), 80)).await;

@@ -2,7 +2,10 @@
 
 mod console;
 mod e2b;
+mod images;
+mod isolation;
 mod state;
+mod trouble;
 mod working;
 
 use serde::Deserialize;

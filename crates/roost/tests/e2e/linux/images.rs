@@ -1,0 +1,77 @@
+//! Importing, listing and deleting images.
+
+use super::*;
+use crate::harness::processes::fails;
+
+/// Makes `root.tar` in the fleet's directory: this computer's `sh`, and whatever `more` adds.
+async fn make_tar(lab: &Lab, more: &str) {
+    let script = format!(
+        "rm -rf root && mkdir root && cp -L --parents /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*') root &&
+         cd root && {more} && tar --owner 7 --group 7 -cf ../root.tar ."
+    );
+    let mut shell = tokio::process::Command::new("sh");
+    succeeds(shell.args(["-c", &script]).current_dir(lab.dir())).await;
+}
+
+async fn image_bytes(lab: &Lab) -> u64 {
+    lab.objects("images/").await.iter().map(|(_, size)| size).sum()
+}
+
+#[tokio::test]
+async fn an_imported_image_runs_and_is_kept_only_as_long_as_a_machine_needs_it() {
+    let lab = Lab::with_linux(2).await;
+    succeeds(&mut lab.cli("image rm base")).await;
+    make_tar(&lab, "echo hello >greeting").await;
+    succeeds(&mut lab.image_command("import tiny root.tar --memory-mib 128 --disk-mib 200")).await;
+    assert!(fails(&mut lab.image_command("import tiny root.tar")).await.contains("already"));
+    let listed: Value = lab.client(1).call_json(&get("/v1/images")).await.unwrap();
+    let [tiny] = &listed["images"].as_array().unwrap()[..] else { panic!("{listed}") };
+    assert_eq!((&tiny["name"], &tiny["ready"]), (&json!("tiny"), &json!(true)));
+
+    let too_small = fails(&mut lab.cli("create vole --image tiny --disk-mib 100")).await;
+    assert!(too_small.contains("200 or more"), "{too_small}");
+    succeeds(&mut lab.cli("create vole --image tiny --idle-timeout-ms 0")).await;
+    assert_eq!(lab.client(0).machine("vole").await.unwrap().memory_mib, 128);
+    succeeds(&mut lab.cli("image rm tiny")).await;
+    for host in lab.clients() {
+        let create = post("/v1/machines").json(&json!({"image": "tiny"}));
+        assert_eq!(refusal(host.call(&create).await), 422);
+    }
+    until("the unused image is collected", async || {
+        lab.objects("images/base/").await.iter().all(|(_, size)| *size < 1 << 20)
+    })
+    .await;
+    assert_eq!(
+        lab.sh("vole", "read word </greeting; echo $word >/tmp/x; echo $word").await,
+        "hello"
+    );
+
+    // Even the kernel is still there to boot from.
+    lab.client(0).flush("vole").await.unwrap();
+    let client = lab.destroy_owner("vole").await;
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(lab.sh("vole", "read word </tmp/x; echo $word").await, "hello");
+    assert!(image_bytes(&lab).await > 20 << 20);
+    client.delete("vole").await.unwrap();
+    until("the image is collected", async || image_bytes(&lab).await < 1 << 20).await;
+}
+
+#[tokio::test]
+async fn what_cannot_become_an_image_gets_a_clear_error_and_leaves_the_name_free() {
+    let lab = Lab::with_linux(1).await;
+    let import = async || fails(&mut lab.image_command("import bad root.tar --disk-mib 200")).await;
+    let cases = [
+        ("touch proc", "did not boot: roost-init: cannot mount /proc"),
+        ("rm bin/sh", "cannot run /bin/sh"),
+        ("yes | head -c 200M >large", "larger --disk-mib"),
+    ];
+    for (change, expected) in cases {
+        make_tar(&lab, change).await;
+        let complaint = import().await;
+        assert!(expected.split(": ").all(|part| complaint.contains(part)), "{complaint}");
+    }
+    let tar = std::fs::File::options().write(true).open(lab.dir().join("root.tar")).unwrap();
+    tar.set_len(100_000).unwrap();
+    assert!(import().await.contains("not a whole tar file"));
+    assert_eq!(refusal(lab.client(0).call(&get("/v1/images/bad")).await), 404);
+}

@@ -1,0 +1,113 @@
+//! What QEMU and its guest can reach.
+
+use std::fs;
+use std::time::Duration;
+
+use tokio::process::Command;
+
+use super::*;
+
+/// Tries each address, and prints those that take a connection.
+async fn reachable(lab: &Lab, name: &str, addresses: &[String]) -> String {
+    let program = "import socket, sys
+for address in sys.argv[1:]:
+    host, port = address.split(':')
+    if socket.socket().connect_ex((host, int(port))) == 0: print(address)";
+    let mut command = lab.cli(&format!("exec {name} -- python3 -c"));
+    succeeds(command.arg(program).args(addresses)).await.trim().to_owned()
+}
+
+#[tokio::test]
+async fn qemu_has_no_privilege_no_secret_no_network_and_none_of_the_hosts_files() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "true").await;
+    let qemu = qemus(&lab, 0).into_iter().min().unwrap();
+    let read = |file: &str| fs::read_to_string(format!("/proc/{qemu}/{file}")).unwrap();
+    let status = read("status");
+    for line in ["CapEff:\t0000000000000000", "NoNewPrivs:\t1", "Seccomp:\t2"] {
+        assert!(status.contains(line), "{status}");
+    }
+    assert!(!status.contains("Uid:\t0\t"), "{status}");
+    assert_eq!(read("environ"), "");
+    assert!(read("net/route").lines().count() <= 1 && !read("net/dev").contains("eth"));
+    let root = std::path::PathBuf::from(format!("/proc/{qemu}/root"));
+    assert!(root.join("usr").exists());
+    for hidden in [lab.cache_dir(0).to_str().unwrap(), "/etc/passwd", "/proc", "/home"] {
+        assert!(!root.join(&hidden[1..]).exists(), "{hidden}");
+    }
+    assert!(fs::write(root.join("usr/roost-test"), "").is_err());
+}
+
+/// The whole test runs again in namespaces of its own, where it can make an internet. That also
+/// runs its hosts without root.
+#[tokio::test]
+async fn a_guest_reaches_only_the_internet_and_only_when_allowed_and_under_a_lease() {
+    const INSIDE: &str = "INSIDE_NAMESPACES";
+    if std::env::var_os(INSIDE).is_none() {
+        // The image may have to be built first, which needs the real network.
+        drop(Lab::with_linux(0).await);
+        let mut again = Command::new("unshare");
+        again.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
+        let again = again.arg("a_guest_reaches_only_the_internet").env(INSIDE, "").output().await;
+        let report = String::from_utf8(again.unwrap().stdout).unwrap();
+        return assert!(report.contains(" 1 passed"), "{report}");
+    }
+    let heard = tempfile::NamedTempFile::new().unwrap();
+    let _internet = start_internet(heard.path()).await;
+    let own = std::net::TcpListener::bind("0.0.0.0:8000").unwrap();
+    let lab = Lab::with_flags(1, &["--outbound-allow=10.1.0.0/16"]).await;
+    lab.add_base_image().await;
+    lab.create_linux("closed", "").await;
+    lab.create_linux("open", "--outbound").await;
+
+    let far = ["203.0.113.2", "10.1.0.2", "10.2.0.2", "169.254.169.254"];
+    let near = ["203.0.113.1", "10.1.0.1", "169.254.0.1", "127.0.0.1"];
+    let mut addresses: Vec<_> = far.iter().chain(&near).map(|ip| format!("{ip}:8000")).collect();
+    for fleets in [lab.client(0).addr(), lab.peer_addr(0)] {
+        addresses.extend([fleets.to_string(), format!("169.254.0.1:{}", fleets.port())]);
+    }
+    addresses.push(lab.tap.endpoint().replace("http://", ""));
+    assert_eq!(reachable(&lab, "closed", &addresses).await, "");
+    assert_eq!(reachable(&lab, "open", &addresses).await, "203.0.113.2:8000\n10.1.0.2:8000");
+    own.set_nonblocking(true).unwrap();
+    assert!(own.accept().is_err());
+
+    let chatter = "while :; do echo; sleep 0.05; done >/dev/tcp/203.0.113.2/8000";
+    succeeds(lab.cli("exec open --detach -- bash -c").arg(chatter)).await;
+    let bytes_heard = || heard.as_file().metadata().unwrap().len();
+    until("the guest is heard", async || bytes_heard() > 3).await;
+    lab.tap.set(Mode::Away);
+    until("the lease lapses", async || !lab.client(0).is_healthy().await).await;
+    // What had passed the gate by then may still be on its way.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let at_the_lapse = bytes_heard();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(bytes_heard(), at_the_lapse);
+    lab.tap.set(Mode::Normal);
+    until("the guest is heard again", async || bytes_heard() > at_the_lapse).await;
+}
+
+/// A server in another network namespace, with several addresses, which writes what it hears to a file.
+async fn start_internet(heard: &std::path::Path) -> tokio::process::Child {
+    let program = "import socket, sys
+server, heard = socket.create_server(('', 8000)), open(sys.argv[1], 'wb', 0)
+while client := server.accept()[0]:
+    while bytes := client.recv(99): heard.write(bytes)";
+    let mut server = Command::new("unshare");
+    server.args(["--net", "python3", "-c", program]).arg(heard).kill_on_drop(true);
+    let server = server.spawn().unwrap();
+    let pid = server.id().unwrap();
+    let listens = || fs::read_to_string(format!("/proc/{pid}/net/tcp")).unwrap().contains(":1F40");
+    until("it listens", async || listens()).await;
+    let script = format!(
+        "set -e; far='nsenter --target {pid} --net'
+         ip link set lo up; ip link add near up type veth peer name far netns {pid}; $far ip link set far up
+         for net in 203.0.113 10.1.0 10.2.0; do
+             ip addr add $net.1/24 dev near; $far ip addr add $net.2/24 dev far
+         done
+         ip addr add 169.254.169.1/24 dev near; $far ip addr add 169.254.169.254/24 dev far"
+    );
+    succeeds(Command::new("sh").args(["-c", &script])).await;
+    server
+}

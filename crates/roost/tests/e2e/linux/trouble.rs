@@ -1,0 +1,91 @@
+//! Hosts that lack something, and guests that misbehave.
+
+use super::*;
+use crate::harness::processes::fails;
+
+async fn add_host(lab: &Lab, change: impl FnOnce(&mut roost_load::fleet::ProcessSpec)) -> usize {
+    let mut host = HostSpec::default();
+    change(&mut host.process);
+    let host = lab.add_host(host).await.unwrap();
+    lab.acquainted().await;
+    host
+}
+
+#[tokio::test]
+async fn a_host_without_qemu_says_so_and_is_given_no_linux_machine() {
+    let lab = Lab::with_linux(0).await;
+    let bare = add_host(&lab, |host| host.env.push(("PATH".into(), "/nowhere".into()))).await;
+    assert!(lab.log_tail(bare, 20).contains("qemu-system-x86_64 is not installed"));
+    assert!(fails(&mut lab.cli("create vole --image base")).await.contains("no host can run"));
+    lab.client(bare).create(&sleepless("probe")).await.unwrap();
+
+    let able = [add_host(&lab, |_| {}).await, add_host(&lab, |_| {}).await];
+    let names: Vec<_> = (0..16).map(|number| format!("vole-{number}")).collect();
+    for name in &names {
+        lab.create_linux(name, "").await;
+        assert_ne!(lab.owner(name).await, bare);
+    }
+    lab.kill(able[0]).await;
+    for name in &names {
+        until("it is rescued by the one host that can", async || {
+            let machine = lab.client(bare).machine(name).await;
+            machine.is_ok_and(|machine| machine.host == Some(lab.name(able[1])))
+        })
+        .await;
+    }
+    lab.client(bare).count("probe").await.unwrap();
+}
+
+#[tokio::test]
+async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epoch() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "echo disk >file; echo memory >/dev/shm/file").await;
+    lab.client(0).suspend("vole").await.unwrap();
+
+    // A host on which the same QEMU gives another version.
+    let qemu = "/usr/local/bin/qemu-system-x86_64";
+    let wrapper = r#"#!/usr/bin/sh
+        [ "$1" = --version ] && exec echo QEMU emulator version 99.0.0
+        exec /usr/bin/qemu-system-x86_64 "$@""#;
+    let script = format!(
+        "mount -t tmpfs none /usr/local/bin && echo \"$0\" >{qemu} && chmod +x {qemu} &&
+         PATH=/usr/local/bin:$PATH exec \"$@\""
+    );
+    let prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, wrapper];
+    let other = add_host(&lab, |host| host.prefix = prefix.map(String::from).into()).await;
+    lab.kill(0).await;
+    retried(async || lab.client(other).wake("vole").await).await;
+    assert_eq!(lab.sh("vole", "cat file; ls /dev/shm").await, "disk");
+    assert_eq!(lab.client(other).machine("vole").await.unwrap().epoch, 3);
+    assert!(lab.log_tail(other, 50).contains("not 99.0"));
+}
+
+#[tokio::test]
+async fn a_guest_that_panics_fills_its_disk_or_talks_nonsense_harms_only_itself() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    start_counter(&lab, "neighbour", "").await;
+    let (before, _) = ask(&client, "neighbour", Method::POST).await;
+    lab.create_linux("vole", "").await;
+
+    let fill = "fallocate --length 10G full; head -c 100M /dev/zero 2>&1 >more; sync; rm full more";
+    assert!(lab.sh("vole", fill).await.contains("No space left on device"));
+
+    serve(&lab, "vole", include_str!("hostile.py")).await;
+    let answer = client.send(&Request::machine("vole", Method::POST, "/")).await.unwrap();
+    assert_eq!(error_status(&answer), 502);
+    client.suspend("vole").await.unwrap();
+    assert_eq!(client.machine("vole").await.unwrap().epoch, 1);
+
+    lab.sh("vole", "touch /dev/shm/after-the-sleep").await;
+    let mut panic = lab.cli("exec vole -- sudo sh -c");
+    assert!(!panic.arg("echo c >/proc/sysrq-trigger").output().await.unwrap().status.success());
+    until("it has gone back", async || client.machine("vole").await.unwrap().epoch > 1).await;
+    assert!(lab.log_tail(0, 50).contains("Kernel panic"));
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(lab.sh("vole", "ls /dev/shm").await, "");
+
+    let (after, answer) = ask(&client, "neighbour", Method::POST).await;
+    assert_eq!((after.count, after.identity, answer.epoch()), (2, before.identity, Some(1)));
+}
