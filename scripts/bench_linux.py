@@ -43,7 +43,7 @@ os.environ.update(
     ROOST_URL=f"http://{IP}:{HOST}",
     ROOST_DOWNLOADS=DOWNLOADS,
     ROOST_ACCEL="tcg",
-    ROOST_LOG="warn",
+    ROOST_LOG="error",
 )
 
 
@@ -82,13 +82,13 @@ def metric(name):
     return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
 
 
-def create_and_run(name):
-    settings = json.dumps({"name": name, "image": "base", "idle_timeout_ms": 0})
+def create_and_run(name, **more):
+    settings = json.dumps({"name": name, "image": "base", "idle_timeout_ms": 0} | more)
     request(HOST, "POST", "/v1/machines", settings, Content_Type="application/json")
     start = json.dumps({"process": {"cmd": "/bin/bash", "args": ["-l", "-c", "true"]}}).encode()
     start = struct.pack(">BI", 0, len(start)) + start
     headers = {"Host": f"49983-{name}.localhost", "Content_Type": "application/connect+json"}
-    assert b'"end"' in request(HOST, "POST", "/process.Process/Start", start, **headers).body
+    assert b'"end"' in patiently(lambda: request(HOST, "POST", "/process.Process/Start", start, **headers)).body
 
 
 def suspend(name):
@@ -200,6 +200,12 @@ def measure_cold_wakes(rows):
         time.sleep(1)
 
 
+def measure_cold_boots(rows):
+    for boot in range(3):
+        os.truncate("cache/chunks", 0)
+        rows.setdefault("boot", []).append(timed(lambda: create_and_run(f"boot-{boot}", memory_mib=300))[0])
+
+
 def measure_sharing(host):
     for copy in range(COPIES):
         create_and_run(f"copy-{copy}")
@@ -222,6 +228,7 @@ def report(rows):
         ("warm wake, ms", "warm", median["alone"]),
         ("cold wake, ms", "emptied", median["alone"] + 8 * GET_MS),
         ("create to first command, ms", "create", 2 * median["warm"]),
+        ("the same with a cold boot, ms", "boot", None),
         ("pages changed in a wake", "changed", None),
         ("pages uploaded by its sleep", "uploaded", 2 * median["changed"]),
     ]
@@ -249,4 +256,5 @@ with contextlib.ExitStack() as running:
     measure_wakes(Alone(), rows)
     measure_sharing(host)
     measure_cold_wakes(rows)
+    measure_cold_boots(rows)
     report(rows)

@@ -68,7 +68,8 @@ impl Vm {
         let booted = vm.qemu.life.stop.run_until_cancelled(timeout(BOOT_TIMEOUT, booted)).await;
         if booted != Some(Ok(Some(()))) {
             let console = vm.qemu.life.last_words().await;
-            return Err(GuestError::Unsupported(format!("it did not boot: {console}")));
+            let why = if console.is_empty() { "its console is empty" } else { &console };
+            return Err(GuestError::Unsupported(format!("it did not boot: {why}")));
         }
         *vm.qemu.files.boot.lock() = Boot::default();
         vm.report_crash();
