@@ -212,13 +212,14 @@ def measure_sharing(host):
     pids = [pid for it in glob.glob(f"/proc/{host.pid}/task/*/children") for pid in open(it).read().split()]
     qemus = [pid for pid in pids if open(f"/proc/{pid}/comm").read().startswith("qemu")]
     pss = [int(it.split()[1]) for pid in qemus for it in open(f"/proc/{pid}/smaps_rollup") if it.startswith("Pss:")]
-    before = bucket("bytes_in")
+    before, changed = bucket("bytes_in"), metric("roost_chunks_changed_bytes_total")
     for copy in range(COPIES):
         suspend(f"copy-{copy}")
     own = (bucket("bytes_in") - before) / COPIES / 2**20
+    changed = (metric("roost_chunks_changed_bytes_total") - changed) / COPIES / 2**20
     image = json.loads(request(HOST, "GET", "/v1/images/base").body)["stored_mib"]
     print(f"{COPIES} machines share an image of {image} MiB; after one command each stores {own:.1f} MiB of its own")
-    print(f"and while they run, each QEMU takes {statistics.median(pss) / 1024:.0f} MiB of memory (PSS)")
+    print(f"of which {changed:.1f} MiB had changed; while they run, each QEMU takes {statistics.median(pss) / 1024:.0f} MiB of memory (PSS)")
 
 
 def report(rows):

@@ -37,7 +37,9 @@ fn settings(settings: &Settings) -> u64 {
         settings.volume.as_ref().map_or(0, |volume| text(volume.as_str())),
         u64::from(settings.public),
     ];
-    fields.into_iter().fold(text(settings.image.as_str()), pair)
+    let network = u64::from(settings.port) << 1 | u64::from(settings.outbound);
+    let unusual = (network != u64::from(Settings::DEFAULT_PORT) << 1).then_some(network);
+    fields.into_iter().chain(unusual).fold(text(settings.image.as_str()), pair)
 }
 
 /// The hash of what a row says.

@@ -1,0 +1,120 @@
+//! A guest's packets are a stranger's, and a panic here would end the host.
+
+use proptest::prelude::*;
+use smoltcp::wire::{Ipv4Packet, TcpPacket};
+
+use super::*;
+use crate::net::link::{Packet, parse, take_frame};
+
+/// A frame from the guest whose TCP header is `segment`, with checksums that pass.
+fn frame(from: [u8; 4], to: [u8; 4], segment: &[u8]) -> Vec<u8> {
+    let length = (20 + segment.len() as u16).to_be_bytes();
+    let header = [&[0x45, 0][..], &length, &[0, 0, 0, 0, 64, 6, 0, 0], &from, &to].concat();
+    let mut ip = Ipv4Packet::new_unchecked([&header, segment].concat());
+    ip.fill_checksum();
+    let (from, to) = (ip.src_addr().into(), ip.dst_addr().into());
+    TcpPacket::new_unchecked(ip.payload_mut()).fill_checksum(&from, &to);
+    [&[0; 12][..], &[8, 0], &ip.into_inner()].concat()
+}
+
+fn address() -> impl Strategy<Value = [u8; 4]> {
+    prop_oneof![
+        Just([127, 0, 0, 1]),
+        Just(HOST.octets()),
+        Just([0; 4]),
+        Just([255; 4]),
+        any::<[u8; 4]>()
+    ]
+}
+
+proptest! {
+    #[test]
+    fn hostile_frames_do_no_harm(
+        segments in prop::collection::vec(
+            (address(), address(), 0..3u8, 5..9u8, any::<u8>(), any::<[u8; 40]>()),
+            0..40,
+        ),
+        junk: Vec<u8>,
+    ) {
+        let mut stack = Stack::default();
+        stack.connect(80).unwrap();
+        parse(&junk);
+        for (from, to, port, words, flags, mut segment) in segments {
+            segment[..4].copy_from_slice(&[0, 40 * port, 4, 0]);
+            segment[12..14].copy_from_slice(&[words << 4, flags]);
+            if let Some(Packet::Tcp { flow, opens, packet }) = parse(&frame(from, to, &segment)) {
+                if let Some(handle) = opens.then(|| stack.listen(flow)).flatten() {
+                    stack.socket(handle).pause_synack(false);
+                }
+                stack.receive(packet);
+            }
+            stack.poll();
+        }
+    }
+}
+
+/// How far a number is from the one expected: not at all, a little, or around a window or a wrap.
+fn offset() -> impl Strategy<Value = u32> {
+    let around = |point: u32| (-300..300i32).prop_map(move |by| point.wrapping_add_signed(by));
+    let window = BUFFER_BYTES as u32;
+    prop_oneof![8 => Just(0), 3 => around(0), 1 => around(window), 2 => around(1 << 31), 1 => any::<u32>()]
+}
+
+/// What the guest would send next if it were honest: its sequence number, and its acknowledgement.
+fn follow(stack: &mut Stack, expected: &mut (u32, u32)) {
+    let sent = std::cell::RefCell::new(bytes::BytesMut::new());
+    let keep = |bytes: &[u8]| {
+        sent.borrow_mut().extend(bytes);
+        Ok(bytes.len())
+    };
+    stack.link.write(keep).unwrap();
+    while let Some(frame) = take_frame(&mut sent.borrow_mut()).unwrap() {
+        let tcp = TcpPacket::new_checked(&frame[34..]).unwrap();
+        if !tcp.rst() {
+            let next = tcp.seq_number() + tcp.segment_len();
+            *expected = (tcp.ack_number().0 as u32, next.0 as u32);
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_hostile_end_of_an_open_connection_does_no_harm(
+        scale in 0..16u8,
+        segment_bytes in prop_oneof![Just(32_000), 0..100u16, any::<u16>()],
+        steps in prop::collection::vec(
+            (
+                (offset(), offset()),
+                prop_oneof![12 => Just(0x10), 1 => Just(0x11), 1 => any::<u8>()],
+                prop_oneof![Just(0), 0..100u16, any::<u16>()],
+                prop_oneof![Just(0), 0..100usize, Just(30_000)],
+                0..12u8,
+            ),
+            0..40,
+        ),
+    ) {
+        let (mut stack, mut expected) = (Stack::default(), (0, 0));
+        let handle = stack.connect(80).unwrap();
+        let handshake = ((0, 0), 0x12, 1000, 0, 0);
+        for ((by, ack_by), flags, window, length, act) in [handshake].into_iter().chain(steps) {
+            stack.poll();
+            follow(&mut stack, &mut expected);
+            let numbers = [expected.0.wrapping_add(by), expected.1.wrapping_add(ack_by)];
+            let segment = [
+                &[0, 80, 4, 0][..], numbers.map(u32::to_be_bytes).as_flattened(), &[7 << 4, flags],
+                &u16::to_be_bytes(window), &[0; 4], &[2, 4], &segment_bytes.to_be_bytes(),
+                &[1, 3, 3, scale], &vec![7; length],
+            ].concat();
+            stack.receive(&frame([127, 0, 0, 1], HOST.octets(), &segment)[14..]);
+            let socket = stack.socket(handle);
+            prop_assert!(flags != 0x12 || window != 1000 || socket.state() != State::SynSent);
+            match act {
+                1..=3 => drop(socket.send_slice(&[1; 5000])),
+                4..=5 => drop(socket.recv(|bytes| (bytes.len(), ()))),
+                6 => socket.close(),
+                7 => stack.began -= Duration::from_millis(1500),
+                _ => {}
+            }
+        }
+    }
+}
