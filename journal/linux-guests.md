@@ -83,3 +83,7 @@ The builder wakes its machine twice and runs a command each time, so that the sn
   the login shell's `/etc/profile` was the cost. Emptying it changed nothing that we could see (406 to
   597 ms before, 388 to 470 after). The same command takes 65 ms in a guest that has run it before. The
   rest is translation, which Roost cannot save, and the three bucket calls of a create.
+- In two of three benchmark runs a new machine's first sleep stored 21 MiB, though 1.5 MiB had changed. In
+  the other it stored 3.7. Compaction gathers a scattered working set, and could take the image's own
+  well-packed pages along. It now leaves an ancestor's pages alone where one read brings 64 or more. Four
+  runs since stored 3.6 to 3.8 MiB.

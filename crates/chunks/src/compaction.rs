@@ -35,6 +35,8 @@ const MAX_SMALL_PACKS: usize = 36;
 const CARRY_CHUNKS: u64 = 768;
 /// How many reads rule 1 lets a cold wake take, besides those that its sheer size calls for.
 const WAKE_READS: usize = 12;
+/// Rule 1 leaves alone a read that brings this many of an ancestor's chunks.
+const SHARED_READ_CHUNKS: usize = 64;
 /// Each 100 changed chunks earn this many for maps and compaction.
 const ALLOWANCE_PERCENT: i64 = 135;
 /// No more allowance than this can be saved up.
@@ -123,8 +125,15 @@ impl Survey<'_> {
         let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
         let places = eager.iter().flat_map(Layer::places).chain(self.hot_places.iter().copied());
         let limit = WAKE_READS + self.hot_pages / READ_CHUNKS as usize * 2;
-        for (extent, count) in least_useful(cover(self.layout, places.collect()), limit, self.fresh)
-        {
+        let mut reads = cover(self.layout, places.collect());
+        // An ancestor's chunks are shared, in the bucket and in caches, and a copy would not be.
+        let is_shared = |(extent, count): &mut (Extent, usize)| {
+            let pack = self.layout.packs.get(&extent.pack);
+            *count >= SHARED_READ_CHUNKS && pack.is_some_and(|pack| pack.id.log != *self.log)
+        };
+        let left_alone = reads.extract_if(.., is_shared).count();
+        let limit = limit.saturating_sub(left_alone).max(WAKE_READS);
+        for (extent, count) in least_useful(reads, limit, self.fresh) {
             plan.gathered.push(extent);
             *gathered.entry(extent.pack).or_default() += count as u64;
         }

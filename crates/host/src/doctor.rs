@@ -143,7 +143,7 @@ async fn kernel() -> Finding {
 
 /// A host without it runs probes, and is given no Linux machine.
 fn qemu() -> Finding {
-    if let Err(error) = QemuDriver::new(Accel::Auto, Policy::new(Vec::new(), None).into()) {
+    if let Err(error) = QemuDriver::new(Accel::Auto, Policy::default().into()) {
         return Weak.because(format!("Linux guests cannot run here: {error:#}")).fix(
             "install QEMU 9 or later (on Debian 12: `apt install -t bookworm-backports \
              qemu-system-x86`), and let the host's user open /dev/fuse and make user namespaces",
