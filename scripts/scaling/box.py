@@ -130,8 +130,7 @@ def broken(summary, size):
     rules = {
         "the load is served": steady.get("wakes_per_s", 0) > 0,
         "no answer is wrong": answers["wrong"] == 0,
-        "only killed hosts' machines go back": not answers["went_back_from_unharmed_hosts"]
-        and not any(phases[name]["went_back"] for name in ("set-up", "warm-up", "steady")),
+        "only killed hosts' machines go back": not answers["went_back_from_unharmed_hosts"],
         "no healthy host loses its lease": not any(phase["leases_lost"] for phase in phases.values()),
         "nothing is refused without a fault": not any(
             name == "never" or name.startswith("refused:") for name in steady.get("waits", {})

@@ -165,6 +165,14 @@ class Run:
             figures |= part(start, end)
         return figures
 
+    def went_back_unharmed(self):
+        """Machines that went back before anything had been done to their host."""
+        harmed_at = {host: event["at"] for event in reversed(self.events) for host in event.get("hosts", ())}
+        return sum(
+            self.verdicts(harmed_at.get(host, math.inf))["went_back"][host]
+            for host in self.verdicts(math.inf)["went_back"]
+        )
+
     def summary(self):
         ends = [event["at"] for event in self.events[1:]]
         summary = {"phases": [self.phase(event, end) for event, end in zip(self.events, ends)]}
@@ -179,9 +187,8 @@ class Run:
                 "most_resident_mb": round(max(idle["idle_resident"]) / 1e6, 1),
             }
         verdicts = self.verdicts(math.inf)
-        harmed = {host for event in self.events for host in event.get("hosts", ())}
-        went_back = verdicts.pop("went_back")
-        verdicts["went_back_from_unharmed_hosts"] = sum(n for host, n in went_back.items() if host not in harmed)
+        del verdicts["went_back"]
+        verdicts["went_back_from_unharmed_hosts"] = self.went_back_unharmed()
         return summary | {"answers": verdicts}
 
 
