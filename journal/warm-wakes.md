@@ -76,7 +76,7 @@ descriptors and 0.15 ms of CPU a wake.
 
 One bug: the taker asked for a replacement and then took its spare. If it lost the processor for 3 ms between the
 two, the shelf looked full and stayed one short. The test hung in 32 of 40 runs at once on a busy machine. I blamed the
-test first, then dead spares. Both guesses were wrong.
+test first, then dead spares. Neither was the cause.
 
 ## Paging by userfaultfd, or by mapping files
 
@@ -130,11 +130,14 @@ These two were not measured apart.
 Some runs had a slowest wake of over 30 ms, at a load that the host carried with ease. When a process's table of descriptors is
 full the kernel doubles it, and in a process with threads it first waits until no core can be reading the old one. A ten-line C
 program stalled for 23 to 28 ms at each of 256, 512, 1,024, 2,048 and 4,096 descriptors. A herd crosses several of those at once. The
-host now grows its table before it has threads. So does the load generator, whose stalls had counted as the fleet's.
+host now grows its table before it has threads. So does the load generator, whose stalls had counted as the fleet's. With both
+changes a herd of 1,000 went from 422 ms at p50 and 839 at p99 to 206 and 396, one run each.
 
 ## CPU: missed
 
-The target is 3 floors, about 4.2 ms, for a wake, its sleep and nine other requests. It is 9. A profile of two hosts and their
+The target is 3 floors, about 4.2 ms, for a wake, its sleep and nine other requests. It is 10.8, and the first version's was 10.4 to 11.2 in
+the same hour. On another such machine `cc4e0a4` with mapping had cost 9.2 and 9.6; I did not find out whether the machine or the later
+changes made that difference. What mapping and the allocator saved, helpers and spares seem to have spent. A profile of two hosts and their
 guests, taken before the working set was mapped, in percent of 9.0 ms:
 
 | | |
