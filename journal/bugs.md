@@ -41,3 +41,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`; in `crates/fence`, `pins_that_lost_do_not_count_however_many_pages_they_fill`.
 - **A stray copy of a create could still bring a machine back if its name had had another life meanwhile.** Only the last grave was looked at. Found by reading, then reproduced. The graves since the call began are now read, up to 32 lives. `slow_bucket::a_stray_create_brings_nothing_back_when_the_name_has_had_other_lives_meanwhile`.
 - **A call that was held by an owner whose lease had lapsed got 502, though it had no effect.** When the lease was ended, the host that had forwarded it could not know that. Found when a scripted scenario of the simulator began to fail after unrelated changes. Such an owner now turns the call back at once, and the first host holds it and takes it to the rescuer. `regressions::a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
+- **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was not repeated, so the link is an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. A Linux guest's own server may still serve one. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.

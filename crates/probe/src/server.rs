@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
 
 use roost_model::PAGE_BYTES;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
@@ -21,6 +22,8 @@ use crate::websocket::Echo;
 
 /// The host's key in the epoll. Connections count up from it.
 const HOST: u64 = 0;
+/// After a stall, the epoll is asked again who is still there.
+const EVENTS_KEEP: Duration = Duration::from_millis(100);
 
 enum Peer {
     Http(Box<Connection>),
@@ -75,14 +78,17 @@ pub fn run(link: Link, memory: &mut Memory, first: OwnedFd) -> io::Result<Infall
         if ready.iter().any(|event| event.data.u64() == HOST) {
             server.machine.link.listen()?;
         }
+        let heard = Instant::now();
         for event in ready {
             let (key, flags) = (event.data.u64(), event.flags);
-            match server.peers.get(&key) {
-                // Such a connection is not watched, so this is its client hanging up.
-                Some((_, Wait::Durable)) if flags.contains(EventFlags::HUP) => {
-                    server.peers.remove(&key);
-                }
-                _ => server.advance(key)?,
+            if flags.contains(EventFlags::HUP) {
+                // Its client has been told that it failed, so it must not take effect later.
+                server.peers.remove(&key);
+            } else {
+                server.advance(key)?;
+            }
+            if heard.elapsed() > EVENTS_KEEP {
+                break;
             }
         }
     }

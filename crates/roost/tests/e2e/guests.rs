@@ -165,3 +165,25 @@ async fn a_probe_refuses_pages_out_of_range_and_does_nothing() {
     client.check("vole", Memory, 16..17, None).await;
     client.check("vole", Memory, 16383..16384, None).await;
 }
+
+#[tokio::test]
+async fn a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    let (before, _) = lab.client(0).count("vole").await.unwrap();
+    processes::freeze(before.pid).await;
+    for host in lab.clients() {
+        let impatient = host.with_timeout(std::time::Duration::from_secs(1));
+        assert!(impatient.count("vole").await.is_err());
+    }
+    for host in lab.clients() {
+        let held = async || host.metrics().await.unwrap().sum("roost_requests_held", "");
+        // The gauge is set once a second, so the first reading may be from before the requests.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        until("the hosts have let the requests go", async || held().await == Some(0.0)).await;
+    }
+    processes::signal(before.pid, Signal::CONT);
+    for _ in 0..2 {
+        assert_eq!(lab.client(0).status("vole").await.unwrap().0.counter, before.counter);
+    }
+}
