@@ -49,6 +49,10 @@ fn members(object: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
 
 fn complete(path: &str, call: &mut Value, schemas: &Value) {
     call["security"] = json!([{"token": []}]);
+    let parameters = call.get_mut("parameters").and_then(Value::as_array_mut);
+    for limit in parameters.into_iter().flatten().filter(|it| it["name"] == "limit") {
+        limit["allowEmptyValue"] = true.into();
+    }
     // No body counts as `{}`, which will do if no field is required.
     let body = call.pointer("/requestBody/content/application~1json/schema/$ref");
     if let Some(name) = body.and_then(Value::as_str).and_then(|it| it.rsplit('/').next()) {

@@ -10,8 +10,8 @@ use http::{Extensions, HeaderMap, HeaderValue};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use roost_model::{Code, Epoch, Error, Instant, Name};
 use roost_node::{Node, PATIENCE, Target};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use utoipa::IntoParams;
 
@@ -206,10 +206,17 @@ impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
 pub struct Page {
     /// How many at most. More than 1,000 counts as 1,000.
     #[param(minimum = 1, default = 1000, format = "uint64", maximum = 18446744073709551615u64)]
+    #[serde(default, deserialize_with = "blank_or_number")]
     limit: Option<u64>,
     /// Only names after this one: the `next` of the page before.
     #[param(pattern = "^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?)?$")]
     after: Option<String>,
+}
+
+/// A client that fills in `?limit=&after=` leaves blank what it has no value for.
+fn blank_or_number<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    let text = String::deserialize(from)?;
+    (!text.is_empty()).then(|| text.parse()).transpose().map_err(serde::de::Error::custom)
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Page {

@@ -21,7 +21,7 @@ use crate::refusal::ErrorBody;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewMachine {
-    /// A DNS label. By default, one like `brisk-vole`.
+    /// A DNS label that does not start with a port and a hyphen. By default, one like `brisk-vole`.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     name: Option<Name>,
     /// What it runs.

@@ -175,6 +175,9 @@ async fn lists_come_by_name_a_page_at_a_time() {
         after = format!("&after={next}");
     }
     assert_eq!(pages, names.chunks(10).collect::<Vec<_>>());
+
+    let blanks: MachinePage = client.call_json(&get("/v1/machines?limit=&after=")).await.unwrap();
+    assert_eq!((blanks.machines.len(), blanks.next), (25, None));
 }
 
 #[tokio::test]
