@@ -42,6 +42,7 @@ install_packages() {
 # the backports, which this adds to apt's sources.
 need_qemu() {
     need fakeroot:fakeroot mke2fs:e2fsprogs mmdebstrap:mmdebstrap
+    [[ $EUID == 0 ]] || need newuidmap:uidmap
     qemu-system-x86_64 --version 2>/dev/null | grep -Eq 'version (9|[1-9][0-9])\.' && return
     if grep -qs '^VERSION_CODENAME=bookworm' /etc/os-release; then
         if ! grep -rqs bookworm-backports /etc/apt/sources.list /etc/apt/sources.list.d; then
