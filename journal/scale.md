@@ -67,8 +67,8 @@ top directory is merged. The leases have a server to themselves.
 
 A small server that is swamped does not say SlowDown. It gets slow, calls time out half sent, and their
 repeats keep it swamped: a minute after a 40/360 split began, and 20 s after it had healed, 26,000 calls a second
-were still failing. Each host now has a window for each server, halved by each slow call. In the next run 400 were failing
-at the same point. That does not stop 400 hosts from swamping one server together.
+were still failing. Each host now has a window for each server, halved by each slow call. In the next two runs, 400 and 1,800 were
+failing 20 s after the healing. That does not stop 400 hosts from swamping one server together.
 
 ## What is still wrong
 
