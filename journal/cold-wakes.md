@@ -20,7 +20,7 @@ and were removed in `04483b0`. Quiet, three runs of about 2,100 cold wakes, the 
 | whole packs, hedged | 53, 54, 54 | 86, 88, 88 | 182, 181, 186 | 7.0, 7.3, 7.3 |
 | whole packs | 54, 54, 54 | 97, 102, 103 | 200, 214, 210 | 6.6, 6.7, 6.6 |
 
-Hedging takes about a tenth off the tail, for about an eighth more calls. The simulation in
+Hedging takes about a tenth off the tail, for about a tenth more calls. The simulation in
 [chunk-layout.md](chunk-layout.md) promised 30%. A likely cause of the difference is the benchmark: about
 one wake in twenty loses its cache halfway through, and those make the p99.
 
@@ -75,8 +75,23 @@ came in with every cold wake, were never read, and so were the first to go.
 The clock with equal turns failed an older test. When all slots have the same count, one eviction
 winds them all down to zero, and the order is lost. Stamps cost 4 bytes a slot.
 
-In the benchmark 38% are now warm. That is less than in the test, probably because the most popular
+In the benchmark 38% were then warm. That is less than in the test, probably because the most popular
 machines are awake most of the time, so that wakes are spread more evenly than Zipf.
+
+**Then it collapsed.** At 10× on the busy machine, the median wake took 14 s and made 100 reads. A
+wake's reads came in on trial, and chunks on trial have a tenth of the cache. At that rate a tenth
+lasts 150 ms. A wake that took longer lost its first reads and made them again, which slowed the others.
+
+Now a wake's reads are kept like any used chunk, and cold wakes take turns, in the order that they
+came, with at most a quarter of the cache on the way. In a test, a herd of 300 makes 324 reads where it
+made 694. The price is that dead chunks in those reads stay longer: 64% of wakes are warm in the test,
+and 33% in the benchmark. With the whole fleet held to two cores at 10×, one run each, the median cold
+wake fell from 2.5 s to 1.0 s and its reads from 14.6 to 6.9. That is still overload.
+
+The collapsed run also reported 17 wrong answers, with no change of epoch. Requests had waited inside
+guests for up to 28 s. The benchmark assumes that a request answered with 502 acts within 10 s or never,
+and one finding shows more requests acting than it allowed for. That would explain the digests, but it
+is not proven, and no later run had a wrong answer of this kind.
 
 ## Cliff 3: a killed host
 
@@ -105,6 +120,19 @@ its clock. Each held request opens a connection, and the kernel stalls a threade
 table of descriptors doubles: a small program measured 22 ms at each of 256, 512, 1,024 and 2,048. Hosts
 and the generator have since grown their tables at the start. This row has not been timed again with that.
 
+## A bug that the runs found
+
+On the busy machine, 40 guests that each had 64 MiB to save went to sleep together. Copying took longer
+than the 4.6 s allowed, so the host took them for hung, and they went back to saved state with no fault
+at all. It happened in 4 of 4 runs of the first version and 1 of 4 of a later one. A capture that is
+still copying pages now gets more time.
+
+To check, the whole fleet was given a ninth of one core. Before the fix, 15 of 24 machines went back.
+After it none was taken for hung, in three runs, but none of those runs finished either. With all that
+data to upload, the host could not renew its lease, and refused the suspends as retryable for two minutes.
+My guess is that uploads time out and are sent again faster than such a bucket can take them. That is
+open, and the fix has no test of its own.
+
 ## What went wrong in measuring
 
 - Four fleets at 10× on the busy machine gave waits of seconds, and said nothing about the variants.
@@ -116,6 +144,6 @@ and the generator have since grown their tables at the start. This row has not b
 - **Cold wakes are not shed under overload.** A wake gives up its turn while it waits for the bucket, so
   admission control does not see that queue. In one run the hypervisor withheld 352 CPU-seconds while
   every cache was being wiped each second. Wakes came to outlast their caches, read everything twice
-  over, and took 8 s at the median. No answer was wrong.
-- A stampede's wakes still advance together: see [bucket-budget.md](bucket-budget.md).
+  over, and took 8 s at the median. No answer was wrong. That was before wakes took turns.
+- Taking turns should also let a stampede's first wakes finish first. That was not measured.
 - The CPU of a commit and of the S3 client was not profiled. A cold wake costs a host 13 ms in all.
