@@ -8,11 +8,14 @@ use crate::call::{Call, Effect, Op, Space};
 use crate::faults::{Faults, LATE_RESTORE_US};
 use crate::history::Life;
 use crate::probe::Content;
-use crate::record::Role;
+use crate::record::{FaultKind, Role};
 use crate::{Promise, Report, Violation};
 
 /// A witness keeps few requests in doubt. If a record has more, its replay ends without a verdict.
 const MAX_WORLDS: usize = 50_000;
+/// Under faults that were not recorded, doubt never expires, and the worlds that a single epoch
+/// opens up would fill the memory before they could be counted.
+const MAX_LASTING_DOUBTS: usize = 3;
 
 /// What a checkpoint or a fork may have captured.
 #[derive(Clone, Default)]
@@ -156,7 +159,9 @@ impl<'a, 'h> Replay<'a, 'h> {
             }
             _ => {}
         }
-        let can_go_on = (1..MAX_WORLDS).contains(&self.worlds.len());
+        let is_swamped = self.pending.len() > MAX_LASTING_DOUBTS
+            && self.faults.0.iter().any(|fault| fault.kind == FaultKind::Unknown);
+        let can_go_on = !is_swamped && (1..MAX_WORLDS).contains(&self.worlds.len());
         report.unreplayed.extend((!can_go_on).then(|| self.life.name.to_owned()));
         can_go_on
     }
