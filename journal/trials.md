@@ -66,7 +66,7 @@ safeguard taken out unless the table says so. Runs before 399f949 had no `roost 
    ea8e327, and not seen since.
 4. **A move undid a suspend.** The new host started the guest after a suspend had put it to sleep. Fixed in 494b249, and not
    seen since.
-5. **A request without a token got 503 instead of 401** from a host that was not ready. Fixed before 1b1c256, and not seen since.
+5. **A request without a token got 503 instead of 401** from a host that was not ready. Fixed before 1b1c256, but only in part: see (8).
 6. **A miss.** Other machines' warm wakes had a p99 of 3.1 ms before the stampede and 28.3 ms during it; twice is allowed.
    The later run, after hosts began to limit how many guests start at once, had 5.5 and 10.1 ms. That is one pass, by a
    small margin, from a p99 of some 330 wakes on a busy machine. It does not settle the matter.
@@ -101,3 +101,43 @@ No run of a whole build lost an acknowledged write, gave wrong bytes, or was ans
 | service back after 60 s without the bucket | 3 s | 0.99 s (killed, scale 0.2); 2.29 s (paused, scale 0.5) |
 | replicas agree after a partition heals | 10 s | at most 0.11 s, in the two runs whose figures were kept |
 | takeovers with the CPUs oversubscribed | none in an hour | none in 20 minutes at scale 0.4. The hour has not been run |
+
+## The closing check
+
+By a second person, who had read neither the hosts' code nor the list of promises before making one afresh. Release builds,
+fresh seeds, none run twice. Up to five ran at once on the shared 32-core machine, at a load average of 6 to 120. These
+runs also have a client that makes, tries and revokes machine tokens. The first three tried that client out, before it was committed.
+
+| commit | scenario | seed | scale | requests | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 8e8585a | rolling-restart | 2385218333 | 0.2 | 20,313 | held |
+| 8e8585a | late-writes | 3655886465 | 0.2 | 20,589 | held |
+| 8e8585a | mixed | 104154605 | 0.2 | 91,591 | held |
+| 69b7700 | mixed | 740762298 | 0.2 | 77,540 | **private** (8) |
+| 69b7700 | mixed | 4149576471 | 0.2 | 92,559 | held |
+| 69b7700 | mixed | 682454390 | 0.2 | 76,775 | held |
+| 69b7700 | mixed | 1148122622 | 0.2 | 84,735 | **private** (8) |
+| 69b7700 | mixed | 3439332121 | 0.2 | 77,991 | held |
+| 69b7700 | mixed | 769107649 | 0.2 | 93,142 | held |
+| 69b7700 | mixed | 2575397908 | 0.2 | 107,969 | held |
+| 69b7700 | mixed | 242188277 | 0.2 | 92,978 | held |
+| 69b7700 | mixed | 867062943 | 0.2 | 75,469 | held |
+| 69b7700 | mixed | 2677667767 | 0.2 | 72,775 | held |
+| 69b7700 | given addresses: six machines, with power cuts | | 0.5 | 112,974 | **private** (8); the checker died (9) |
+| 5f8fd8e | stampede | 405160725 | 1 | 14,598 | **stampede** (10) |
+| 5f8fd8e | failover | 2496508545 | 1 | 80,671 | held: 194 machines, p50 2.82 s, p99 3.12 s |
+
+8. **A request without a token got 503 instead of 401 again,** once in each of three runs. Twice the host was starting. Once
+   it had just been continued after 11.5 s, and had not caught up. The fix of (5) does not cover these. No guest answered such a request.
+9. **A bug in the checker.** With the faults unknown, a lost request stays in doubt for the whole run. The checker was killed
+   on its 16 GiB machine, and a bound on such doubts cured it. Now it gives up on such a witness, and names it: 18 machines in this record.
+   With the faults written into the record, as [promises.md](../docs/promises.md) advises, it replayed them all, and that is the verdict above.
+10. **A miss,** on a nearly quiet machine. Other machines' warm wakes had a p99 of 2.06 ms before the stampede and 4.39 ms
+    during it: 2.13 times, where twice is allowed. All 1,007 machines were served, in 8.1 s, and no survivor lost one. That makes two misses in three runs.
+
+**The power cuts.** Six virtual machines of 4 cores: a client, `roost bucket`, and four hosts. A cut killed a machine's programs without
+closing their connections, and dropped what they had written and not synced. In 225 s of load a single host lost power three times, the bucket
+twice, and the bucket and all hosts together twice. One host was also cut off from the rest and from the bucket for 14 s, and the hosts
+were split two against two for as long. Hosts came back on whatever was left of their caches. No acknowledged write was lost, in
+16,312 observations of volumes, and `roost fsck` found 1,014 machines sound. No 4 KiB block was ever half written, and the kernels
+did not restart, so this is gentler than pulling a plug.
