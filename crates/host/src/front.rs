@@ -12,10 +12,13 @@ use roost_node::PATIENCE;
 use roost_wire::{Body, boxed, whole};
 use tower_service::Service;
 
-use crate::ingress::{Ingress, agent, machine_addressed};
+use crate::access::Caller;
+use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
 use crate::logbook::{Logbook, Subject};
 use crate::refusal::refusal;
 use crate::stall::Stalls;
+
+const STARTING_POLL: std::time::Duration = std::time::Duration::from_millis(20);
 
 /// When a request counts as having arrived.
 #[derive(Clone, Copy)]
@@ -61,8 +64,14 @@ impl Front {
         if is_e2b {
             agent::adopt_token(request.headers_mut());
         }
+        let is_stranger = !request.headers().contains_key(TOKEN);
+        // Whether it is 401 depends on whether the machine is public, which will soon be known.
+        while self.ingress.get().is_none() && is_stranger && self.env.now() < arrived + PATIENCE {
+            self.env.sleep(STARTING_POLL).await;
+        }
         let mut response = match self.ingress.get() {
             Some(ingress) => ingress.enter(id, &machine, port, request, arrived).await,
+            None if is_stranger => refusal(&Caller::Stranger.refused("Roost-Token")).map(whole),
             None => refusal(&starting()).map(whole),
         };
         let subject = Subject::Machine(machine.as_str());

@@ -13,7 +13,7 @@ use roost_fence::collect::Bin;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_guest::Driver;
-use roost_model::{Code, Env, HostName, Instant, LogName, Name, Network, Result, Row, Service};
+use roost_model::{Env, HostName, Instant, LogName, Name, Network, Result, Row, Service};
 use roost_store::Bucket;
 
 use crate::api::Hints;
@@ -155,20 +155,18 @@ impl Node {
     ///
     /// The bucket is never asked, since anyone may ask this. For a name that it lacks, the replica is
     /// given time to catch up, and now and then a moment to hear of a machine that is brand new.
-    pub async fn is_public(&self, name: &Name, deadline: Instant) -> Result<bool> {
+    pub async fn is_public(&self, name: &Name, deadline: Instant) -> bool {
         let (env, gossip, log) = (self.env(), &self.host.gossip, LogName::machine(name));
         let mut doubt_until = None;
         loop {
             if let Some(machine) = gossip.get(&log).as_ref().and_then(Row::machine) {
-                return Ok(machine.settings.public);
+                return machine.settings.public;
             }
             let now = env.now();
             let doubt = || if self.this_run().doubts.spend(now) { now + NEWS_TAKES } else { now };
-            if gossip.is_caught_up() && now >= *doubt_until.get_or_insert_with(doubt) {
-                return Ok(false);
-            }
-            if now >= deadline {
-                return Err(Code::Unavailable.because("this host has not caught up with the fleet"));
+            let is_sure = gossip.is_caught_up() && now >= *doubt_until.get_or_insert_with(doubt);
+            if is_sure || now >= deadline {
+                return false;
             }
             env.sleep(NEWS_TAKES / 16).await;
         }

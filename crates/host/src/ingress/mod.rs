@@ -24,8 +24,8 @@ use roost_model::{CallError, Code, Env, Instant, Name, Result, TraceId};
 use roost_node::{Bounce, Errand, Node, PATIENCE, Route};
 use roost_wire::{Body, Parcel, Wire, boxed, whole};
 
-pub use self::headers::machine_addressed;
-use self::headers::{SERVER_TIMING, TOKEN, WAKE};
+use self::headers::{SERVER_TIMING, WAKE};
+pub use self::headers::{TOKEN, machine_addressed};
 use self::holds::Holds;
 use self::release::Answer;
 use self::ticket::Ticket;
@@ -114,7 +114,7 @@ impl Ingress {
             Ok(false)
         } else if port == agent::PORT {
             Err(caller.refused("X-Access-Token"))
-        } else if self.node.is_public(machine, deadline).await? {
+        } else if self.node.is_public(machine, deadline).await {
             Ok(true)
         } else {
             Err(caller.refused("Roost-Token"))

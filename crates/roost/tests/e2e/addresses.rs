@@ -107,3 +107,22 @@ async fn a_host_without_a_lease_still_refuses_a_stranger_with_401() {
         assert_eq!(refusal(stranger.status(name).await), 401);
     }
 }
+
+#[tokio::test]
+async fn a_host_that_is_starting_refuses_a_stranger_with_401_unless_the_machine_is_public() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("open") }).await.unwrap();
+    lab.terminate(0, PATIENCE).await.unwrap();
+    lab.tap.set(Mode::Away);
+    lab.spawn(0).unwrap();
+    let stranger = Client::new(lab.client(0).addr()).with_timeout(PATIENCE);
+    until("it listens", async || stranger.metrics().await.is_ok()).await;
+    assert_eq!(refusal(stranger.status("vole").await), 401);
+
+    let bucket_returns = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        lab.tap.set(Mode::Normal);
+    };
+    tokio::join!(stranger.status("open"), bucket_returns).0.unwrap();
+}
