@@ -48,4 +48,6 @@ every request waited behind sixteen starts at each step, and so did every refusa
 
 ## Not done
 
-Requests to running machines have only the old bounds: 4,096 for a machine, 16,384 for a host.
+Requests to running machines have only the bounds on how many are held. So when they alone fill the
+core, wakes get no share at all: at three times what one core could carry, none was served. Cold wakes
+give up their turn, and so are not refused early.

@@ -100,7 +100,7 @@ No run of a whole build lost an acknowledged write, gave wrong bytes, or was ans
 | bytes read to rescue a machine that holds 1 MiB and is not asked for | no more than its page map | 2,030 |
 | service back after 60 s without the bucket | 3 s | 0.99 s (killed, scale 0.2); 2.29 s (paused, scale 0.5) |
 | replicas agree after a partition heals | 10 s | at most 0.11 s, in the two runs whose figures were kept |
-| takeovers with the CPUs oversubscribed | none in an hour | none in 20 minutes at scale 0.4. The hour has not been run |
+| takeovers with the CPUs oversubscribed | none in an hour | none in 20 minutes at scale 0.4; none in an hour (cd74475, seed 2553657618: 8 hosts at scale 0.2 and 4 spinning threads, all on 2 cores; 437,533 requests) |
 
 ## The closing check
 
