@@ -10,6 +10,7 @@ use rand::RngExt;
 use roost_model::{Instant, RunId};
 
 use super::Protocol;
+use crate::Status;
 use crate::hash::{self, PARTS, Sums};
 use crate::message::{Digest, Id, Message, Seq, batches};
 
@@ -66,9 +67,19 @@ impl Protocol {
         }
     }
 
+    /// Behind a partition, a successor's author may be out of reach of all the peers on this side.
+    fn hears_everyone(&self) -> bool {
+        let has_ended = |run| self.fates.get(run).is_some();
+        self.roster.all().all(|seat| seat.status == Status::Alive || has_ended(seat.run.id))
+    }
+
     fn on_digest(&mut self, theirs: &Digest, now: Instant) -> Vec<Message> {
         let (ours, mut answers) = (self.digest(), Vec::new());
-        if (ours.authors, ours.versions) == (theirs.authors, theirs.versions) {
+        // A peer that holds just what this host does may be missing the same successors.
+        if (ours.authors, ours.versions) == (theirs.authors, theirs.versions)
+            && ours.holdings != theirs.holdings
+            && self.hears_everyone()
+        {
             self.replica.note_level(now);
         }
         if ours == *theirs {
