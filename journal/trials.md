@@ -105,7 +105,7 @@ No run of a whole build lost an acknowledged write, gave wrong bytes, or was ans
 ## The closing check
 
 By a second person, who had read neither the hosts' code nor the list of promises before making one afresh. Release builds,
-fresh seeds, none run twice. Up to five ran at once on the shared 32-core machine, at a load average of 6 to 120. These
+with fresh seeds; three that failed were run again after the fix. Up to five ran at once on the shared 32-core machine, at a load average of 6 to 120. These
 runs also have a client that makes, tries and revokes machine tokens. The first three tried that client out, before it was committed.
 
 | commit | scenario | seed | scale | requests | verdict |
@@ -126,9 +126,25 @@ runs also have a client that makes, tries and revokes machine tokens. The first 
 | 69b7700 | given addresses: six machines, with power cuts | | 0.5 | 112,974 | **private** (8); the checker died (9) |
 | 5f8fd8e | stampede | 405160725 | 1 | 14,598 | **stampede** (10) |
 | 5f8fd8e | failover | 2496508545 | 1 | 80,671 | held: 194 machines, p50 2.82 s, p99 3.12 s |
+| 5f8fd8e | mixed | 2395449651 | 0.2 | 85,869 | held |
+| 5f8fd8e | mixed | 916253528 | 0.2 | 104,286 | held |
+| 5f8fd8e | mixed | 3669349990 | 0.2 | 77,023 | held |
+| 5f8fd8e | mixed | 1894783306 | 0.2 | 93,771 | **private** (8) |
+| 5f8fd8e | mixed | 3605966282 | 0.2 | 102,311 | held |
+| bdb3c8a | mixed: again, after the fix | 740762298 | 0.2 | 78,051 | held |
+| bdb3c8a | mixed: again, after the fix | 1148122622 | 0.2 | 83,588 | held |
+| bdb3c8a | mixed | 2435873061 | 0.2 | 99,560 | held |
+| bdb3c8a | mixed | 734272966 | 0.2 | 89,249 | held |
+| bdb3c8a | mixed | 2204851172 | 0.2 | 94,892 | held |
+| bdb3c8a | mixed: again, after the fix | 1894783306 | 0.2 | 94,686 | held |
+| bdb3c8a | mixed | 3918410400 | 0.2 | 111,780 | held |
+| bdb3c8a | mixed | 69326427 | 0.2 | 89,180 | held |
+| bdb3c8a | mixed | 2351532849 | 0.2 | 85,168 | held |
+| bdb3c8a | mixed | 3143955512 | 0.2 | 86,452 | held |
 
-8. **A request without a token got 503 instead of 401 again,** once in each of three runs. Twice the host was starting. Once
-   it had just been continued after 11.5 s, and had not caught up. The fix of (5) does not cover these. No guest answered such a request.
+8. **A request without a token got 503 instead of 401 again,** in four runs. The host was starting, or had stalled and not
+   caught up; the fix of (5) covered neither. No guest answered such a request. Fixed in bdb3c8a, and not seen in the ten runs on it.
+   The power cuts were not repeated on that build.
 9. **A bug in the checker.** With the faults unknown, a lost request stays in doubt for the whole run. The checker was killed
    on its 16 GiB machine, and a bound on such doubts cured it. Now it gives up on such a witness, and names it: 18 machines in this record.
    With the faults written into the record, as [promises.md](../docs/promises.md) advises, it replayed them all, and that is the verdict above.
