@@ -88,6 +88,7 @@ acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that eac
   503, which clients may always get. But it excuses more than is said above, and more than the documents allow. Like every
   trouble it also excuses a 507, which is final, and true only with no free slot. And it is not tied to a name, so one busy machine
   excuses errors on all the others for 10 s. The trial's `slots` and the end-to-end `floods` hold those two promises; the simulator does not.
+  Since then overload no longer excuses a 507. The other troubles still do.
 
 ## What it does not cover
 

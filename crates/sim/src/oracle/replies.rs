@@ -208,8 +208,9 @@ impl Oracle {
                 && matches!(other.call.ask, Ask::Delete | Ask::Restore(_) | Ask::DeleteVolume)
                 && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)
         };
+        let explains = |trouble| trouble != Trouble::Overload || code.is_retryable();
         self.is_crowded
-            || self.troubles.any_since(attempt.began.saturating_sub(AFTERMATH), |_| true)
+            || self.troubles.any_since(attempt.began.saturating_sub(AFTERMATH), explains)
             || code == Code::Interrupted && self.ledger.attempts.iter().any(is_rival)
     }
 
