@@ -56,7 +56,7 @@ writes alone.
 - `failover` is right to count only while a host is up. But it could raise a false alarm, and did when the record of seed
   1511811170 was checked again. Six requests, first sent after the 10 s were up, were refused because the bucket had just been
   throttled to 60 calls a second. Now such a late request counts only if no new fault began within its first second.
-  The real miss, seed 2392561025, still fails. This correction has not had a second look yet.
+  The real miss, seed 2392561025, still fails. This correction has since been read by someone else, who agreed.
 
 **Checks that were too weak.**
 

@@ -61,10 +61,12 @@ one before. The bugs are in [bugs.md](bugs.md).
 | from 1000000, stopped after about 43,000 | 11 | five bugs; one brought a deleted machine back |
 | **1000000..1100000** | **10** | nine 502s with no fault, from our first fix for that; one wrong check |
 | 0..2000, and each seed that had failed in the two long runs | 0 | |
+| a11475b: 1,000 fresh, and from 5000000, stopped after roughly half | 1 and 3 | a machine dropped out of a list behind a partition |
+| **e36c1c5: 5000000..5100000**, on 24 cores | **1** | seed 5096882: a fork got 503, "the bucket is not answering", with no fault to excuse it. **Not yet looked into** |
 
-The 100,000 seeds were 3,185 fleet hours, with 1.7 million faults and changes, 14 million commits, 331,000 rescues and
+The first 100,000 seeds were 3,185 fleet hours, with 1.7 million faults and changes, 14 million commits, 331,000 rescues and
 291,000 forks. None lost data, gave an outdated answer or left garbage. They took 25 minutes, and 0.096 core-seconds
-a seed. The whole run has not been made again since the ten were dealt with.
+a seed.
 
 Planted bugs, over seeds 0..200: without the fence 114 seeds fail, without the lease check 26, and with volume writes
 acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that each is caught, and that a seed replays exactly.

@@ -141,9 +141,23 @@ runs also have a client that makes, tries and revokes machine tokens. The first 
 | bdb3c8a | mixed | 69326427 | 0.2 | 89,180 | held |
 | bdb3c8a | mixed | 2351532849 | 0.2 | 85,168 | held |
 | bdb3c8a | mixed | 3143955512 | 0.2 | 86,452 | held |
+| bdb3c8a | mixed | 2882343223 | 0.2 | 98,782 | held |
+| bdb3c8a | mixed | 1901716960 | 0.2 | 91,240 | held |
+| bdb3c8a | mixed | 3023375933 | 0.2 | 108,766 | held |
+| bdb3c8a | mixed | 743214751 | 0.2 | 126,027 | held |
+| bdb3c8a | mixed | 1983733059 | 0.2 | 74,574 | held |
+| bdb3c8a | mixed | 2747153992 | 0.2 | 90,840 | held |
+| bdb3c8a | mixed | 959969177 | 0.2 | 95,937 | held |
+| e36c1c5 | mixed | 3439082273 | 0.2 | 97,664 | held |
+| e36c1c5 | mixed | 2788246445 | 0.2 | 87,161 | held |
+| e36c1c5 | mixed | 3063029685 | 0.2 | 90,551 | held |
+| e36c1c5 | mixed | 3878474431 | 0.2 | 84,172 | held |
+| e36c1c5 | mixed | 833785102 | 0.2 | 87,496 | held |
+
+The last twelve were started by one of the hosts' authors, with the same checker. e36c1c5 is the last change to the system.
 
 8. **A request without a token got 503 instead of 401 again,** in four runs. The host was starting, or had stalled and not
-   caught up; the fix of (5) covered neither. No guest answered such a request. Fixed in bdb3c8a, and not seen in the ten runs on it.
+   caught up; the fix of (5) covered neither. No guest answered such a request. Fixed in bdb3c8a, and not seen in the 22 runs since.
    The power cuts were not repeated on that build.
 9. **A bug in the checker.** With the faults unknown, a lost request stays in doubt for the whole run. The checker was killed
    on its 16 GiB machine, and a bound on such doubts cured it. Now it gives up on such a witness, and names it: 18 machines in this record.
