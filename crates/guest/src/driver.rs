@@ -79,9 +79,11 @@ pub trait Driver: Send + Sync + 'static {
 }
 
 /// A stream of bytes both ways.
-pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
+pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
+    /// What is written next begins a request, which must reach the guest in this time or never. A
+    /// stream on which bytes could wait holds them back, and breaks when the time is up.
+    fn deliver_within(&mut self, _: Duration) {}
+}
 
 /// A connection to a port of a guest.
 pub type Stream = Box<dyn Io>;

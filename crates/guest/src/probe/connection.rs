@@ -28,6 +28,9 @@ impl Connection {
     }
 }
 
+/// The probe itself drops a request whose connection has been closed.
+impl crate::Io for Connection {}
+
 impl AsyncRead for Connection {
     fn poll_read(
         self: Pin<&mut Self>,

@@ -4,14 +4,16 @@ use std::io;
 use std::net::SocketAddrV4;
 
 use bytes::{Buf, BytesMut};
-use roost_init::protocol::MTU;
+use roost_init::protocol::{HOST, MTU, PORT};
 use serde::{Deserialize, Serialize};
 use smoltcp::phy::{self, ChecksumCapabilities, DeviceCapabilities, Medium};
 use smoltcp::time::Instant;
-use smoltcp::wire::{IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket, UdpPacket};
+use smoltcp::wire::{IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket, TcpSeqNumber, UdpPacket};
 
 use crate::shape::GUEST_MAC;
 
+/// Where calls to init and roll calls come from. No connection has this port.
+pub const HOSTS_END: SocketAddrV4 = SocketAddrV4::new(HOST, PORT);
 const HOST_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0x01];
 const IPV4: [u8; 2] = [0x08, 0];
 const ETHERNET_BYTES: usize = 14;
@@ -30,8 +32,20 @@ pub struct Flow {
 }
 
 pub enum Packet<'a> {
-    Udp { from: SocketAddrV4, to: SocketAddrV4, payload: &'a [u8] },
-    Tcp { flow: Flow, opens: bool, packet: &'a [u8] },
+    Udp {
+        from: SocketAddrV4,
+        to: SocketAddrV4,
+        payload: &'a [u8],
+    },
+    Tcp {
+        flow: Flow,
+        opens: bool,
+        packet: &'a [u8],
+    },
+    /// The answer to a roll call.
+    Present {
+        number: u32,
+    },
 }
 
 /// Takes the first frame, if all of it is there.
@@ -63,6 +77,9 @@ pub fn parse(frame: &[u8]) -> Option<Packet<'_>> {
         IpProtocol::Tcp => {
             let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
             let (guest, far) = ends(tcp.src_port(), tcp.dst_port());
+            if far == HOSTS_END && tcp.rst() {
+                return Some(Packet::Present { number: tcp.seq_number().0.cast_unsigned() });
+            }
             Some(Packet::Tcp { flow: Flow { guest, far }, opens: tcp.syn() && !tcp.ack(), packet })
         }
         _ => None,
@@ -98,13 +115,24 @@ impl Link {
 
     /// Sends a segment that is out of place. The guest answers with what it expected, and the stack,
     /// which knows no such connection, answers that with a reset that the guest believes.
-    pub fn provoke(&mut self, Flow { guest, far }: Flow) {
+    pub fn provoke(&mut self, flow: Flow) {
+        self.send_bare_ack(flow, 0);
+    }
+
+    /// Asks whether the guest runs. Its kernel knows no such connection, and says so with a reset
+    /// that carries `number`. No process is woken.
+    pub fn call_roll(&mut self, guest: SocketAddrV4, number: u32) {
+        self.send_bare_ack(Flow { guest, far: HOSTS_END }, number);
+    }
+
+    fn send_bare_ack(&mut self, Flow { guest, far }: Flow, number: u32) {
         self.send_ip(far, guest, IpProtocol::Tcp, TCP_BYTES, |bytes| {
             let mut tcp = TcpPacket::new_unchecked(bytes);
             tcp.set_src_port(far.port());
             tcp.set_dst_port(guest.port());
             tcp.set_header_len(TCP_BYTES as u8);
             tcp.set_ack(true);
+            tcp.set_ack_number(TcpSeqNumber(number.cast_signed()));
             tcp.fill_checksum(&(*far.ip()).into(), &(*guest.ip()).into());
         });
     }

@@ -3,6 +3,7 @@
 //! QEMU hands over bare frames, and the host's end of TCP is a library. No packet of a guest's ever
 //! reaches the host's kernel, so a guest can reach nothing unless [`outbound`] connects for it.
 
+mod delivery;
 mod link;
 mod outbound;
 mod policy;
@@ -24,7 +25,7 @@ use tokio::net::UnixStream;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task::JoinSet;
 
-use self::link::Packet;
+use self::link::{HOSTS_END, Packet};
 use self::outbound::Outbound;
 pub use self::policy::Policy;
 pub use self::stack::Leftovers;
@@ -36,7 +37,6 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const MAX_OUTBOUND: usize = 256;
 const READ_BYTES: usize = 128 << 10;
 const NAME_SERVER: SocketAddrV4 = SocketAddrV4::new(HOST, 53);
-const HOSTS_END: SocketAddrV4 = SocketAddrV4::new(HOST, PORT);
 
 #[derive(Clone, Default)]
 pub struct Network(Arc<Shared>);
@@ -97,6 +97,7 @@ impl Network {
                 }
                 None => self.send_datagram(NAME_SERVER, from, &outbound::refusal(payload)),
             },
+            Some(Packet::Present { number }) => self.0.stack.lock().hear(number),
             Some(Packet::Tcp { flow, opens, packet }) => {
                 let mut stack = self.0.stack.lock();
                 // With no socket for it, the stack refuses the connection.

@@ -1,6 +1,7 @@
 //! The host's end of a guest's TCP connections. There is no I/O here.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use roost_init::protocol::HOST;
@@ -10,6 +11,7 @@ use smoltcp::socket::tcp::{Socket, SocketBuffer, State};
 use smoltcp::time::Instant;
 use smoltcp::wire::{HardwareAddress, IpCidr};
 
+use super::delivery::{Delivery, Step};
 use super::link::{Device, Flow, Link};
 
 /// Each way, for each connection.
@@ -43,6 +45,9 @@ struct Entry {
     flow: Flow,
     /// When its user let go of it.
     released: Option<Instant>,
+    delivery: Option<Delivery>,
+    /// Waits for `delivery` to let it write.
+    writer: Option<Waker>,
 }
 
 impl Default for Stack {
@@ -83,6 +88,7 @@ impl Stack {
     /// Sends what is due, and says when more will be.
     pub fn poll(&mut self) -> Option<Duration> {
         let now = self.now();
+        let next_step = self.advance_deliveries(now);
         for Entry { handle, released, .. } in &self.entries {
             let socket = self.sockets.get_mut::<Socket>(*handle);
             // As in a kernel, what nobody will read is answered with a reset.
@@ -96,7 +102,72 @@ impl Stack {
         };
         let over: Vec<_> = self.entries.extract_if(.., is_over).collect();
         over.into_iter().for_each(|entry| drop(self.sockets.remove(entry.handle)));
-        self.interface.poll_delay(now, &self.sockets).map(Duration::from)
+        let delays = [self.interface.poll_delay(now, &self.sockets), next_step.map(|at| at - now)];
+        delays.into_iter().flatten().min().map(Duration::from)
+    }
+
+    /// Returns when they next need a step.
+    fn advance_deliveries(&mut self, now: Instant) -> Option<Instant> {
+        let advance = |Entry { handle, flow, released, delivery, .. }: &mut Entry| loop {
+            let socket = self.sockets.get_mut::<Socket>(*handle);
+            match delivery.as_mut()?.step(now, socket.send_queue()) {
+                Step::Arrived => *delivery = None,
+                Step::Wait(until) if released.is_none() => return Some(until),
+                Step::Call(number) => self.link.call_roll(flow.guest, number),
+                // What its sender has given up is not sent again either.
+                Step::Expired | Step::Wait(_) => {
+                    socket.abort();
+                    *delivery = None;
+                }
+            }
+        };
+        self.entries.iter_mut().filter_map(advance).min()
+    }
+
+    /// A request begins. A handshake has just shown that the guest runs, unless it `is_kept`.
+    pub fn deliver_within(&mut self, handle: SocketHandle, within: Duration, is_kept: bool) {
+        let roll_call = is_kept.then(rand::random);
+        let delivery =
+            Delivery::new(self.now(), within, roll_call, self.socket(handle).send_queue());
+        self.entry(handle).delivery = Some(delivery);
+    }
+
+    /// The guest has answered a roll call.
+    pub fn hear(&mut self, number: u32) {
+        for Entry { delivery, writer, .. } in &mut self.entries {
+            if delivery.as_mut().is_some_and(|delivery| delivery.hear(number)) {
+                writer.take().into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+
+    /// Queues bytes for the guest, and says how many. None if the connection is broken.
+    pub fn write(
+        &mut self,
+        handle: SocketHandle,
+        bytes: &[u8],
+        waker: &Waker,
+    ) -> Poll<Option<usize>> {
+        let now = self.now();
+        let is_held = self.entry(handle).delivery.as_ref().is_some_and(|it| !it.may_write(now));
+        let socket = self.socket(handle);
+        match socket.send_slice(if is_held { &[] } else { bytes }) {
+            Ok(0) if !bytes.is_empty() => {
+                socket.register_send_waker(waker);
+                self.entry(handle).writer = Some(waker.clone());
+                Poll::Pending
+            }
+            Ok(count) => {
+                self.entry(handle).delivery.iter_mut().for_each(|it| it.wrote(count));
+                Poll::Ready(Some(count))
+            }
+            Err(_) => Poll::Ready(None),
+        }
+    }
+
+    fn entry(&mut self, handle: SocketHandle) -> &mut Entry {
+        let entry = self.entries.iter_mut().find(|entry| entry.handle == handle);
+        entry.expect("an entry stays until its connection is released")
     }
 
     /// Begins to connect to the guest, unless there are too many connections.
@@ -139,7 +210,7 @@ impl Stack {
 
     fn add(&mut self, socket: Socket<'static>, flow: Flow) -> SocketHandle {
         let handle = self.sockets.add(socket);
-        self.entries.push(Entry { handle, flow, released: None });
+        self.entries.push(Entry { handle, flow, released: None, delivery: None, writer: None });
         handle
     }
 
@@ -151,8 +222,7 @@ impl Stack {
         } else {
             socket.close()
         }
-        let entry = self.entries.iter_mut().find(|entry| entry.handle == handle);
-        entry.into_iter().for_each(|entry| entry.released = Some(now));
+        self.entry(handle).released = Some(now);
     }
 
     pub fn hang_up(&mut self) {

@@ -3,8 +3,9 @@
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use roost_guest::GuestError;
+use roost_guest::{GuestError, Io};
 use smoltcp::iface::SocketHandle;
 use smoltcp::socket::tcp::{RecvError, State};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -16,6 +17,7 @@ use super::stack::Stack;
 pub struct Connection {
     network: Network,
     handle: SocketHandle,
+    has_carried_a_request: bool,
 }
 
 impl Connection {
@@ -25,7 +27,7 @@ impl Connection {
             true => Err(GuestError::Gone),
             false => stack.connect(port).ok_or_else(|| crate::unavailable("too many connections")),
         })?;
-        let connection = Self { network: network.clone(), handle };
+        let connection = Self { network: network.clone(), handle, has_carried_a_request: false };
         match connection.established().await {
             true => Ok(connection),
             false if network.0.stack.lock().is_closed => Err(GuestError::Gone),
@@ -35,7 +37,11 @@ impl Connection {
 
     /// Takes a connection that the guest is opening. It hears nothing until [`Connection::answer`].
     pub(super) fn accept(network: &Network, stack: &mut Stack, flow: Flow) -> Option<Self> {
-        Some(Self { handle: stack.listen(flow)?, network: network.clone() })
+        Some(Self {
+            handle: stack.listen(flow)?,
+            network: network.clone(),
+            has_carried_a_request: false,
+        })
     }
 
     /// Completes the guest's handshake, and says whether the guest was still there.
@@ -60,6 +66,13 @@ impl Connection {
             Poll::Ready(socket.may_send())
         })
         .await
+    }
+}
+
+impl Io for Connection {
+    fn deliver_within(&mut self, within: Duration) {
+        let is_kept = std::mem::replace(&mut self.has_carried_a_request, true);
+        self.network.change(|stack| stack.deliver_within(self.handle, within, is_kept));
     }
 }
 
@@ -100,16 +113,8 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.network.change(|stack| {
-            let socket = stack.socket(self.handle);
-            match socket.send_slice(bytes) {
-                Ok(0) if !bytes.is_empty() => {
-                    socket.register_send_waker(context.waker());
-                    Poll::Pending
-                }
-                sent => Poll::Ready(sent.map_err(|_| io::ErrorKind::BrokenPipe.into())),
-            }
-        })
+        let sent = self.network.change(|stack| stack.write(self.handle, bytes, context.waker()));
+        sent.map(|sent| sent.ok_or_else(|| io::ErrorKind::BrokenPipe.into()))
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

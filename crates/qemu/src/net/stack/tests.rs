@@ -77,6 +77,71 @@ fn follow(stack: &mut Stack, expected: &mut (u32, u32)) {
     }
 }
 
+/// A connection whose handshake is done, and a way to acknowledge all that has been sent on it.
+fn connected() -> (Stack, SocketHandle, impl Fn(&mut Stack)) {
+    let answer = |stack: &mut Stack, flags| {
+        let mut expected = (0, 0);
+        stack.poll();
+        follow(stack, &mut expected);
+        let numbers = [expected.0, expected.1].map(u32::to_be_bytes);
+        let rest = [5 << 4, flags, 0xff, 0xff, 0, 0, 0, 0];
+        let segment = [&[0, 80, 4, 0][..], numbers.as_flattened(), &rest].concat();
+        stack.receive(&frame([127, 0, 0, 1], HOST.octets(), &segment)[14..]);
+    };
+    let mut stack = Stack::default();
+    let handle = stack.connect(80).unwrap();
+    answer(&mut stack, 0x12);
+    (stack, handle, move |stack: &mut Stack| answer(stack, 0x10))
+}
+
+/// Lets `seconds` pass, and says whether the request was sent to the guest in the end.
+fn sends_request_after(stack: &mut Stack, seconds: u64) -> bool {
+    stack.began -= Duration::from_secs(seconds);
+    stack.poll();
+    let is_sent = std::cell::Cell::new(false);
+    let look = |bytes: &[u8]| {
+        is_sent.set(bytes.windows(4).any(|bytes| bytes == b"POST"));
+        Ok(bytes.len())
+    };
+    stack.link.write(look).unwrap();
+    is_sent.get()
+}
+
+#[test]
+fn a_request_that_the_guest_dropped_is_sent_again_only_in_time_and_while_it_is_wanted() {
+    for is_given_up in [false, true] {
+        let (mut stack, handle, _) = connected();
+        stack.deliver_within(handle, Duration::from_secs(100), false);
+        assert_eq!(stack.write(handle, b"POST", Waker::noop()), Poll::Ready(Some(4)));
+        assert!(sends_request_after(&mut stack, 0));
+        assert!(sends_request_after(&mut stack, 20));
+        if is_given_up {
+            stack.release(handle);
+        }
+        assert!(!sends_request_after(&mut stack, if is_given_up { 9 } else { 80 }));
+    }
+}
+
+#[test]
+fn a_guest_that_has_a_request_may_take_its_time() {
+    let (mut stack, handle, acknowledge) = connected();
+    stack.deliver_within(handle, Duration::from_secs(100), false);
+    assert!(stack.write(handle, b"POST", Waker::noop()).is_ready());
+    acknowledge(&mut stack);
+    assert!(!sends_request_after(&mut stack, 200));
+    assert_eq!(stack.socket(handle).state(), State::Established);
+}
+
+#[test]
+fn on_a_kept_connection_nothing_is_written_until_the_guest_shows_life() {
+    let (mut stack, handle, _) = connected();
+    stack.deliver_within(handle, Duration::from_secs(100), true);
+    stack.hear(7);
+    assert!(stack.write(handle, b"POST", Waker::noop()).is_pending());
+    assert!(!sends_request_after(&mut stack, 100));
+    assert_eq!(stack.write(handle, b"POST", Waker::noop()), Poll::Ready(None));
+}
+
 proptest! {
     #[test]
     fn a_hostile_end_of_an_open_connection_does_no_harm(
