@@ -41,7 +41,7 @@ pub struct LeaseRecord {
 }
 
 /// Where a lease stands. It only ever moves down this list, and is then deleted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     /// Its holder may renew it.

@@ -12,7 +12,7 @@ use crate::{Fence, FenceError};
 const LOOK_EVERY: Duration = RENEW_EVERY.saturating_add(Duration::from_millis(200));
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A revocation races with renewals, and loses about one time in eight.
-const REVOKE_ATTEMPTS: usize = 4;
+const DEMOTE_ATTEMPTS: usize = 4;
 
 /// What a watch has seen so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,12 +106,22 @@ impl Fence {
     /// Only a host that reaches a majority of the unrevoked leases may do this, or the two sides of
     /// a partition would rob each other. Returns whether it was this call that revoked it.
     pub async fn revoke(&self, run: RunId) -> Result<bool, FenceError> {
-        for _ in 0..REVOKE_ATTEMPTS {
+        self.demote(run, Standing::Revoked).await
+    }
+
+    /// Ends a lease without waiting for its term. The caller must *know* that its holder has exited.
+    pub async fn end_lease_of_dead(&self, run: RunId) -> Result<(), FenceError> {
+        self.demote(run, Standing::Ended).await.map(drop)
+    }
+
+    /// Moves a lease down to `to`, whatever its version. False if it was there or lower already.
+    async fn demote(&self, run: RunId, to: Standing) -> Result<bool, FenceError> {
+        for _ in 0..DEMOTE_ATTEMPTS {
             let seen = self.read_lease(run, Class::Waiting).await?;
-            let Some(seen) = seen.filter(|seen| seen.record.standing == Standing::Held) else {
+            let Some(seen) = seen.filter(|seen| seen.record.standing < to) else {
                 return Ok(false);
             };
-            match self.swap_lease(&seen, Standing::Revoked).await {
+            match self.swap_lease(&seen, to).await {
                 Err(StoreError::Refused) => {}
                 outcome => return Ok(outcome.map(|()| true)?),
             }

@@ -5,12 +5,14 @@
 //! | `process` | starts everything in order, and stops it in order |
 //! | `listener`, `tls`, `front` | take clients' connections, and sort their requests |
 //! | `ingress` | carries requests to guests, and their answers back |
+//! | `coroner` | outlives a crash, to end the lease at once |
 //! | `doctor` | says beforehand whether all that would work on this computer |
 //! | `api` | everything else that a client can ask, in Roost's API or in E2B's |
 
 mod access;
 mod api;
 mod args;
+mod coroner;
 pub mod doctor;
 mod drivers;
 mod front;
@@ -25,4 +27,5 @@ mod stall;
 mod tls;
 
 pub use args::Args;
+pub use coroner::main_if_coroner;
 pub use process::run;

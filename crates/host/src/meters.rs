@@ -9,10 +9,11 @@ use roost_model::Code;
 
 const WAIT: &str = "roost_request_wait_seconds";
 const WAKES: [&str; 4] = ["none", "warm", "cold", "boot"];
-const RARE_EVENTS: [&str; 5] = [
+const RARE_EVENTS: [&str; 6] = [
     "roost_connections_refused_total",
     "roost_host_stalls_total",
     "roost_lease_lapses_total",
+    "roost_leases_ended_total",
     "roost_leases_lost_total",
     "roost_wakes_refused_total",
 ];

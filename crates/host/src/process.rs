@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::api::Api;
 use crate::args::{Args, Secrets, check_advertised};
+use crate::coroner::Coroner;
 use crate::drivers::{HostDrivers, outbound_policy};
 use crate::front::Front;
 use crate::ingress::Ingress;
@@ -125,7 +126,14 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     front.ingress.get_or_init(|| ingress);
     api.open(node.clone());
 
-    signals.next().await;
+    let mut coroner = Coroner::new(&args.bucket, args.bucket_endpoint.as_deref());
+    loop {
+        coroner.appoint(node.run_id());
+        tokio::select! {
+            () = env.sleep(TENDING) => {}
+            () = signals.next() => break,
+        }
+    }
     // Further signals are ignored. A terminal and a supervisor may well send one each, and to
     // obey the second would lose the memory of every machine that had not yet been saved.
     tracing::info!("handing over every machine");

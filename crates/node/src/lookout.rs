@@ -53,6 +53,9 @@ const MINORITY_LASTS_PER_HOST: Duration = Duration::from_millis(10);
 const HEALING_TAKES: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PINGS_AT_ONCE: usize = 256;
+/// The pauses between glances at the lease of a peer that has just stopped answering. A coroner needs
+/// one read and one write.
+const GLANCE_AFTER_MS: [u64; 6] = [60, 10, 20, 40, 80, 160];
 /// How soon a waiting request notices an ending that came by gossip.
 const GOSSIP_POLL: Duration = Duration::from_millis(50);
 
@@ -115,8 +118,26 @@ impl ThisRun {
     pub fn failed_to_reach(self: &Arc<Self>, peer: RunId) {
         self.suspect(peer);
         if let Some(concern) = self.lookout.concerns.lock().get_mut(&peer) {
-            concern.unreachable_since.get_or_insert(self.env.now());
             concern.detour = None;
+            if concern.unreachable_since.is_none() {
+                concern.unreachable_since = Some(self.env.now());
+                self.env.spawn(self.clone().expect_coroner(peer));
+            }
+        }
+    }
+
+    /// If `peer` has only crashed, its coroner is ending its lease just now. A watch looks too seldom.
+    async fn expect_coroner(self: Arc<Self>, peer: RunId) {
+        for pause_ms in GLANCE_AFTER_MS {
+            self.env.sleep(Duration::from_millis(pause_ms)).await;
+            let is_unreachable = |concern: &Concern| concern.unreachable_since.is_some();
+            let is_awaited = self.lookout.concerns.lock().get(&peer).is_some_and(is_unreachable);
+            if !is_awaited || !self.glances.spend(self.env.now()) {
+                return;
+            }
+            if self.has_ended(peer, Class::Waiting).await == Ok(true) {
+                return self.lookout.verdicts.notify_waiters();
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use roost_fence::collect::Bin;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_guest::Driver;
-use roost_model::{Env, HostName, Instant, LogName, Name, Network, Result, Row, Service};
+use roost_model::{Env, HostName, Instant, LogName, Name, Network, Result, Row, RunId, Service};
 use roost_store::Bucket;
 
 use crate::api::Hints;
@@ -137,6 +137,11 @@ impl Node {
     /// This host's name.
     pub fn name(&self) -> &HostName {
         &self.host.config.host
+    }
+
+    /// The run whose lease it holds, or last held.
+    pub fn run_id(&self) -> RunId {
+        self.this_run().id()
     }
 
     /// The peer ports of the other hosts that are not known to be dead.

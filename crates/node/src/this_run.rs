@@ -18,6 +18,8 @@ const LOOKUPS_PER_S: u32 = 100;
 const LOOKUP_BURST: u32 = 1000;
 const SECOND_THOUGHTS_PER_S: u32 = 2;
 const SECOND_THOUGHT_BURST: u32 = 20;
+const GLANCES_PER_S: u32 = 1;
+const GLANCE_BURST: u32 = 12;
 const FIRST_CHOICES: usize = 3;
 const DOUBTS_PER_S: u32 = 1;
 const DOUBT_BURST: u32 = 20;
@@ -36,6 +38,8 @@ pub(crate) struct ThisRun {
     pub second_thoughts: Allowance,
     /// Likewise for requests without a token that are held until gossip may have named their machine.
     pub doubts: Allowance,
+    /// Likewise for quick looks at the lease of a peer that may have crashed.
+    pub glances: Allowance,
 }
 
 impl ThisRun {
@@ -50,6 +54,7 @@ impl ThisRun {
             lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
             second_thoughts: Allowance::new(SECOND_THOUGHTS_PER_S, SECOND_THOUGHT_BURST),
             doubts: Allowance::new(DOUBTS_PER_S, DOUBT_BURST),
+            glances: Allowance::new(GLANCES_PER_S, GLANCE_BURST),
             host,
             env,
             lease,

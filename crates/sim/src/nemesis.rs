@@ -169,6 +169,15 @@ impl Striker<'_> {
             let others = self.world.hosts();
             let cut = NetworkFault::Cut(ways(&others, std::slice::from_ref(host)));
             let dark = self.chance.percent(30).then(|| self.world.break_network(cut));
+            if dark.is_none() && self.chance.percent(60) {
+                let (world, host) = (self.world.clone(), host.clone());
+                let longest_ms = self.chance.one_of([5, 5, 4000]);
+                let delay_ms = self.chance.within(0..longest_ms);
+                self.world.spawn(async move {
+                    world.pass_ms(delay_ms).await;
+                    world.send_coroner(&host).await;
+                });
+            }
             self.hold((dark, self.world.trouble(Trouble::Shortage))).await;
             self.replace(host);
         }

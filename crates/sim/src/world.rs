@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use roost_chunks::{Cache, Chunks, MemoryMedium};
+use roost_fence::Fence;
 use roost_model::{Env, HostName, Runtime, Safeguard};
 use roost_node::{Config, Node, Parts};
 use roost_store::{Bucket, MemoryBackend};
@@ -293,6 +294,17 @@ impl World {
             self.end(host);
         }
         was_alive
+    }
+
+    /// Does what the coroner of a killed host does, as that host and at any later time.
+    pub async fn send_coroner(&self, host: &Host) {
+        let Some(run) = host.node().map(|node| node.run_id()) else { return };
+        let env = Env::new(self.process.clone());
+        let remote = Remote { world: self.clone(), process: host.process.id() };
+        let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(remote)));
+        if fence.end_lease_of_dead(run).await.is_ok() {
+            self.oracle().count("coroners");
+        }
     }
 
     fn end(&self, host: &Host) {

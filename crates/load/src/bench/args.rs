@@ -124,9 +124,12 @@ pub struct Args {
     /// Halfway through, ask for this many more sleeping machines in one instant
     #[arg(long, env = "ROOST_HERD", default_value_t = 0, help_heading = EVENTS)]
     pub(super) herd: usize,
-    /// Halfway through, kill -9 this many hosts
+    /// Halfway through, kill -9 this many hosts and all their children, as if their computers were lost
     #[arg(long, env = "ROOST_KILL", help_heading = EVENTS, conflicts_with_all = ["addresses", "cold"])]
     pub(super) kill: Option<usize>,
+    /// With --kill: kill only each host's own process, as in a crash
+    #[arg(long, env = "ROOST_CRASH", help_heading = EVENTS, requires = "kill")]
+    pub(super) crash: bool,
 
     /// Be generator I of N, from 0, with that part of the machines and the rate. All N start together
     #[arg(long, env = "ROOST_SHARD", value_name = "I/N", help_heading = SHARDS, value_parser = shard, requires_all = ["addresses", "name_prefix"])]

@@ -188,7 +188,7 @@ async fn measure(
         },
         async {
             sleep_until((schedule.measured_from() + args.seconds / 2).into()).await;
-            target.kill(args.kill.unwrap_or(0)).await
+            target.kill(args.kill.unwrap_or(0), args.crash).await
         },
         keep_wiping(target, args.wipe_every_s, schedule.end()),
     );

@@ -81,11 +81,15 @@ impl Target {
     }
 
     /// Kills hosts, and takes them out of the entries as a load balancer would. Gives their names.
-    pub async fn kill(&self, count: usize) -> BTreeSet<String> {
+    pub async fn kill(&self, count: usize, only_process: bool) -> BTreeSet<String> {
         let Some(fleet) = self.fleet() else { return BTreeSet::new() };
         let survivors = self.clients.len() - count;
         let doomed = survivors..self.clients.len();
-        join_all(doomed.clone().map(|host| fleet.kill(host))).await;
+        if only_process {
+            join_all(doomed.clone().map(|host| fleet.kill(host))).await;
+        } else {
+            join_all(doomed.clone().map(|host| fleet.cut_power(host))).await;
+        }
         self.entries.set(self.clients[..survivors].to_vec());
         doomed.map(|host| fleet.name(host)).collect()
     }

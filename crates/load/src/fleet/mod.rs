@@ -217,6 +217,14 @@ impl Fleet {
         self.wait_exit(member, self.spec.ready_timeout).await;
     }
 
+    /// [`Fleet::kill`] for a member's children too, as when its computer is lost. Nothing is left to
+    /// tell its peers, who must wait for its lease to run out.
+    pub async fn cut_power(&self, member: impl Into<Member>) {
+        let member = member.into();
+        self.with(member, |slot| slot.process.as_mut().map(Process::kill_family));
+        self.wait_exit(member, self.spec.ready_timeout).await;
+    }
+
     /// SIGTERM; gives the exit status, or `None` if the process still runs after `patience`.
     pub async fn terminate(
         &self,

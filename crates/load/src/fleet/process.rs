@@ -1,9 +1,9 @@
 //! A child process that outlives neither its handle nor this program.
 
-use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::{LazyLock, mpsc};
+use std::{fs, io};
 
 use rustix::process::{self, Pid, Signal};
 
@@ -58,6 +58,24 @@ impl Process {
         if self.exit_status().is_none() {
             let _ = process::kill_process(Pid::from_child(&self.0), signal);
         }
+    }
+
+    /// Kills it and its children in one stroke: none of them sees another die.
+    pub fn kill_family(&mut self) {
+        // While it is stopped it reaps no child, so no child's id can become a stranger's.
+        self.signal(Signal::STOP);
+        if self.exit_status().is_none() {
+            let threads = fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten();
+            let lists = threads.flatten().map(|it| fs::read_to_string(it.path().join("children")));
+            for list in lists.flatten() {
+                for child in
+                    list.split_whitespace().filter_map(|id| Pid::from_raw(id.parse().ok()?))
+                {
+                    let _ = process::kill_process(child, Signal::KILL);
+                }
+            }
+        }
+        self.signal(Signal::KILL);
     }
 }
 

@@ -15,6 +15,7 @@ mod cache;
 mod checkpoints;
 mod collection;
 mod command_line;
+mod coroner;
 mod dashboard;
 mod dev;
 mod doctor;

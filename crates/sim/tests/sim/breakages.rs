@@ -104,6 +104,23 @@ fn an_even_split_takes_nothing_whenever_it_heals() {
     });
 }
 
+#[test]
+fn a_crashed_hosts_machine_answers_long_before_its_lease_would_have_run_out() {
+    scenario(Setup { hiccup_percent: 0, bucket_ms: 25, ..hosts(1) }, async |world| {
+        let names = populate(world, "m", 1, 1).await;
+        let dead = world.hosts().remove(0);
+        (0..2).for_each(|_| drop(world.add_host()));
+        world.gather().await;
+        world.pass_ms(1000).await;
+        assert_eq!(owned_by(world, &names, &dead).len(), 1);
+        world.kill(&dead);
+        let killed = world.now();
+        futures::join!(world.send_coroner(&dead), insist(world, &names[0]));
+        // A watch alone would not look a second time until 800 ms had passed.
+        assert!(world.now() - killed < Duration::from_millis(700), "{:?}", world.now() - killed);
+    });
+}
+
 /// Kills a host that has 1,000 sleeping machines, with the bucket limited to 1,000 calls a second.
 /// Returns those, and some sleeping machines of the survivors.
 async fn kill_a_full_host(world: &World) -> (Vec<Name>, Vec<Name>) {

@@ -115,7 +115,7 @@ impl Lab {
     /// Kills a machine's owner and wipes its cache; gives a client of a survivor.
     pub async fn destroy_owner(&self, name: &str) -> Client {
         let owner = self.owner(name).await;
-        self.kill(owner).await;
+        self.cut_power(owner).await;
         self.wipe_cache(owner).unwrap();
         self.besides(owner)
     }
@@ -123,9 +123,8 @@ impl Lab {
     /// Kills every host, wipes every cache, and starts hosts with new names.
     pub async fn replace_every_host(&self) {
         let hosts = || 0..self.host_count();
-        hosts().for_each(|host| self.signal(host, Signal::KILL));
+        join_all(hosts().map(|host| self.cut_power(host))).await;
         for host in hosts() {
-            self.kill(host).await;
             self.wipe_cache(host).unwrap();
             self.rename(host, &format!("new-{}", self.name(host)));
         }
