@@ -124,12 +124,12 @@ pub struct Args {
     /// Halfway through, ask for this many more sleeping machines in one instant
     #[arg(long, env = "ROOST_HERD", default_value_t = 0, help_heading = EVENTS)]
     pub(super) herd: usize,
-    /// Halfway through, kill -9 this many hosts and all their children, as if their computers were lost
+    /// Halfway through, kill this many hosts
     #[arg(long, env = "ROOST_KILL", help_heading = EVENTS, conflicts_with_all = ["addresses", "cold"])]
     pub(super) kill: Option<usize>,
-    /// With --kill: kill only each host's own process, as in a crash
-    #[arg(long, env = "ROOST_CRASH", help_heading = EVENTS, requires = "kill")]
-    pub(super) crash: bool,
+    /// How those hosts die
+    #[arg(long, env = "ROOST_DEATH", help_heading = EVENTS, default_value = "family")]
+    pub(super) death: Death,
 
     /// Be generator I of N, from 0, with that part of the machines and the rate. All N start together
     #[arg(long, env = "ROOST_SHARD", value_name = "I/N", help_heading = SHARDS, value_parser = shard, requires_all = ["addresses", "name_prefix"])]
@@ -168,6 +168,17 @@ impl Shard {
     pub fn part(self, total: usize) -> usize {
         (total + self.index) / self.count
     }
+}
+
+/// The ways for a host to die, from the quickest to recover from to the slowest.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(super) enum Death {
+    /// kill -9 of the host's own process
+    Crash,
+    /// kill -9 of the host and all its children; its computer still refuses connections
+    Family,
+    /// SIGSTOP for good: as with a lost computer, what peers send it is neither answered nor refused
+    Silence,
 }
 
 impl Args {

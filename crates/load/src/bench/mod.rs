@@ -188,10 +188,12 @@ async fn measure(
         },
         async {
             sleep_until((schedule.measured_from() + args.seconds / 2).into()).await;
-            target.kill(args.kill.unwrap_or(0), args.crash).await
+            target.kill(args.kill.unwrap_or(0), args.death).await
         },
         keep_wiping(target, args.wipe_every_s, schedule.end()),
     );
+    // Silenced hosts would hold up the audit.
+    target.kill(killed.len(), args::Death::Family).await;
     let trouble = match target.check_alive(&killed).and(wiped) {
         Ok(()) => generator.audit().await.map_err(anyhow::Error::from),
         trouble => trouble,

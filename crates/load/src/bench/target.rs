@@ -11,9 +11,10 @@ use object_store::aws::AwsCredential;
 use tempfile::TempDir;
 
 use super::Args;
+use super::args::Death;
 use super::bucket::Bucket;
 use crate::client::Client;
-use crate::fleet::{Fleet, FleetSpec, Member};
+use crate::fleet::{Fleet, FleetSpec, Member, Signal};
 use crate::generator::Entries;
 
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -81,14 +82,19 @@ impl Target {
     }
 
     /// Kills hosts, and takes them out of the entries as a load balancer would. Gives their names.
-    pub async fn kill(&self, count: usize, only_process: bool) -> BTreeSet<String> {
+    pub async fn kill(&self, count: usize, death: Death) -> BTreeSet<String> {
         let Some(fleet) = self.fleet() else { return BTreeSet::new() };
         let survivors = self.clients.len() - count;
         let doomed = survivors..self.clients.len();
-        if only_process {
-            join_all(doomed.clone().map(|host| fleet.kill(host))).await;
-        } else {
-            join_all(doomed.clone().map(|host| fleet.cut_power(host))).await;
+        match death {
+            Death::Crash => drop(join_all(doomed.clone().map(|host| fleet.kill(host))).await),
+            Death::Family => drop(join_all(doomed.clone().map(|host| fleet.cut_power(host))).await),
+            Death::Silence => {
+                // A client that had entered there would measure only its own timeout.
+                self.entries.set(self.clients[..survivors].to_vec());
+                tokio::time::sleep(Duration::from_millis(500)).await;
+                doomed.clone().for_each(|host| fleet.signal(host, Signal::STOP));
+            }
         }
         self.entries.set(self.clients[..survivors].to_vec());
         doomed.map(|host| fleet.name(host)).collect()
