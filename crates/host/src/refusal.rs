@@ -6,8 +6,6 @@ use roost_model::Error;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-const RETRY_AFTER_S: u16 = 1;
-
 /// The body of one of Roost's own errors. The `Roost-Error` header repeats its code.
 #[derive(Serialize, ToSchema)]
 pub struct ErrorBody<'a> {
@@ -55,7 +53,10 @@ pub fn refusal_as(
     headers.insert("roost-error", HeaderValue::from_static(code));
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     if retryable {
-        headers.insert(RETRY_AFTER, RETRY_AFTER_S.into());
+        // A 502 tells of a guest or a host that has just failed. The next try is held until it can be
+        // served, so a pause would only add to the wait. A 503 tells of a shortage, which a pause relieves.
+        let pause_s = u16::from(status != StatusCode::BAD_GATEWAY);
+        headers.insert(RETRY_AFTER, pause_s.into());
     }
     response
 }

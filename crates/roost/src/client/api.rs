@@ -14,7 +14,7 @@ use crate::dev::Notice;
 
 /// Calls that move data may take long, as long as they make progress.
 const CALL_TIMEOUT: Duration = Duration::from_secs(600);
-const DEFAULT_PAUSE: Duration = Duration::from_millis(250);
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
 
 /// One fleet's API.
 pub struct Api {
@@ -113,14 +113,14 @@ impl Api {
                 Ok(answer) => {
                     reached = true;
                     maybe_done |= answer.status == StatusCode::BAD_GATEWAY;
-                    (explain(&answer), answer.retry_after().unwrap_or(DEFAULT_PAUSE))
+                    (explain(&answer), answer.retry_after().unwrap_or_default().max(LEAST_PAUSE))
                 }
                 Err(Failure::NoAnswer(why)) => {
                     (reached, maybe_done) = (true, true);
-                    (format!("no answer from {}: {why}", host.addr()), DEFAULT_PAUSE)
+                    (format!("no answer from {}: {why}", host.addr()), LEAST_PAUSE)
                 }
                 Err(Failure::NeverSent(why)) => {
-                    (format!("cannot reach {}: {why}", host.addr()), DEFAULT_PAUSE)
+                    (format!("cannot reach {}: {why}", host.addr()), LEAST_PAUSE)
                 }
             };
             attempts += 1;
