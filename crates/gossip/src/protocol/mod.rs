@@ -7,6 +7,7 @@ mod fleet;
 mod push;
 mod repair;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use roost_model::{Instant, MAX_DATAGRAM_BYTES, Run, RunId};
 use self::push::Outbox;
 use crate::fates::Fates;
 use crate::membership::Membership;
-use crate::message::{Datagram, Delta, Message};
+use crate::message::{Datagram, Delta, Message, Seq};
 use crate::replica::Replica;
 use crate::roster::{Roster, Seat};
 use crate::{Member, Stats, Status};
@@ -58,6 +59,8 @@ pub struct Protocol {
     next_round: Instant,
     busy_until: Instant,
     audit_cursor: RunId,
+    /// How far peers have got with the authors that this host is behind with, while it is busy.
+    wanted: BTreeMap<RunId, Seq>,
     /// Gone rows first seen before this may be dropped.
     gone_horizon: Instant,
 }
@@ -82,6 +85,7 @@ impl Protocol {
             next_round: now + BUSY_ROUND,
             busy_until: now + STAY_BUSY,
             audit_cursor: RunId(0),
+            wanted: BTreeMap::new(),
             gone_horizon: now - KEEP_GONE,
         }
     }
@@ -123,7 +127,7 @@ impl Protocol {
         self.push(now);
         if self.next_round <= now {
             self.review_roster(now);
-            self.open_round();
+            self.open_round(now);
             self.sweep(now);
             let period = if now < self.busy_until { BUSY_ROUND } else { QUIET_ROUND };
             self.next_round = now + period.mul_f64(self.random.random_range(0.9..1.1));

@@ -3,6 +3,9 @@
 //! Each round a host sends its digest to a random peer. If they agree, that is all. Otherwise the
 //! peer answers with the members and facts that may be missing, with its versions, from which the
 //! host works out what to ask for, and with an audit. Every answer is bounded.
+//!
+//! That takes four datagrams in a row, and under heavy loss most rounds fail. So what a host has
+//! once found to be missing it asks for at once in each later round, which takes two.
 
 use std::net::SocketAddr;
 
@@ -20,10 +23,17 @@ const MAX_ANSWERS: usize = 24;
 const MAX_LISTS: usize = 8;
 /// A host that lacks more entries than this copies them by calls.
 const MAX_WANTED_ENTRIES: u64 = 1000;
+/// For how many authors a host remembers what it lacks.
+const MAX_WANTED_AUTHORS: usize = 128;
 
 impl Protocol {
-    pub(super) fn open_round(&mut self) {
+    pub(super) fn open_round(&mut self, now: Instant) {
         let peer = self.random_peers(1);
+        let is_busy = now < self.busy_until;
+        self.wanted.retain(|&author, last| is_busy && self.replica.version(author) < *last);
+        for want in self.wants(self.wanted.clone()).0 {
+            self.send(&peer, want);
+        }
         self.send_digest(&peer);
     }
 
@@ -124,12 +134,25 @@ impl Protocol {
     }
 
     fn on_versions(&mut self, peer: SocketAddr, theirs: Vec<(RunId, Seq)>) -> Vec<Message> {
-        if self.copying > 0 {
-            return Vec::new();
+        for &(author, version) in &theirs {
+            if self.replica.version(author) < version && self.wanted.len() < MAX_WANTED_AUTHORS {
+                let last = self.wanted.entry(author).or_default();
+                *last = version.max(*last);
+            }
         }
+        let (wants, lacking) = self.wants(theirs);
+        if lacking > MAX_WANTED_ENTRIES {
+            self.effects.copy_from = Some(peer);
+        }
+        // Asked for by datagram as well, so that repair goes on where calls do not get through.
+        wants
+    }
+
+    /// The questions for what is missing here up to `versions`, and how many entries that is.
+    fn wants(&self, versions: impl IntoIterator<Item = (RunId, Seq)>) -> (Vec<Message>, u64) {
         let (mut wants, mut lacking) = (Vec::new(), 0u64);
-        for (author, version) in theirs {
-            if author == self.me.id || self.fates.is_retired(author) {
+        for (author, version) in versions {
+            if self.copying > 0 || author == self.me.id || self.fates.is_retired(author) {
                 continue;
             }
             for (after, last) in self.replica.gaps(author, version) {
@@ -137,11 +160,7 @@ impl Protocol {
                 lacking = lacking.saturating_add(last - after);
             }
         }
-        if lacking > MAX_WANTED_ENTRIES {
-            self.effects.copy_from = Some(peer);
-        }
-        // Asked for by datagram as well, so that repair goes on where calls do not get through.
-        batches(wants).map(Message::Want).collect()
+        (batches(wants).map(Message::Want).collect(), lacking)
     }
 
     pub fn versions(&self) -> impl Iterator<Item = (Id, Seq)> {

@@ -1,5 +1,7 @@
 //! Rows reach every host, and the same row wins on each.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use roost_model::{Kind, LogName, Row, RunId, Value};
@@ -258,4 +260,47 @@ fn a_seed_replays_exactly() {
     };
     assert_eq!(traffic(1), traffic(1));
     assert_ne!(traffic(1).trace, traffic(2).trace);
+}
+
+/// Keeps machine 1's rows from the hosts in `deprived`, and loses everything for which `is_cut`.
+fn withhold(world: &World, deprived: &'static [usize], is_cut: fn(usize, usize) -> bool) {
+    let names_it = Arc::new(AtomicBool::new(false));
+    let (seen, name) = (names_it.clone(), key(1).name);
+    world.tap(move |sent| {
+        let name = name.as_str().as_bytes();
+        seen.store(sent.windows(name.len()).any(|it| it == name), Relaxed);
+    });
+    world.cut(move |from, to| is_cut(from, to) || deprived.contains(&to) && names_it.load(Relaxed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_stays_listed_while_two_hosts_both_lack_its_next_row() {
+    let world = World::settled(11, 4).await;
+    world.host(0).take([1], 1);
+    world.until(secs(5), "agreement", || world.agree_on(1)).await;
+    withhold(&world, &[2, 3], |_, _| false);
+    world.host(1).take([1], 2);
+    world.env.sleep(secs(30)).await;
+    assert_eq!(world.host(2).gossip.get(&key(1)), Some(machine(1, 1, &world.host(0))));
+    world.heal();
+    world.until(secs(5), "agreement", || world.agree_on(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_stays_listed_while_its_next_row_is_behind_a_partition() {
+    let world = World::settled(12, 4).await;
+    withhold(&world, &[3], |_, _| false);
+    world.host(0).take([1], 1);
+    world.env.sleep(secs(2)).await;
+    // Host 2 hears that its row is superseded, and host 3, which never had it, that it need not ask.
+    withhold(&world, &[2, 3], |from, to| from + to == 5);
+    world.host(1).take([1], 2);
+    world.env.sleep(secs(10)).await;
+    withhold(&world, &[], |from, to| from + to == 5 || (from < 2) != (to < 2));
+    world.env.sleep(secs(10)).await;
+    withhold(&world, &[], |from, to| (from < 2) != (to < 2));
+    world.env.sleep(secs(25)).await;
+    assert_eq!(world.host(2).gossip.get(&key(1)), Some(machine(1, 1, &world.host(0))));
+    world.heal();
+    world.until(secs(10), "agreement", || world.agree_on(1)).await;
 }
