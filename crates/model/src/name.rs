@@ -70,11 +70,11 @@ checked_name!(
 
 impl Name {
     /// The port and the machine, if this reads as the label of an address like `8080-brisk-vole`.
-    /// No machine may have such a name.
+    /// No machine may have such a name; so `1-2-a` is no address, and is free to be a name.
     pub fn split_port(&self) -> Option<(u16, Self)> {
         let (port, machine) = self.as_str().split_once('-')?;
         let port = port.parse().ok().filter(|_| !port.starts_with('0'))?;
-        Some((port, machine.parse().ok()?))
+        Some((port, machine.parse().ok().filter(|it: &Self| it.split_port().is_none())?))
     }
 }
 
@@ -99,6 +99,8 @@ mod tests {
         for plain in ["vole", "80", "vole-80", "0-vole", "080-vole", "65536-vole", "80--vole"] {
             assert_eq!(split(plain), None, "{plain}");
         }
+        assert_eq!(split("80-81-vole"), None, "there can be no machine 81-vole");
+        assert_eq!(split("79-80-81-vole"), Some((79, "80-81-vole".parse().unwrap())));
     }
 
     #[test]
