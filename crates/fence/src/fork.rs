@@ -59,7 +59,7 @@ impl Fence {
         if origin.parent.kind == Kind::Image {
             return self.image_lives(&origin.parent, origin.parent_birth, class).await;
         }
-        let parent = self.log(origin.parent.clone()).tail(class).await?;
+        let parent = self.log(origin.parent.clone()).tail_from(origin.share, class).await?;
         let shares = parent.as_ref().and_then(|tail| tail.record.machine()).map(|m| &m.shares);
         Ok(shares.into_iter().flatten().any(|share| share.id == origin.share && share.open))
     }

@@ -83,12 +83,12 @@ impl Fence {
 
     /// What became of whichever birth was attempted at `marker`.
     pub async fn fate(&self, marker: &Marker, class: Class) -> Result<Fate, FenceError> {
-        Ok(match self.log(marker.log.clone()).tail(class).await? {
+        Ok(match self.log(marker.log.clone()).tail_from(marker.position, class).await? {
             Some(tail) if tail.record.birth().is_some_and(|b| b.position == marker.position) => {
                 Fate::Alive(tail)
             }
-            Some(tail) if tail.record.position >= marker.position => Fate::Over(tail),
-            _ => Fate::Pending,
+            Some(tail) => Fate::Over(tail),
+            None => Fate::Pending,
         })
     }
 

@@ -43,7 +43,7 @@ pub struct Log {
 pub struct Tail {
     /// What it says.
     pub record: Record,
-    /// Every object that the log had when it was read.
+    /// Every object that the log had when it was read, from where the reader began.
     pub objects: Vec<PackId>,
 }
 
@@ -72,24 +72,55 @@ impl Log {
         PackId { log: self.name.clone(), position, side: None }
     }
 
-    /// Every entry and side pack, in order.
-    pub async fn objects(&self, class: Class) -> Result<Vec<PackId>, FenceError> {
-        let listed = self.fence.bucket.list_all(&self.name.prefix(), class).await?;
-        Ok(listed.iter().filter_map(|object| PackId::parse(&object.key)).collect())
+    /// Every entry and side pack at `from` or later, in order.
+    pub async fn objects(&self, from: Position, class: Class) -> Result<Vec<PackId>, FenceError> {
+        // A listing begins after the key that it is given, and this sorts just before `from`.
+        let key = self.entry(from).key();
+        let before = (from != Position::default()).then(|| &key[..key.len() - 1]);
+        let listed = self.fence.bucket.list_rest(&self.name.prefix(), before, class).await?;
+        let objects = listed.iter().filter_map(|object| PackId::parse(&object.key));
+        Ok(objects.filter(|object| object.position >= from).collect())
+    }
+
+    /// Whether the entry at `position` is the end of the log.
+    async fn ends_at(&self, position: Position, class: Class) -> Result<bool, FenceError> {
+        Ok(last_entry(&self.objects(position, class).await?) == Some(position))
     }
 
     /// The last entry as of some moment during the call, unless the log is empty.
+    pub async fn tail(&self, class: Class) -> Result<Option<Tail>, FenceError> {
+        self.tail_from(Position::default(), class).await
+    }
+
+    /// The same, and cheaper if the log has got as far as `hint`. A wrong hint costs only time.
+    pub async fn tail_near(
+        &self,
+        hint: Position,
+        class: Class,
+    ) -> Result<Option<Tail>, FenceError> {
+        match self.tail_from(hint, class).await? {
+            None if hint != Position::default() => self.tail(class).await,
+            tail => Ok(tail),
+        }
+    }
+
+    /// The last entry, unless the log has not got as far as `from`. Seals stay for ever, so only
+    /// this costs the same however long a history the name has.
     ///
     /// An entry is deleted only once a later one exists, so an ascending listing cannot miss both.
-    pub async fn tail(&self, class: Class) -> Result<Option<Tail>, FenceError> {
+    pub async fn tail_from(
+        &self,
+        from: Position,
+        class: Class,
+    ) -> Result<Option<Tail>, FenceError> {
         for _ in 0..TAIL_ATTEMPTS {
-            let objects = self.objects(class).await?;
+            let objects = self.objects(from, class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
             let Some(record) = self.read(last, class).await? else { continue };
             // Since the listing, that entry may have been collected and its position taken by a
             // paused taker's doomed claim. Nothing may be built on one of those.
             let is_doubtful = record.seals && last != Position::default();
-            if !is_doubtful || last_entry(&self.objects(class).await?) == Some(last) {
+            if !is_doubtful || self.ends_at(last, class).await? {
                 return Ok(Some(Tail { record, objects }));
             }
         }
@@ -192,9 +223,9 @@ impl Log {
     async fn confirm_is_last(&self, position: Position, class: Class) -> Result<(), Fenced> {
         let mut failures = 0;
         while self.fence.env.upholds(Safeguard::Fence) {
-            match self.objects(class).await {
-                Ok(objects) if last_entry(&objects) == Some(position) => break,
-                Ok(_) => return Err(Fenced),
+            match self.ends_at(position, class).await {
+                Ok(true) => break,
+                Ok(false) => return Err(Fenced),
                 Err(_) => self.fence.back_off(failures).await,
             }
             failures += 1;

@@ -136,7 +136,7 @@ impl Host {
 
     /// Deletes all that may be deleted, as of `record`.
     async fn collect(&self, record: &Record) {
-        let objects = self.log.objects(CLASS).await.expect("a bucket");
+        let objects = self.log.objects(Position::default(), CLASS).await.expect("a bucket");
         let keys: Vec<_> =
             strays(self.log.name(), record, &objects).iter().map(|p| p.key()).collect();
         self.link.delete(&keys).await.expect("a bucket");
@@ -171,7 +171,11 @@ async fn an_old_owner_is_refused_however_much_has_been_collected_since() {
 
     assert_eq!(commit(&mut stale, 99).await, Err(Fenced));
     assert_eq!(writes(&old.tail().await), Some(4));
-    assert_eq!(new.log.objects(CLASS).await.unwrap().len(), 3, "two seals and the tail");
+    assert_eq!(
+        new.log.objects(Position::default(), CLASS).await.unwrap().len(),
+        3,
+        "two seals and the tail"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -278,7 +282,11 @@ async fn what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_i
     sleep(Duration::from_secs(60)).await;
     host.suffer(Fault::None);
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(host.log.objects(CLASS).await.unwrap().len(), 2, "the birth and the tail");
+    assert_eq!(
+        host.log.objects(Position::default(), CLASS).await.unwrap().len(),
+        2,
+        "the birth and the tail"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_fence::watch::Verdict;
 use roost_gossip::{Gossip, Member, Status};
 use roost_model::{
     Code, Epoch, HostName, Instant, Kind, LogName, Name, Profile, Result, Row, Settings,
@@ -119,8 +120,14 @@ impl Node {
                 (Err(error), _) => return Err(error),
             };
             let is_news = known.is_none_or(|known| known.stamp != row.stamp);
-            let stored = || run.describe(&row).map(|info| MachineInfo { profile, ..info });
-            info = run.ask_owner(is_news.then_some(&row)).await.or_else(stored);
+            info = run.ask_owner(is_news.then_some(&row)).await;
+            if info.is_none() {
+                let is_orphaned = run.has_lost_its_owner(&row, deadline).await;
+                info = run.describe(&row).map(|info| {
+                    let state = if is_orphaned { MachineState::Orphaned } else { info.state };
+                    MachineInfo { profile, state, ..info }
+                });
+            }
         }
         let info = info.ok_or_else(|| crate::route::not_found(&log))?;
         if target.if_epoch.is_some_and(|expected| expected != info.epoch) {
@@ -318,6 +325,24 @@ impl ThisRun {
         from_report(*report)
     }
 
+    /// Whether the owner in `row`, which has not answered, has stopped renewing its lease too.
+    /// Gossip would call it alive for some seconds yet, and its machines asleep.
+    async fn has_lost_its_owner(self: &Arc<Self>, row: &Row, deadline: Instant) -> bool {
+        let owner = row.machine().and_then(|machine| machine.owner);
+        let Some(owner) = owner.filter(|&owner| owner != self.id()) else { return false };
+        let give_up = deadline.min(self.env.now() + STATUS_TIMEOUT);
+        self.suspect(owner);
+        while !self.gossip().has_ended(owner) {
+            match self.concern(owner).0 {
+                Verdict::Renewing => return false,
+                Verdict::Unknown if self.env.now() < give_up => self.await_verdict().await,
+                // With the bucket away no lease is renewed, and none ends.
+                _ => return self.lease.is_live(),
+            }
+        }
+        true
+    }
+
     /// A machine as far as this host knows without asking.
     fn describe(&self, row: &Row) -> Option<MachineInfo> {
         let (name, machine) = (row.name(), row.machine()?);
@@ -326,7 +351,8 @@ impl ThisRun {
             return from_report(report);
         }
         let owner = machine.owner.and_then(|owner| self.gossip().member(owner));
-        let state = match owner.as_ref().filter(|owner| owner.status != Status::Dead) {
+        let is_live = |it: &&Member| it.status != Status::Dead && !self.is_silent(it.run.id);
+        let state = match owner.as_ref().filter(is_live) {
             None => MachineState::Orphaned,
             Some(owner) => match self.host.hints.awake.get(name, self.env.now()) {
                 Some(true) => MachineState::Running,

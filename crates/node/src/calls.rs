@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_model::codec::Format;
-use roost_model::{CallError, Code, Epoch, Instant, Name, RunId, Service, TraceId};
+use roost_model::{CallError, Code, Drivers, Epoch, Instant, Name, RunId, Service, TraceId};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{Order, Report};
@@ -33,6 +33,10 @@ pub(crate) enum Call {
     Console {
         name: Name,
     },
+    /// Asks a run whether it has a slot to give.
+    Vacancy {
+        of: RunId,
+    },
 }
 
 impl Call {
@@ -53,6 +57,8 @@ pub(crate) enum Answer {
     /// Who is there, if its lease is live.
     Pong(Option<RunId>),
     Console(Vec<u8>),
+    /// What it can run, if it has a slot to give.
+    Vacancy(Option<Drivers>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -156,6 +162,8 @@ impl ThisRun {
                 self.advertise();
                 Ok(Answer::Done)
             }
+            Call::Vacancy { of } if of == self.id() => Ok(Answer::Vacancy(self.machines.vacancy())),
+            Call::Vacancy { .. } => Err(Bounce::Moved(None)),
             Call::Ping => Ok(Answer::Pong(self.lease.is_live().then(|| self.id()))),
         }
     }
@@ -204,7 +212,7 @@ mod tests {
     use roost_model::{LogName, MachineRow, Position, Row, Settings, Value};
 
     use super::*;
-    use crate::machine::{Create, Detail};
+    use crate::machine::{Create, Detail, Offer};
 
     /// The largest call and the largest answer.
     fn samples() -> [Vec<u8>; 2] {
@@ -215,16 +223,9 @@ mod tests {
         let detail = Detail::Profile(Arc::default());
         let report = Report { row, epoch, host: "host".parse().ok(), is_awake: true, detail };
         let request = roost_fence::record::RequestId([1; 16]);
-        let create = Create {
-            request,
-            call: 1,
-            offered_to: None,
-            since: Default::default(),
-            settings,
-            profile: Arc::default(),
-            forked: None,
-        };
-        let call = Call::Order { name, order: Order::Create(create.into()), if_epoch: Some(epoch) };
+        let create = Create { request, call: 1, settings, profile: Arc::default(), forked: None };
+        let offer = Offer { create, to: RunId(7), since: Position::default() };
+        let call = Call::Order { name, order: Order::Create(offer.into()), if_epoch: Some(epoch) };
         [
             Request { trace: None, pass_on_to: "10.0.0.1:7".parse().ok(), call }.encode(),
             Response(Ok(Answer::Report(report.into()))).encode(),

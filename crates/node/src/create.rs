@@ -1,24 +1,16 @@
-//! Creating and forking: choosing a name and a host, and answering a repeated request as before.
+//! Creating and forking: choosing a name, and answering a repeated request as before.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use roost_fence::record::{Receipt, RequestId};
-use roost_gossip::{Member, Status};
-use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Profile, Result, RunId, Settings};
+use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Profile, Result, Settings};
 use serde::Serialize;
 
-use crate::calls::{Answer, Call};
-use crate::machine::{Create, Detail, Order};
-use crate::route::Bounce;
-use crate::this_run::{ThisRun, has_room};
+use crate::machine::{Create, Detail, Forked, Order};
 use crate::{Extras, MachineInfo, MachineState, Node, PATIENCE, Target, names};
 
-/// How many hosts that were last heard to be full are asked all the same.
-const FULL_HOSTS_ASKED: usize = 4;
 /// The least time that a fork is given once its parent has been saved.
 const PLACE_WITHIN: Duration = Duration::from_millis(800);
-const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// A new machine and, for a fork, the epoch that its parent was in.
 type Made = (MachineInfo, Epoch);
@@ -31,6 +23,12 @@ struct Naming {
     names: Vec<Name>,
     /// Whether the request may have been made before.
     may_be_repeat: bool,
+}
+
+impl Naming {
+    fn create(&self, settings: Settings, profile: Profile, forked: Option<Forked>) -> Create {
+        Create { request: self.request, call: self.call, settings, profile: profile.into(), forked }
+    }
 }
 
 impl Node {
@@ -54,22 +52,14 @@ impl Node {
     ) -> Result<MachineInfo> {
         settings.validate()?;
         let profile =
-            extras.apply(&Profile::default(), &mut settings, self.env().unix_time_ms())?.into();
+            extras.apply(&Profile::default(), &mut settings, self.env().unix_time_ms())?;
         let deadline = self.env().now() + PATIENCE;
         let naming = self.naming(name, idempotency_key, &("create", &settings, extras));
         // The first choice may have been taken at the time, and have come free since.
         if let Some((made, _)) = self.already_made(&naming, &naming.names[1..], deadline).await? {
             return Ok(made);
         }
-        let create = Create {
-            request: naming.request,
-            call: naming.call,
-            offered_to: None,
-            since: Default::default(),
-            settings,
-            profile,
-            forked: None,
-        };
+        let create = naming.create(settings, profile, None);
         Ok(self.place_new(&naming, create, deadline).await?.0)
     }
 
@@ -111,17 +101,8 @@ impl Node {
                 return Err(crate::api::strange_answer());
             };
             let mut settings = Settings { volume: None, ..row.settings.clone() };
-            let profile =
-                extras.apply(&inherited, &mut settings, self.env().unix_time_ms())?.into();
-            let create = Create {
-                request: naming.request,
-                call: naming.call,
-                offered_to: None,
-                since: Default::default(),
-                settings,
-                profile,
-                forked: Some(*forked),
-            };
+            let profile = extras.apply(&inherited, &mut settings, self.env().unix_time_ms())?;
+            let create = naming.create(settings, profile, Some(*forked));
             // A large parent may have used up the time in moving data, which is allowed for.
             let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
             match self.place_under_a_name(&naming, create, deadline).await {
@@ -180,7 +161,7 @@ impl Node {
                 record => record?,
             };
             if let Some(made) = record.machine().filter(|m| m.receipt.request == naming.request) {
-                return Ok(Some(first_answer(name, &made.settings, made.receipt.clone())));
+                return Ok(Some(first_answer(name, made.settings.clone(), made.receipt.clone())));
             }
         }
         Ok(None)
@@ -194,119 +175,29 @@ impl Node {
     ) -> Result<Made> {
         let (last, preferred) = naming.names.split_last().expect("there is always a name");
         for name in preferred {
-            match self.place(name, &create, deadline).await {
+            match self.place_as(name, &create, deadline).await {
                 Err(error) if error.code == Code::NameTaken => {}
                 outcome => return outcome,
             }
         }
-        self.place(last, &create, deadline).await
+        self.place_as(last, &create, deadline).await
     }
 
-    /// Goes down the name's ranking until a host has created the machine.
-    async fn place(&self, name: &Name, create: &Create, deadline: Instant) -> Result<Made> {
+    async fn place_as(&self, name: &Name, create: &Create, deadline: Instant) -> Result<Made> {
         if let Some((port, machine)) = name.split_port() {
             let why =
                 format!("{name} cannot be a name: it is the address of port {port} of {machine}");
             return Err(Code::BadRequest.because(why));
         }
-        let known = self.host.gossip.get(&LogName::machine(name));
-        let create =
-            &Create { since: known.map(|row| row.stamp).unwrap_or_default(), ..create.clone() };
-        let mut unanswered = Vec::new();
-        let refusal = loop {
-            let run = self.this_run();
-            match run.offer(name, create, deadline, &mut unanswered).await {
-                Ok(made) => return Ok(made),
-                Err(Bounce::Later(_)) if run.env.now() + 2 * RETRY_AFTER < deadline => {
-                    run.env.sleep(run.env.jitter(RETRY_AFTER)).await;
-                }
-                Err(Bounce::Later(error) | Bounce::Failed(error)) => break error,
-                Err(_) => break Code::FleetFull.because("no host has a free slot"),
-            }
-        };
-        Err(if unanswered.is_empty() { refusal } else { refusal.after_possible_effect() })
+        let (settings, receipt) = self.place(name, create, deadline).await?;
+        Ok(first_answer(name, settings, receipt))
     }
 }
 
-impl ThisRun {
-    /// Offers a new machine to each host once. `Bounce::Full` means that none can have room.
-    async fn offer(
-        self: &Arc<Self>,
-        name: &Name,
-        create: &Create,
-        deadline: Instant,
-        unanswered: &mut Vec<RunId>,
-    ) -> Result<Made, Bounce> {
-        let (mut hosts, full): (Vec<_>, Vec<_>) = self
-            .willing_with(name, create.settings.needs())
-            .partition(|member| has_room(&member.summary));
-        // A slot may have come free; and even a full host can say whether the name is taken.
-        hosts.extend(full.into_iter().take(FULL_HOSTS_ASKED));
-        let is_unsure = self.may_miss_a_free_slot();
-        let unreachable = || Code::Unavailable.because("no host with a free slot can be reached");
-        let mut outcome = if is_unsure { Bounce::Later(unreachable()) } else { Bounce::Full };
-
-        for host in hosts {
-            let offer = Create { offered_to: Some(host.run.id), ..create.clone() };
-            let order = Order::Create(Box::new(offer));
-            let call = Call::Order { name: name.clone(), order, if_epoch: None };
-            match self.call_on(&host.run, call, deadline).await {
-                Ok(Answer::Report(report)) => {
-                    if let (Some(row), Detail::Created { receipt, call }) =
-                        (report.row.machine(), &report.detail)
-                    {
-                        self.gossip().learn(report.row.clone());
-                        for &peer in unanswered.iter().filter(|_| *call != create.call) {
-                            self.outlive_offer(peer, deadline).await?;
-                        }
-                        return Ok(first_answer(name, &row.settings, receipt.clone()));
-                    }
-                }
-                Err(Bounce::Full) => continue,
-                Err(bounce @ Bounce::Failed(_)) => return Err(bounce),
-                // If it has lost the bucket, it will soon be seen to be silent and passed over.
-                Err(bounce @ Bounce::Later(_)) => {
-                    self.suspect(host.run.id);
-                    return Err(bounce);
-                }
-                Err(Bounce::Unreachable | Bounce::Moved(_)) => self.suspect(host.run.id),
-                Ok(_) | Err(Bounce::Unanswered) => unanswered.push(host.run.id),
-            }
-            outcome = Bounce::Later(unreachable());
-        }
-        Err(outcome)
-    }
-
-    /// Waits until an unanswered offer to `peer` can have no more effect. It would know the grave
-    /// of a machine that this call made, but not of one that a repeat made, and bring that back.
-    async fn outlive_offer(self: &Arc<Self>, peer: RunId, deadline: Instant) -> Result<(), Bounce> {
-        while !self.gossip().has_ended(peer) {
-            if self.env.now() >= deadline {
-                return Err(Bounce::Failed(Code::Interrupted.because("its host did not answer")));
-            }
-            self.suspect(peer);
-            self.await_verdict().await;
-        }
-        Ok(())
-    }
-
-    /// Whether a host that will not be asked might have room. "The fleet is full" is final, so only
-    /// a host that is in touch with the bucket and with everyone may say it.
-    fn may_miss_a_free_slot(&self) -> bool {
-        let is_out_of_touch = |member: &Member| {
-            let id = member.run.id;
-            (member.status != Status::Alive || self.is_silent(id)) && !self.gossip().has_ended(id)
-        };
-        !self.lease.is_live()
-            || !self.gossip().is_caught_up()
-            || self.gossip().members().iter().any(is_out_of_touch)
-    }
-}
-
-fn first_answer(name: &Name, settings: &Settings, receipt: Receipt) -> Made {
+fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
     let machine = MachineInfo {
         name: name.clone(),
-        settings: settings.clone(),
+        settings,
         state: MachineState::Asleep,
         host: Some(receipt.host),
         epoch: receipt.epoch,

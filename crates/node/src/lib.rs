@@ -5,6 +5,7 @@
 //! | --- | --- |
 //! | `route` | where a request should go, and what to do when that fails |
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
+//! | `placement` | which host gets a new machine, and whether the fleet is full |
 //! | `lookout` | whether another host is dead, slow or cut off |
 //! | `api`, `console`, `create`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
 //! | `chores` | what nobody is waiting for: rescue, balance, collection |
@@ -21,6 +22,7 @@ mod lookout;
 mod machine;
 mod names;
 mod node;
+mod placement;
 mod profiles;
 mod route;
 mod this_run;

@@ -19,7 +19,7 @@ use roost_fence::FenceError;
 use roost_fence::lease::{Standing, TERM};
 use roost_fence::watch::{Verdict, Watch};
 use roost_gossip::Status;
-use roost_model::{Instant, RunId};
+use roost_model::{Instant, Run, RunId};
 use roost_store::Class;
 use tokio::sync::Notify;
 
@@ -293,17 +293,20 @@ impl ThisRun {
         if peer == self.id() {
             return Ok(Some(true));
         }
+        let Some(holder) = self.holder_of(peer).await? else { return Ok(None) };
+        Ok(Some(self.ping(peer, holder.address).await))
+    }
+
+    /// Who holds the lease of `peer`, unless it is known to be revoked.
+    pub async fn holder_of(&self, peer: RunId) -> Result<Option<Run>, FenceError> {
         if self.gossip().has_ended(peer) {
             return Ok(None);
         }
         if let Some(member) = self.gossip().member(peer) {
-            return Ok(Some(self.ping(peer, member.run.address).await));
+            return Ok(Some(member.run));
         }
-        let lease = self.fence.read_lease(peer, Class::Waiting).await?;
-        Ok(match lease.filter(|lease| lease.record.standing == Standing::Held) {
-            Some(lease) => Some(self.ping(peer, lease.record.run.address).await),
-            None => None,
-        })
+        let lease = self.fence.read_lease(peer, Class::Waiting).await?.map(|lease| lease.record);
+        Ok(lease.filter(|lease| lease.standing == Standing::Held).map(|lease| lease.run))
     }
 
     async fn ping(&self, peer: RunId, address: SocketAddr) -> bool {

@@ -405,9 +405,10 @@ impl ThisRun {
 
     /// Reads what lives at `log` from the bucket.
     pub async fn read(&self, log: &LogName, deadline: Instant) -> Result<Record> {
-        let log = self.fence.log(log.clone());
-        let tail = self.env.timeout_at(deadline, log.tail(Class::Waiting)).await;
-        let tail = tail.map_err(|_| Code::Unavailable.because("the bucket is not answering"))??;
+        let (hint, log) = (self.known_position(log), self.fence.log(log.clone()));
+        let tail = self.env.timeout_at(deadline, log.tail_near(hint, Class::Waiting)).await;
+        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
+        let tail = tail.map_err(late)??;
         let record = tail.map(|tail| tail.record);
         if let Some(record) = &record {
             self.observe(log.name(), record);

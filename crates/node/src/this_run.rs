@@ -6,12 +6,15 @@ use roost_fence::Fence;
 use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Member, Status, Summary};
-use roost_model::{Code, Drivers, Env, Instant, LogName, Name, Result, Row, RunId, Value};
+use roost_model::{
+    Code, Drivers, Env, Instant, LogName, Name, Position, Result, Row, RunId, Value,
+};
 
 use crate::allowance::Allowance;
 use crate::lookout::Lookout;
 use crate::machine::Machines;
 use crate::node::Host;
+use crate::placement::Survey;
 use crate::route::Bounce;
 
 const LOOKUPS_PER_S: u32 = 100;
@@ -32,6 +35,7 @@ pub(crate) struct ThisRun {
     pub lease: Lease,
     pub machines: Machines,
     pub lookout: Lookout,
+    pub last_survey: tokio::sync::Mutex<Option<Arc<Survey>>>,
     /// Keeps a flood of unknown names from becoming a flood of bucket calls.
     pub lookups: Allowance,
     /// For looking up a machine whose owner is alive but out of reach. In a partition that is half of them.
@@ -51,6 +55,7 @@ impl ThisRun {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
             machines: Machines::new(&host.config, host.parts.driver.drivers(), on_probation),
             lookout: Lookout::default(),
+            last_survey: Default::default(),
             lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
             second_thoughts: Allowance::new(SECOND_THOUGHTS_PER_S, SECOND_THOUGHT_BURST),
             doubts: Allowance::new(DOUBTS_PER_S, DOUBT_BURST),
@@ -105,6 +110,11 @@ impl ThisRun {
     /// Whether the machine in `row` is known to be free for anyone to take.
     pub fn is_orphan(&self, row: &Row) -> bool {
         row.machine().is_some_and(|m| m.owner.is_none_or(|owner| self.gossip().has_ended(owner)))
+    }
+
+    /// How far `log` has got at the least, going by the replica.
+    pub fn known_position(&self, log: &LogName) -> Position {
+        self.gossip().get(log).map(|row| row.stamp).unwrap_or_default()
     }
 
     /// Brings the replica up to a record that was read from the bucket, and returns its row.

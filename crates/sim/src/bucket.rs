@@ -172,7 +172,7 @@ impl Backend for Remote {
         self.call(prefix, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
             if page.objects.len() > MANY_PAGES * world.setup.listing_page {
-                world.oracle().troubles.flash(Trouble::Overload, world.now());
+                world.oracle().listing_is_long(&owned);
             }
             page.more |= page.objects.len() > world.setup.listing_page;
             page.objects.truncate(world.setup.listing_page);

@@ -89,6 +89,7 @@ impl Driver for SimDriver {
             mind: Arc::new(mind.into()),
             pause: Mutex::default(),
             shortages: Mutex::default(),
+            copy_per_page: Mutex::default(),
         });
         world.guests.lock().insert(id, Arc::downgrade(&guest));
         Ok(guest)
@@ -105,6 +106,7 @@ pub struct SimGuest {
     mind: Arc<tokio::sync::Mutex<Mind>>,
     pause: Mutex<Option<OwnedMutexGuard<Mind>>>,
     shortages: Mutex<u64>,
+    copy_per_page: Mutex<Option<Duration>>,
 }
 
 /// The guests that exist.
@@ -271,6 +273,11 @@ impl SimGuest {
         *self.shortages.lock() = count;
     }
 
+    /// Has its captures take this long over each page, as on a host that is starved. It stays well.
+    pub fn slow_captures(&self, per_page: Duration) {
+        *self.copy_per_page.lock() = Some(per_page);
+    }
+
     /// Has it do nothing more, after what it has already been asked.
     pub fn hang(&self) {
         self.body.world.oracle().guest_failed(self.id);
@@ -305,7 +312,11 @@ impl Guest for SimGuest {
             () = self.scope.cancelled() => return Err(GuestError::Gone),
             mind = paused => mind,
         };
+        let copy_per_page = *self.copy_per_page.lock();
         for (page, word) in std::mem::take(&mut mind.dirty) {
+            if let Some(pause) = copy_per_page {
+                env.sleep(pause).await;
+            }
             launch.memory.write(page, &page_of(word));
         }
         let touched = [0].iter().chain(&mind.touched).map(|&first| PageRun { first, count: 1 });

@@ -277,6 +277,8 @@ impl World {
     /// Has `host` give its machines away and take none, or take them again.
     pub async fn drain(&self, host: &Host, draining: bool) {
         let Some(node) = host.node() else { return };
+        self.oracle().set_unwilling(host.process.id(), true);
         host.process.run(async move { drop(node.drain(node.name(), draining).await) }).await;
+        self.oracle().set_unwilling(host.process.id(), draining || host.leaving.is_cancelled());
     }
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use roost_chunks::{Cache, Chunks, MemoryMedium};
 use roost_fence::Fence;
-use roost_model::{Env, HostName, Runtime, Safeguard};
+use roost_model::{Env, HostName, LogName, Name, Runtime, Safeguard};
 use roost_node::{Config, Node, Parts};
-use roost_store::{Bucket, MemoryBackend};
+use roost_store::{Bucket, Class, MemoryBackend};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -161,7 +161,7 @@ impl World {
     pub fn run(chance: Chance, setup: Setup, script: impl AsyncFnOnce(World)) -> Outcome {
         let executor = Executor::new(chance.clone(), setup.hiccup_percent);
         let store = MemoryBackend::default();
-        let oracle = Oracle::new(executor.clone(), store.clone(), setup.is_crowded);
+        let oracle = Oracle::new(executor.clone(), store.clone(), &setup);
         let broken = oracle.broken.clone();
         let world = Self(Arc::new(Shared {
             process: executor.process(TRUE_RATE_PPM, None),
@@ -317,6 +317,7 @@ impl World {
     pub async fn terminate(&self, host: &Arc<Host>) -> bool {
         tracing::info!(name = %host.name, "SIGTERM");
         host.leaving.cancel();
+        self.oracle().set_unwilling(host.process.id(), true);
         let Some(node) = host.node() else { return self.kill(host) };
         let env = host.env.clone();
         let leave = host.process.run(async move {
@@ -345,6 +346,18 @@ impl World {
         let mut fault = self.trouble(Trouble::Paused(host.process.id()));
         fault.paused = Some(host.process.clone());
         fault
+    }
+
+    /// Takes a volume from its writer, which no host does while the volume's machine is owned.
+    pub async fn seize_volume(&self, name: &Name) {
+        let remote = Remote { world: self.clone(), process: self.process.id() };
+        let env = Env::new(self.process.clone());
+        let log = Fence::new(env.clone(), Bucket::new(env, Arc::new(remote)));
+        let log = log.log(LogName::volume(name));
+        let last = self.oracle().tail(log.name()).cloned().expect("there is such a volume");
+        let claimed = log.claim(Some(&last), last.epoch, last.state.clone(), Class::Waiting).await;
+        claimed.expect("its writer is idle");
+        self.oracle().volume_was_seized(&last);
     }
 
     /// Makes the bucket unwell.

@@ -144,9 +144,20 @@ impl Bucket {
 
     /// Lists every key under `prefix`.
     pub async fn list_all(&self, prefix: &str, class: Class) -> Result<Vec<Listed>, StoreError> {
+        self.list_rest(prefix, None, class).await
+    }
+
+    /// Lists every key under `prefix` that sorts after `after`.
+    pub async fn list_rest(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        class: Class,
+    ) -> Result<Vec<Listed>, StoreError> {
         let mut all: Vec<Listed> = Vec::new();
         loop {
-            let page = self.list(prefix, all.last().map(|last| last.key.as_str()), class).await?;
+            let after = all.last().map(|last| last.key.as_str()).or(after);
+            let page = self.list(prefix, after, class).await?;
             let done = !page.more || page.objects.is_empty();
             all.extend(page.objects);
             if done {

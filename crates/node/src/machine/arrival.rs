@@ -10,7 +10,7 @@ use roost_model::{Code, Epoch, Instant, LogName, Name, Run};
 use roost_store::Class;
 use tokio::sync::mpsc;
 
-use super::orders::{Create, Detail, Order, Report};
+use super::orders::{Create, Detail, Offer, Order, Report};
 use super::owner::Owner;
 use super::registry::{Mail, Notice, Slot, Terms};
 use crate::calls::{Answer, Call};
@@ -98,8 +98,8 @@ impl Desk {
         let log = self.run.fence.log(LogName::machine(&self.name));
         let mut wake_in = None;
         let needs_slot = match mail {
-            Mail::Order { order: Order::Create(create), terms, .. } => {
-                return self.create(&log, create, terms).await;
+            Mail::Order { order: Order::Create(offer), terms, .. } => {
+                return self.create(&log, offer, terms).await;
             }
             Mail::Order { order: Order::Release { .. } | Order::Tidy(_), .. } => {
                 return Err(Bounce::Moved(None));
@@ -189,10 +189,10 @@ impl Desk {
     async fn create(
         &mut self,
         log: &Log,
-        create: &Create,
+        Offer { create, to, since }: &Offer,
         terms: &Terms,
     ) -> Result<Arrival, Bounce> {
-        if create.offered_to != Some(self.run.id()) {
+        if *to != self.run.id() {
             return Err(Bounce::Moved(None));
         }
         if self.run.machines.is_on_probation() {
@@ -208,7 +208,7 @@ impl Desk {
         for _ in 0..CLAIM_ATTEMPTS {
             let tail = match std::mem::take(&mut is_guessing) {
                 true => None,
-                false => log.tail(Class::Waiting).await?,
+                false => log.tail_near(*since, Class::Waiting).await?,
             };
             let last = tail.as_ref().map(|tail| &tail.record);
             if let Some(last) = last.filter(|last| last.machine().is_some()) {
@@ -216,7 +216,7 @@ impl Desk {
                 return answer_repeated_create(self, last, create).map(Arrival::Repeated);
             }
             if let Some(tail) = &tail
-                && log.has_buried(create.call, tail, create.since).await?
+                && log.has_buried(create.call, tail, *since).await?
             {
                 let why = format!("{} was created, and has been deleted since", log.name());
                 return Err(Bounce::Failed(Code::Interrupted.because(why)));

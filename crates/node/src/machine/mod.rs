@@ -17,5 +17,5 @@ mod scribe;
 mod turnstile;
 
 pub use door::{Admission, Pass, Wake};
-pub(crate) use orders::{Create, Detail, Forked, Order, Report, Tidy};
+pub(crate) use orders::{Create, Detail, Forked, Offer, Order, Report, Tidy};
 pub(crate) use registry::Machines;

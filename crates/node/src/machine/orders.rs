@@ -11,7 +11,7 @@ use crate::{CheckpointInfo, Timeout};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
     /// Claim the name, and own the new machine.
-    Create(Box<Create>),
+    Create(Box<Offer>),
     /// Own the machine if it is an orphan, or if `from` will release it. Nobody is waiting.
     Take {
         from: Option<Run>,
@@ -57,13 +57,19 @@ pub(crate) struct Create {
     pub request: RequestId,
     /// The same in each host's copy of one call, but unlike `request`, not in a client's repeat.
     pub call: u32,
-    /// Only this run may act on it, and not the next one at its address.
-    pub offered_to: Option<roost_model::RunId>,
-    /// The name's log had got at least this far before any host was offered the call.
-    pub since: Position,
     pub settings: Settings,
     pub profile: Arc<Profile>,
     pub forked: Option<Forked>,
+}
+
+/// A [`Create`] on its way to one host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub create: Create,
+    /// Only this run may act on it, and not the next one at its address.
+    pub to: roost_model::RunId,
+    /// The name's log had got at least this far before any host was offered the call.
+    pub since: Position,
 }
 
 /// What a fork starts from.

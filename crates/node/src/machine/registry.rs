@@ -166,6 +166,12 @@ impl Machines {
         }
     }
 
+    /// What this host can run, if it has a slot to give. One that an arrival holds may yet be free.
+    pub fn vacancy(&self) -> Option<Drivers> {
+        (!self.summary().draining && self.owned().len() < self.slots as usize)
+            .then_some(self.drivers)
+    }
+
     pub fn is_on_probation(&self) -> bool {
         self.inner.lock().on_probation
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_model::{Epoch, LogName, Name, Settings};
 
 use super::tenancy::{Moment, Saved};
-use super::{Oracle, Trouble, demand};
+use super::{Oracle, demand};
 use crate::client::{Ask, Call, Failure, Reply};
 use crate::executor::ProcessId;
 
@@ -65,6 +65,10 @@ pub struct Ledger {
     /// Each checkpoint ever made: machine, id, epoch and contents.
     pub checkpoints: Vec<(Name, String, Epoch, Saved)>,
     pub answered: BTreeMap<Name, Epoch>,
+    /// When more was last asked of a name, or of its listing, than can be done in time.
+    pub overloaded: BTreeMap<LogName, Duration>,
+    /// Until when each host was draining or leaving.
+    pub unwilling: BTreeMap<ProcessId, Duration>,
     /// What each host has told a client: the epoch, and whether it was deleted in that epoch.
     pub shown: BTreeMap<(ProcessId, Name), (Epoch, bool)>,
 }
@@ -114,9 +118,14 @@ impl Oracle {
                 _ => wait(&call.name, 1),
             }
         }
-        if queues.values().any(|weight| *weight > OVERLOAD_CALLS) {
-            self.troubles.flash(Trouble::Overload, now);
-        }
+        queues.retain(|_, weight| *weight > OVERLOAD_CALLS);
+        self.ledger.overloaded.extend(queues.into_keys().map(|it| (LogName::machine(it), now)));
+    }
+
+    /// Notes that the listing under `prefix` has so many pages that a call may run out of time.
+    pub(crate) fn listing_is_long(&mut self, prefix: &str) {
+        let log = self.logs.keys().find(|log| log.prefix() == prefix).cloned();
+        self.ledger.overloaded.extend(log.map(|log| (log, self.executor.now())));
     }
 
     /// Whether some call may still rightly begin to have effect.

@@ -17,6 +17,7 @@ pub struct Seen {
     /// Whether another host revoked or ended it.
     pub was_taken: bool,
     pub is_removed: bool,
+    pub began_at: Duration,
     pub changed_at: Duration,
 }
 
@@ -32,7 +33,14 @@ impl Oracle {
         let (now, standing, host) = (self.now(), lease.standing, lease.run.host);
         let Some(before) = self.leases.get(&run) else {
             let (was_taken, is_removed) = (false, false);
-            let seen = Seen { holder: writer, standing, was_taken, is_removed, changed_at: now };
+            let seen = Seen {
+                holder: writer,
+                standing,
+                was_taken,
+                is_removed,
+                began_at: now,
+                changed_at: now,
+            };
             self.leases.insert(run, seen);
             return;
         };

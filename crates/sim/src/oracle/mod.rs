@@ -30,6 +30,7 @@ pub use self::tenancy::{GuestId, Moment};
 pub use self::troubles::Trouble;
 use crate::executor::{Executor, ProcessId};
 use crate::versions::Versions;
+use crate::world::Setup;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +71,8 @@ pub struct Oracle {
     executor: Executor,
     reader: reader::Reader,
     is_crowded: bool,
+    /// Of each host.
+    slots: usize,
     leases: BTreeMap<RunId, leases::Seen>,
     /// The entries that extended each log, in order.
     logs: BTreeMap<LogName, Vec<logs::Commit>>,
@@ -83,7 +86,7 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub(crate) fn new(executor: Executor, store: MemoryBackend, is_crowded: bool) -> Self {
+    pub(crate) fn new(executor: Executor, store: MemoryBackend, setup: &Setup) -> Self {
         Self {
             versions: Versions::default(),
             troubles: troubles::Troubles::default(),
@@ -92,7 +95,8 @@ impl Oracle {
             counts: BTreeMap::new(),
             executor,
             reader: reader::Reader::new(store),
-            is_crowded,
+            is_crowded: setup.is_crowded,
+            slots: setup.slots as usize,
             leases: BTreeMap::new(),
             logs: BTreeMap::new(),
             commits: 0,

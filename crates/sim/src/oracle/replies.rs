@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_fence::lease::Standing;
 use roost_fence::record::Record;
 use roost_model::{Code, Epoch, Error, Kind, LogName, Name};
 use roost_node::MachineInfo;
@@ -195,22 +196,70 @@ impl Oracle {
             (Code::EpochMismatch, _) => {
                 ("if-epoch", self.ever(attempt, &log, |it| it.map(|it| it.epoch) != call.if_epoch))
             }
-            (code, _) if code.status() >= 500 => ("all-answer", self.is_excused(attempt, code)),
+            (Code::FleetFull, _) => ("slots", self.had_no_free_slot(attempt)),
+            (code, _) if code.is_retryable() => {
+                ("all-answer", self.is_excused(attempt, &log, code))
+            }
             _ => ("answer-shape", false),
         };
         demand!(self, is_true, promise, "{id:?} {ask:?} of {} got {error:?}", call.name);
     }
 
-    /// Whether a fault, a lack of slots or a rival call accounts for a 5xx.
-    fn is_excused(&self, attempt: &Attempt, code: Code) -> bool {
+    /// Whether each host that held a lease throughout the attempt was, at some moment of it, full
+    /// or unwilling. No fault excuses a 507: it is final.
+    fn had_no_free_slot(&self, attempt: &Attempt) -> bool {
+        let mut hosts = self.leases.iter().filter(|(_, lease)| {
+            lease.standing == Standing::Held && lease.began_at < attempt.began
+        });
+        hosts.all(|(run, lease)| {
+            let is_its = |it: &Record| {
+                it.machine().and_then(|it| it.owner.as_ref()).is_some_and(|it| it.id == *run)
+            };
+            let owned =
+                self.logs.keys().filter(|log| self.ever(attempt, log, |it| it.is_some_and(is_its)));
+            let unwilling_until = self.ledger.unwilling.get(&lease.holder);
+            owned.count() >= self.slots || unwilling_until.is_some_and(|it| *it >= attempt.began)
+        })
+    }
+
+    /// Notes that `host` is about to be told to take no machines, or has been told to take them again.
+    pub(crate) fn set_unwilling(&mut self, host: ProcessId, is_unwilling: bool) {
+        self.ledger.unwilling.insert(host, if is_unwilling { Duration::MAX } else { self.now() });
+    }
+
+    /// Whether a log that the attempt needs has been overloaded at `since` or later.
+    fn was_overloaded(&self, attempt: &Attempt, log: &LogName, since: Duration) -> bool {
+        let mut needed = vec![log.clone()];
+        match &attempt.call.ask {
+            Ask::Fork { child, .. } => needed.push(LogName::machine(child)),
+            Ask::Create { settings, .. } => {
+                needed.extend(settings.volume.iter().map(LogName::volume))
+            }
+            _ => {}
+        }
+        // A machine's new owner claims its volume, and a volume's new holder looks for its last.
+        let records = needed.iter().flat_map(|log| self.records_since(log, attempt.commits));
+        let partner = |record: &Record| match record.volume() {
+            Some(volume) => Some(LogName::machine(&volume.holder.as_ref()?.machine)),
+            None => record.machine()?.settings.volume.as_ref().map(LogName::volume),
+        };
+        let partners: Vec<_> = records.flatten().filter_map(partner).collect();
+        let mut times =
+            needed.iter().chain(&partners).filter_map(|it| self.ledger.overloaded.get(it));
+        times.any(|at| *at >= since)
+    }
+
+    /// Whether a fault, a lack of slots, overload or a rival call accounts for a retryable error.
+    fn is_excused(&self, attempt: &Attempt, log: &LogName, code: Code) -> bool {
         let is_rival = |other: &Attempt| {
             other.call.name == attempt.call.name
                 && matches!(other.call.ask, Ask::Delete | Ask::Restore(_) | Ask::DeleteVolume)
                 && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)
         };
-        let explains = |trouble| trouble != Trouble::Overload || code.is_retryable();
+        let since = attempt.began.saturating_sub(AFTERMATH);
         self.is_crowded
-            || self.troubles.any_since(attempt.began.saturating_sub(AFTERMATH), explains)
+            || self.troubles.any_since(since, |_| true)
+            || self.was_overloaded(attempt, log, since)
             || code == Code::Interrupted && self.ledger.attempts.iter().any(is_rival)
     }
 

@@ -272,6 +272,14 @@ impl Oracle {
         self.tenancy_of(guest).into_iter().for_each(|tenancy| tenancy.has_failed = true);
     }
 
+    /// The machine that holds the volume in `record` may now go back, as if its guest had crashed.
+    pub(crate) fn volume_was_seized(&mut self, record: &Record) {
+        let holder = record.volume().and_then(|volume| volume.holder.as_ref());
+        let key = holder.map(|holder| (holder.machine.clone(), record.epoch));
+        let tenancy = key.and_then(|key| self.tenancies.get_mut(&key));
+        tenancy.expect("it is attached").has_failed = true;
+    }
+
     pub(crate) fn guest_ended(&mut self, guest: GuestId) {
         tracing::debug!(?guest, "a guest is killed");
         if let Some(tenancy) = self.tenancy_of(guest) {

@@ -18,10 +18,8 @@ pub enum Trouble {
     Network,
     /// A guest has crashed or hung.
     Guest,
-    /// There may be no host that takes machines.
+    /// There may be no host that takes machines, or too many that want one at once.
     Shortage,
-    /// More is asked of one machine, or of a listing in small pages, than can be done in time.
-    Overload,
 }
 
 impl Trouble {
@@ -30,7 +28,7 @@ impl Trouble {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
             Self::Bucket(None) => true,
-            Self::Network | Self::Guest | Self::Shortage | Self::Overload => false,
+            Self::Network | Self::Guest | Self::Shortage => false,
         }
     }
 }

@@ -139,7 +139,7 @@ async fn kill_a_full_host(world: &World) -> (Vec<Name>, Vec<Name>) {
 
 /// Asks until it is served, as a client should.
 async fn insist(world: &World, name: &Name) {
-    let _swamped = world.trouble(roost_sim::Trouble::Overload);
+    let _swamped = world.trouble(roost_sim::Trouble::Shortage);
     for _ in 0..3 {
         let outcome = world.call(Ask::Request(Work::Read).of(name)).await;
         assert!(is_served_or_retryable(&outcome), "{outcome:?}");

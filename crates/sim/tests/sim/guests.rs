@@ -1,7 +1,7 @@
 //! Guests that hang, cannot be captured, or cannot be flushed.
 
-use roost_model::Epoch;
-use roost_sim::{Ask, BucketFault, Symptom, Work};
+use roost_model::{Epoch, Settings};
+use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, Work, name};
 
 use crate::script::*;
 
@@ -47,5 +47,40 @@ fn a_host_that_cannot_flush_stops_answering_within_a_minute() {
         assert!(world.now() - began > seconds(50), "it answered for as long as it might");
         drop(fault);
         assert_eq!(write().await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+#[test]
+fn a_guest_that_is_copied_slowly_is_not_taken_for_hung() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 1000).await[0];
+        // It has written two pages at the least, and a hung guest is given 4 s.
+        world.guests()[0].slow_captures(seconds(3));
+        assert!(world.until(seconds(30), || world.guests().is_empty()).await);
+        assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+/// The wake must come after the volume's commit has been refused, and before the sleep that was
+/// waiting for it has said so. Some of these schedules bring that about.
+#[test]
+fn a_wake_just_after_its_volume_was_lost_is_in_a_new_epoch() {
+    scenario_times(200, Setup { bucket_ms: 2, hiccup_percent: 50, ..hosts(1) }, async |world| {
+        let (machine, volume) = (name("m"), name("v"));
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        let settings = Settings { volume: Some(volume.clone()), ..Settings::default() };
+        let create = Ask::Create { settings, is_named: true };
+        world.call(create.of(&machine)).await.expect("all is well");
+        let write = async |work| world.call(Ask::Request(work).of(&machine)).await;
+        write(Work::Disk).await.expect("all is well");
+        world.seize_volume(&volume).await;
+        write(Work::VolumeUnsynced).await.expect("it does not wait for the bucket");
+        let _lost = world.trouble(Trouble::Guest);
+        let _ = futures::join!(world.call(Ask::Suspend.of(&machine)), async {
+            world.executor.sleep(world.chance.millis(0..40)).await;
+            world.call(Ask::Wake.of(&machine)).await
+        });
+        world.pass_ms(1000).await;
+        assert_eq!(write(Work::Volume).await.map(|reply| reply.epoch), Ok(Epoch(2)));
     });
 }

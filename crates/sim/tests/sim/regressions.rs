@@ -1,7 +1,7 @@
 //! Bugs that seeds found, each scripted so that it does not depend on a seed's luck.
 
 use roost_model::{Code, Kind, LogName, Settings};
-use roost_node::HostStatus;
+use roost_node::{HostStatus, MachineState};
 use roost_sim::{Ask, BucketFault, Call, NetworkFault, Setup, Symptom, Work, name, ways};
 
 use crate::script::*;
@@ -304,4 +304,42 @@ fn a_request_that_waits_at_a_host_as_it_leaves_is_served() {
         let (outcomes, _) = futures::join!(asks, world.terminate(&leaver));
         assert!(outcomes.iter().all(Result::is_ok), "{:?}", outcomes.iter().find(|it| it.is_err()));
     });
+}
+
+/// Seals stay for ever, and to list them all took a page for every life or two here.
+#[test]
+fn a_fork_takes_no_longer_for_the_lives_that_its_names_have_had() {
+    scenario_times(2, Setup { listing_page: 3, bucket_ms: 50, ..hosts(2) }, async |world| {
+        let (parent, child) = (name("parent"), name("child"));
+        let live_and_die = async |name| {
+            for _ in 0..40 {
+                world.call(create(0).of(name)).await.expect("the name is free");
+                world.call(Ask::Delete.of(name)).await.expect("all is well");
+            }
+        };
+        futures::join!(live_and_die(&parent), live_and_die(&child));
+        world.call(create(0).of(&parent)).await.expect("the name is free");
+        world.pass_ms(1000).await;
+        let (fork, began) = (Ask::Fork { child, checkpoint: None }.of(&parent), world.now());
+        world.call(Call { key: Some("key".into()), ..fork }).await.expect("all is well");
+        assert!(world.now() - began < seconds(2), "{:?}", world.now() - began);
+    });
+}
+
+#[test]
+fn a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep() {
+    // A host that is cut off from the asker has not left its machines orphaned.
+    for dies in [true, false] {
+        scenario(hosts(2), async |world| {
+            let name = populate(world, "m", 1, 50).await.remove(0);
+            world.pass_ms(3000).await;
+            let (owner, others) = owner_and_others(world, &name);
+            let asker = others[0].node().expect("it has started");
+            let _cut = (!dies).then(|| split(world, std::slice::from_ref(&owner), &others));
+            assert!(!dies || world.kill(&owner));
+            let asked = others[0].process.run(async move { asker.machine((&name).into()).await });
+            let state = asked.await.expect("it runs").expect("it exists").state;
+            assert_eq!(state, if dies { MachineState::Orphaned } else { MachineState::Asleep });
+        });
+    }
 }

@@ -19,9 +19,9 @@ impl Owner<'_> {
             return Continue(());
         }
         let edit = match order {
-            Order::Create(create) => {
+            Order::Create(offer) => {
                 let record = self.record();
-                return answer(reply, answer_repeated_create(self.desk, &record, &create));
+                return answer(reply, answer_repeated_create(self.desk, &record, &offer.create));
             }
             Order::Take { .. } => return answer(reply, Ok(self.report())),
             Order::Wake => {
