@@ -17,6 +17,7 @@ const MACHINE_PREFIX: &str = "roost_";
 /// About 190 machines with the longest names, and over a thousand with ones like `brisk-vole`.
 const MAX_TOKEN_BYTES: usize = 16 << 10;
 const ID_BYTES: usize = 16;
+const STRANGER_POLL: std::time::Duration = std::time::Duration::from_millis(16);
 
 /// What a request's token is good for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,6 +152,23 @@ impl Tokens {
 
 fn id_of(token: &[u8]) -> Name {
     blake3::hash(token).to_hex()[..2 * ID_BYTES].parse().expect("hex digits make a DNS label")
+}
+
+/// Whether a stranger may be let through to `machine`. Its request is held until this host can
+/// tell, which a host that has no `node` yet cannot; at `deadline` the answer is no.
+pub async fn is_public<'a>(
+    env: &Env,
+    node: impl Fn() -> Option<&'a Node>,
+    machine: &Name,
+    deadline: Instant,
+) -> bool {
+    let mut doubt = None;
+    loop {
+        match node().and_then(|node| node.is_public(machine, &mut doubt)) {
+            None if env.now() < deadline => env.sleep(STRANGER_POLL).await,
+            answer => return answer == Some(true),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -12,13 +12,11 @@ use roost_node::PATIENCE;
 use roost_wire::{Body, boxed, whole};
 use tower_service::Service;
 
-use crate::access::Caller;
+use crate::access::{Caller, is_public};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
 use crate::logbook::{Logbook, Subject};
 use crate::refusal::refusal;
 use crate::stall::Stalls;
-
-const STARTING_POLL: std::time::Duration = std::time::Duration::from_millis(20);
 
 /// When a request counts as having arrived.
 #[derive(Clone, Copy)]
@@ -64,14 +62,13 @@ impl Front {
         if is_e2b {
             agent::adopt_token(request.headers_mut());
         }
-        let is_stranger = !request.headers().contains_key(TOKEN);
-        // Whether it is 401 depends on whether the machine is public, which will soon be known.
-        while self.ingress.get().is_none() && is_stranger && self.env.now() < arrived + PATIENCE {
-            self.env.sleep(STARTING_POLL).await;
-        }
+        let node = || self.ingress.get().map(|ingress| ingress.node());
+        let is_refused = node().is_none()
+            && !request.headers().contains_key(TOKEN)
+            && !is_public(&self.env, node, &machine, arrived + PATIENCE).await;
         let mut response = match self.ingress.get() {
+            _ if is_refused => refusal(&Caller::Stranger.refused("Roost-Token")).map(whole),
             Some(ingress) => ingress.enter(id, &machine, port, request, arrived).await,
-            None if is_stranger => refusal(&Caller::Stranger.refused("Roost-Token")).map(whole),
             None => refusal(&starting()).map(whole),
         };
         let subject = Subject::Machine(machine.as_str());

@@ -158,23 +158,16 @@ impl Node {
 
     /// Whether the replica says that `name` answers without a token. Its owner checks again.
     ///
-    /// The bucket is never asked, since anyone may ask this. For a name that it lacks, the replica is
-    /// given time to catch up, and now and then a moment to hear of a machine that is brand new.
-    pub async fn is_public(&self, name: &Name, deadline: Instant) -> bool {
-        let (env, gossip, log) = (self.env(), &self.host.gossip, LogName::machine(name));
-        let mut doubt_until = None;
-        loop {
-            if let Some(machine) = gossip.get(&log).as_ref().and_then(Row::machine) {
-                return machine.settings.public;
-            }
-            let now = env.now();
-            let doubt = || if self.this_run().doubts.spend(now) { now + NEWS_TAKES } else { now };
-            let is_sure = gossip.is_caught_up() && now >= *doubt_until.get_or_insert_with(doubt);
-            if is_sure || now >= deadline {
-                return false;
-            }
-            env.sleep(NEWS_TAKES / 16).await;
+    /// The bucket is never asked, since anyone may ask this. For a name that the replica lacks, the
+    /// answer is None until it has caught up, and now and then until `doubt` is over, in case the
+    /// machine is brand new. A request begins with no `doubt`, and keeps it between its tries.
+    pub fn is_public(&self, name: &Name, doubt: &mut Option<Instant>) -> Option<bool> {
+        let (now, gossip) = (self.env().now(), &self.host.gossip);
+        if let Some(machine) = gossip.get(&LogName::machine(name)).as_ref().and_then(Row::machine) {
+            return Some(machine.settings.public);
         }
+        let until = || if self.this_run().doubts.spend(now) { now + NEWS_TAKES } else { now };
+        (gossip.is_caught_up() && now >= *doubt.get_or_insert_with(until)).then_some(false)
     }
 
     /// Holds a request until its machine runs on this host, taking the machine over and waking it

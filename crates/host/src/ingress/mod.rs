@@ -31,7 +31,7 @@ use self::release::Answer;
 use self::ticket::Ticket;
 use self::upload::Upload;
 use self::visit::{milliseconds, visit};
-use crate::access::Tokens;
+use crate::access::{Tokens, is_public};
 use crate::meters::Waits;
 use crate::refusal::refusal;
 
@@ -49,6 +49,11 @@ impl Ingress {
     /// The ingress of the host that `node` decides for.
     pub fn new(env: Env, node: Node, wire: Arc<Wire>, tokens: Arc<Tokens>) -> Self {
         Self { env, node, wire, tokens, holds: Holds::default(), waits: Waits::register() }
+    }
+
+    /// What decides for this host.
+    pub fn node(&self) -> &Node {
+        &self.node
     }
 
     /// How many requests are in hand.
@@ -114,7 +119,7 @@ impl Ingress {
             Ok(false)
         } else if port == agent::PORT {
             Err(caller.refused("X-Access-Token"))
-        } else if self.node.is_public(machine, deadline).await {
+        } else if is_public(&self.env, || Some(&self.node), machine, deadline).await {
             Ok(true)
         } else {
             Err(caller.refused("Roost-Token"))

@@ -18,6 +18,17 @@ async fn send_machines_to(lab: &Lab, host: usize) {
     lab.client(1 - host).drain(&name(1 - host).await).await.unwrap();
 }
 
+/// Once `hold` has caught a call, begins `action`, and lets the call go after `length`.
+async fn while_held<F: Future>(lab: &Lab, hold: &Hold, length: Duration, action: F) -> F::Output {
+    hold.caught_one().await;
+    let release = async {
+        sleep(length).await;
+        lab.tap.stop_catching();
+        hold.release().await;
+    };
+    tokio::join!(action, release).0
+}
+
 #[tokio::test]
 async fn a_create_that_was_stuck_does_not_bring_back_a_deleted_machine() {
     let lab = Lab::start(2).await;
@@ -140,15 +151,7 @@ async fn a_guest_that_is_waiting_for_a_flush_is_not_taken_for_hung() {
     let write = vec![Write { space: Disk, page: 100, count: 400 << 8, seed: 2 }];
     let work = Work { read: Vec::new(), write };
     let hold = lab.tap.hold_writes("machines/vole/", Stage::Request);
-    let suspend = async {
-        hold.caught_one().await;
-        let release = async {
-            sleep(LONGER_THAN_A_HANG).await;
-            lab.tap.stop_catching();
-            hold.release().await;
-        };
-        drop(tokio::join!(client.suspend("vole"), release));
-    };
+    let suspend = while_held(&lab, &hold, LONGER_THAN_A_HANG, client.suspend("vole"));
     drop(tokio::join!(client.work("vole", &work), suspend));
 
     assert_eq!(retried(async || client.status("vole").await).await.0.boot_id, before.boot_id);
@@ -167,15 +170,7 @@ async fn a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung() {
     lab.wipe_cache(0).unwrap();
 
     let hold = lab.tap.hold_reads("machines/vole/");
-    let suspend = async {
-        hold.caught_one().await;
-        let release = async {
-            sleep(LONGER_THAN_A_HANG).await;
-            lab.tap.stop_catching();
-            hold.release().await;
-        };
-        drop(tokio::join!(client.suspend("vole"), release));
-    };
+    let suspend = while_held(&lab, &hold, LONGER_THAN_A_HANG, client.suspend("vole"));
     drop(tokio::join!(client.get_pages("vole", Disk, 1000, 1), suspend));
 
     let (_, after) = retried(async || client.status("vole").await).await;
@@ -193,13 +188,8 @@ async fn a_move_does_not_undo_a_suspend_that_overlaps_it() {
     // The birth and the release each end a generation, so this is the new host's claim.
     let hold = lab.tap.hold_writes("machines/vole/00000002-", Stage::Answer);
     new.drain(&lab.name(old)).await.unwrap();
-    hold.caught_one().await;
-    let release = async {
-        sleep(Duration::from_millis(500)).await;
-        lab.tap.stop_catching();
-        hold.release().await;
-    };
-    tokio::join!(retried(async || new.suspend("vole").await), release);
+    let suspend = retried(async || new.suspend("vole").await);
+    while_held(&lab, &hold, Duration::from_millis(500), suspend).await;
 
     sleep(Duration::from_secs(1)).await;
     assert_eq!(new.machine("vole").await.unwrap().state, "asleep");

@@ -18,7 +18,7 @@ pub use serde_json::{Value, json};
 
 pub use self::probes::{MARKED, Probes, sleepless};
 pub use self::relay::Relay;
-pub use self::tap::{Mode, Stage, Tap};
+pub use self::tap::{Hold, Mode, Stage, Tap};
 
 pub const ROOST: &str = env!("CARGO_BIN_EXE_roost");
 /// For what has no promised time. Only a failing test waits this long.
