@@ -150,7 +150,8 @@ impl Auditor<'_> {
         let reads = stream::iter(plan).map(|(extent, count)| async move {
             let pack = &layout.packs[&extent.pack];
             let slots = pack.start + extent.first..pack.start + extent.slots().end;
-            let bytes = read_slots(bucket, &pack.id, &slots, Class::Background).await;
+            let bytes =
+                read_slots(bucket, &pack.id, &slots, &Default::default(), Class::Background).await;
             (extent.pack, count, bytes.map(|bytes| Fetched::new(slots.start, bytes)))
         });
         let (mut reads, mut rest) = (reads.buffered(PARALLEL_READS), chunks.iter());

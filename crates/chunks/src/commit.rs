@@ -149,10 +149,8 @@ impl Commit<'_> {
     }
 
     fn supersede(&mut self, chunk: Chunk) {
-        self.packer.release(chunk.place);
         // Another log's chunk is likely to be in use by its other forks.
-        let log = &self.packer.draft.entry.log;
-        if self.source.layout.pack(chunk.place).is_ok_and(|pack| pack.id.log == *log) {
+        if self.packer.release(chunk) {
             self.superseded.push(chunk.hash);
         }
     }
@@ -229,9 +227,8 @@ impl Commit<'_> {
     /// Takes the moving pages out of their old packs, to be stored like changed ones.
     fn carry<'m>(&mut self, moving: &'m Moving) -> Vec<Item<'m>> {
         let take = |at: usize| {
-            let Chunk { place, hash } = moving.chunks[at];
-            self.packer.release(place);
-            Item { page: moving.pages[at], hash, bytes: &moving.bytes[at] }
+            self.packer.release(moving.chunks[at]);
+            Item { page: moving.pages[at], hash: moving.chunks[at].hash, bytes: &moving.bytes[at] }
         };
         (0..moving.pages.len()).filter(|at| !moving.missed.contains(at)).map(take).collect()
     }

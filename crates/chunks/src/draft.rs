@@ -61,6 +61,8 @@ struct Advance {
 pub(crate) struct Batch {
     pub pages: Vec<Page>,
     pub hashes: Vec<Hash>,
+    /// Those that are not merely moving within their space.
+    pub novel: Vec<Hash>,
 }
 
 impl Draft {
@@ -135,6 +137,7 @@ impl Draft {
     async fn seal(&self, batch: Batch, admission: Admission) -> Bytes {
         let (cache, count) = (self.chunks.0.cache.clone(), batch.pages.len());
         let keep = move || {
+            cache.share(&batch.novel);
             cache.insert(&batch.hashes, &batch.pages, admission);
             Bytes::from(batch.pages.into_flattened())
         };

@@ -11,13 +11,14 @@ use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use roost_model::{Env, PAGE_BYTES};
-use roost_store::{Bucket, Class, Part, StoreError};
-use tokio::sync::{Semaphore, oneshot};
+use roost_store::{Bucket, Class, Inflow, Sluice, StoreError};
+use tokio::sync::oneshot;
 
 use crate::cache::Admission;
 use crate::gleaning::Allowance;
 use crate::hash::{Hash, INLINE_PAGES, hash_pages};
 use crate::hedge::Hedger;
+use crate::landing::{Atlas, WAKE_CHUNKS};
 use crate::manifest::{Layout, Pack};
 use crate::pack::{Chunk, Extent};
 use crate::{Cache, PackId, Page, ReadError};
@@ -34,12 +35,10 @@ const NEIGHBOUR_CHUNKS: u32 = 8;
 /// A longer read is hashed and cached on another thread: to write new pages of a file costs several
 /// times as much as to hash them, and other machines' requests would wait behind it.
 const INLINE_FETCH_CHUNKS: usize = 32;
-/// Cold wakes may have a quarter of the cache on the way, within these limits (32 to 512 MiB).
-const LANDING_CHUNKS: Range<u64> = 8192..131_072;
 /// How many reads one caller has in flight.
 const PARALLEL_READS: usize = 64;
 /// A read's task ends without a word only when the host is stopping.
-const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
+pub(crate) const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
 
 /// A host's way to chunks: its cache, its bucket, and the reads in flight. Clones share it.
 #[derive(Clone)]
@@ -51,9 +50,9 @@ pub(crate) struct Parts {
     pub cache: Cache,
     pub gleaning: Allowance,
     hedger: Hedger,
-    /// A permit for each chunk that cold wakes may have on the way.
-    landing: Semaphore,
-    landing_chunks: u64,
+    /// Cold wakes take turns here, weighed in chunks.
+    pub landing: Sluice,
+    pub atlas: Mutex<Atlas>,
     flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
 }
 
@@ -64,7 +63,7 @@ struct Flight {
     arrival: Arrival,
 }
 
-type Arrival = Shared<oneshot::Receiver<Result<Arc<Fetched>, ReadError>>>;
+pub(crate) type Arrival = Shared<oneshot::Receiver<Result<Arc<Fetched>, ReadError>>>;
 
 /// A range of a pack. It may be shorter than was asked for, and hold anything.
 pub(crate) struct Fetched {
@@ -93,11 +92,12 @@ pub(crate) async fn read_slots(
     bucket: &Bucket,
     id: &PackId,
     slots: &Range<u32>,
+    inflow: &Inflow,
     class: Class,
 ) -> Result<Bytes, ReadError> {
     let [start, end] = [slots.start, slots.end].map(|slot| u64::from(slot) * PAGE_BYTES as u64);
-    match bucket.get(&id.key(), Part::Range(start..end), class).await {
-        Ok(object) => Ok(object.bytes),
+    match bucket.stream(&id.key(), start..end, inflow, class).await {
+        Ok(bytes) => Ok(bytes),
         Err(StoreError::NotFound) => Err(ReadError::Missing(id.clone())),
         Err(error) => Err(ReadError::Unavailable(error)),
     }
@@ -106,11 +106,9 @@ pub(crate) async fn read_slots(
 impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
-        let landing_chunks =
-            (cache.room_in_chunks().0 / 4).clamp(LANDING_CHUNKS.start, LANDING_CHUNKS.end);
         Self(Arc::new(Parts {
-            landing: Semaphore::new(landing_chunks as usize),
-            landing_chunks,
+            landing: Sluice::new(env.clone(), WAKE_CHUNKS),
+            atlas: Mutex::default(),
             env,
             bucket,
             cache,
@@ -127,6 +125,13 @@ impl Chunks {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         if pages <= INLINE_PAGES { work() } else { self.0.env.offload(work).await }
+    }
+
+    /// The reads of a pack that someone is waiting for, and their slots in the object.
+    pub(crate) fn awaited_reads_of(&self, id: &PackId) -> Vec<(Range<u32>, Arrival)> {
+        let flights = self.0.flights.lock();
+        let awaited = flights.get(id).into_iter().flatten().filter(|it| it.class == Class::Waiting);
+        awaited.map(|flight| (flight.slots.clone(), flight.arrival.clone())).collect()
     }
 
     /// Joins a read that covers `needed`, or starts one of `wanted`. The read is a task of its own,
@@ -156,6 +161,9 @@ impl Chunks {
         let (chunks, id) = (self.clone(), id.clone());
         self.0.env.spawn(async move {
             let fetched = chunks.fetch(&id, &wanted, class, admission).await;
+            if let Ok(fetched) = &fetched {
+                chunks.0.atlas.lock().note(&id, fetched.first, &fetched.hashes);
+            }
             let mut all = chunks.0.flights.lock();
             if let Some(flights) = all.get_mut(&id) {
                 flights.retain(|flight| (&flight.slots, flight.class) != (&wanted, class));
@@ -175,15 +183,15 @@ impl Chunks {
         class: Class,
         admission: Admission,
     ) -> Result<Arc<Fetched>, ReadError> {
-        let read = || {
+        let read = |inflow: Arc<Inflow>| {
             let (bucket, id, slots) = (self.0.bucket.clone(), id.clone(), slots.clone());
-            async move { read_slots(&bucket, &id, &slots, class).await }
+            async move { read_slots(&bucket, &id, &slots, &inflow, class).await }.boxed()
         };
         let bytes = if class == Class::Waiting {
-            let length = (slots.len() * PAGE_BYTES) as u64;
-            self.0.hedger.run(&self.0.env, length, read).await.unwrap_or(Err(STOPPING))?
+            let (bytes, may_hedge) = (slots.len() * PAGE_BYTES, || self.0.landing.is_calm());
+            self.0.hedger.run(&self.0.env, bytes, may_hedge, read).await?
         } else {
-            read().await?
+            read(Arc::default()).await?
         };
         counter!("roost_chunks_fetches_total").increment(1);
         counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
@@ -258,32 +266,15 @@ impl Source<'_> {
             let cover = Extent::cover(places, READ_CHUNKS, |_| GLEANING_GAP_CHUNKS);
             cover.into_iter().map(|(extent, _)| extent).collect::<Vec<_>>()
         };
-        self.warm_extents(&self.chunks.compute(count, sift).await).await
-    }
-
-    /// Brings in what the manifest says that a wake needs, in its turn. Wakes take turns in the order
-    /// that they came, and only as many at once as the cache can hold without their evicting each other.
-    pub async fn warm_for_wake(&self) -> Result<(), ReadError> {
-        let Parts { landing, landing_chunks, .. } = &*self.chunks.0;
-        let extents = &self.layout.wake_reads;
-        let chunks: u64 = extents.iter().map(|extent| u64::from(extent.count)).sum();
-        // No wake takes more than half, so that one which is stuck holds up nobody.
-        let chunks = chunks.min(landing_chunks / 2) as u32;
-        let _turn = match landing.try_acquire_many(chunks) {
-            Ok(turn) => turn,
-            Err(_) => {
-                self.fetches.fetch_add(1, Ordering::Relaxed);
-                landing.acquire_many(chunks).await.map_err(|_| STOPPING)?
-            }
-        };
-        self.warm_extents(extents).await
+        self.warm_extents(&self.chunks.compute(count, sift).await, Admission::OnTrial).await
     }
 
     /// Brings whole extents into the cache, where their chunks name themselves by their hashes.
-    async fn warm_extents(&self, extents: &[Extent]) -> Result<(), ReadError> {
-        // On trial, a wake's first reads could be evicted by other wakes' before its last came.
-        let admission =
-            if self.class == Class::Waiting { Admission::Likely } else { Admission::OnTrial };
+    pub async fn warm_extents(
+        &self,
+        extents: &[Extent],
+        admission: Admission,
+    ) -> Result<(), ReadError> {
         let reads = stream::iter(0..extents.len()).map(|at| self.read(extents[at], 0, admission));
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
         while let Some(read) = reads.next().await {

@@ -1,75 +1,93 @@
 //! Hedged reads. A cold wake waits for the slowest of about ten reads, so a read that is late is
-//! sent a second time, and the first answer counts.
+//! sent a second time, and the one that begins first counts.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use metrics::counter;
 use roost_model::Env;
-use tokio::sync::{Semaphore, mpsc};
+use roost_store::Inflow;
+use tokio::sync::Semaphore;
 
-/// A read is late after this many medians, which about one in eight is.
+/// A read is late if no byte has come after this many medians, which about one in eight is.
 const LATE_MEDIANS: u32 = 2;
-/// A long read gets time for its bytes too, at 100 MB/s.
-const NANOS_PER_BYTE: u64 = 10;
 const FIRST_GUESS: Duration = Duration::from_millis(25);
 const LEAST_MEDIAN: Duration = Duration::from_millis(2);
 /// When every read is late the bucket is overloaded, and more reads would make that worse.
 const MAX_HEDGES_IN_FLIGHT: usize = 8;
+/// To cancel a read closes its connection, so a loser up to this size runs to its end.
+const CHEAP_BYTES: usize = 128 << 10;
 
-/// One host's idea of how long a read should take.
+/// One host's idea of how long a read should take to begin.
 pub(crate) struct Hedger {
     median_nanos: AtomicU64,
-    permits: Arc<Semaphore>,
+    permits: Semaphore,
+}
+
+struct Attempt<T, E> {
+    inflow: Arc<Inflow>,
+    read: MaybeDone<BoxFuture<'static, Result<T, E>>>,
+}
+
+impl<T, E> Attempt<T, E> {
+    /// Waits for the first byte, and says so; or for a failure that comes before it.
+    async fn begins(&mut self) -> bool {
+        tokio::select! {
+            biased;
+            () = &mut self.read => matches!(self.read, MaybeDone::Done(Ok(_))),
+            () = self.inflow.begun() => true,
+        }
+    }
+
+    async fn outcome(self) -> Result<T, E> {
+        match self.read {
+            MaybeDone::Future(read) => read.await,
+            MaybeDone::Done(outcome) => outcome,
+            MaybeDone::Gone => unreachable!("nothing else takes the outcome"),
+        }
+    }
 }
 
 impl Hedger {
     pub fn new() -> Self {
         let median_nanos = AtomicU64::new(FIRST_GUESS.as_nanos() as u64);
-        Self { median_nanos, permits: Arc::new(Semaphore::new(MAX_HEDGES_IN_FLIGHT)) }
+        Self { median_nanos, permits: Semaphore::new(MAX_HEDGES_IN_FLIGHT) }
     }
 
-    /// Runs a read of that many bytes once or twice. None only if the host is stopping.
-    ///
-    /// The loser runs to its end, because to cancel it would close its connection.
-    pub async fn run<T, E, F>(
+    /// Runs a read of that many bytes, once or twice.
+    pub async fn run<T: Send + 'static, E: Send + 'static>(
         &self,
         env: &Env,
-        bytes: u64,
-        read: impl Fn() -> F,
-    ) -> Option<Result<T, E>>
-    where
-        T: Send + 'static,
-        E: Send + 'static,
-        F: Future<Output = Result<T, E>> + Send + 'static,
-    {
-        let (sender, mut answers) = mpsc::channel(2);
-        let (first, first_sender) = (read(), sender.clone());
-        env.spawn(async move { drop(first_sender.try_send(first.await)) });
-
-        let start = env.now() + Duration::from_nanos(bytes * NANOS_PER_BYTE);
+        bytes: usize,
+        may_hedge: impl Fn() -> bool,
+        read: impl Fn(Arc<Inflow>) -> BoxFuture<'static, Result<T, E>>,
+    ) -> Result<T, E> {
+        let attempt = || {
+            let inflow = Arc::new(Inflow::default());
+            Attempt { read: maybe_done(read(inflow.clone())), inflow }
+        };
+        let (mut first, start) = (attempt(), env.now());
         let median = Duration::from_nanos(self.median_nanos.load(Ordering::Relaxed));
-        if let Ok(answer) = env.timeout_at(start + median * LATE_MEDIANS, answers.recv()).await {
-            self.learn(env.now() - start > median);
-            return answer;
+        let is_late = env.timeout(median * LATE_MEDIANS, first.begins()).await.is_err();
+        self.learn(env.now() - start > median);
+        let permit = (is_late && may_hedge()).then(|| self.permits.try_acquire().ok()).flatten();
+        if permit.is_none() {
+            return first.outcome().await;
         }
-        self.learn(true);
-        match self.permits.clone().try_acquire_owned() {
-            Err(_) => drop(sender),
-            Ok(permit) => {
-                counter!("roost_chunks_hedged_reads_total").increment(1);
-                let second = read();
-                env.spawn(async move {
-                    // Its failure is no news while the first may still succeed.
-                    if let Ok(answer) = second.await {
-                        drop(sender.try_send(Ok(answer)));
-                    }
-                    drop(permit);
-                });
-            }
+        counter!("roost_chunks_hedged_reads_total").increment(1);
+        let mut second = attempt();
+        // The second's failure is no news while the first may still succeed.
+        let (winner, loser) = tokio::select! {
+            biased;
+            _ = first.begins() => (first, second),
+            true = second.begins() => (second, first),
+        };
+        if let Some(loser) = Some(loser).filter(|_| bytes <= CHEAP_BYTES) {
+            env.spawn(async move { drop(loser.outcome().await) });
         }
-        answers.recv().await
+        winner.outcome().await
     }
 
     /// Steps towards each sample, and so settles where half of them are on either side.
@@ -102,7 +120,7 @@ mod tests {
         let (env, count) = (Env::new(TokioTimeRuntime::seeded(1)), Arc::new(AtomicU64::new(0)));
         let attempt = || read(env.clone(), count.clone());
         let one = async || match &hedger {
-            Some(hedger) => hedger.run(&env, 0, attempt).await.unwrap(),
+            Some(hedger) => hedger.run(&env, 0, || true, |_| Box::pin(attempt())).await,
             None => attempt().await,
         };
         let mut times = Vec::new();

@@ -20,6 +20,7 @@ mod fetch;
 mod gleaning;
 mod hash;
 mod hedge;
+mod landing;
 mod manifest;
 mod map;
 mod node;

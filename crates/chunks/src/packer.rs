@@ -1,5 +1,7 @@
 //! Gives a commit's chunks their places, and keeps the new manifest's table of packs.
 
+use std::collections::BTreeSet;
+
 use crate::draft::Batch;
 use crate::hash::{Hash, hash_pages};
 use crate::manifest::{Layer, Layout, Pack};
@@ -13,6 +15,8 @@ pub(crate) struct Packer<'a> {
     /// number means one pack in both.
     pub layout: Layout,
     pub pushed: Vec<Hash>,
+    /// The log's own chunks that have been released, by the cache's keys.
+    released: BTreeSet<u64>,
     /// The pack being filled. It is taken for the entry itself until it overflows.
     open: PackNumber,
     batch: Batch,
@@ -20,7 +24,8 @@ pub(crate) struct Packer<'a> {
 
 impl<'a> Packer<'a> {
     pub fn new(draft: &'a mut Draft, old: &Layout) -> Self {
-        Self { draft, layout: old.clone(), pushed: Vec::new(), open: 0, batch: Batch::default() }
+        let (pushed, released, batch) = Default::default();
+        Self { draft, layout: old.clone(), pushed, released, open: 0, batch }
     }
 
     /// Makes room for about this many chunks, and a little map.
@@ -45,6 +50,7 @@ impl<'a> Packer<'a> {
         pack.references += 1;
         self.batch.pages.extend_from_slice(std::slice::from_ref(bytes));
         self.batch.hashes.push(hash);
+        self.batch.novel.extend((!self.released.contains(&hash.prefix())).then_some(hash));
         self.pushed.push(hash);
         Ok(Chunk { place, hash })
     }
@@ -55,11 +61,13 @@ impl<'a> Packer<'a> {
         chunk
     }
 
-    /// Drops a reference.
-    pub fn release(&mut self, place: Place) {
-        if let Some(pack) = self.layout.packs.get_mut(&place.pack) {
-            pack.references = pack.references.saturating_sub(1);
-        }
+    /// Drops a reference, and says whether it was to one of this log's own packs.
+    pub fn release(&mut self, chunk: Chunk) -> bool {
+        let Some(pack) = self.layout.packs.get_mut(&chunk.place.pack) else { return false };
+        pack.references = pack.references.saturating_sub(1);
+        let is_own = pack.id.log == self.draft.entry.log;
+        self.released.extend(is_own.then(|| chunk.hash.prefix()));
+        is_own
     }
 
     /// Stores sorted entries, if there are any, as the top layer.

@@ -221,6 +221,9 @@ impl Space {
     /// A reader has begun to wait for the bucket.
     fn note_miss(&self, manifest: &Manifest) {
         let host = &self.0.chunks.0;
+        if !host.landing.is_calm() {
+            return;
+        }
         let earned = self.0.misses.lock().add(manifest, &host.cache, &host.gleaning);
         let Some(gleaning) = earned else { return };
         let (chunks, manifest) = (self.0.chunks.clone(), manifest.clone());
@@ -277,7 +280,8 @@ impl Space {
         let mut keys = if known.is_some() { Vec::new() } else { layout.working_set.clone() };
         keys.extend(layout.layers.first().map(|layer| layer.root()).transpose()?);
         source.chunks.0.cache.retain_absent(&mut keys, |chunk| chunk.hash);
-        if !keys.is_empty() {
+        let mut has_had_turn = !keys.is_empty();
+        if has_had_turn {
             source.warm_for_wake().await?;
         }
 
@@ -293,13 +297,19 @@ impl Space {
         let found = match map.find_cached(&pages)? {
             Some(found) => found,
             None => {
-                if keys.is_empty() {
+                if !std::mem::replace(&mut has_had_turn, true) {
                     source.warm_for_wake().await?;
                 }
                 map.find(&pages).await?
             }
         };
-        source.warm(found.iter().filter_map(|found| found.chunk).collect()).await
+        let mut absent: Vec<Chunk> = found.iter().filter_map(|found| found.chunk).collect();
+        source.chunks.0.cache.retain_absent(&mut absent, |chunk| chunk.hash);
+        let _turn = match has_had_turn || absent.is_empty() {
+            true => None,
+            false => Some(source.turn_to_wake(absent.len() as u64).await?),
+        };
+        source.warm(absent).await
     }
 
     pub(crate) fn memo(&self) -> &Memo {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use roost_chunks::{PageRun, Space};
+use roost_chunks::{PageRun, ReadError, Space};
 use roost_model::{Drivers, Name, Settings};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -136,6 +136,9 @@ pub enum GuestError {
     /// descriptors. Nothing was changed. Try again.
     #[error("the guest cannot be run just now: {0}")]
     Unavailable(String),
+    /// Too many others are waiting for the same thing. Nothing was changed. Try again, but not at once.
+    #[error("the guest cannot be run just now: {0}")]
+    Overloaded(String),
     /// This host cannot run this machine, and trying again will not help: an unknown image or
     /// device state, or a kernel that lacks something. Nothing was changed.
     #[error("this host cannot run the guest: {0}")]
@@ -154,6 +157,17 @@ pub enum GuestError {
 impl GuestError {
     /// Whether the same call may succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable(_))
+        matches!(self, Self::Unavailable(_) | Self::Overloaded(_))
+    }
+}
+
+/// Why a guest's working set could not be read ahead.
+impl From<ReadError> for GuestError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Swamped(_) => Self::Overloaded(error.to_string()),
+            _ if error.is_retryable() => Self::Unavailable(error.to_string()),
+            _ => Self::Unsupported(error.to_string()),
+        }
     }
 }

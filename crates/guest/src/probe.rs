@@ -166,7 +166,7 @@ enum Failure {
 fn forgive<T>(read: Result<T, ReadError>) -> Result<Option<T>, GuestError> {
     match read {
         Ok(read) => Ok(Some(read)),
-        Err(error) if error.is_retryable() => Err(unavailable(error)),
+        Err(error) if error.is_retryable() => Err(error.into()),
         Err(error) => {
             tracing::warn!(%error, "a working set cannot be read; its guest starts without it");
             Ok(None)

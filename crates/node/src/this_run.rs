@@ -53,7 +53,7 @@ impl ThisRun {
         let env = host.parts.env.scoped();
         let run = Self {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
-            machines: Machines::new(&host.config, host.parts.driver.drivers(), on_probation),
+            machines: Machines::new(&env, &host.config, host.parts.driver.drivers(), on_probation),
             lookout: Lookout::default(),
             last_survey: Default::default(),
             lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),

@@ -138,10 +138,7 @@ impl Shared {
         }
         let shape = shape_of(&launch, saved.under_kvm);
         let (qemu, prefetched) = tokio::join!(self.take_spare(shape), launch.memory.prefetch());
-        prefetched.map_err(|error| match error.is_retryable() {
-            true => unavailable(error),
-            false => GuestError::Unsupported(error.to_string()),
-        })?;
+        prefetched?;
         let vm = Vm::resume(qemu.map_err(unavailable)?, saved, launch, &self.policy).await;
         self.keep_spare(shape);
         vm

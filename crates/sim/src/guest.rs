@@ -70,11 +70,7 @@ pub struct SimDriver {
 impl Driver for SimDriver {
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
         let world = &self.world;
-        let failed = |error: roost_chunks::ReadError| match error.is_retryable() {
-            true => GuestError::Unavailable(error.to_string()),
-            false => GuestError::Unsupported(error.to_string()),
-        };
-        launch.memory.prefetch().await.map_err(failed)?;
+        launch.memory.prefetch().await?;
         self.env.sleep(world.chance.millis(0..5)).await;
         let body = Body { world: world.clone(), env: self.env.clone(), launch };
         let found = body.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;

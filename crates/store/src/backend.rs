@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 /// The most objects in one [`Page`].
 pub const MAX_PAGE_OBJECTS: usize = 1000;
@@ -43,6 +45,39 @@ pub struct Object {
     pub etag: ETag,
     /// The size of the whole object, in bytes.
     pub size: u64,
+}
+
+/// The bytes of a read, as far as they have come.
+#[derive(Debug, Default)]
+pub struct Inflow {
+    pieces: Mutex<Vec<Bytes>>,
+    more: Notify,
+}
+
+impl Inflow {
+    /// Adds the next piece.
+    pub fn push(&self, piece: Bytes) {
+        self.pieces.lock().push(piece);
+        self.more.notify_waiters();
+    }
+
+    /// How many have come.
+    pub fn bytes(&self) -> u64 {
+        self.pieces.lock().iter().map(|piece| piece.len() as u64).sum()
+    }
+
+    /// Completes once any have.
+    pub async fn begun(&self) {
+        let more = self.more.notified();
+        if self.pieces.lock().is_empty() {
+            more.await;
+        }
+    }
+
+    pub(crate) fn take(&self) -> Bytes {
+        let pieces = std::mem::take(&mut *self.pieces.lock());
+        if let [whole] = &pieces[..] { whole.clone() } else { pieces.concat().into() }
+    }
 }
 
 /// One object in a listing.
@@ -88,6 +123,11 @@ pub enum StoreError {
 pub trait Backend: Send + Sync + 'static {
     /// Reads part of an object.
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError>;
+
+    /// Reads a [`Part::Range`], and shows its bytes as they come. Those count even if this fails.
+    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+        self.get(key, Part::Range(range)).await.map(|object| to.push(object.bytes))
+    }
 
     /// Writes the pieces of `body`, end to end, as one object, if `condition` holds.
     async fn put(

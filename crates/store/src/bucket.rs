@@ -1,5 +1,6 @@
 //! The host's one handle on the bucket: timeouts, and the retries that are safe.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,7 +13,8 @@ use tokio::sync::Notify;
 use crate::budget::{Budget, Slot};
 use crate::meters::{Meters, Operation};
 use crate::{
-    Backend, Class, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+    Backend, Class, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, Sluice,
+    StoreError, Widths,
 };
 
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,6 +24,8 @@ const READ_TIMEOUT: Duration = Duration::from_millis(1500);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A transfer slower than this, a mebibyte a second, is taken for a dead one.
 const TIMEOUT_PER_KIB: Duration = Duration::from_millis(1);
+/// But a read that is watched goes on for as long as it brings this much in each [`READ_TIMEOUT`].
+const LEAST_PROGRESS_BYTES: u64 = 16 << 10;
 /// A call in flight for this long makes room for another, so calls that hung in an outage do not
 /// hold up those made after it.
 const OVERDUE: Duration = Duration::from_secs(1);
@@ -29,6 +33,13 @@ const OVERDUE: Duration = Duration::from_secs(1);
 const AWAY_AFTER: u32 = 2;
 /// A call up to this size that is overdue when the bucket comes back was lost, not slow.
 const SMALL_CALL_BYTES: u64 = 512 << 10;
+/// Larger writes take turns. How far one has got cannot be seen, so it must not be left to time out.
+const UPLOAD_BYTES: Widths = Widths {
+    target: Duration::from_secs(1),
+    narrowest: 2 << 20,
+    first: 16 << 20,
+    widest: 512 << 20,
+};
 /// Attempts at a call that fails for any reason but a busy store.
 const MAX_FAILURES: u32 = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
@@ -52,6 +63,7 @@ pub struct Bucket {
     pub(crate) env: Env,
     backend: Arc<dyn Backend>,
     budget: Arc<Budget>,
+    uploads: Arc<Sluice>,
     meters: Arc<Meters>,
     outage: Arc<Outage>,
 }
@@ -74,14 +86,24 @@ impl Outage {
 }
 
 #[derive(Clone, Copy)]
-struct Call {
+struct Call<'a> {
     operation: Operation,
     class: Class,
     /// How much it will move, if that is known.
     size_bytes: u64,
+    /// Shows how far it has got, if that can be seen.
+    inflow: Option<&'a Inflow>,
 }
 
-impl Call {
+impl Call<'_> {
+    fn new(operation: Operation, class: Class, size_bytes: u64) -> Self {
+        Self { operation, class, size_bytes, inflow: None }
+    }
+
+    fn progress_bytes(self) -> u64 {
+        self.inflow.map_or(0, Inflow::bytes)
+    }
+
     fn timeout(self, failures: u32) -> Duration {
         let base = match self.operation {
             _ if self.class == Class::Lease => return LEASE_TIMEOUT,
@@ -99,7 +121,8 @@ impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
         let (meters, outage) = Default::default();
-        Self { budget: Budget::new(env.clone()), env, backend, meters, outage }
+        let uploads = Arc::new(Sluice::new(env.clone(), UPLOAD_BYTES));
+        Self { budget: Budget::new(env.clone()), uploads, env, backend, meters, outage }
     }
 
     /// Reads part of an object.
@@ -109,10 +132,32 @@ impl Bucket {
             Part::Range(range) => range.end.saturating_sub(range.start),
             Part::Suffix(length) => *length,
         };
-        let call = Call { operation: Operation::Get, class, size_bytes };
+        let call = Call::new(Operation::Get, class, size_bytes);
         let object = self.persist(call, || self.backend.get(key, part.clone())).await?;
         self.meters.of(Operation::Get, class).bytes.increment(object.bytes.len() as u64);
         Ok(object)
+    }
+
+    /// Reads a range of an object that never changes, by way of an empty `inflow`.
+    ///
+    /// No byte is fetched twice: an attempt is not given up while it moves, and the next goes on
+    /// from where it stopped.
+    pub async fn stream(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        inflow: &Inflow,
+        class: Class,
+    ) -> Result<Bytes, StoreError> {
+        let size_bytes = range.end.saturating_sub(range.start);
+        let call = Call { inflow: Some(inflow), ..Call::new(Operation::Get, class, size_bytes) };
+        let rest = || match range.start + inflow.bytes()..range.end {
+            rest if rest.is_empty() => Box::pin(async { Ok(()) }),
+            rest => self.backend.stream(key, rest, inflow),
+        };
+        self.persist(call, rest).await?;
+        self.meters.of(Operation::Get, class).bytes.increment(inflow.bytes());
+        Ok(inflow.take())
     }
 
     /// Writes the pieces of `body`, end to end, as one object, if `condition` holds.
@@ -124,7 +169,11 @@ impl Bucket {
         class: Class,
     ) -> Result<ETag, StoreError> {
         let size_bytes = body.iter().map(|piece| piece.len() as u64).sum();
-        let call = Call { operation: Operation::Put, class, size_bytes };
+        let call = Call::new(Operation::Put, class, size_bytes);
+        let _turn = match size_bytes > SMALL_CALL_BYTES {
+            true => Some(self.uploads.enter_in_the_end(size_bytes).await),
+            false => None,
+        };
         let etag =
             self.persist(call, || self.backend.put(key, body.clone(), condition.clone())).await?;
         self.meters.of(Operation::Put, class).bytes.increment(size_bytes);
@@ -138,7 +187,7 @@ impl Bucket {
         after: Option<&str>,
         class: Class,
     ) -> Result<Page, StoreError> {
-        let call = Call { operation: Operation::List, class, size_bytes: 0 };
+        let call = Call::new(Operation::List, class, 0);
         self.persist(call, || self.backend.list(prefix, after)).await
     }
 
@@ -169,7 +218,7 @@ impl Bucket {
     /// Deletes objects. A missing key is fine. After an error of any kind some may be gone, and an
     /// attempt that timed out may land even after this has succeeded.
     pub async fn delete(&self, keys: &[String], class: Class) -> Result<(), StoreError> {
-        let call = Call { operation: Operation::Delete, class, size_bytes: 0 };
+        let call = Call::new(Operation::Delete, class, 0);
         for batch in keys.chunks(MAX_PAGE_OBJECTS) {
             self.persist(call, || self.backend.delete(batch)).await?;
         }
@@ -179,7 +228,7 @@ impl Bucket {
     /// Makes attempts, each in its turn, until one is final or patience runs out.
     async fn persist<'a, T>(
         &self,
-        call: Call,
+        call: Call<'_>,
         attempt: impl Fn() -> Attempt<'a, T>,
     ) -> Result<T, StoreError> {
         let meter = self.meters.of(call.operation, call.class);
@@ -223,19 +272,29 @@ impl Bucket {
     async fn fly<T>(
         &self,
         slot: Slot<'_>,
-        call: Call,
+        call: Call<'_>,
         failures: u32,
         mut attempt: Attempt<'_, T>,
     ) -> Result<T, StoreError> {
         let (sent, timeout) = (self.env.now(), call.timeout(failures));
         let came_back = self.outage.ended.notified();
-        let mut slot = Some(slot);
+        let (mut slot, progress_bytes) = (Some(slot), call.progress_bytes());
         let mut outcome = self.env.timeout_at(sent + OVERDUE.min(timeout), &mut attempt).await;
         if outcome.is_err() {
             slot.take();
+            let while_it_moves = async {
+                let (mut until, mut before) = (sent + timeout, progress_bytes);
+                loop {
+                    let outcome = self.env.timeout_at(until, &mut attempt).await;
+                    if outcome.is_ok() || call.progress_bytes() < before + LEAST_PROGRESS_BYTES {
+                        break outcome;
+                    }
+                    (until, before) = (self.env.now() + READ_TIMEOUT, call.progress_bytes());
+                }
+            };
             outcome = tokio::select! {
                 biased;
-                outcome = self.env.timeout_at(sent + timeout, attempt) => outcome,
+                outcome = while_it_moves => outcome,
                 () = came_back, if call.size_bytes <= SMALL_CALL_BYTES => {
                     return Err(StoreError::Unknown("it was sent while the bucket was away".into()));
                 }

@@ -11,14 +11,16 @@ mod memory;
 mod meters;
 mod pace;
 mod s3;
+mod sluice;
 mod spread;
 
 pub use backend::{
-    Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+    Backend, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
 };
 pub use bucket::Bucket;
 pub use budget::Class;
 pub use conditions::ConditionsError;
 pub use memory::MemoryBackend;
 pub use s3::{ConnectError, S3Backend};
+pub use sluice::{Sluice, Swamped, Turn, Widths};
 pub use spread::connect;

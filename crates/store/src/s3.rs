@@ -3,6 +3,7 @@
 mod transport;
 
 use std::error::Error;
+use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,7 +13,9 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 
-use crate::{Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError};
+use crate::{
+    Backend, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+};
 
 /// A bucket, or a prefix within one, on an S3 server.
 pub struct S3Backend {
@@ -134,6 +137,12 @@ impl Backend for S3Backend {
         let mut found = self.store.get_opts(&self.path(key)?, options).await.map_err(sort)?;
         let (etag, size) = (etag(found.meta.e_tag.take())?, found.meta.size);
         Ok(Object { bytes: found.bytes().await.map_err(sort)?, etag, size })
+    }
+
+    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+        let options = GetOptions { range: Some(GetRange::Bounded(range)), ..GetOptions::default() };
+        let found = self.store.get_opts(&self.path(key)?, options).await.map_err(sort)?;
+        found.into_stream().map_ok(|piece| to.push(piece)).try_collect().await.map_err(sort)
     }
 
     async fn put(

@@ -4,6 +4,7 @@
 //! hundreds outgrows. All hosts must name the same servers in the same order, for as long as the
 //! data is wanted: nothing moves keys between them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,8 +17,8 @@ use roost_model::{Env, Instant};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
-    Backend, Condition, ConnectError, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, S3Backend,
-    StoreError,
+    Backend, Condition, ConnectError, ETag, Inflow, MAX_PAGE_OBJECTS, Object, Page, Part,
+    S3Backend, StoreError,
 };
 
 /// Has the first server to itself, so that a renewal never queues behind an upload.
@@ -124,6 +125,12 @@ impl Backend for Spread {
         let home = self.home(key);
         let _turn = self.turn(home).await?;
         self.servers[home].get(key, part).await
+    }
+
+    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+        let home = self.home(key);
+        let _turn = self.turn(home).await?;
+        self.servers[home].stream(key, range, to).await
     }
 
     async fn put(

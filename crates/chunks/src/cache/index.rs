@@ -43,6 +43,8 @@ enum State {
     OnTrial,
     Retired,
     Kept,
+    /// Kept, and held by several spaces. That one of them overwrites it says nothing of the others.
+    Shared,
 }
 
 pub(super) struct Index {
@@ -113,6 +115,7 @@ impl Index {
         *state = match *state {
             State::Free | State::Reserved => return None,
             State::OnTrial | State::Retired | State::Kept => State::Kept,
+            State::Shared => State::Shared,
         };
         self.used_at[slot as usize] = self.now;
         Some(slot)
@@ -156,6 +159,12 @@ impl Index {
         if self.find(key) == Some(slot) && self.states[slot as usize] != State::Reserved {
             self.unlink(slot);
             self.free.push(slot);
+        }
+    }
+
+    pub fn share(&mut self, key: Key) {
+        if let Some(slot) = self.touch(key) {
+            self.states[slot as usize] = State::Shared;
         }
     }
 

@@ -89,8 +89,13 @@ impl Cache {
 
     /// Keeps those that are certainly not here. The others may yet turn out to be damaged.
     pub(crate) fn retain_absent<T>(&self, items: &mut Vec<T>, hash: impl Fn(&T) -> Hash) {
+        self.retain_absent_keys(items, |item| hash(item).prefix());
+    }
+
+    /// The same, by [`Hash::prefix`].
+    pub(crate) fn retain_absent_keys<T>(&self, items: &mut Vec<T>, key: impl Fn(&T) -> u64) {
         let mut index = self.0.index.lock();
-        items.retain(|item| index.touch(hash(item).prefix()).is_none());
+        items.retain(|item| index.touch(key(item)).is_none());
     }
 
     /// Fills each page with the chunk of that hash. Returns the indexes of those that it could
@@ -152,6 +157,14 @@ impl Cache {
                 }
             }
             self.0.used_bytes.set((index.len() * PAGE_BYTES) as f64);
+        }
+    }
+
+    /// A space is about to store these chunks. Any that is here already is another's too.
+    pub(crate) fn share(&self, hashes: &[Hash]) {
+        for batch in hashes.chunks(CALL_CHUNKS) {
+            let mut index = self.0.index.lock();
+            batch.iter().for_each(|hash| index.share(hash.prefix()));
         }
     }
 

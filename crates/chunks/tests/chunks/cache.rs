@@ -174,3 +174,46 @@ fn unsaved_pages_do_not_depend_on_the_cache() {
         assert!(out.chunks(PAGE_BYTES).zip(1..).all(|(it, seed)| it == page(seed)));
     });
 }
+
+#[test]
+fn a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same() {
+    run(async {
+        let mut rig = Rig::new();
+        let host = rig.host();
+        let twins =
+            [sleeper(&mut rig, &host, "quiet", 1).await, sleeper(&mut rig, &host, "busy", 1).await];
+        // Enough to push out all that was overwritten at first.
+        for turn in 1..=100 {
+            fill(&twins[1], 0..200, turn << 16);
+            rig.commit(&host, "busy", &twins[1]).await;
+        }
+        assert!(wakes_warm(&twins[0], 1).await);
+    });
+}
+
+#[test]
+fn a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues() {
+    run(async {
+        let mut rig = Rig::new();
+        let (dead, rescuer) = (rig.host(), rig.host());
+        let shared = sleeper(&mut rig, &dead, "parent", 1).await.manifest();
+        let mut forks = Vec::new();
+        for number in 1..=20 {
+            let name = format!("fork-{number}");
+            rig.pin(&name, &shared);
+            let fork = Space::open(&dead, shared.clone(), 1 << 16);
+            // Each needs another part of the parent's pack.
+            fill(&fork, 0..number, number << 16);
+            let saved = rig.commit(&dead, &name, &fork).await.manifest;
+            forks.push(Space::open(&rescuer, saved, 1 << 16));
+        }
+        forks.reverse();
+        let (at_once, in_turn) = forks.split_at(10);
+        futures::future::join_all(at_once.iter().map(|fork| wakes_warm(fork, 1))).await;
+        for fork in in_turn {
+            assert!(!wakes_warm(fork, 1).await);
+        }
+        // The parent's 200 pages, the forks' 210, and a little map for each.
+        assert!(rig.meter().read_bytes < pages(500), "{}", rig.meter().read_bytes / pages(1));
+    });
+}

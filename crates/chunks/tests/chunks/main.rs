@@ -6,4 +6,5 @@ mod cache;
 mod costs;
 mod faults;
 mod model;
+mod recovery;
 mod rig;

@@ -1,13 +1,14 @@
 //! How a machine comes to be this host's: by being created here, or taken over.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_fence::collect::strays;
 use roost_fence::index::Marker;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
 use roost_model::{Code, Epoch, Instant, LogName, Name, Run};
-use roost_store::Class;
+use roost_store::{Class, Widths};
 use tokio::sync::mpsc;
 
 use super::orders::{Create, Detail, Offer, Order, Report};
@@ -19,6 +20,13 @@ use crate::this_run::ThisRun;
 
 /// How often to aim at a log again after someone else has written the position first.
 const CLAIM_ATTEMPTS: usize = 4;
+
+/// How many takeovers that someone waits for are under way. Each is four calls in a row: all at once,
+/// they would all be slow, and keep the machines that have been taken over from being read.
+pub(super) const TAKEOVERS: Widths =
+    Widths { target: Duration::from_secs(1), narrowest: 4, first: 32, widest: 256 };
+/// A claim that has no answer is repeated for ever, and must not keep its turn.
+const LONGEST_TURN: Duration = Duration::from_secs(4);
 
 /// What the actor of one name works with, whether or not it owns a machine of that name.
 pub(super) struct Desk {
@@ -114,7 +122,7 @@ impl Desk {
             Mail::Request { .. } => true,
         };
         for _ in 0..CLAIM_ATTEMPTS {
-            if let Ok(machine) = self.take_over(&log, mail, needs_slot).await? {
+            if let Ok(machine) = self.take_over_in_turn(&log, mail, needs_slot).await? {
                 let wakes = wake_in == Some(machine.last().epoch);
                 return Ok(Arrival::Claimed { machine, volume: None, wakes });
             }
@@ -146,6 +154,29 @@ impl Desk {
         };
         self.run.gossip().learn(report.row);
         Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
+    }
+
+    async fn take_over_in_turn(
+        &mut self,
+        log: &Log,
+        mail: &Mail,
+        needs_slot: bool,
+    ) -> Result<Result<Writer, Fenced>, Bounce> {
+        if !matches!(mail, Mail::Request { .. }) {
+            return self.take_over(log, mail, needs_slot).await;
+        }
+        let run = self.run.clone();
+        let turn = run.machines.takeovers.enter(1).await.map_err(|swamped| {
+            metrics::counter!("roost_wakes_refused_total").increment(1);
+            Bounce::Failed(Code::Overloaded.because(swamped.to_string()))
+        })?;
+        let mut taking = std::pin::pin!(self.take_over(log, mail, needs_slot));
+        let in_time = run.env.timeout(LONGEST_TURN, &mut taking).await;
+        drop(turn);
+        match in_time {
+            Ok(taken) => taken,
+            Err(_) => taking.await,
+        }
     }
 
     /// Claims the machine if nobody may be answering for it.

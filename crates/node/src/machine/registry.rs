@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use roost_fence::record::Record;
 use roost_gossip::Summary;
 use roost_guest::Console;
-use roost_model::{Code, Drivers, Epoch, Instant, LogName, Name, Safeguard};
+use roost_model::{Code, Drivers, Env, Epoch, Instant, LogName, Name, Safeguard};
+use roost_store::Sluice;
 use tokio::sync::{mpsc, oneshot};
 
 use super::arrival;
@@ -29,6 +30,7 @@ pub(crate) struct Machines {
     drivers: Drivers,
     inner: Mutex<Inner>,
     pub(super) turnstile: Turnstile,
+    pub(super) takeovers: Sluice,
 }
 
 #[derive(Default)]
@@ -145,12 +147,13 @@ impl Drop for Slot {
 }
 
 impl Machines {
-    pub fn new(config: &Config, drivers: Drivers, on_probation: bool) -> Self {
+    pub fn new(env: &Env, config: &Config, drivers: Drivers, on_probation: bool) -> Self {
         let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
         Self {
             slots: config.slots,
             drivers,
             inner,
+            takeovers: Sluice::new(env.clone(), arrival::TAKEOVERS),
             turnstile: Turnstile::new(config.starts_at_once),
         }
     }

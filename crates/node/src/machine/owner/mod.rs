@@ -243,6 +243,9 @@ impl<'a> Owner<'a> {
             Ok(guest) => return Ok(Some(guest)),
             Err(error) => error,
         };
+        if let GuestError::Overloaded(why) = error {
+            return Err(Bounce::Failed(Code::Overloaded.because(why)));
+        }
         tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
         console.note(&error);
         match error {

@@ -1,0 +1,130 @@
+//! A cold wake's reads: which of them are needed, and when they may go.
+//!
+//! A cold wake reads by place, before it has the map that would say which hashes lie there. So a
+//! host remembers what it found at the places that it has read. The forks of one parent, or the
+//! machines of one image, then read their common packs once between them.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use metrics::counter;
+use roost_store::{Turn, Widths};
+
+use crate::cache::Admission;
+use crate::fetch::{Arrival, READ_CHUNKS, STOPPING, Source};
+use crate::hash::Hash;
+use crate::pack::{Extent, Place};
+use crate::{PackId, ReadError};
+
+/// Each generation of the [`Atlas`] has up to this many places (1 MiB of memory).
+const ATLAS_PLACES: usize = 131_072;
+/// A pack's name takes as much memory as this many places.
+const PLACES_PER_NAME: usize = 16;
+/// A read spans this many chunks that are here already (256 KiB) rather than become two.
+const KNOWN_GAP_CHUNKS: u32 = 64;
+
+/// How many chunks cold wakes may have on the way: 16 MiB at first, and at most 32. More would only
+/// take memory, and let them evict each other from a small cache.
+pub(crate) const WAKE_CHUNKS: Widths =
+    Widths { target: Duration::from_millis(400), narrowest: 256, first: 4096, widest: 8192 };
+
+/// What lay at the places that were read lately, as keys of the cache. It is only a hint.
+#[derive(Default)]
+pub(crate) struct Atlas {
+    /// By slot of the object; 0 where it has not been read.
+    young: BTreeMap<PackId, Vec<u64>>,
+    young_places: usize,
+    /// These are forgotten at the next turnover, unless they are used before.
+    old: BTreeMap<PackId, Vec<u64>>,
+}
+
+impl Atlas {
+    pub fn note(&mut self, id: &PackId, first: u32, hashes: &[Hash]) {
+        if self.young_places > ATLAS_PLACES {
+            (self.old, self.young_places) = (std::mem::take(&mut self.young), 0);
+        }
+        let (known, slots) = (self.keys(id).len(), first as usize..first as usize + hashes.len());
+        self.young_places += slots.end.saturating_sub(known) + PLACES_PER_NAME;
+        let keys = self.young.entry(id.clone()).or_default();
+        keys.resize(known.max(slots.end), 0);
+        keys[slots].iter_mut().zip(hashes).for_each(|(key, hash)| *key = hash.prefix());
+    }
+
+    fn keys(&mut self, id: &PackId) -> &[u64] {
+        if let Some((id, keys)) = self.old.remove_entry(id) {
+            self.young_places += keys.len() + PLACES_PER_NAME;
+            self.young.insert(id, keys);
+        }
+        self.young.get(id).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// What a wake's reads come to on this host, just now.
+#[derive(Default)]
+struct Wanted {
+    reads: Vec<Extent>,
+    /// Others' reads that will bring the rest.
+    shared: Vec<Arrival>,
+}
+
+impl Wanted {
+    fn chunks(&self) -> u64 {
+        self.reads.iter().map(|extent| u64::from(extent.count)).sum()
+    }
+}
+
+impl<'a> Source<'a> {
+    /// Waits until that many chunks may be read for a wake. A wake that has to wait counts as cold.
+    pub async fn turn_to_wake(&self, chunks: u64) -> Result<Turn<'a>, ReadError> {
+        let mut turn = std::pin::pin!(self.chunks.0.landing.enter(chunks));
+        let turn = match turn.as_mut().now_or_never() {
+            Some(turn) => turn,
+            None => {
+                self.fetches.fetch_add(1, Ordering::Relaxed);
+                turn.await
+            }
+        };
+        Ok(turn.inspect_err(|_| counter!("roost_wakes_refused_total").increment(1))?)
+    }
+
+    /// Brings in what the manifest says that a wake needs, in its turn.
+    pub async fn warm_for_wake(&self) -> Result<(), ReadError> {
+        let mut wanted = self.wanted_for_wake()?;
+        if !wanted.reads.is_empty() {
+            let mut turn = self.turn_to_wake(wanted.chunks()).await?;
+            wanted = self.wanted_for_wake()?;
+            turn.lighten(wanted.chunks());
+            // On trial, a wake's first reads could be evicted by other wakes' before its last came.
+            self.warm_extents(&wanted.reads, Admission::Likely).await?;
+        }
+        for arrival in wanted.shared {
+            self.fetches.fetch_add(1, Ordering::Relaxed);
+            arrival.await.unwrap_or(Err(STOPPING))?;
+        }
+        Ok(())
+    }
+
+    fn wanted_for_wake(&self) -> Result<Wanted, ReadError> {
+        let (host, mut wanted) = (&self.chunks.0, Wanted::default());
+        for extent in &self.layout.wake_reads {
+            let pack = self.layout.pack(Place { pack: extent.pack, slot: extent.first })?;
+            let in_object = |place: &Place| pack.start + place.slot;
+            let mut places: Vec<Place> = extent.places().collect();
+            // In this order: a read is in the atlas before it stops being in flight.
+            for (slots, arrival) in self.chunks.awaited_reads_of(&pack.id) {
+                let before = places.len();
+                places.retain(|place| !slots.contains(&in_object(place)));
+                wanted.shared.extend((places.len() < before).then_some(arrival));
+            }
+            let mut atlas = host.atlas.lock();
+            let keys = atlas.keys(&pack.id);
+            let key = |place: &Place| keys.get(in_object(place) as usize).copied().unwrap_or(0);
+            host.cache.retain_absent_keys(&mut places, key);
+            let reads = Extent::cover(places, READ_CHUNKS, |_| KNOWN_GAP_CHUNKS);
+            wanted.reads.extend(reads.into_iter().map(|(extent, _)| extent));
+        }
+        Ok(wanted)
+    }
+}

@@ -1,0 +1,195 @@
+//! Lets work at the bucket only as fast as the bucket finishes it.
+//!
+//! A bucket that is short of bandwidth refuses nothing: every transfer just gets slower, until none
+//! ends in time. So work goes in whole, in the order that it came, and only as much at once as ends
+//! within a target time. The rest queues here, where it costs nothing, or is refused at once if its
+//! turn would come too late. The figures behind this are in `journal/mass-recovery.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_model::{Env, Instant};
+use tokio::sync::oneshot;
+
+/// This many turns go on whatever they weigh, so that one which is stuck holds up nobody.
+const LEAST_TURNS: usize = 2;
+/// Nothing waits for longer: its request would be out of time.
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
+/// A queue that has lasted this long is not a herd, and will not drain by being waited out.
+const STANDING: Duration = Duration::from_secs(10);
+const STANDING_WAIT: Duration = Duration::from_secs(2);
+/// What was learnt of the bucket is forgotten after this long without work.
+const FORGET_AFTER: Duration = Duration::from_secs(5);
+
+/// The sizes of one [`Sluice`], in whatever unit its work is weighed.
+#[derive(Clone, Copy, Debug)]
+pub struct Widths {
+    /// How long a turn should take at the most: several times what it takes on an idle bucket.
+    pub target: Duration,
+    /// The least that may be in flight. Each round also adds half of this, which evens out hosts.
+    pub narrowest: u64,
+    /// What may be in flight before anything is known. A whole fleet may send this much at once.
+    pub first: u64,
+    /// The most that may be in flight.
+    pub widest: u64,
+}
+
+/// More is waiting for the bucket than it can do in time. Nothing was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("more is waiting for the bucket than it can do in time")]
+pub struct Swamped;
+
+/// One host's queue for one kind of work.
+pub struct Sluice {
+    env: Env,
+    widths: Widths,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    window: f64,
+    /// How long turns have taken lately.
+    took: Duration,
+    in_flight: u64,
+    turns: usize,
+    last_ended: Option<Instant>,
+    queue: BTreeMap<u64, (u64, oneshot::Sender<()>)>,
+    queued: u64,
+    queued_since: Instant,
+    tickets: u64,
+}
+
+/// A place in the queue and then in the window. Drop it when the work is over, well or badly.
+pub struct Turn<'a> {
+    sluice: &'a Sluice,
+    ticket: u64,
+    weight: u64,
+    began: Option<Instant>,
+}
+
+impl State {
+    fn has_room(&self) -> bool {
+        self.turns < LEAST_TURNS || (self.in_flight as f64) < self.window
+    }
+
+    fn let_in(&mut self) {
+        while self.has_room()
+            && let Some((_, (weight, start))) = self.queue.pop_first()
+        {
+            self.queued -= weight;
+            self.in_flight += weight;
+            self.turns += 1;
+            // If the caller has just gone, its turn is about to be dropped.
+            let _ = start.send(());
+        }
+    }
+
+    /// While turns are quick the window is still growing, and says nothing of the bucket's pace.
+    fn is_too_long(&self, now: Instant, target: Duration) -> bool {
+        if self.queue.is_empty() {
+            return false;
+        }
+        let rounds = self.queued as f64 / self.window.max(self.in_flight as f64);
+        let wait = self.took.mul_f64(rounds);
+        if now - self.queued_since > STANDING {
+            wait > STANDING_WAIT
+        } else {
+            self.took > target / 2 && wait > LONGEST_WAIT
+        }
+    }
+
+    /// Over a round, slow turns shrink the window to what would have met the target, and quick
+    /// ones up to double it.
+    fn learn(&mut self, weight: u64, took: Duration, widths: &Widths) {
+        let [took_s, target_s] = [took, widths.target].map(|time| time.as_secs_f64());
+        let narrowest = widths.narrowest as f64;
+        let gain = (target_s - took_s) / took_s.max(target_s) + narrowest / 2.0 / self.window;
+        // A window that is hardly used has not been tested.
+        if gain < 0.0 || 4.0 * self.in_flight as f64 > self.window {
+            self.window = (self.window + gain * weight as f64).min(widths.widest as f64);
+            self.window = self.window.max(narrowest);
+        }
+        self.took = (self.took * 3 + took) / 4;
+    }
+}
+
+impl Sluice {
+    /// One that knows nothing of the bucket yet.
+    pub fn new(env: Env, widths: Widths) -> Self {
+        Self { env, widths, state: Mutex::default() }
+    }
+
+    /// Waits for a turn at work of that weight, unless that would take too long.
+    pub async fn enter(&self, weight: u64) -> Result<Turn<'_>, Swamped> {
+        if self.state.lock().is_too_long(self.env.now(), self.widths.target) {
+            return Err(Swamped);
+        }
+        self.env.timeout(LONGEST_WAIT, self.enter_in_the_end(weight)).await.map_err(|_| Swamped)
+    }
+
+    /// The same for work that has to be done however long the queue is. Its callers must be few.
+    pub(crate) async fn enter_in_the_end(&self, weight: u64) -> Turn<'_> {
+        let (start, started) = oneshot::channel();
+        let mut turn = self.join(weight, start);
+        let _ = started.await;
+        turn.began = Some(self.env.now());
+        turn
+    }
+
+    /// Whether the bucket seems to have room to spare, for work that might be wasted.
+    pub fn is_calm(&self) -> bool {
+        let state = self.state.lock();
+        self.is_stale(&state) || state.queue.is_empty() && state.took < self.widths.target / 2
+    }
+
+    fn is_stale(&self, state: &State) -> bool {
+        state.turns == 0 && state.last_ended.is_none_or(|at| self.env.now() - at > FORGET_AFTER)
+    }
+
+    fn join(&self, weight: u64, start: oneshot::Sender<()>) -> Turn<'_> {
+        let (mut state, now) = (self.state.lock(), self.env.now());
+        if self.is_stale(&state) {
+            (state.window, state.took) = (self.widths.first as f64, Duration::ZERO);
+        }
+        if state.queue.is_empty() {
+            state.queued_since = now;
+        }
+        state.tickets += 1;
+        let ticket = state.tickets;
+        state.queue.insert(ticket, (weight, start));
+        state.queued += weight;
+        state.let_in();
+        Turn { sluice: self, ticket, weight, began: None }
+    }
+}
+
+impl Turn<'_> {
+    /// The work has turned out to weigh no more than this.
+    pub fn lighten(&mut self, weight: u64) {
+        let mut state = self.sluice.state.lock();
+        let shed = self.weight.saturating_sub(weight);
+        self.weight -= shed;
+        state.in_flight -= shed;
+        state.let_in();
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let Sluice { env, widths, state } = self.sluice;
+        let (mut state, now) = (state.lock(), env.now());
+        if state.queue.remove(&self.ticket).is_some() {
+            state.queued -= self.weight;
+            return;
+        }
+        if let Some(began) = self.began.filter(|_| self.weight > 0) {
+            state.learn(self.weight, now - began, widths);
+        }
+        state.in_flight -= self.weight;
+        state.turns -= 1;
+        state.last_ended = Some(now);
+        state.let_in();
+    }
+}
