@@ -3,12 +3,13 @@
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::probe::Content;
 use crate::record::{Answer, Exchange, Outcome, Request};
 
 /// More pages than any machine in a trial has. It bounds the work that a junk record can cause.
 const MAX_RUN_PAGES: u64 = 1 << 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Space {
     Memory,
@@ -55,6 +56,8 @@ pub(crate) enum Call {
     Work(Work),
     /// `GET /{space}/{page}`.
     Read(Space, u64),
+    /// `PUT /{space}/{page}` of pages that all have one seed. It does not step the counter.
+    Put(Run),
     Create {
         volume: Option<String>,
     },
@@ -109,7 +112,7 @@ impl<'r> Op<'r> {
         };
         let effect = match &exchange.outcome {
             Outcome::NotSent(_) => Effect::Refused,
-            Outcome::Answered(Answer { status: 200..300, .. }) => Effect::Done,
+            Outcome::Answered(Answer { status: 101 | 200..300, .. }) => Effect::Done,
             Outcome::Answered(Answer { status: 400..500 | 503 | 507, .. }) => Effect::Refused,
             Outcome::Answered(_) | Outcome::Lost(_) => Effect::Unknown,
         };
@@ -167,8 +170,13 @@ impl<'r> Op<'r> {
 
     /// The pages of `space` that this writes, each with its seed.
     pub fn writes(&self, space: Space) -> impl Iterator<Item = (u64, u64)> {
-        let runs = self.work().into_iter().flat_map(|work| &work.write);
-        runs.filter(move |run| run.space == space)
+        let runs = match &self.call {
+            Call::Work(work) => work.write.as_slice(),
+            Call::Put(run) => std::slice::from_ref(run),
+            _ => &[],
+        };
+        runs.iter()
+            .filter(move |run| run.space == space)
             .flat_map(|run| run.pages().map(|page| (page, run.seed)))
     }
 
@@ -198,10 +206,17 @@ fn guest_call(request: &Request) -> Call {
         ("GET", []) => Call::Look,
         ("POST", ["count"]) => Call::Work(Work::default()),
         ("POST", ["work"]) => serde_json::from_str(&request.body).map_or(Call::Other, Call::Work),
-        ("GET", [space, page]) => match (serde_json::from_value((*space).into()), page.parse()) {
-            (Ok(space), Ok(page)) => Call::Read(space, page),
-            _ => Call::Other,
-        },
+        (method, [space, page]) => {
+            let (space, count) =
+                (serde_json::from_value((*space).into()), request.pages.len() as u64);
+            match (method, space, page.parse(), request.pages.first()) {
+                ("GET", Ok(space), Ok(page), _) => Call::Read(space, page),
+                ("PUT", Ok(space), Ok(page), Some(&Content::Seed(seed))) => {
+                    Call::Put(Run { space, page, count, seed })
+                }
+                _ => Call::Other,
+            }
+        }
         _ => Call::Other,
     }
 }

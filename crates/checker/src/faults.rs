@@ -57,7 +57,9 @@ impl<'r> Faults<'r> {
                 | FaultKind::Pause
                 | FaultKind::Partition
                 | FaultKind::BucketCut => hit(fault),
-                FaultKind::KillGuest => fault.machine.as_deref() == Some(machine),
+                FaultKind::KillGuest => {
+                    fault.machine.as_ref().map_or(hit(fault), |it| it == machine)
+                }
                 // A host that must exit and has nowhere to save is as good as crashed.
                 FaultKind::Terminate => {
                     let mut meanwhile = self.during(fault.start_us, fault.end_us);

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::call::{Call, Effect, Op};
 use crate::faults::Faults;
-use crate::record::{Healed, Record};
+use crate::record::{Echo, Healed, Record};
 
 pub(crate) struct History<'r> {
     /// In the order sent.
     pub ops: Vec<Op<'r>>,
+    pub echoes: &'r [Echo],
     pub faults: Faults<'r>,
     pub healed: Option<&'r Healed>,
     pub roomy: bool,
@@ -40,6 +41,7 @@ impl<'r> History<'r> {
         });
         Self {
             ops: ops.collect(),
+            echoes: &record.echoes,
             faults: Faults(&record.faults),
             healed: record.healed.as_ref(),
             roomy: record.header.roomy,
@@ -97,6 +99,11 @@ impl Life<'_> {
             Call::Create { volume } => volume.as_deref(),
             _ => None,
         }
+    }
+
+    /// Whether it is of another image than `probe`, and so writes to its disks unasked.
+    pub fn is_linux(&self) -> bool {
+        self.birth.json()["image"].as_str().is_some_and(|image| image != "probe")
     }
 
     pub fn is_fork(&self) -> bool {

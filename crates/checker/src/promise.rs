@@ -30,6 +30,8 @@ macro_rules! promises {
 promises! {
     OneHost "one-host" "one epoch has one host",
     EpochOrder "epoch-order" "once an epoch has answered, no lower one does",
+    StreamFenced "stream-fenced" "nor does a lower one answer on a WebSocket that was already open",
+    StreamIntact "stream-intact" "a WebSocket carries each message whole, once and in order",
     NothingLost "nothing-lost" "within an epoch nothing is lost, not even memory",
     BackOnlyOnCrash "back-only-on-crash" "state goes back only on a crash, a fence or a restore",
     VolumeDurable "volume-durable" "a volume keeps every acknowledged write",
@@ -39,6 +41,7 @@ promises! {
     MemoryResumed "memory-resumed" "saved memory is resumed if its disks are unchanged",
     MemoryWithDisks "memory-with-disks" "memory is resumed only with the disks it was saved with",
     AtMostOnce "at-most-once" "a request that changes something is delivered at most once",
+    PutWhole "put-whole" "no page of a PUT tears, and its pages are seen together",
     Delivery "delivery" "a request reaches the guest within 10 s or never",
     RefusalNoEffect "refusal-no-effect" "a refused request had no effect",
     AnswerInTime "answer-in-time" "requests and calls are answered within 10 s",

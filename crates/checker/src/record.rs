@@ -19,6 +19,8 @@ pub enum Entry {
     Header(Header),
     /// A request and what became of it.
     Exchange(Box<Exchange>),
+    /// A message that came back on a WebSocket.
+    Echo(Echo),
     /// Something done to the fleet.
     Fault(Fault),
     /// The end of all faults.
@@ -85,9 +87,12 @@ pub struct Request {
     pub method: String,
     /// The path and query.
     pub path: String,
-    /// The body, which is JSON or empty.
+    /// The body, unless it was pages.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub body: String,
+    /// What the pages held, if the body was pages.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub pages: Vec<Content>,
     /// `Idempotency-Key`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
@@ -143,6 +148,21 @@ pub struct Answer {
     pub pages: Vec<Content>,
 }
 
+/// A message sent on a WebSocket, and answered. The socket's opening is an [`Exchange`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    /// Taken before the first byte was sent.
+    pub sent_us: u64,
+    /// Taken after the last byte came.
+    pub done_us: u64,
+    /// The machine that the socket leads to.
+    pub machine: String,
+    /// The `Roost-Epoch` with which the socket was opened.
+    pub epoch: u64,
+    /// Whether what came back is what was sent.
+    pub intact: bool,
+}
+
 /// Something done to the fleet, and for how long.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
@@ -155,7 +175,7 @@ pub struct Fault {
     /// The hosts that it was done to. For a partition, every host that lost a link.
     #[serde(default)]
     pub hosts: Vec<String>,
-    /// The machine whose guest was killed.
+    /// The machine whose guest was killed; none if all the guests of `hosts` were.
     #[serde(default)]
     pub machine: Option<String>,
     /// Details for people.
@@ -175,7 +195,7 @@ pub enum FaultKind {
     Terminate,
     /// A host was drained.
     Drain,
-    /// A guest got SIGKILL.
+    /// A guest got SIGKILL, or all that descends from a host did.
     KillGuest,
     /// A host's cache was wiped, damaged, rolled back or filled up.
     Cache,
@@ -220,6 +240,8 @@ pub struct Record {
     pub header: Header,
     /// Every request, in any order.
     pub exchanges: Vec<Exchange>,
+    /// Every message echoed, in any order.
+    pub echoes: Vec<Echo>,
     /// Every fault, in any order.
     pub faults: Vec<Fault>,
     /// The end of the faults, if the trial got that far.
@@ -266,6 +288,7 @@ impl Record {
         match entry {
             Entry::Header(header) => self.header = header,
             Entry::Exchange(exchange) => self.exchanges.push(*exchange),
+            Entry::Echo(echo) => self.echoes.push(echo),
             Entry::Fault(fault) => self.faults.push(fault),
             Entry::Healed(healed) => self.healed = Some(healed),
             Entry::Finding(finding) => self.findings.push(finding),
@@ -284,7 +307,7 @@ impl Exchange {
 
     /// The answer, if it is a success.
     pub fn success(&self) -> Option<&Answer> {
-        self.answer().filter(|answer| (200..300).contains(&answer.status))
+        self.answer().filter(|answer| matches!(answer.status, 101 | 200..300))
     }
 
     /// The answer's status.

@@ -57,6 +57,10 @@ impl Doors {
         self.entries.set(usable.into_iter().map(|host| self.clients[host].clone()).collect());
     }
 
+    pub fn is_open(&self, host: usize) -> bool {
+        self.states.lock()[host] == Door::Open
+    }
+
     /// The hosts whose door is `wanted`; all of them if there is none, so that clients keep trying.
     fn hosts(&self, wanted: impl Fn(Door) -> bool) -> Vec<usize> {
         let states = self.states.lock();

@@ -41,10 +41,10 @@ pub struct Args {
     /// The load, as a share of the reference load's machines and requests per host
     #[arg(long, env = "ROOST_SCALE", default_value_t = 1.0)]
     scale: f64,
-    /// How often `mixed` goes through all its faults; once takes about four minutes
+    /// How often `mixed` or `linux` goes through all its faults; once takes about four minutes
     #[arg(long, env = "ROOST_ROUNDS", default_value_t = 1)]
     rounds: u32,
-    /// Limit `mixed` to these faults
+    /// Limit `mixed` or `linux` to these faults
     #[arg(long, env = "ROOST_FAULTS", value_enum, value_delimiter = ',')]
     faults: Vec<Harm>,
     /// How long `busy-cpus` and a trial on given addresses last
@@ -81,7 +81,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return judge(&Record::parse(&text)?, path, &args.expect);
     }
     ensure!((0.01..=100.0).contains(&args.scale), "--scale must be from 0.01 to 100");
-    let sandbox = if args.addresses.is_empty() { Sandbox::enter()? } else { None };
+    // An image is made of packages from the network, which a sandbox does not have.
+    let is_sealed = args.addresses.is_empty() && args.scenario != Scenario::Linux;
+    let sandbox = if is_sealed { Sandbox::enter()? } else { None };
     // While the fleet is held up, an open-loop load has thousands of connections waiting.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;

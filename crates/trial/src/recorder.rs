@@ -110,11 +110,19 @@ impl Recorder {
             };
             let headers = &attempt.request.headers;
             let header = |name| headers.iter().find(|it| it.0 == name).map(|it| it.1.clone());
+            let (body, pages) = match first_page(attempt.request) {
+                Some((first, _)) => {
+                    let pages = (first..).zip(attempt.request.body.chunks(PAGE_BYTES));
+                    (String::new(), pages.map(|(page, bytes)| Content::of(page, bytes)).collect())
+                }
+                None => (String::from_utf8_lossy(&attempt.request.body).into_owned(), Vec::new()),
+            };
             let request = Request {
                 machine: attempt.request.machine.clone(),
                 method: attempt.request.method.to_string(),
                 path: attempt.request.path.clone(),
-                body: String::from_utf8_lossy(&attempt.request.body).into_owned(),
+                body,
+                pages,
                 key: header("idempotency-key"),
                 if_epoch: header("roost-if-epoch").and_then(|epoch| epoch.parse().ok()),
                 anonymous,
@@ -151,9 +159,9 @@ fn transcribe(request: &client::Request, answer: &client::Answer) -> Answer {
     }
 }
 
-/// The first page and the count, if this is a guest's `GET /{space}/{page}?count=N`.
+/// If this is for a guest's `/{space}/{page}`: that page, and how many are asked for.
 fn first_page(request: &client::Request) -> Option<(u64, u64)> {
     request.machine.as_ref()?;
-    let (path, count) = request.path.split_once("?count=")?;
+    let (path, count) = request.path.split_once("?count=").unwrap_or((&request.path, "0"));
     Some((path.rsplit_once('/')?.1.parse().ok()?, count.parse().ok()?))
 }

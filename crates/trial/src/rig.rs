@@ -8,6 +8,7 @@ use anyhow::Context;
 use futures::future::join_all;
 use roost_checker::Promise;
 use roost_checker::record::FaultKind;
+use roost_load::client::Tls;
 use roost_load::fleet::{BucketSpec, Fleet, FleetSpec, HostSpec, Member, ProcessSpec};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -37,8 +38,8 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// With `tampering`, hosts reach the bucket through proxies and every other cache is a file
-    /// system of its own. Without, nothing is in the way of a measurement.
+    /// With `tampering`, hosts reach the bucket through proxies, every other cache is a file system
+    /// of its own, and half the hosts speak HTTPS. Without, nothing is in the way of a measurement.
     pub async fn start(
         hosts: usize,
         tampering: bool,
@@ -64,6 +65,9 @@ impl Rig {
                 let proxy = Proxy::start(hub, fleet.client(Member::Bucket).addr()).await?;
                 spec.bucket_endpoint = Some(format!("http://{}", proxy.addr()));
                 proxies.push(proxy);
+                if host >= hosts / 2 {
+                    certify(&mut spec, &dir.join(format!("tls-{host}")))?;
+                }
             }
             if let Some(sandbox) = &sandbox {
                 spec.process.prefix = Sandbox::prefix(host);
@@ -147,6 +151,16 @@ impl Rig {
         }
     }
 
+    /// A `roost` command that works on the fleet's bucket.
+    pub fn on_bucket(&self, words: &[&str]) -> tokio::process::Command {
+        let ((endpoint, url), spec) = (self.fleet.bucket_location(), self.fleet.spec());
+        let mut command = tokio::process::Command::new(&spec.binary);
+        command.args(words).args(["--bucket", &url, "--bucket-endpoint", &endpoint]);
+        command.env("AWS_ACCESS_KEY_ID", &spec.access_key_id);
+        command.env("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key);
+        command
+    }
+
     /// Stops the hosts, so that the bucket holds still, and has `roost fsck` walk it.
     pub async fn finish(&self) -> anyhow::Result<()> {
         for host in self.hosts() {
@@ -154,15 +168,10 @@ impl Rig {
             self.recorder.find(Promise::HostSurvives, self.fleet.pid(host).is_some(), detail);
         }
         join_all(self.hosts().into_iter().map(|host| self.fleet.kill(host))).await;
-        let ((endpoint, url), spec) = (self.fleet.bucket_location(), self.fleet.spec());
-        let mut fsck = tokio::process::Command::new(&spec.binary);
-        fsck.args(["fsck", "--bucket", &url, "--bucket-endpoint", &endpoint])
-            .env("AWS_ACCESS_KEY_ID", &spec.access_key_id)
-            .env("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key);
         // The delays would only make the walk slow.
         self.fleet.set_args(Member::Bucket, [""; 0]);
         self.fleet.restart(Member::Bucket).await?;
-        let output = fsck.output().await.context("running roost fsck")?;
+        let output = self.on_bucket(&["fsck"]).output().await.context("running roost fsck")?;
         let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         self.recorder.measure(
             Promise::BucketSound,
@@ -171,4 +180,16 @@ impl Rig {
         );
         Ok(())
     }
+}
+
+/// Gives a host a certificate of its own making, in two files whose names begin with `stem`.
+fn certify(host: &mut HostSpec, stem: &Path) -> anyhow::Result<()> {
+    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+    for (part, pem) in [("key", made.signing_key.serialize_pem()), ("cert", made.cert.pem())] {
+        let file = stem.with_extension(part);
+        std::fs::write(&file, pem)?;
+        host.process.args.push(format!("--tls-{part}={}", file.display()));
+    }
+    host.tls = Some(Tls::new("localhost", Some(&stem.with_extension("cert")))?);
+    Ok(())
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use crate::call::{Call, Op};
 use crate::history::Name;
+use crate::record::{Echo, seconds};
 use crate::{Promise, Report, Violation};
 
-pub(super) fn check(name: &Name<'_>, report: &mut Report) {
+pub(super) fn check(name: &Name<'_>, echoes: &[&Echo], report: &mut Report) {
     let ops: Vec<_> = name.ops.iter().filter_map(|op| Some((op.epoch()?, *op))).collect();
     let mut hosts = BTreeMap::new();
     for &(epoch, op) in ops.iter().filter(|(_, op)| op.is_to_guest()) {
@@ -45,6 +46,10 @@ pub(super) fn check(name: &Name<'_>, report: &mut Report) {
         }
     }
 
+    for echo in echoes {
+        check_echo(echo, highest_before(echo.sent_us), report);
+    }
+
     for op in &name.ops {
         let Some(named) = op.exchange.request.if_epoch else { continue };
         let before = highest_before(op.sent_us()).map(|(epoch, _)| epoch);
@@ -58,6 +63,21 @@ pub(super) fn check(name: &Name<'_>, report: &mut Report) {
         report.judge(Promise::IfEpoch, held, || {
             let what = format!("the call named epoch {named}, and the last seen was {before:?}");
             Violation::shown_by(what, &[op])
+        });
+    }
+}
+
+/// `highest` is the highest epoch that had answered before the message was sent.
+fn check_echo(echo: &Echo, highest: Option<(u64, &Op<'_>)>, report: &mut Report) {
+    let Echo { machine, epoch, sent_us, .. } = echo;
+    let what =
+        || format!("epoch {epoch} of {machine} echoed a message of {:.3} s", seconds(*sent_us));
+    report.judge(Promise::StreamIntact, echo.intact, || {
+        Violation::at(echo.done_us, format!("{}, but not as it was sent", what()))
+    });
+    if let Some((high, earlier)) = highest {
+        report.judge(Promise::StreamFenced, *epoch >= high, || {
+            Violation::shown_by(what(), &[earlier])
         });
     }
 }

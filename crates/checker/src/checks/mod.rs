@@ -5,10 +5,13 @@ mod counters;
 mod digests;
 mod epochs;
 mod names;
+mod puts;
 mod recovery;
 mod replay;
 mod volumes;
 mod worlds;
+
+use std::collections::BTreeMap;
 
 use crate::Report;
 use crate::history::{History, Name};
@@ -20,12 +23,17 @@ pub(crate) fn run_all(history: &History<'_>, report: &mut Report) {
     lives.sort_by_key(|life| life.birth.done_us());
 
     answers::check(history, report);
+    let mut echoes: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+    for echo in history.echoes {
+        echoes.entry(&echo.machine).or_default().push(echo);
+    }
     for name in &names {
-        epochs::check(name, report);
+        epochs::check(name, echoes.get(name.name).map_or(&[], Vec::as_slice), report);
     }
     for life in &lives {
         counters::check(life, &history.faults, report);
         digests::check(life, &history.faults, report);
+        puts::check(life, &history.faults, report);
     }
     replay::check(&lives, &history.faults, report);
     volumes::check(&lives, &history.faults, report);

@@ -91,7 +91,7 @@ impl<'a, 'h> Replay<'a, 'h> {
         let mut replay = Self {
             life,
             faults,
-            moments: Moments::default(),
+            moments: Moments::new(life.is_linux()),
             worlds: Vec::new(),
             pending: Vec::new(),
             captures: BTreeMap::new(),

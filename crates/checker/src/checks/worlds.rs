@@ -114,27 +114,34 @@ impl VolumeWrites {
 }
 
 /// The moments of all of one machine's worlds.
-#[derive(Default)]
-pub(super) struct Moments(Vec<Moment>);
+pub(super) struct Moments {
+    all: Vec<Moment>,
+    /// Whether the guest writes to its disks unasked, so that no client knows them to be unchanged.
+    writes_unasked: bool,
+}
 
 impl Moments {
+    pub fn new(writes_unasked: bool) -> Self {
+        Self { all: Vec::new(), writes_unasked }
+    }
+
     pub fn state(&self, world: &World) -> &State {
-        &self.0[world.moment].state
+        &self.all[world.moment].state
     }
 
     /// A world that begins, durably, in `state`: a new machine, a fork, or a restore.
     pub fn begin(&mut self, state: State, op: &Op<'_>, charge: Option<Charge>) -> World {
         let at_us = op.done_us();
-        self.0.push(Moment { state, before: None, depth: 0, at_us, disk_written_us: None });
-        let moment = self.0.len() - 1;
+        self.all.push(Moment { state, before: None, depth: 0, at_us, disk_written_us: None });
+        let moment = self.all.len() - 1;
         let saved = Some((moment, op.sent_us()));
         World { moment, flushed_depth: 0, saved, handled: BTreeSet::new(), charge }
     }
 
     pub fn advance(&mut self, world: &World, state: State, at_us: u64) -> World {
-        let (before, depth) = (Some(world.moment), self.0[world.moment].depth + 1);
-        self.0.push(Moment { state, before, depth, at_us, disk_written_us: None });
-        World { moment: self.0.len() - 1, ..world.clone() }
+        let (before, depth) = (Some(world.moment), self.all[world.moment].depth + 1);
+        self.all.push(Moment { state, before, depth, at_us, disk_written_us: None });
+        World { moment: self.all.len() - 1, ..world.clone() }
     }
 
     /// The world after the guest has handled the work of `op`.
@@ -145,12 +152,12 @@ impl Moments {
         state.disk.extend(op.writes(Space::Disk));
         let world = self.advance(world, state, at_us);
         let wrote_disk = op.is_done() && op.writes(Space::Disk).next().is_some();
-        self.0[world.moment].disk_written_us = wrote_disk.then_some(op.done_us());
+        self.all[world.moment].disk_written_us = wrote_disk.then_some(op.done_us());
         world
     }
 
     pub fn flush(&self, world: &mut World) {
-        world.flushed_depth = self.0[world.moment].depth;
+        world.flushed_depth = self.all[world.moment].depth;
     }
 
     pub fn save(&self, world: &mut World, op: &Op<'_>) {
@@ -160,18 +167,18 @@ impl Moments {
 
     /// Every world that a crash can leave of `world`, whose guest last answered at `answered_us`.
     pub fn crash(&mut self, world: &World, answered_us: u64, volume: VolumeWrites) -> Vec<World> {
-        let saved = world.saved.map(|(moment, asked_us)| (&self.0[moment], asked_us));
+        let saved = world.saved.map(|(moment, asked_us)| (&self.all[moment], asked_us));
         let saved_depth = saved.map_or(0, |(moment, _)| moment.depth);
         let must_resume_with = saved
             .filter(|(moment, _)| matches!(moment.state.boot, Boot::Id(_)))
-            .filter(|(_, asked_us)| !volume.maybe_after(*asked_us))
+            .filter(|(_, asked_us)| !volume.maybe_after(*asked_us) && !self.writes_unasked)
             .map(|(moment, _)| moment.state.disk.clone());
 
         let mut worlds = Vec::new();
         let (mut next, mut disk_charge, mut disk_is_new) = (Some(world.moment), world.charge, true);
         let mut unlawful_left = UNLAWFUL_MOMENTS;
         while let Some(index) = next.filter(|_| unlawful_left > 0) {
-            let Moment { ref state, before, depth, at_us, disk_written_us } = self.0[index];
+            let Moment { ref state, before, depth, at_us, disk_written_us } = self.all[index];
             let state = state.clone();
             let flushed_depth = world.flushed_depth.min(depth);
             let back = World { moment: index, flushed_depth, ..world.clone() };
@@ -191,7 +198,7 @@ impl Moments {
                 worlds.push(World { charge, ..self.advance(&back, state.booted(), at_us) });
             }
 
-            disk_is_new = before.is_some_and(|before| self.0[before].state.disk != state.disk);
+            disk_is_new = before.is_some_and(|before| self.all[before].state.disk != state.disk);
             let age_us = disk_written_us.map_or(0, |done_us| answered_us.saturating_sub(done_us));
             if disk_is_new {
                 disk_charge = disk_charge

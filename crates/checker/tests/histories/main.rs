@@ -3,8 +3,10 @@
 
 mod api;
 mod guests;
+mod puts;
 mod script;
 mod storage;
+mod streams;
 
 use proptest::prelude::*;
 use roost_checker::Record;
@@ -14,8 +16,12 @@ fn lines() -> Vec<String> {
     let record = storage::eventful().record;
     let header = Entry::Header(Header { version: VERSION, ..Header::default() });
     let exchanges = record.exchanges.into_iter().map(|it| Entry::Exchange(Box::new(it)));
-    let entries =
-        [header].into_iter().chain(exchanges).chain(record.faults.into_iter().map(Entry::Fault));
+    let echoes = record.echoes.into_iter().map(Entry::Echo);
+    let entries = [header]
+        .into_iter()
+        .chain(exchanges)
+        .chain(echoes)
+        .chain(record.faults.into_iter().map(Entry::Fault));
     entries.map(|entry| serde_json::to_string(&entry).expect("entries are plain data")).collect()
 }
 

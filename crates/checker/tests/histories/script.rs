@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roost_checker::probe::{Content, digest, page_sum};
-use roost_checker::record::{Answer, Exchange, Fault, FaultKind, Outcome, Request, Role};
+use roost_checker::record::{Answer, Echo, Exchange, Fault, FaultKind, Outcome, Request, Role};
 use roost_checker::{Promise, Record, SECOND_US};
 use serde_json::{Value, json};
 
@@ -26,13 +26,26 @@ pub struct Script {
     pub wake: &'static str,
     pub guest: Guest,
     pub volume: Content,
+    pub image: &'static str,
 }
 
 impl Script {
     pub fn empty(role: Role) -> Self {
         let (record, guest, volume) = (Record::default(), Guest::default(), Content::Zero);
         let (via, name, host, wake) = ("door", "m", "a", "warm");
-        Self { record, now_us: 0, role, via, name, host, epoch: 1, wake, guest, volume }
+        Self {
+            record,
+            now_us: 0,
+            role,
+            via,
+            name,
+            host,
+            epoch: 1,
+            wake,
+            guest,
+            volume,
+            image: "probe",
+        }
     }
 
     /// A machine that has answered once; with the volume `v` if asked.
@@ -64,7 +77,7 @@ impl Script {
     }
 
     pub fn create(&mut self, name: &str, volume: Option<&str>) -> &mut Exchange {
-        let answer = json!({"address": format!("{name}.localhost")});
+        let answer = json!({"address": format!("{name}.localhost"), "image": self.image});
         self.api("POST /v1/machines", json!({"name": name, "volume": volume}), answer)
     }
 
@@ -137,6 +150,37 @@ impl Script {
     pub fn read_volume(&mut self) {
         let answer = Answer { pages: vec![self.volume], ..Answer::default() };
         self.ask_guest("GET", "/volume/0?count=1", String::new(), answer);
+    }
+
+    /// A `PUT` of two pages that is answered with `status`. Gives what they hold if it is written.
+    pub fn put(&mut self, space: &str, status: u16) -> Content {
+        let content = Content::Seed(self.now_us);
+        let put = self.ask_guest("PUT", &format!("/{space}/500"), String::new(), Answer::default());
+        put.request.pages = vec![content; 2];
+        if status >= 400 {
+            put.outcome = error(status);
+        }
+        content
+    }
+
+    /// A read of those two pages.
+    pub fn get(&mut self, space: &str, pages: [Content; 2]) {
+        let answer = Answer { pages: pages.to_vec(), ..Answer::default() };
+        self.ask_guest("GET", &format!("/{space}/500?count=2"), String::new(), answer);
+    }
+
+    /// A message on a WebSocket that was opened in `epoch`.
+    pub fn echo(&mut self, epoch: u64, intact: bool) -> &mut Echo {
+        let (sent_us, done_us) = (self.now_us + SECOND_US / 2, self.now_us + SECOND_US);
+        self.now_us = done_us;
+        self.record.echoes.push(Echo {
+            sent_us,
+            done_us,
+            machine: self.name.into(),
+            epoch,
+            intact,
+        });
+        self.record.echoes.last_mut().expect("just added")
     }
 
     pub fn fault(&mut self, kind: FaultKind, host: &str, seconds: u64) {

@@ -2,7 +2,7 @@
 
 use roost_checker::Promise;
 use roost_checker::probe::Content;
-use roost_checker::record::Role;
+use roost_checker::record::{FaultKind, Role};
 
 use crate::script::{Script, tells_apart};
 
@@ -34,6 +34,11 @@ pub fn eventful() -> Script {
     s.call("restore");
     s.moves(saved);
     s.work(&[]);
+    s.echo(s.epoch, true);
+    (s.name, s.role) = ("n", Role::Other);
+    s.create("n", None);
+    let put = s.put("memory", 204);
+    s.get("memory", [put, put]);
     s
 }
 
@@ -277,6 +282,31 @@ fn after_a_suspend_the_guest_is_gone() {
         let mut s = witness();
         s.call(if bad { "suspend" } else { "flush" });
         s.wake = "none";
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
+fn linux_may_boot_though_no_client_changed_its_disks() {
+    tells_apart(Promise::MemoryResumed, |bad| {
+        let mut s = Script::empty(Role::Witness);
+        s.image = if bad { "probe" } else { "base" };
+        s.create("m", None);
+        s.work(DISK);
+        s.call("suspend");
+        s.crashes(s.booted(&s.guest));
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
+fn the_death_of_a_hosts_children_excuses_only_that_hosts_machines() {
+    tells_apart(Promise::BackOnlyOnCrash, |bad| {
+        let mut s = witness();
+        s.fault(FaultKind::KillGuest, if bad { "b" } else { "a" }, 0);
+        s.moves(s.booted(&s.guest));
         s.work(&[]);
         s
     });

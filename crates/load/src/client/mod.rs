@@ -16,6 +16,7 @@ use bytes::Bytes;
 pub use http::{Method, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
+use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,8 @@ const MAX_IDLE_CONNECTIONS: usize = 256;
 const MAX_ANSWER_BYTES: usize = 1 << 30;
 
 type Connection = SendRequest<Full<Bytes>>;
+/// A connection that no longer speaks HTTP.
+pub type Upgraded = TokioIo<hyper::upgrade::Upgraded>;
 
 /// Why there is no [`Answer`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -109,6 +112,11 @@ impl Client {
         Self { token: Some(token.into()), ..self.clone() }
     }
 
+    /// The token that it presents.
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
     /// Presents no token.
     pub fn without_token(&self) -> Self {
         Self { token: None, ..self.clone() }
@@ -142,8 +150,23 @@ impl Client {
 
     /// Sends a request once and reads its whole answer, whatever the status.
     pub async fn send(&self, request: &Request) -> Result<Answer, Failure> {
+        self.attempt(request, &mut None).await
+    }
+
+    /// Sends a request that asks for another protocol, and gives the connection if that is granted.
+    pub async fn upgrade(&self, request: &Request) -> Option<(Answer, Upgraded)> {
+        let mut upgrade = None;
+        let answer = self.attempt(request, &mut upgrade).await.ok()?;
+        Some((answer, TokioIo::new(upgrade?.await.ok()?)))
+    }
+
+    async fn attempt(
+        &self,
+        request: &Request,
+        upgrade: &mut Option<OnUpgrade>,
+    ) -> Result<Answer, Failure> {
         let sent = std::time::Instant::now();
-        let outcome = self.exchange(request).await;
+        let outcome = self.exchange(request, upgrade).await;
         if let Some(observer) = &self.observer {
             let done = std::time::Instant::now();
             observer(Attempt { entry: self.addr, request, sent, done, outcome: &outcome });
@@ -151,7 +174,11 @@ impl Client {
         outcome
     }
 
-    async fn exchange(&self, request: &Request) -> Result<Answer, Failure> {
+    async fn exchange(
+        &self,
+        request: &Request,
+        upgrade: &mut Option<OnUpgrade>,
+    ) -> Result<Answer, Failure> {
         let deadline = Instant::now() + self.timeout;
         let mut message = request
             .encode(self.addr, &self.domain, self.token.as_deref())
@@ -162,7 +189,10 @@ impl Client {
                 .map_err(|_| Failure::NeverSent("timed out connecting".into()))??;
             let sent = timeout_at(deadline, connection.try_send_request(message)).await;
             match sent.map_err(|_| Failure::NoAnswer("timed out".into()))? {
-                Ok(response) => return self.read(response, connection, deadline).await,
+                Ok(mut response) => {
+                    *upgrade = response.extensions_mut().remove();
+                    return self.read(response, connection, deadline).await;
+                }
                 Err(mut error) => match error.take_message() {
                     // A kept connection had closed, and hyper wrote nothing to it.
                     Some(unsent) if kept => message = unsent,
@@ -216,7 +246,7 @@ async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
 ) -> hyper::Result<Connection> {
     let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(driver);
+    tokio::spawn(driver.with_upgrades());
     Ok(connection)
 }
 

@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 /// Whom a client expects at the other end, and on whose word.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Tls {
     /// What the host's certificate must be good for.
     pub name: ServerName<'static>,

@@ -392,11 +392,12 @@ impl Fleet {
             format!("--cache={}", self.cache_dir(index).display()),
         ];
         args.extend(self.spec.host_args.iter().cloned());
+        let client = Client::new(listen).with_token(&self.spec.token);
         Ok(Slot {
             name: host.name.unwrap_or_else(|| format!("host-{index}")),
             args,
             spec: host.process,
-            client: Client::new(listen).with_token(&self.spec.token),
+            client: host.tls.map_or(client.clone(), |tls| client.with_tls(tls)),
             peer_addr: Some(peer_addr),
             process: None,
         })

@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::client::Tls;
+
 /// How to start one process, beyond what the fleet decides.
 #[derive(Clone, Debug, Default)]
 pub struct ProcessSpec {
@@ -27,6 +29,8 @@ pub struct HostSpec {
     pub peer_listen: Option<SocketAddr>,
     /// If this host reaches the bucket at another URL than the rest.
     pub bucket_endpoint: Option<String>,
+    /// How clients speak to it, if its flags give it a certificate.
+    pub tls: Option<Tls>,
     /// Its prefix, public address, flags and environment.
     pub process: ProcessSpec,
 }

@@ -13,6 +13,7 @@ use roost_checker::record::FaultKind;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
+use super::Death;
 use crate::rig::Rig;
 use crate::sandbox::shell;
 
@@ -62,6 +63,7 @@ impl Rig {
     pub(super) async fn crash_and_spoil(
         &self,
         host: usize,
+        death: Death,
         down: Duration,
         rng: &mut StdRng,
     ) -> anyhow::Result<()> {
@@ -72,7 +74,7 @@ impl Rig {
             block_in_place(|| damage(&self.fleet.cache_dir(host), rng));
             Ok(())
         };
-        self.crash(&[host], down / 2, spoil).await
+        self.die(&[host], death, down / 2, spoil).await
     }
 
     /// Files come and go while a running host's cache is copied, so `cp` may complain.

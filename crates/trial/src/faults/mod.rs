@@ -1,6 +1,7 @@
 //! The harm that a trial can do. Each fault records itself, and is undone before it returns.
 
 mod caches;
+mod family;
 mod links;
 mod processes;
 mod proxy;
@@ -16,20 +17,29 @@ use tokio::time::sleep;
 
 use crate::rig::Rig;
 pub use links::between;
+use processes::Death;
 pub use proxy::{Mode, Proxy};
 pub use schedule::schedule;
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Harm {
-    /// kill -9; the host comes back with its cache
+    /// kill -9 of a host's own process; it comes back with its cache
     Kill,
-    /// kill -9; it comes back under a new name, with no cache
+    /// kill -9 of a host and all its descendants at once; it comes back with its cache
+    PowerCut,
+    /// Either kill; it comes back under a new name, with no cache
     KillAndWipe,
-    /// kill -9; it comes back with an older, damaged cache
+    /// Either kill; it comes back with an older, damaged cache
     KillAndSpoil,
-    /// kill -9 of every host; all come back with no cache
+    /// Either kill, of every host; all come back with no cache
     KillFleet,
+    /// kill -9 of a host whose descendants are stopped until it has come back
+    KillAndStopChildren,
+    /// kill -9 of all that descends from a running host
+    KillChildren,
+    /// The same, to a host that is stopped past its lease
+    PauseAndKillChildren,
     /// SIGSTOP, past the lease
     Pause,
     /// SIGSTOP again and again, each time for about as long as a lease
@@ -79,6 +89,21 @@ pub enum Harm {
 }
 
 impl Harm {
+    /// Those that are done to a host's processes or its files, and not to a network.
+    pub const OF_PROCESSES: &[Self] = &[
+        Self::Kill,
+        Self::PowerCut,
+        Self::KillAndWipe,
+        Self::KillChildren,
+        Self::PauseAndKillChildren,
+        Self::Pause,
+        Self::Stutter,
+        Self::Terminate,
+        Self::Drain,
+        Self::CacheWipe,
+        Self::BucketPause,
+    ];
+
     pub fn needs_sandbox(self) -> bool {
         use Harm::*;
         let splits = [SplitEven, SplitUneven, SplitOneWay, SplitPartial];
@@ -135,11 +160,19 @@ impl Rig {
         };
         let third = (hosts.len() / 3).max(1);
         match harm {
-            Harm::Kill => self.crash(&[victim], lasts, async { Ok(()) }).await,
+            Harm::Kill => self.die(&[victim], Death::Crash, lasts, async { Ok(()) }).await,
+            Harm::PowerCut => self.crash(&[victim], lasts, async { Ok(()) }).await,
             Harm::KillAndWipe => self.crash_and_wipe(&[victim], lasts, seed).await,
-            Harm::KillAndSpoil => self.crash_and_spoil(victim, lasts, &mut rng).await,
+            Harm::KillAndSpoil => {
+                self.crash_and_spoil(victim, Death::by(seed), lasts, &mut rng).await
+            }
             Harm::KillFleet => self.crash_and_wipe(&self.hosts(), lasts / 8, seed).await,
-            Harm::Pause => self.pause(victim, lasts).await,
+            Harm::KillAndStopChildren => {
+                self.die(&[victim], Death::Unnoticed, lasts / 2, async { Ok(()) }).await
+            }
+            Harm::KillChildren => self.kill_children(victim).await,
+            Harm::PauseAndKillChildren => self.pause(victim, lasts, true).await,
+            Harm::Pause => self.pause(victim, lasts, false).await,
             Harm::Stutter => self.stutter(victim, lasts, &mut rng).await,
             Harm::Terminate => self.terminate(victim).await,
             Harm::Drain => self.drain(victim, sleep(lasts)).await,

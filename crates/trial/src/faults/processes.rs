@@ -1,7 +1,5 @@
 //! Faults of hosts and guests.
 
-use std::collections::BTreeMap;
-use std::fs;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -16,6 +14,7 @@ use roost_load::probe::Status;
 use rustix::process::{Pid, kill_process};
 use tokio::time::{Instant, sleep};
 
+use super::family::{Family, parent_of};
 use crate::doors::Door;
 use crate::rig::Rig;
 
@@ -24,11 +23,39 @@ const CLOSING_TIME: Duration = Duration::from_millis(300);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(90);
 const GUEST_DEATH_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The ways for a host to be killed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    /// Its own process alone, so that its children can tell of it.
+    Crash,
+    /// With all its descendants, so that only its silence tells.
+    PowerCut,
+    /// Its own process, while its descendants are stopped. They find out once it is back.
+    Unnoticed,
+}
+
+impl Death {
+    pub fn by(seed: u64) -> Self {
+        if seed.is_multiple_of(2) { Self::PowerCut } else { Self::Crash }
+    }
+}
+
 impl Rig {
-    /// Kills `hosts`, does `meanwhile`, and starts them again once they have been `down` that long.
+    /// [`Self::die`] in a power cut, after which survivors must wait for a lease to run out.
     pub async fn crash<T>(
         &self,
         hosts: &[usize],
+        down: Duration,
+        meanwhile: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        self.die(hosts, Death::PowerCut, down, meanwhile).await
+    }
+
+    /// Kills `hosts`, does `meanwhile`, and starts them again once they have been `down` that long.
+    pub(super) async fn die<T>(
+        &self,
+        hosts: &[usize],
+        death: Death,
         down: Duration,
         meanwhile: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
@@ -36,25 +63,54 @@ impl Rig {
         for host in hosts {
             turns.push(self.host_turns[*host].lock().await);
         }
-        let guests = descendants(hosts.iter().filter_map(|host| self.fleet.pid(*host)).collect());
+        let family = self.family(hosts);
         let (start_us, back) = (self.recorder.now_us(), Instant::now() + down);
         hosts.iter().for_each(|host| self.doors.set(*host, Door::Closed));
+        if death != Death::Crash {
+            hosts.iter().for_each(|host| self.fleet.signal(*host, Signal::STOP));
+            family.signal(if death == Death::PowerCut { Signal::KILL } else { Signal::STOP });
+        }
         join_all(hosts.iter().map(|host| self.fleet.kill(*host))).await;
-        self.recorder.fault(FaultKind::Kill, self.names(hosts), start_us, "kill -9");
-        let (result, ()) = tokio::join!(meanwhile, self.expect_dead(guests));
-        tokio::time::sleep_until(back).await;
-        try_join_all(hosts.iter().map(|host| self.revive(*host))).await?;
-        result
+        let note = format!("kill -9: {death:?}");
+        self.recorder.fault(FaultKind::Kill, self.names(hosts), start_us, &note);
+        let revived = async {
+            let result = meanwhile.await;
+            tokio::time::sleep_until(back).await;
+            try_join_all(hosts.iter().map(|host| self.revive(*host))).await?;
+            result
+        };
+        match death {
+            Death::Crash => tokio::join!(revived, self.expect_dead(&family)).0,
+            Death::PowerCut => revived.await,
+            Death::Unnoticed => {
+                let result = revived.await;
+                family.signal(Signal::CONT);
+                self.expect_dead(&family).await;
+                result
+            }
+        }
     }
 
-    async fn expect_dead(&self, mut guests: Vec<u32>) {
-        let (began, count) = (Instant::now(), guests.len());
-        while !guests.is_empty() && began.elapsed() < GUEST_DEATH_PATIENCE {
+    fn family(&self, hosts: &[usize]) -> Family {
+        Family::below(&Vec::from_iter(hosts.iter().filter_map(|host| self.fleet.pid(*host))))
+    }
+
+    async fn expect_dead(&self, family: &Family) {
+        let began = Instant::now();
+        while !family.living().is_empty() && began.elapsed() < GUEST_DEATH_PATIENCE {
             sleep(Duration::from_millis(50)).await;
-            guests.retain(|pid| parent_of(*pid).is_some());
         }
-        let detail = format!("of a killed host's {count} descendants, these live on: {guests:?}");
-        self.recorder.find(Promise::GuestsDie, guests.is_empty(), detail);
+        let living = family.living();
+        let detail = format!("of a killed host's descendants, these live on: {living:?}");
+        self.recorder.find(Promise::GuestsDie, living.is_empty(), detail);
+    }
+
+    pub(super) async fn kill_children(&self, host: usize) -> anyhow::Result<()> {
+        let _turn = self.host_turns[host].lock().await;
+        let (family, start_us) = (self.family(&[host]), self.recorder.now_us());
+        family.signal(Signal::KILL);
+        self.recorder.fault(FaultKind::KillGuest, self.names(&[host]), start_us, "all children");
+        Ok(())
     }
 
     /// The first of `hosts` comes back under a new name.
@@ -72,14 +128,22 @@ impl Rig {
             self.fleet.rename(hosts[0], &format!("host-{}-{:03x}", hosts[0], seed % 4096));
             Ok(())
         };
-        self.crash(hosts, down, wipe).await
+        self.die(hosts, Death::by(seed), down, wipe).await
     }
 
-    pub(super) async fn pause(&self, host: usize, lasts: Duration) -> anyhow::Result<()> {
+    pub(super) async fn pause(
+        &self,
+        host: usize,
+        lasts: Duration,
+        childless: bool,
+    ) -> anyhow::Result<()> {
         let _turn = self.host_turns[host].lock().await;
         let start_us = self.recorder.now_us();
         self.doors.set(host, Door::Stuck);
         self.fleet.signal(host, Signal::STOP);
+        if childless {
+            self.family(&[host]).signal(Signal::KILL);
+        }
         sleep(lasts).await;
         self.fleet.signal(host, Signal::CONT);
         self.doors.set(host, Door::Open);
@@ -96,7 +160,7 @@ impl Rig {
     ) -> anyhow::Result<()> {
         let began = Instant::now();
         while began.elapsed() < lasts {
-            self.pause(host, Duration::from_millis(rng.random_range(1_000..4_000))).await?;
+            self.pause(host, Duration::from_millis(rng.random_range(1_000..4_000)), false).await?;
             sleep(Duration::from_millis(rng.random_range(0..1_000))).await;
         }
         Ok(())
@@ -174,23 +238,4 @@ impl Rig {
         }
         Ok(())
     }
-}
-
-/// A process's parent; none if it is gone, or is dead and waits to be reaped.
-fn parent_of(pid: u32) -> Option<u32> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
-    fields.next().filter(|state| !matches!(*state, "Z" | "X"))?;
-    fields.next()?.parse().ok()
-}
-
-fn descendants(roots: Vec<u32>) -> Vec<u32> {
-    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    let parents: BTreeMap<u32, u32> = pids.filter_map(|pid| Some((pid, parent_of(pid)?))).collect();
-    let is_below = |pid: &&u32| {
-        let ancestors = std::iter::successors(parents.get(*pid), |pid| parents.get(*pid));
-        ancestors.take(parents.len()).any(|ancestor| roots.contains(ancestor))
-    };
-    parents.keys().filter(is_below).copied().collect()
 }

@@ -34,11 +34,11 @@ pub fn schedule(seed: u64, harms: &[Harm], hosts: usize, rounds: u32) -> Vec<Epi
         }
     }
     // The 10 s of failover can be judged only of a kill that nothing else disturbs.
-    if harms.contains(&Harm::Kill) {
+    if let Some(&harm) = [Harm::PowerCut, Harm::Kill].iter().find(|harm| harms.contains(harm)) {
         let mut order: Vec<_> = (0..hosts).collect();
         order.shuffle(&mut rng);
         let (after, lasts) = (Duration::ZERO, Duration::from_secs(12));
-        let kill = Injection { harm: Harm::Kill, after, lasts, hosts: order, seed: 0 };
+        let kill = Injection { harm, after, lasts, hosts: order, seed: 0 };
         episodes.push(Episode { injections: vec![kill], calm: Duration::ZERO });
     }
     episodes
@@ -62,7 +62,7 @@ mod tests {
         assert_ne!(episodes, schedule(8, all, 5, 1));
         let mut dealt: Vec<_> =
             episodes.iter().flat_map(|it| &it.injections).map(|it| it.harm).collect();
-        assert_eq!(dealt.pop(), Some(Harm::Kill));
+        assert_eq!(dealt.pop(), Some(Harm::PowerCut));
         dealt.sort();
         assert_eq!(dealt, all);
     }

@@ -22,7 +22,7 @@ use crate::faults::{Harm, schedule};
 use crate::recorder::Recorder;
 use crate::rig::Rig;
 use crate::sandbox::Sandbox;
-use crate::traffic::{Company, Traffic, audit};
+use crate::traffic::{Company, Traffic, audit, build_image};
 
 /// For the clients to have something to lose before the first fault.
 const WARM_UP: Duration = Duration::from_secs(5);
@@ -46,6 +46,8 @@ pub enum Scenario {
     RollingRestart,
     /// Root disks that no client flushes for 75 s, and that one host cannot; then a crash
     Unflushed,
+    /// Linux guests too, under the faults of processes. Needs QEMU, and what builds an image
+    Linux,
     /// Benchmark: from kill -9 to the answer
     Failover,
     /// Benchmark: the CPUs oversubscribed, and no fault
@@ -67,6 +69,7 @@ impl Scenario {
         match self {
             Self::Mixed | Self::Partition => 6,
             Self::Failover | Self::BusyCpus => 8,
+            Self::Linux => 4,
             _ => 5,
         }
     }
@@ -77,6 +80,7 @@ impl Scenario {
             Self::Stampede | Self::HalfStampede => None,
             Self::Failover | Self::BusyCpus => Some(Company::Alone),
             Self::Mixed | Self::LateWrites | Self::RollingRestart => Some(Company::Restless),
+            Self::Linux => Some(Company::Linux),
             _ => Some(Company::Settled),
         }
     }
@@ -99,7 +103,9 @@ pub async fn run(
     }
     let scenario = args.scenario;
     let hosts = args.hosts.unwrap_or(scenario.default_hosts()).into();
-    let asked = if args.faults.is_empty() { Harm::value_variants() } else { &args.faults };
+    let usual =
+        if scenario == Scenario::Linux { Harm::OF_PROCESSES } else { Harm::value_variants() };
+    let asked = if args.faults.is_empty() { usual } else { &args.faults };
     let (harms, impossible): (Vec<_>, Vec<_>) =
         asked.iter().partition(|harm| sandbox.is_some() || !harm.needs_sandbox());
     let left_out =
@@ -118,6 +124,9 @@ pub async fn run(
     }));
 
     let rig = Rig::start(hosts, scenario.tampers(), out, sandbox, recorder).await?;
+    if scenario == Scenario::Linux {
+        build_image(&rig).await?;
+    }
     let trial = async {
         let traffic = match scenario.company() {
             Some(company) => Some(Traffic::start(&rig.doors, "", scale, company).await?),
@@ -143,7 +152,7 @@ async fn play(rig: &Rig, args: &Args, seed: u64, harms: &[Harm]) -> anyhow::Resu
     let hosts = rig.hosts().len();
     let victim = (seed % hosts as u64) as usize;
     match args.scenario {
-        Scenario::Mixed => {
+        Scenario::Mixed | Scenario::Linux => {
             for episode in schedule(seed, harms, hosts, args.rounds) {
                 rig.play(&episode).await?;
             }

@@ -2,6 +2,9 @@
 
 mod audit;
 mod bearer;
+mod linux;
+mod listener;
+mod putter;
 mod racer;
 mod witness;
 
@@ -9,19 +12,22 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
+use futures::future::try_join_all;
 use roost_checker::record::Role;
 use roost_load::client::{Answer, Method, Request};
 use roost_load::generator::{Generator, Workload};
 use roost_load::probe::SEED_LIMIT;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::doors::Doors;
 pub use audit::{audit, replicas_agree};
+pub use linux::build_image;
+use witness::Witness;
 
-const WITNESSES_PER_HOST: usize = 8;
+const LISTENERS_PER_HOST: usize = 2;
 const RACERS: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Longer than any trial. The load is stopped, and does not run out.
@@ -32,10 +38,13 @@ const FOR_EVER: Duration = Duration::from_secs(30 * 24 * 3600);
 pub enum Company {
     /// None: for measurements.
     Alone,
-    /// Witnesses that write, suspend and flush, and leave the set of machines and their epochs be.
+    /// Putters, listeners, and witnesses that write, suspend and flush. They leave the set of
+    /// machines and their epochs be.
     Settled,
-    /// Witnesses that make every life-cycle call, racers, and a bearer of machine tokens.
+    /// Also racers and a bearer of machine tokens, and the witnesses make every life-cycle call.
     Restless,
+    /// The settled company, and a witness of each kind whose machine runs Linux.
+    Linux,
 }
 
 pub struct Traffic {
@@ -73,9 +82,22 @@ impl Traffic {
             last_doubt: None,
         };
         if company != Company::Alone {
-            for index in 0..WITNESSES_PER_HOST * doors.count() {
+            for index in 0..witness::KINDS * doors.count() {
                 let caller = caller(Role::Witness, format!("w{index}"));
                 tasks.spawn(witness::run(caller, index, company == Company::Restless).map(Ok));
+            }
+            for index in 0..doors.count() {
+                tasks.spawn(putter::run(caller(Role::Other, format!("p{index}")), index).map(Ok));
+            }
+            for index in 0..LISTENERS_PER_HOST * doors.count() {
+                tasks.spawn(listener::run(caller(Role::Other, format!("l{index}"))).map(Ok));
+            }
+        }
+        if company == Company::Linux {
+            doors.recorder.say("making Linux machines");
+            let prepare = |kind| Witness::of_linux(caller(Role::Witness, format!("x{kind}")), kind);
+            for witness in try_join_all((0..witness::KINDS).map(prepare)).await? {
+                tasks.spawn(witness.watch().map(Ok));
             }
         }
         if company == Company::Restless {
@@ -94,7 +116,7 @@ impl Traffic {
     }
 }
 
-/// What witnesses, racers and the bearer have in common: they make things, and see their calls through.
+/// What all but the reference load have in common: they make things, and see their calls through.
 struct Caller {
     doors: Doors,
     role: Role,
@@ -152,7 +174,7 @@ impl Caller {
 
     async fn make_volume(&mut self) -> Option<String> {
         let name = self.fresh_name();
-        let body = json!({"name": name, "size_mib": 4});
+        let body = json!({"name": name, "size_mib": 32});
         let answer = self.insist(&Request::api(Method::POST, "/v1/volumes").json(&body)).await?;
         // A 409 is our own earlier attempt.
         matches!(answer.status.as_u16(), 201 | 409).then_some(name)
@@ -168,11 +190,15 @@ fn keyed(request: Request) -> Request {
 }
 
 pub fn create(name: &str, volume: Option<&str>, idle_timeout_ms: u64) -> Request {
+    Request::api(Method::POST, "/v1/machines").json(&settings(name, volume, idle_timeout_ms))
+}
+
+fn settings(name: &str, volume: Option<&str>, idle_timeout_ms: u64) -> Value {
     let mut body = json!({"name": name, "idle_timeout_ms": idle_timeout_ms});
     if let Some(volume) = volume {
         body["volume"] = volume.into();
     }
-    Request::api(Method::POST, "/v1/machines").json(&body)
+    body
 }
 
 fn on_machine(method: Method, name: &str, rest: &str) -> Request {

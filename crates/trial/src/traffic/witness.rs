@@ -10,7 +10,10 @@ use roost_load::probe::{Read, Space, Work, Write};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use super::{Caller, RETRY_PAUSE, create, fresh_seed, is_doubtful, keyed, on_machine, read_pages};
+use super::{
+    Caller, RETRY_PAUSE, create, fresh_seed, is_doubtful, keyed, linux, on_machine, read_pages,
+    settings,
+};
 
 /// Far apart, so that they fall in different parts of whatever maps pages to chunks.
 const PAGES: [u64; 8] = [16, 17, 511, 512, 1024, 4099, 9000, 16383];
@@ -37,7 +40,8 @@ const fn habits(idle_timeout_ms: u64, disk: f64, volume: Option<f64>, calls: f64
     Habits { idle_timeout_ms, disk_share: disk, volume_share: volume, call_share: calls }
 }
 
-const HABITS: [Habits; 8] = [
+pub const KINDS: usize = 8;
+const HABITS: [Habits; KINDS] = [
     // Never saved but by its host's own flushes.
     habits(0, 0.7, None, 0.0),
     // Only memory changes, so it must always be resumed.
@@ -66,7 +70,7 @@ impl Subject {
     }
 }
 
-struct Witness {
+pub(super) struct Witness {
     caller: Caller,
     habits: Habits,
     restless: bool,
@@ -81,31 +85,50 @@ pub fn read_everything() -> Work {
     Work { read: [reads(Space::Memory), reads(Space::Disk)].concat(), write: Vec::new() }
 }
 
-pub(super) async fn run(mut caller: Caller, index: usize, restless: bool) {
-    let habits = HABITS[index % HABITS.len()];
-    let volume = match habits.volume_share {
-        Some(_) => caller.make_volume().await,
-        None => None,
-    };
-    let name = caller.fresh_name();
-    let subjects = Vec::new();
-    let mut witness = Witness { caller, habits, restless, volume, volume_writes: 0, subjects };
-    let Some(subject) = witness.create(name).await else { return };
-    witness.subjects.push(subject);
-    while !witness.caller.stop.is_cancelled() {
-        let busy = habits.volume_share.is_some_and(|share| share > 0.8);
-        sleep(Duration::from_millis(rand::random_range(0..if busy { 60 } else { 400 }))).await;
-        let which =
-            if random_bool(0.7) { 0 } else { rand::random_range(0..witness.subjects.len()) };
-        if !random_bool(habits.call_share) {
-            witness.visit(which).await;
-        } else if witness.call(which).await.is_none() && witness.subjects.is_empty() {
-            return;
-        }
+pub(super) async fn run(caller: Caller, index: usize, restless: bool) {
+    let mut witness = Witness::new(caller, index, restless).await;
+    let name = witness.caller.fresh_name();
+    if let Some(subject) = witness.create(name).await {
+        witness.subjects.push(subject);
+        witness.watch().await;
     }
 }
 
 impl Witness {
+    async fn new(mut caller: Caller, index: usize, restless: bool) -> Self {
+        let habits = HABITS[index % KINDS];
+        let volume = match habits.volume_share {
+            Some(_) => caller.make_volume().await,
+            None => None,
+        };
+        Self { caller, habits, restless, volume, volume_writes: 0, subjects: Vec::new() }
+    }
+
+    /// A witness whose machine runs Linux, and already serves the probe's calls.
+    pub async fn of_linux(caller: Caller, index: usize) -> anyhow::Result<Self> {
+        let mut witness = Self::new(caller, index, false).await;
+        let (name, volume) = (witness.caller.fresh_name(), witness.volume.as_deref());
+        let settings = settings(&name, volume, witness.habits.idle_timeout_ms);
+        linux::make_probe(&mut witness.caller, &name, settings).await?;
+        witness.subjects.push(Subject::new(name, volume.is_some()));
+        Ok(witness)
+    }
+
+    /// Goes on until the trial ends.
+    pub async fn watch(mut self) {
+        let busy = self.habits.volume_share.is_some_and(|share| share > 0.8);
+        while !self.caller.stop.is_cancelled() && !self.subjects.is_empty() {
+            sleep(Duration::from_millis(rand::random_range(0..if busy { 60 } else { 400 }))).await;
+            let which =
+                if random_bool(0.7) { 0 } else { rand::random_range(0..self.subjects.len()) };
+            if random_bool(self.habits.call_share) {
+                self.call(which).await;
+            } else {
+                self.visit(which).await;
+            }
+        }
+    }
+
     async fn create(&mut self, name: String) -> Option<Subject> {
         let request = keyed(create(&name, self.volume.as_deref(), self.habits.idle_timeout_ms));
         let began = Instant::now();
