@@ -134,6 +134,12 @@ fn judge(record: &Record, path: &Path, expected: &[Promise]) -> anyhow::Result<(
         bail!("broken: {}", ids(&broken));
     } else if record.healed.is_none() {
         bail!("nothing was seen broken, but the record ends before the healing");
+    } else if !report.unreplayed.is_empty() {
+        bail!(
+            "nothing was seen broken, but {} machines got no verdict. If the record does not say \
+             what the faults were, write them into it and check it again",
+            report.unreplayed.len()
+        );
     } else {
         println!("every promise that was put to the test held");
     }

@@ -70,7 +70,7 @@ async fn reads_give_the_part_asked_for() {
 async fn every_race_has_one_winner() {
     let subject = Subject::start();
     // SeaweedFS can take a second for each racer.
-    let count = if subject.own.is_some() { 32 } else { 4 };
+    let count = if subject.own.is_some() { 32 } else { 8 };
     let round = async |round: u32| {
         let (key, mut condition) = (format!("race/{round}"), Condition::Absent);
         for heat in 0..2 {

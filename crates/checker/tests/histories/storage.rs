@@ -311,3 +311,16 @@ fn the_death_of_a_hosts_children_excuses_only_that_hosts_machines() {
         s
     });
 }
+
+#[test]
+fn a_replay_is_given_up_only_under_unknown_faults_and_the_report_says_so() {
+    for (kind, given_up) in [(FaultKind::Unknown, &["m"][..]), (FaultKind::BucketDown, &[])] {
+        let mut s = witness();
+        s.fault(kind, "a", 60);
+        (0..4).for_each(|_| s.failed_work(MEMORY, 502, true));
+        s.work(&[]);
+        let report = roost_checker::check(&s.record);
+        assert_eq!(report.broken(), [], "{report}");
+        assert_eq!(report.unreplayed, given_up);
+    }
+}
