@@ -8,6 +8,8 @@ pub struct Bucket {
     /// In order of key.
     pub entries: Vec<Record>,
     pub pins: Vec<Pin>,
+    /// The index's markers for the volume's grave.
+    pub markers: Vec<Key>,
     /// Writes that timed out. Each may land at any later moment, or never.
     pub late: Vec<Record>,
     /// Keys that someone has decided to delete. A delete may land at any time, and more than once.

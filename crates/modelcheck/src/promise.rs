@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use crate::record::{Deeds, Machine, Name, Record, Share, State};
+use crate::record::{Birth, Deeds, Machine, Name, Record, Share, State};
 use crate::{Fleet, Safeguard, World};
 
 const MACHINES: [Name; 3] = [Name::A, Name::B, Name::C];
@@ -13,6 +13,9 @@ pub struct Ledger {
     acknowledged: [Deeds; 4],
     /// The latest share that an owner has handed out for a fork.
     pub offered: Option<Share>,
+    /// The last machine with a volume whose grave has been cleared.
+    pub cleared_holder: Option<Birth>,
+    pub told_of_the_volumes_grave: bool,
     pub resumed_with_other_disks: bool,
     pub refused_a_birth_that_landed: bool,
     pub refused_the_owners_volume: bool,
@@ -43,17 +46,26 @@ pub enum Promise {
     MemoryOnlyWithItsDisks,
     /// A creator that is told that it lost the name has not created the machine.
     RefusedCreateHadNoEffect,
+    /// One call makes one machine, however many hosts it went to. So what was deleted stays so.
+    OneBirthPerCall,
+    /// If the volume is deleted, the replicas have been told, or the index will lead an audit there.
+    DeletedVolumeIsFound,
+    /// Once a machine's grave is cleared, it has no garbage in its volume that nobody means to delete.
+    ClearedGraveLeavesNothing,
 }
 
 impl Promise {
     pub(crate) const ON_ANSWERS: [Self; 2] = [Self::OneAnsweringOwner, Self::NoStaleAnswer];
-    pub(crate) const ON_STORED_DATA: [Self; 6] = [
+    pub(crate) const ON_STORED_DATA: [Self; 9] = [
         Self::NothingAcknowledgedIsLost,
         Self::NoNeededPackIsDeleted,
         Self::OneMachinePerVolume,
         Self::OwnerKeepsItsVolume,
         Self::MemoryOnlyWithItsDisks,
         Self::RefusedCreateHadNoEffect,
+        Self::OneBirthPerCall,
+        Self::DeletedVolumeIsFound,
+        Self::ClearedGraveLeavesNothing,
     ];
 
     pub(crate) fn property(self) -> Property<World> {
@@ -94,6 +106,13 @@ impl Promise {
                     !fleet.ledger.refused_a_birth_that_landed
                 })
             }
+            Self::OneBirthPerCall => Property::always("one birth per call", one_birth_per_call),
+            Self::DeletedVolumeIsFound => {
+                Property::always("a deleted volume is found", deleted_volume_is_found)
+            }
+            Self::ClearedGraveLeavesNothing => {
+                Property::always("a cleared grave leaves nothing", cleared_grave_leaves_nothing)
+            }
         }
     }
 }
@@ -131,6 +150,28 @@ fn no_needed_pack_is_deleted(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
     })
 }
 
+fn one_birth_per_call(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
+    let is_birth = |entry: &&Record| {
+        entry.machine().is_some_and(|it| it.birth.is_copy && it.birth.key == entry.key)
+    };
+    bucket.entries.iter().filter(is_birth).count() <= 1
+}
+
+fn deleted_volume_is_found(_: &World, Fleet { bucket, ledger, .. }: &Fleet) -> bool {
+    let grave = bucket.last(Name::Volume).filter(|last| last.volume().is_none());
+    ledger.told_of_the_volumes_grave || grave.is_none_or(|it| bucket.markers.contains(&it.key))
+}
+
+fn cleared_grave_leaves_nothing(_: &World, Fleet { bucket, ledger, .. }: &Fleet) -> bool {
+    let Some(cleared) = ledger.cleared_holder else { return true };
+    let entries = || bucket.entries.iter().filter(|entry| entry.key.log == Name::Volume);
+    let last_holder = entries().filter_map(|entry| entry.volume()?.holder).next_back();
+    // The next holder sweeps the volume for itself, and so does whoever deletes it.
+    let tail = entries().next_back().and_then(Record::volume);
+    let Some(tail) = tail.filter(|_| last_holder == Some(cleared)) else { return true };
+    entries().all(|it| it.seals || tail.data == Some(it.key) || bucket.bin.contains(&it.key))
+}
+
 /// Something that a world is there to bring about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sight {
@@ -154,6 +195,10 @@ pub enum Sight {
     OrphanedFork,
     /// A pack that was shared for a fork has been deleted.
     CollectedShare,
+    /// A deleted machine's grave has been cleared, and its volume is free with its writes.
+    FreedVolume,
+    /// An audit has found the volume's grave, and removed the marker.
+    AuditedVolume,
 }
 
 impl Sight {
@@ -212,6 +257,14 @@ impl Sight {
             Self::CollectedShare => ("a collected share", |_, Fleet { bucket, ledger, .. }| {
                 let mut packs = ledger.offered.into_iter().flat_map(|share| share.snapshot.packs());
                 packs.any(|pack| bucket.get(pack).is_none())
+            }),
+            Self::FreedVolume => ("a freed volume", |_, Fleet { bucket, ledger, .. }| {
+                let volume = bucket.last(Name::Volume).and_then(|last| last.volume());
+                ledger.cleared_holder.is_some()
+                    && volume.is_some_and(|it| it.holder.is_none() && it.writes > 0)
+            }),
+            Self::AuditedVolume => ("an audited volume", |_, Fleet { bucket, ledger, .. }| {
+                ledger.told_of_the_volumes_grave && bucket.markers.is_empty()
             }),
         };
         Property::sometimes(name, condition)

@@ -54,6 +54,8 @@ pub enum State {
 pub struct Birth {
     pub key: Key,
     pub nonce: u8,
+    /// Whether it is for the one call that has gone to several hosts.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -43,6 +43,17 @@ pub enum Safeguard {
     VolumeHolderRule,
     /// A reservation is cleared only once the birth that it was for is impossible.
     ForestallFirst,
+    /// A volume's marker is written before its grave.
+    MarkBeforeGrave,
+    /// Whoever clears a machine's grave seals its volume, and only then sweeps that.
+    GraveFencesItsVolume,
+    /// But not if the volume has gone to another machine.
+    GraveFreesOnlyItsOwn,
+
+    /// No host creates on the grave of what its own call made.
+    CreateKnowsItsGrave,
+    /// For that it reads the name's earlier graves too.
+    CreateReadsEarlierGraves,
 
     /// Memory is committed only once the volume writes that it has seen are durable.
     VolumeBeforeMemory,

@@ -14,6 +14,8 @@ use crate::{Promise, Safeguard, Sight};
 pub enum Op {
     /// Create the host's machine.
     Create,
+    /// Create it for the one call that has gone to several hosts.
+    CreateCopy,
     /// Reserve the volume, and then create it.
     CreateWithVolume,
     /// Create it from the share that was handed out last.
@@ -48,9 +50,11 @@ pub enum Op {
     Unpin,
     /// Delete the volume, if it is not attached.
     DeleteVolume,
+    /// As an audit does, look into a marker of the volume's, and remove it if it is settled.
+    AuditVolume,
     /// As an audit does, put a grave where a name's next life would begin.
     Forestall(Name),
-    /// Collect what is left of a name's last life.
+    /// Collect what is left of a name's last life, in its volume too.
     ClearGrave(Name),
 }
 

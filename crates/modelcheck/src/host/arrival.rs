@@ -25,7 +25,8 @@ impl Turn<'_> {
     }
 
     pub(super) fn create(&mut self, tail: Option<Record>, op: Op) -> Option<Task> {
-        if tail.is_some_and(|tail| tail.machine().is_some()) {
+        let is_copy = op == Op::CreateCopy;
+        if tail.is_some_and(|tail| tail.machine().is_some() || is_copy && self.has_buried(tail)) {
             return None;
         }
         let share = if op == Op::Fork { Some(self.ledger.offered?) } else { None };
@@ -33,7 +34,7 @@ impl Turn<'_> {
         birth.epoch += 1;
         birth.deeds |= self.deed();
         birth.state = State::Machine(Machine {
-            birth: Birth { key: birth.key, nonce: self.op_number() },
+            birth: Birth { key: birth.key, nonce: self.op_number(), is_copy },
             owner: Some(self.id),
             has_volume: op == Op::CreateWithVolume,
             saved: share.map(|share| share.snapshot).unwrap_or_default(),
@@ -49,6 +50,20 @@ impl Turn<'_> {
             }
             _ => give_birth(birth),
         })
+    }
+
+    /// `Log::has_buried`. A grave never changes and is never deleted, so reading one needs no step.
+    fn has_buried(&self, tail: Record) -> bool {
+        let is_read = |entry: &&Record| {
+            entry.key == tail.key
+                || entry.key.log == tail.key.log
+                    && entry.key < tail.key
+                    && self.world.upholds(Safeguard::CreateReadsEarlierGraves)
+        };
+        let is_it =
+            |entry: &Record| matches!(entry.state, State::Grave(Some(it)) if it.birth.is_copy);
+        self.world.upholds(Safeguard::CreateKnowsItsGrave)
+            && self.bucket.entries.iter().filter(is_read).any(is_it)
     }
 
     pub(super) fn pin(&mut self, birth: Record) -> Option<Task> {
@@ -106,13 +121,17 @@ impl Turn<'_> {
 
     fn seize(&mut self, tail: Record, want: Want) -> Option<Task> {
         let mut claim = Record::seal(Name::Volume, Some(tail), self.id, State::Grave(None));
-        let mut then = AfterWrite::Nothing;
-        if let Want::Birth(birth) = want {
-            let holder = Some(birth.machine()?.birth);
-            claim.state = State::Volume(Volume { holder, ..tail.volume()? });
-            (claim.epoch, then) = (birth.epoch, AfterWrite::Reserved(birth));
-        }
-        Some(Task::Writing(Write::claim(self.world, &tail, claim), then))
+        let Want::Birth(birth) = want else {
+            let grave = Write::claim(self.world, &tail, claim);
+            return Some(match self.world.upholds(Safeguard::MarkBeforeGrave) {
+                true => Task::Marking(grave),
+                false => Task::Writing(grave, AfterWrite::Nothing),
+            });
+        };
+        let holder = Some(birth.machine()?.birth);
+        (claim.epoch, claim.state) =
+            (birth.epoch, State::Volume(Volume { holder, ..tail.volume()? }));
+        Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::Reserved(birth)))
     }
 
     pub(super) fn claim_volume(&mut self, tail: Record) -> Option<Task> {

@@ -1,9 +1,9 @@
-//! `chores::shares` and `Fence::clear_grave`: letting go of what was kept for forks.
+//! `chores::shares` and `audit`, and `Fence::clear_grave`: letting go of what is no longer needed.
 
-use super::{Task, Turn};
+use super::{AfterRead, AfterWrite, Task, Turn, read};
 use crate::Safeguard;
-use crate::bucket::Pin;
-use crate::record::{Machine, Name, Record, Share, State};
+use crate::bucket::{Pin, Write};
+use crate::record::{Birth, Key, Machine, Name, Record, Share, State, Volume};
 
 impl Turn<'_> {
     pub(super) fn drop_share(&mut self, last: Record) -> Option<Task> {
@@ -61,7 +61,35 @@ impl Turn<'_> {
         {
             self.bucket.pins.retain(|pin| pin.child != machine.birth);
         }
-        None
+        machine.has_volume.then(|| read(Name::Volume, AfterRead::Detach(machine.birth)))
+    }
+
+    /// `Fence::detach_volume`.
+    pub(super) fn detach(&mut self, tail: Record, birth: Birth) -> Option<Task> {
+        let volume = tail.volume()?;
+        let is_its =
+            volume.holder == Some(birth) || !self.world.upholds(Safeguard::GraveFreesOnlyItsOwn);
+        if !is_its || !self.world.upholds(Safeguard::GraveFencesItsVolume) {
+            self.finish_grave(&tail, birth);
+            return None;
+        }
+        let free = State::Volume(Volume { holder: None, ..volume });
+        let claim = Record::seal(Name::Volume, Some(tail), self.id, free);
+        Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::Detached(birth)))
+    }
+
+    /// Sweeps the volume up to `last`. The grave's marker then goes, and nobody comes here again.
+    pub(super) fn finish_grave(&mut self, last: &Record, birth: Birth) {
+        self.sweep(last);
+        self.ledger.cleared_holder = Some(birth);
+    }
+
+    /// `Audit::look`. The deleter may never tell anyone, so only this tells the replicas.
+    pub(super) fn audit(&mut self, tail: Record, marker: Key) -> Option<Task> {
+        (tail.key >= marker).then(|| {
+            self.ledger.told_of_the_volumes_grave |= tail.volume().is_none();
+            Task::Unmarking(marker)
+        })
     }
 
     pub(super) fn unpin(&mut self, last: Record) -> Option<Task> {

@@ -6,9 +6,9 @@ mod arrival;
 mod collect;
 mod owner;
 
-use crate::bucket::{Bucket, Pin, Read, Write};
+use crate::bucket::{Bucket, Pin, Read, Write, insert};
 use crate::promise::Ledger;
-use crate::record::{Deeds, HostId, Key, Machine, Name, Record, Resume};
+use crate::record::{Birth, Deeds, HostId, Key, Machine, Name, Record, Resume};
 use crate::{Fleet, Op, World};
 
 const MAX_OPS: u8 = 12;
@@ -45,6 +45,10 @@ pub enum Task {
     AwaitingVolume(u8, Record, AfterWrite),
     /// For this birth.
     Pinning(Record),
+    /// Before this grave of the volume.
+    Marking(Write),
+    /// This marker, which has been looked into.
+    Unmarking(Key),
     /// Of the share in this record.
     ListingPins(Record),
     JudgingPins(Record, Vec<Pin>),
@@ -61,6 +65,9 @@ pub enum AfterRead {
     JudgeHolder(Want, Record),
     ClaimVolume,
     Forestall,
+    /// Free the volume of this deleted machine.
+    Detach(Birth),
+    Audit(Key),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,6 +78,7 @@ pub enum AfterWrite {
     Reserved(Record),
     Forestalled(Want),
     ClaimedVolume,
+    Detached(Birth),
     Committed,
     WentBack,
     Resigned,
@@ -110,10 +118,11 @@ impl<'a> Turn<'a> {
             Op::WriteVolume => return self.write_volume(),
             _ if self.host.task != Task::Idle => return None,
             Op::TakeOver if !is_owner => read(self.name, AfterRead::TakeOver),
-            Op::Create | Op::CreateWithVolume | Op::Fork if !is_owner => {
+            Op::Create | Op::CreateCopy | Op::CreateWithVolume | Op::Fork if !is_owner => {
                 read(self.name, AfterRead::Create(op))
             }
             Op::DeleteVolume => read(Name::Volume, AfterRead::FindHolder(Want::Delete)),
+            Op::AuditVolume => read(Name::Volume, AfterRead::Audit(*self.bucket.markers.first()?)),
             Op::Forestall(name) => read(name, AfterRead::Forestall),
             Op::ClearGrave(name) => self.clear_grave(name)?,
             _ => self.obey(op)?,
@@ -136,6 +145,14 @@ impl<'a> Turn<'a> {
             },
             Task::ReadingLease(tail) => self.claim_machine(tail)?,
             Task::Pinning(birth) => self.pin(birth)?,
+            Task::Marking(grave) => {
+                insert(&mut self.bucket.markers, grave.record.key);
+                Task::Writing(grave, AfterWrite::Nothing)
+            }
+            Task::Unmarking(marker) => {
+                self.bucket.markers.retain(|other| *other != marker);
+                Task::Idle
+            }
             Task::ListingPins(record) => self.list_pins(record),
             Task::JudgingPins(record, pins) => self.judge_pin(record, pins),
         };
@@ -158,6 +175,8 @@ impl<'a> Turn<'a> {
             AfterRead::JudgeHolder(want, volume) => self.judge_holder(tail, volume, want),
             AfterRead::ClaimVolume => self.claim_volume(tail?),
             AfterRead::Forestall => self.forestall(tail?.key.log, tail, AfterWrite::Nothing),
+            AfterRead::Detach(birth) => self.detach(tail?, birth),
+            AfterRead::Audit(marker) => self.audit(tail?, marker),
         }
     }
 
@@ -184,6 +203,7 @@ impl<'a> Turn<'a> {
             AfterWrite::Forestalled(want) => {
                 return read(Name::Volume, AfterRead::FindHolder(want));
             }
+            AfterWrite::Detached(birth) => self.finish_grave(&record, birth),
             AfterWrite::Committed => self.committed(record),
             AfterWrite::Resigned => self.let_go(),
             AfterWrite::Nothing => {}
@@ -204,6 +224,7 @@ impl<'a> Turn<'a> {
             AfterWrite::TookOver
             | AfterWrite::Reserved(_)
             | AfterWrite::ClaimedVolume
+            | AfterWrite::Detached(_)
             | AfterWrite::Nothing => {}
         }
         Task::Idle

@@ -24,6 +24,9 @@ every_promise_holds! {
     stale_volume_owners,
     rival_creators,
     a_volume_moves,
+    a_grave_frees_its_volume,
+    a_volume_is_deleted,
+    stray_creates,
     checkpoints,
     a_fork_races_its_parent,
     a_fork_grows_up,
@@ -75,6 +78,12 @@ without! {
     the_volumes_epoch_rule: VolumeEpochRule in stale_volume_owners breaks OwnerKeepsItsVolume;
     the_volumes_holder_rule: VolumeHolderRule in a_volume_moves breaks OwnerKeepsItsVolume;
     forestalling: ForestallFirst in rival_creators breaks OneMachinePerVolume;
+    marking_a_volumes_grave: MarkBeforeGrave in a_volume_is_deleted breaks DeletedVolumeIsFound;
+    a_graves_fence: GraveFencesItsVolume in a_grave_frees_its_volume breaks ClearedGraveLeavesNothing;
+    a_graves_holder_rule: GraveFreesOnlyItsOwn in a_grave_frees_its_volume breaks OneMachinePerVolume;
+
+    knowing_ones_own_grave: CreateKnowsItsGrave in stray_creates breaks OneBirthPerCall;
+    reading_earlier_graves: CreateReadsEarlierGraves in stray_creates breaks OneBirthPerCall;
 
     the_volume_before_memory: VolumeBeforeMemory in stale_volume_owners breaks MemoryOnlyWithItsDisks;
     comparing_volume_writes: CompareVolumeWrites in checkpoints breaks MemoryOnlyWithItsDisks;

@@ -74,6 +74,37 @@ pub fn a_volume_moves() -> World {
     World { timeouts: 0, ..world(&hosts, &[MovedVolume, ReusedName]) }
 }
 
+/// A deleted machine's grave is cleared while its old owner still writes to the volume, and another
+/// machine wants that.
+pub fn a_grave_frees_its_volume() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume, WriteVolume], 2, &[WriteVolume, Delete]),
+        host(A, &[], 3, &[TakeOver, Delete, ClearGrave(A)]),
+        host(B, &[], 2, &[CreateWithVolume, WriteVolume]),
+    ];
+    world(&hosts, &[FreedVolume, MovedVolume])
+}
+
+/// Two hosts delete the volume and die, as a machine wants it and an audit looks into their markers.
+pub fn a_volume_is_deleted() -> World {
+    let hosts = [
+        host(A, &[], 2, &[CreateWithVolume, Delete]),
+        host(B, &[], 1, &[DeleteVolume]),
+        host(B, &[], 2, &[DeleteVolume, AuditVolume]),
+    ];
+    world(&hosts, &[AuditedVolume])
+}
+
+/// One create has gone to two hosts, while its name is deleted and used again.
+pub fn stray_creates() -> World {
+    let hosts = [
+        host(A, &[], 4, &[CreateCopy, Create, Delete]),
+        host(A, &[], 2, &[CreateCopy, Delete]),
+        host(A, &[], 1, &[Forestall(A)]),
+    ];
+    world(&hosts, &[ReusedName, ForestalledBirth])
+}
+
 /// Checkpoints, restores and lost guests, under a changing volume and a takeover.
 pub fn checkpoints() -> World {
     let ops = &[WriteVolume, Sleep, Flush, Checkpoint, DropCheckpoint, Restore, LoseGuest];
