@@ -69,6 +69,21 @@ checked_name!(
 );
 
 impl Name {
+    /// The last name that does not sort after `text`. The names after it are those after `text`.
+    pub fn at_or_before(text: &str) -> Option<Self> {
+        const LETTERS: &[u8] = b"-0123456789abcdefghijklmnopqrstuvwxyz";
+        let mut name = Vec::new();
+        for byte in text.bytes().take(63) {
+            let Some(&letter) = LETTERS.iter().rfind(|&&letter| letter <= byte) else { break };
+            name.push(letter);
+            if letter != byte {
+                name.resize(63, b'z');
+                break;
+            }
+        }
+        String::from_utf8_lossy(&name).trim_end_matches('-').parse().ok()
+    }
+
     /// The port and the machine, if this reads as the label of an address like `8080-brisk-vole`.
     /// No machine may have such a name; so `1-2-a` is no address, and is free to be a name.
     pub fn split_port(&self) -> Option<(u16, Self)> {
@@ -101,6 +116,17 @@ mod tests {
         }
         assert_eq!(split("80-81-vole"), None, "there can be no machine 81-vole");
         assert_eq!(split("79-80-81-vole"), Some((79, "80-81-vole".parse().unwrap())));
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn any_text_divides_the_names_as_the_name_before_it_does(
+            text in "[ a-c.A0~é-]{0,4}|a{61}[ab.-]{0,3}",
+            name in "[0a-cz]([0abz-]{0,2}[0az])?|a{61}[az-]?[0abz]",
+        ) {
+            let is_after = Some(name.parse().unwrap()) > Name::at_or_before(&text);
+            proptest::prop_assert_eq!(is_after, name > text);
+        }
     }
 
     #[test]

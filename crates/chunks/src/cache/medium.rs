@@ -61,6 +61,11 @@ impl OpenFile {
 impl FileMedium {
     pub fn create(dir: PathBuf) -> io::Result<Self> {
         let path = dir.join("chunks");
+        // That may be damage, which must not cost the host; or a slip, which must not cost the file.
+        if dir.is_file() {
+            tracing::error!(cache = %dir.display(), "not a directory; going without a cache");
+            return Ok(Self { path, open: RwLock::new(None) });
+        }
         let open = RwLock::new(Some(Arc::new(OpenFile::create(&path)?)));
         Ok(Self { path, open })
     }

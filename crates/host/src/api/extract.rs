@@ -208,8 +208,7 @@ pub struct Page {
     #[param(minimum = 1, default = 1000, format = "uint64", maximum = 18446744073709551615u64)]
     #[serde(default, deserialize_with = "blank_or_number")]
     limit: Option<u64>,
-    /// Only names after this one: the `next` of the page before.
-    #[param(pattern = "^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?)?$")]
+    /// Only names that sort after this text, which is usually the `next` of the page before.
     after: Option<String>,
 }
 
@@ -238,8 +237,7 @@ impl Page {
         if limit == 0 {
             return Err(bad("limit must be at least 1"));
         }
-        let after = self.after.as_deref().filter(|after| !after.is_empty());
-        let mut items = list(after.map(str::parse).transpose()?, limit + 1).await;
+        let mut items = list(self.after.as_deref().and_then(Name::at_or_before), limit + 1).await;
         let next = (items.len() > limit).then(|| name(&items[limit - 1]).to_string());
         items.truncate(limit);
         Ok((items, next))

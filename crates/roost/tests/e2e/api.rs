@@ -178,6 +178,8 @@ async fn lists_come_by_name_a_page_at_a_time() {
 
     let blanks: MachinePage = client.call_json(&get("/v1/machines?limit=&after=")).await.unwrap();
     assert_eq!((blanks.machines.len(), blanks.next), (25, None));
+    let rest: MachinePage = client.call_json(&get("/v1/machines?after=vole-1~")).await.unwrap();
+    assert_eq!(rest.machines[0].name, "vole-20");
 }
 
 #[tokio::test]

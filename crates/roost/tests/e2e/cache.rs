@@ -88,6 +88,24 @@ async fn a_host_starts_on_a_corrupted_cache() {
 }
 
 #[tokio::test]
+async fn a_host_starts_though_a_file_has_taken_its_caches_place() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    assert!(lab.terminate(0, PATIENCE).await.unwrap().success());
+    fs::remove_dir_all(lab.cache_dir(0)).unwrap();
+    fs::write(lab.cache_dir(0), "not Roost's").unwrap();
+
+    lab.restart(0).await.unwrap();
+    client.check_mark("vole", 1).await;
+    client.mark("vole", 2).await;
+    client.suspend("vole").await.unwrap();
+    client.check_mark("vole", 2).await;
+    assert_eq!(fs::read(lab.cache_dir(0)).unwrap(), b"not Roost's");
+}
+
+#[tokio::test]
 async fn a_cache_smaller_than_the_data_stays_within_its_bound() {
     use std::os::unix::fs::MetadataExt;
     let lab = Lab::with_flags(1, &["--cache-mib", "16"]).await;
