@@ -34,9 +34,7 @@ pub(crate) enum Call {
         name: Name,
     },
     /// Asks a run whether it has a slot to give.
-    Vacancy {
-        of: RunId,
-    },
+    Vacancy,
 }
 
 impl Call {
@@ -54,8 +52,8 @@ pub(crate) enum Answer {
     /// The order is not finished, but data is moving. Giving it again waits on.
     Working,
     Done,
-    /// Who is there, if its lease is live.
-    Pong(Option<RunId>),
+    /// Whether its lease is live.
+    Pong(bool),
     Console(Vec<u8>),
     /// What it can run, if it has a slot to give.
     Vacancy(Option<Drivers>),
@@ -65,6 +63,9 @@ pub(crate) enum Answer {
 struct Request {
     /// The client's request that this is done for, if any.
     trace: Option<TraceId>,
+    /// Only this run may act on it. Its caller goes elsewhere once that has ended, and the next run
+    /// at the same address must not then carry out a copy that was held up on the way.
+    to: RunId,
     pass_on_to: Option<SocketAddr>,
     call: Call,
 }
@@ -74,12 +75,12 @@ struct Response(Result<Answer, Bounce>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 impl Format for Response {
     const NAME: &'static str = "an answer between hosts";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 /// Answers a call from another host.
@@ -100,12 +101,13 @@ pub(crate) async fn answer(run: &Arc<ThisRun>, request: &[u8], deadline: Instant
 
 async fn carry_out(
     run: &Arc<ThisRun>,
-    Request { pass_on_to, call, .. }: Request,
+    Request { to, pass_on_to, call, .. }: Request,
     deadline: Instant,
 ) -> Result<Answer, Bounce> {
     match pass_on_to {
-        Some(to) => run.call(Route::to(to), call, deadline).await,
-        None => run.obey(call, deadline - WAY_BACK).await,
+        Some(owner) => run.call(Route { owner, via: None, run: to }, call, deadline).await,
+        None if to == run.id() => run.obey(call, deadline - WAY_BACK).await,
+        None => Err(Bounce::Moved(None)),
     }
 }
 
@@ -118,7 +120,7 @@ impl ThisRun {
         deadline: Instant,
     ) -> Result<Answer, Bounce> {
         let (trace, pass_on_to) = (TraceId::current(), route.via.map(|_| route.owner));
-        let request = Request { trace, pass_on_to, call }.encode().into();
+        let request = Request { trace, to: route.run, pass_on_to, call }.encode().into();
         let to = route.via.unwrap_or(route.owner);
         match self.host.parts.network.call(to, Service::Node, request, deadline).await {
             Ok(response) => match Response::decode(&response) {
@@ -140,7 +142,7 @@ impl ThisRun {
         if peer.id == self.id() {
             return self.obey(call, deadline).await;
         }
-        self.unless_ended(peer.id, self.call(Route::to(peer.address), call, deadline)).await
+        self.unless_ended(peer.id, self.call(Route::to(peer), call, deadline)).await
     }
 
     /// Carries out a call on this host.
@@ -162,9 +164,8 @@ impl ThisRun {
                 self.advertise();
                 Ok(Answer::Done)
             }
-            Call::Vacancy { of } if of == self.id() => Ok(Answer::Vacancy(self.machines.vacancy())),
-            Call::Vacancy { .. } => Err(Bounce::Moved(None)),
-            Call::Ping => Ok(Answer::Pong(self.lease.is_live().then(|| self.id()))),
+            Call::Vacancy => Ok(Answer::Vacancy(self.machines.vacancy())),
+            Call::Ping => Ok(Answer::Pong(self.lease.is_live())),
         }
     }
 }
@@ -224,10 +225,11 @@ mod tests {
         let report = Report { row, epoch, host: "host".parse().ok(), is_awake: true, detail };
         let request = roost_fence::record::RequestId([1; 16]);
         let create = Create { request, call: 1, settings, profile: Arc::default(), forked: None };
-        let offer = Offer { create, to: RunId(7), since: Position::default() };
+        let offer = Offer { create, since: Position::default() };
         let call = Call::Order { name, order: Order::Create(offer.into()), if_epoch: Some(epoch) };
         [
-            Request { trace: None, pass_on_to: "10.0.0.1:7".parse().ok(), call }.encode(),
+            Request { trace: None, to: RunId(7), pass_on_to: "10.0.0.1:7".parse().ok(), call }
+                .encode(),
             Response(Ok(Answer::Report(report.into()))).encode(),
         ]
     }
@@ -247,7 +249,7 @@ mod tests {
             for bytes in &mut samples {
                 damage.iter().for_each(|(at, byte)| *at.get_mut(bytes) = *byte);
             }
-            for bytes in samples.iter().chain([&[&[1], &junk[..]].concat()]) {
+            for bytes in samples.iter().chain([&[&[Request::VERSION], &junk[..]].concat()]) {
                 prop_assert!(is_refused_or_read_whole::<Request>(bytes));
                 prop_assert!(is_refused_or_read_whole::<Response>(bytes));
             }

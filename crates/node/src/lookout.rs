@@ -294,7 +294,7 @@ impl ThisRun {
             return Ok(Some(true));
         }
         let Some(holder) = self.holder_of(peer).await? else { return Ok(None) };
-        Ok(Some(self.ping(peer, holder.address).await))
+        Ok(Some(self.ping(&holder).await))
     }
 
     /// Who holds the lease of `peer`, unless it is known to be revoked.
@@ -309,8 +309,8 @@ impl ThisRun {
         Ok(lease.filter(|lease| lease.standing == Standing::Held).map(|lease| lease.run))
     }
 
-    async fn ping(&self, peer: RunId, address: SocketAddr) -> bool {
-        let answer = self.call(Route::to(address), Call::Ping, self.env.now() + PING_TIMEOUT).await;
-        matches!(answer, Ok(Answer::Pong(Some(run))) if run == peer)
+    async fn ping(&self, peer: &Run) -> bool {
+        let answer = self.call(Route::to(peer), Call::Ping, self.env.now() + PING_TIMEOUT).await;
+        matches!(answer, Ok(Answer::Pong(true)))
     }
 }

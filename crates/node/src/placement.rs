@@ -91,7 +91,7 @@ impl Placement<'_> {
     async fn offer(&mut self, run: &Arc<ThisRun>, hosts: Vec<Run>) -> Result<Placed, Bounce> {
         let mut outcome = Bounce::Full;
         for host in hosts {
-            let offer = Offer { create: self.create.clone(), to: host.id, since: self.since };
+            let offer = Offer { create: self.create.clone(), since: self.since };
             let order = Order::Create(Box::new(offer));
             let call = Call::Order { name: self.name.clone(), order, if_epoch: None };
             match run.call_on(&host, call, self.deadline).await {
@@ -157,7 +157,7 @@ impl ThisRun {
         let ask = async |peer| {
             let Some(host) = self.holder_of(peer).await? else { return Ok(None) };
             let deadline = self.env.now() + SURVEY_TIMEOUT;
-            let answer = self.call_on(&host, Call::Vacancy { of: peer }, deadline).await;
+            let answer = self.call_on(&host, Call::Vacancy, deadline).await;
             Ok::<_, FenceError>(Some((host, answer)))
         };
         let leases = self.fence.leases(Class::Waiting).await?;

@@ -54,11 +54,13 @@ pub struct Route {
     pub owner: SocketAddr,
     /// A third host that passes the request on.
     pub via: Option<SocketAddr>,
+    /// The run that is meant.
+    pub(crate) run: RunId,
 }
 
 impl Route {
-    pub(crate) fn to(owner: SocketAddr) -> Self {
-        Self { owner, via: None }
+    pub(crate) fn to(run: &Run) -> Self {
+        Self { owner: run.address, via: None, run: run.id }
     }
 }
 
@@ -268,7 +270,11 @@ impl Search {
             return None;
         }
         let via = detour.or_else(|| self.go_round.then(|| run.third_host(owner)).flatten());
-        Some(Hop::There { peer: owner, route: Route { owner: address, via }, is_owner: true })
+        Some(Hop::There {
+            peer: owner,
+            route: Route { owner: address, via, run: owner },
+            is_owner: true,
+        })
     }
 
     fn hold(&mut self, run: &ThisRun, owner: RunId) {
@@ -282,7 +288,7 @@ impl Search {
         let name = &self.log.name;
         match run.takers(name).find(|taker| !self.declined.contains(&taker.run.id)) {
             Some(taker) if taker.run.id != run.id() => {
-                let route = Route::to(taker.run.address);
+                let route = Route::to(&taker.run);
                 Ok(Some(Hop::There { peer: taker.run.id, route, is_owner: false }))
             }
             Some(_) => Ok(Some(Hop::Here)),

@@ -220,12 +220,9 @@ impl Desk {
     async fn create(
         &mut self,
         log: &Log,
-        Offer { create, to, since }: &Offer,
+        Offer { create, since }: &Offer,
         terms: &Terms,
     ) -> Result<Arrival, Bounce> {
-        if *to != self.run.id() {
-            return Err(Bounce::Moved(None));
-        }
         if self.run.machines.is_on_probation() {
             // Not `Full`: it has room, and will soon be allowed to use it.
             return Err(Bounce::Moved(None));

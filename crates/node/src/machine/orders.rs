@@ -66,8 +66,6 @@ pub(crate) struct Create {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub create: Create,
-    /// Only this run may act on it, and not the next one at its address.
-    pub to: roost_model::RunId,
     /// The name's log had got at least this far before any host was offered the call.
     pub since: Position,
 }

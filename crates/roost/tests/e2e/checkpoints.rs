@@ -149,3 +149,17 @@ async fn a_restore_that_races_with_its_checkpoints_deletion_happens_wholly_or_no
         }
     }
 }
+
+#[tokio::test]
+async fn a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answer() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    let epoch = client.create(&sleepless("vole")).await.unwrap().epoch;
+    let in_that_epoch = post("/v1/machines/vole/checkpoints").header("Roost-If-Epoch", epoch);
+    let call = in_that_epoch.clone().header("Idempotency-Key", "k");
+    let first: Value = client.call_json(&call).await.unwrap();
+    client.restore("vole", first["id"].as_str().unwrap()).await.unwrap();
+
+    assert_eq!(client.call_json::<Value>(&call).await.unwrap(), first);
+    assert_eq!(refusal(client.call(&in_that_epoch.header("Idempotency-Key", "new")).await), 409);
+}

@@ -3,15 +3,22 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use roost_model::{Env, Network, Service, SystemRuntime};
+use roost_model::{Env, Network, RunId, Service, SystemRuntime};
 use roost_wire::{Keys, PeerPort};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 
 use crate::harness::*;
 
-/// What one host sends another to drain it: a version, no trace, no third host, the call, and `true`.
-const DRAIN: &[u8] = &[1, 0, 0, 2, 1];
+/// What one host sends another to drain it: a version, no trace, the run that is meant in groups of
+/// seven bits, no third host, the call, and `true`.
+async fn drain_call(lab: &Lab) -> Vec<u8> {
+    let (lease, _) = lab.objects("leases/").await.remove(0);
+    let RunId(run) = lease["leases/".len()..].parse().unwrap();
+    let group = |at: u32| (run >> at) as u8 & 127 | u8::from(run >> at > 127) << 7;
+    let groups = (0..=run.ilog2()).step_by(7).map(group);
+    [2, 0].into_iter().chain(groups).chain([0, 2, 1]).collect()
+}
 
 async fn dropped(client: &Client, kind: &str) -> usize {
     let metrics = client.metrics().await.unwrap();
@@ -33,16 +40,22 @@ async fn play(to: SocketAddr, bytes: &[u8]) {
 async fn a_call_without_the_cluster_key_does_nothing() {
     let lab = Lab::start(1).await;
     let (client, port, key) = (lab.client(0), lab.peer_addr(0), &lab.spec().cluster_key);
+    let drain = drain_call(&lab).await;
     // The forger accepts the host's key, so it is the host that must refuse.
     let drain_with = async |sending: &str| {
         let (env, keys) = (Env::new(SystemRuntime::current()), Keys::new(sending, &[key]).unwrap());
         let own = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
         let deadline = env.now() + Duration::from_secs(9);
-        own.wire().call(port, Service::Node, DRAIN.into(), deadline).await.is_ok()
+        own.wire().call(port, Service::Node, drain.clone().into(), deadline).await.is_ok()
     };
     assert!(!drain_with(&"a guess ".repeat(4)).await);
-    let head = "POST / HTTP/1.1\r\nRoost-Purpose: node\r\nContent-Length: 5\r\nRoost-Deadline";
-    play(port, &[format!("{head}: {}\r\n\r\n", u64::MAX).as_bytes(), DRAIN].concat()).await;
+    let length = drain.len();
+    let head = format!("POST / HTTP/1.1\r\nRoost-Purpose: node\r\nContent-Length: {length}");
+    play(
+        port,
+        &[format!("{head}\r\nRoost-Deadline: {}\r\n\r\n", u64::MAX).as_bytes(), &drain].concat(),
+    )
+    .await;
     until("both are counted", async || dropped(&client, "handshake").await >= 2).await;
     assert!(!is_draining(&client).await);
 

@@ -343,3 +343,26 @@ fn a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep() {
         });
     }
 }
+
+/// In some of these the first copy's connection survives the cut.
+#[test]
+fn a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back() {
+    scenario_times(100, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let cut = NetworkFault::Cut(ways(&others[..1], std::slice::from_ref(&owner)));
+        let cut = world.break_network(cut);
+        // Its lease is ended, and it comes back as a new run at the same address.
+        let outage = world.break_bucket(bucket(Some(&owner), Symptom::Refused));
+        let made = world.call_at(&others[0], Ask::Checkpoint.of(name)).await;
+        drop(outage);
+        let Some(id) = made.ok().and_then(|made| made.checkpoint) else { return };
+        world.call_at(&others[0], Ask::DropCheckpoint(id).of(name)).await.expect("it was made");
+        world.pass_ms(1500).await;
+        futures::future::join_all(others.iter().map(|host| world.drain(host, true))).await;
+        world.pass_ms(1500).await;
+        drop(cut);
+        world.pass_ms(5000).await;
+        assert_eq!(world.oracle().counted("checkpoints"), 1);
+    });
+}

@@ -48,9 +48,7 @@ impl Owner<'_> {
                 );
                 return Continue(());
             }
-            Order::Checkpoint { id }
-                if scribe::checkpoint(machine_of(&self.record()), &id).is_err() =>
-            {
+            Order::Checkpoint { id } if !self.has_checkpoint(&id) => {
                 return self.snapshot(Edit::Checkpoint(id), reply).await;
             }
             Order::Share { checkpoint: None } => {
@@ -71,7 +69,9 @@ impl Owner<'_> {
     async fn vet(&mut self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
         let refuse = |code: Code, why: String| Err(Bounce::Failed(code.because(why)));
         let (name, epoch) = (&self.desk.name, self.tenure.epoch);
-        if terms.if_epoch.is_some_and(|expected| expected != epoch) {
+        // A repeat gets the first answer again, whatever has become of the epoch since.
+        let is_repeat = matches!(order, Order::Checkpoint { id } if self.has_checkpoint(id));
+        if !is_repeat && terms.if_epoch.is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }
         if self.scribe.is_swamped() {
@@ -92,6 +92,10 @@ impl Owner<'_> {
             return refuse(Code::Unavailable, format!("machine {name} was busy for too long"));
         }
         Ok(())
+    }
+
+    fn has_checkpoint(&self, id: &str) -> bool {
+        scribe::checkpoint(machine_of(&self.record()), id).is_ok()
     }
 
     /// The new timeout counts at once, so that the old one cannot strike while this is committed.
