@@ -41,7 +41,7 @@ pub struct Args {
     /// The load, as a share of the reference load's machines and requests per host
     #[arg(long, env = "ROOST_SCALE", default_value_t = 1.0)]
     scale: f64,
-    /// How often `mixed` or `linux` goes through all its faults; once takes about four minutes
+    /// How often `mixed` or `linux` goes through all its faults; once takes about five minutes
     #[arg(long, env = "ROOST_ROUNDS", default_value_t = 1)]
     rounds: u32,
     /// Limit `mixed` or `linux` to these faults

@@ -28,6 +28,7 @@ mod hostile_guests;
 mod https;
 mod linux;
 mod moves;
+mod odd_clients;
 mod peer_port;
 mod rescue;
 mod secrets;

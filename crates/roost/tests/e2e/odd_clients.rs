@@ -1,0 +1,153 @@
+//! Requests and settings that are rare, and lawful.
+
+use roost_load::probe::{PAGE_BYTES, page_bytes};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::harness::*;
+
+/// A public machine, whose owner is one of two hosts. Each test goes through both.
+async fn two_ways_in() -> Lab {
+    let lab = Lab::start(2).await;
+    lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    lab.converged(1).await;
+    lab
+}
+
+async fn write(client: &Client, text: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(client.addr()).await.unwrap();
+    stream.write_all(text.as_bytes()).await.unwrap();
+    stream
+}
+
+async fn read_to_end(mut stream: TcpStream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    timeout(PATIENCE, stream.read_to_end(&mut bytes)).await.unwrap().unwrap();
+    bytes
+}
+
+async fn ask(client: &Client, text: &str) -> String {
+    String::from_utf8(read_to_end(write(client, text).await).await).unwrap()
+}
+
+async fn read_head(stream: &mut TcpStream) -> String {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(timeout(PATIENCE, stream.read_u8()).await.unwrap().unwrap().into());
+    }
+    head
+}
+
+#[tokio::test]
+async fn old_and_unusual_forms_of_a_request_reach_the_guest() {
+    let (lab, mut counter) = (two_ways_in().await, 0);
+    for client in lab.clients() {
+        for head in [
+            "POST /count HTTP/1.0\r\nhost: vole.localhost",
+            "POST /count HTTP/1.1\r\nhost: VOLE.localhost.:80\r\nconnection: close",
+            "POST http://vole.localhost/count HTTP/1.1\r\nhost: vole.localhost\r\nconnection: close",
+            "POST /count HTTP/1.1\r\nhost: vole.localhost\r\nupgrade: h2c\r\nhttp2-settings: \r\n\
+             connection: upgrade, http2-settings, close",
+        ] {
+            counter += 1;
+            let answer = ask(&client, &format!("{head}\r\n\r\n")).await;
+            assert!(answer.contains(&format!("\"counter\":{counter},")), "{head}: {answer}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_long_answer_to_http_1_0_is_not_chunked() {
+    let lab = two_ways_in().await;
+    lab.client(0).fill("vole", Memory, 16..316, 1).await;
+    let pages: Vec<_> = (16..316).flat_map(|page| page_bytes(1, page)).collect();
+    for client in lab.clients() {
+        let request = "GET /memory/16?count=300 HTTP/1.0\r\nhost: vole.localhost\r\n\r\n";
+        let mut stream = write(&client, request).await;
+        assert!(read_head(&mut stream).await.contains(" 200 "));
+        assert!(read_to_end(stream).await == pages);
+    }
+}
+
+#[tokio::test]
+async fn pipelined_requests_are_answered_in_order_and_a_head_has_no_body() {
+    let lab = two_ways_in().await;
+    let request = |line| format!("{line} HTTP/1.1\r\nhost: vole.localhost\r\n\r\n");
+    let pairs = (request("HEAD /") + &request("POST /count")).repeat(20);
+    let all = pairs + "HEAD / HTTP/1.1\r\nhost: vole.localhost\r\nconnection: close\r\n\r\n";
+    for (client, first) in lab.clients().into_iter().zip([1, 21]) {
+        let answers = ask(&client, &all).await;
+        assert_eq!(answers.matches("HTTP/1.1 200 ").count(), 41, "{answers}");
+        let counters = answers.split("\"counter\":").skip(1);
+        let counters = counters.map(|rest| rest.split(',').next().unwrap().parse::<u64>().unwrap());
+        assert!(counters.eq(first..first + 20), "{answers}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_waits_to_be_asked_for_its_body_is_asked() {
+    let lab = two_ways_in().await;
+    for (client, seed) in lab.clients().into_iter().zip(1..) {
+        let head = format!(
+            "PUT /disk/7 HTTP/1.1\r\nhost: vole.localhost\r\nexpect: 100-continue\r\n\
+             content-length: {PAGE_BYTES}\r\n\r\n"
+        );
+        let mut stream = write(&client, &head).await;
+        assert!(read_head(&mut stream).await.starts_with("HTTP/1.1 100 "));
+        stream.write_all(&page_bytes(seed, 7)).await.unwrap();
+        assert!(read_head(&mut stream).await.starts_with("HTTP/1.1 204 "));
+        client.check("vole", Disk, 7..8, Some(seed)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_is_broken_off_after_a_whole_page_writes_nothing() {
+    let lab = two_ways_in().await;
+    for client in lab.clients() {
+        for framing in
+            ["content-length: 8192\r\n\r\n", "transfer-encoding: chunked\r\n\r\n1000\r\n"]
+        {
+            let head = format!("PUT /disk/7 HTTP/1.1\r\nhost: vole.localhost\r\n{framing}");
+            let mut stream = write(&client, &(head + &"x".repeat(PAGE_BYTES) + "\r\n")).await;
+            // The guest serves others meanwhile.
+            client.count("vole").await.unwrap();
+            stream.shutdown().await.unwrap();
+            let mut answer = Vec::new();
+            // The connection may end with a reset.
+            let _ = timeout(PATIENCE, stream.read_to_end(&mut answer)).await.unwrap();
+            assert!(!answer.starts_with(b"HTTP/1.1 2"));
+            client.check("vole", Disk, 7..8, None).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tiny_and_a_huge_machine_keep_their_last_pages() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    for (memory_mib, disk_mib, idle_timeout_ms) in [(1, 1, 1), (4096, 1 << 20, u64::MAX)] {
+        let name = format!("of-{memory_mib}");
+        let body = json!({
+            "name": name, "memory_mib": memory_mib, "disk_mib": disk_mib,
+            "idle_timeout_ms": idle_timeout_ms,
+        });
+        client.call(&post("/v1/machines").json(&body)).await.unwrap();
+        for (space, mib) in [(Memory, memory_mib), (Disk, disk_mib)] {
+            let last = mib * 256 - 1..mib * 256;
+            client.fill(&name, space, last.clone(), 1).await;
+            client.suspend(&name).await.unwrap();
+            client.check(&name, space, last, Some(1)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_binary_needs_no_file_beside_it() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let alone = folder.path().join("another name");
+    std::fs::hard_link(ROOST, &alone).unwrap();
+    let fleet = Fleet::start(FleetSpec::new(alone, 1)).await.unwrap();
+    fleet.client(0).make("vole").await;
+    assert_eq!(fleet.client(0).count("vole").await.unwrap().0.counter, 1);
+}
