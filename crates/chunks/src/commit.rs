@@ -41,6 +41,14 @@ struct Item<'a> {
     bytes: &'a Page,
 }
 
+/// A page that the next wake is likely to read.
+struct Hot {
+    page: u64,
+    /// What the old map says of it, and what the new one does so far.
+    old: Found,
+    chunk: Option<Chunk>,
+}
+
 /// Unchanged pages that compaction moves, in parallel lists.
 struct Moving {
     pages: Vec<u64>,
@@ -79,13 +87,13 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
     let mut commit = Commit {
         map: MapReader::new(source, frozen.space.memo()),
         source,
-        hot: working_set.hot_pages(frozen.space.pages()),
-        found: BTreeMap::new(),
+        hot: Vec::new(),
+        seen: Vec::new(),
         delta: BTreeMap::new(),
         superseded: Vec::new(),
         packer: Packer::new(draft, &base.0),
     };
-    let mut items = commit.compare(frozen).await?;
+    let mut items = commit.compare(frozen, working_set.hot_pages(frozen.space.pages())).await?;
     let (changed, fresh) = (commit.delta.len(), items.len());
     if same_list && changed == 0 {
         return Ok(unchanged);
@@ -106,7 +114,7 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
     }
     counter!("roost_chunks_changed_bytes_total").increment((changed * PAGE_BYTES) as u64);
     counter!("roost_chunks_carried_bytes_total").increment((carried * PAGE_BYTES) as u64);
-    let hot = commit.hot.iter().filter_map(|&page| commit.current(page)).collect();
+    let hot = commit.hot.iter().filter_map(|hot| hot.chunk).collect();
     Ok(Outcome { hot, ..commit.finish(changed).await })
 }
 
@@ -115,9 +123,9 @@ struct Commit<'a> {
     source: Source<'a>,
     map: MapReader<'a>,
     /// Sorted.
-    hot: Vec<u64>,
-    /// What the old map says of the hot pages and the written ones.
-    found: BTreeMap<u64, Found>,
+    hot: Vec<Hot>,
+    /// The old chunks of the hot pages and the written ones.
+    seen: Vec<Chunk>,
     /// The new entries. A page that is yet to be stored stands here as zero.
     delta: BTreeMap<u64, Option<Chunk>>,
     superseded: Vec<Hash>,
@@ -126,22 +134,29 @@ struct Commit<'a> {
 
 impl Commit<'_> {
     /// Finds which written pages really differ, and returns those that are not zero.
-    async fn compare<'f>(&mut self, frozen: &'f Frozen) -> Result<Vec<Item<'f>>, ReadError> {
+    async fn compare<'f>(
+        &mut self,
+        frozen: &'f Frozen,
+        hot: Vec<u64>,
+    ) -> Result<Vec<Item<'f>>, ReadError> {
         let unsaved = frozen.unsaved.clone();
         let hash = move || hash_pages(unsaved.iter().filter_map(|(_, bytes)| bytes.as_deref()));
         let mut hashes = self.source.chunks.compute(frozen.unsaved.len(), hash).await.into_iter();
 
         let written = frozen.unsaved.iter().map(|(page, _)| *page);
-        let pages: Vec<u64> = written.chain(self.hot.iter().copied()).collect();
-        self.found = pages.iter().copied().zip(self.map.find(&pages).await?).collect();
+        let pages: Vec<u64> = hot.iter().copied().chain(written).collect();
+        let found = self.map.find(&pages).await?;
+        self.seen = found.iter().filter_map(|found| found.chunk).collect();
+        let mut found = found.into_iter();
+        let hot = hot.into_iter().zip(&mut found);
+        self.hot = hot.map(|(page, old)| Hot { page, old, chunk: old.chunk }).collect();
 
         let mut items = Vec::new();
-        for (page, bytes) in frozen.unsaved.iter() {
+        for ((page, bytes), Found { chunk: old, .. }) in frozen.unsaved.iter().zip(found) {
             let new = bytes.as_deref().and_then(|bytes| Some((hashes.next()?, bytes)));
-            let old = self.found[page].chunk;
             if new.map(|(hash, _)| hash) != old.map(|chunk| chunk.hash) {
                 old.into_iter().for_each(|chunk| self.supersede(chunk));
-                self.delta.insert(*page, None);
+                self.set(*page, None);
                 items.extend(new.map(|(hash, bytes)| Item { page: *page, hash, bytes }));
             }
         }
@@ -155,13 +170,19 @@ impl Commit<'_> {
         }
     }
 
-    /// What the new map says of a hot page.
-    fn current(&self, page: u64) -> Option<Chunk> {
-        self.delta.get(&page).copied().unwrap_or_else(|| self.found[&page].chunk)
+    fn hot_index(&self, page: u64) -> Option<usize> {
+        self.hot.binary_search_by_key(&page, |hot| hot.page).ok()
+    }
+
+    fn set(&mut self, page: u64, chunk: Option<Chunk>) {
+        self.delta.insert(page, chunk);
+        if let Some(at) = self.hot_index(page) {
+            self.hot[at].chunk = chunk;
+        }
     }
 
     fn hot_places(&self) -> Vec<Place> {
-        self.hot.iter().filter_map(|&page| Some(self.current(page)?.place)).collect()
+        self.hot.iter().filter_map(|hot| Some(hot.chunk?.place)).collect()
     }
 
     fn plan(&self, fresh: usize) -> Plan {
@@ -176,7 +197,7 @@ impl Commit<'_> {
         let old = self.source.layout;
         let emptied = |place: Place| plan.emptied.contains(&place.pack);
         let mut moving: BTreeMap<u64, Chunk> = (self.hot.iter())
-            .filter_map(|&page| Some((page, self.current(page)?)))
+            .filter_map(|hot| Some((hot.page, hot.chunk?)))
             .filter(|(_, chunk)| emptied(chunk.place) || plan.gathers(chunk.place))
             .collect();
 
@@ -239,13 +260,16 @@ impl Commit<'_> {
         plan: &Plan,
     ) -> Result<(), DraftError> {
         // Hot pages go last, so that one read gets them and the map that follows.
-        items.sort_by_cached_key(|item| (self.hot.binary_search(&item.page).is_ok(), item.page));
+        items.sort_by_cached_key(|item| (self.hot_index(item.page).is_some(), item.page));
         let stays = |chunk: &Chunk| {
             !plan.emptied.contains(&chunk.place.pack)
                 && !plan.gathers(chunk.place)
                 && self.packer.layout.pack(chunk.place).is_ok_and(|pack| pack.references > 0)
         };
-        let seen = self.found.values().filter_map(|found| found.chunk).filter(stays);
+        let mut keys: Vec<u64> = items.iter().map(|item| item.hash.prefix()).collect();
+        keys.sort_unstable();
+        let may_recur = |chunk: &Chunk| keys.binary_search(&chunk.hash.prefix()).is_ok();
+        let seen = self.seen.iter().copied().filter(may_recur).filter(stays);
         let mut stored: BTreeMap<Hash, Chunk> = seen.map(|chunk| (chunk.hash, chunk)).collect();
         self.packer.expect(items.len());
         for Item { page, hash, bytes } in items {
@@ -254,7 +278,7 @@ impl Commit<'_> {
                 None => self.packer.push(hash, bytes).await?,
             };
             stored.insert(hash, chunk);
-            self.delta.insert(page, Some(chunk));
+            self.set(page, Some(chunk));
         }
         Ok(())
     }
@@ -265,8 +289,8 @@ impl Commit<'_> {
         // A wake must find every hot page, zero or not, without the layers that it does not read.
         let eager = eager_layers(old, self.hot.len());
         if eager < old.len() {
-            for page in self.hot.iter().filter(|page| self.found[page].depth >= eager) {
-                self.delta.entry(*page).or_insert(self.found[page].chunk);
+            for hot in self.hot.iter().filter(|hot| hot.old.depth >= eager) {
+                self.delta.insert(hot.page, hot.chunk);
             }
         }
         let mut entries: Vec<Entry> = self.delta.iter().map(|(&page, &it)| (page, it)).collect();
@@ -286,7 +310,7 @@ impl Commit<'_> {
         let is_lazy = !is_eager(entries.len() as u64, self.hot.len());
         self.packer.push_layer(entries).await?;
         if is_lazy {
-            let hot = self.hot.iter().map(|&page| (page, self.current(page))).collect();
+            let hot = self.hot.iter().map(|hot| (hot.page, hot.chunk)).collect();
             self.packer.push_layer(hot).await?;
         }
         Ok(())
@@ -309,12 +333,10 @@ impl Commit<'_> {
 
     async fn finish(mut self, changed: usize) -> Outcome {
         // A merge writes many nodes again just as they were, and pages may share a chunk.
-        let pages =
-            self.hot.iter().map(|&page| self.current(page)).chain(self.delta.values().copied());
-        let mut needed: Vec<Hash> = pages.flatten().map(|chunk| chunk.hash).collect();
-        needed.extend(&self.packer.pushed);
-        needed.sort_unstable();
-        self.superseded.retain(|hash| needed.binary_search(hash).is_err());
+        let pages = self.hot.iter().map(|hot| hot.chunk).chain(self.delta.values().copied());
+        let needed = pages.flatten().map(|chunk| chunk.hash).chain(self.packer.pushed.clone());
+        let mut superseded = BTreeSet::from_iter(self.superseded.drain(..));
+        needed.for_each(|hash| _ = superseded.remove(&hash));
 
         let (hot_places, hot_pages) = (self.hot_places(), self.hot.len());
         let written = self.packer.pushed.len() as u64;
@@ -323,6 +345,6 @@ impl Commit<'_> {
         layout.wake_reads = compaction::wake_reads(&layout, hot_places, hot_pages);
         layout.allowance = compaction::settle(layout.allowance, changed as u64, written, hot_pages);
         let manifest = Manifest(Arc::new(layout));
-        Outcome::new(manifest, changed > 0, self.superseded)
+        Outcome::new(manifest, changed > 0, superseded.into_iter().collect())
     }
 }

@@ -76,13 +76,15 @@ pub(crate) fn hash_pages<'a>(pages: impl IntoIterator<Item = &'a Page>) -> Vec<H
     hashes
 }
 
-/// Spare lanes repeat the last page: a full row is faster than the narrower code for a short one.
+/// Spare lanes repeat the last page, up to a half row or a whole one: any other count takes several
+/// passes of narrower code.
 fn leaves(platform: Platform, pages: &[&Page], leaf: usize) -> Row {
     let inputs: [&[u8; LEAF_BYTES]; LANES] =
         std::array::from_fn(|lane| &pages[lane.min(pages.len() - 1)].as_chunks().0[leaf]);
     let mut row = Row::default();
     let (counter, out) = (leaf as u64, row.as_flattened_mut());
-    platform.hash_many(&inputs, &IV, counter, IncrementCounter::No, 0, CHUNK_START, CHUNK_END, out);
+    let inputs = &inputs[..pages.len().next_multiple_of(LANES / 2)];
+    platform.hash_many(inputs, &IV, counter, IncrementCounter::No, 0, CHUNK_START, CHUNK_END, out);
     row
 }
 

@@ -1,10 +1,11 @@
 //! Shares work that someone is waiting for among several threads.
 //!
-//! The caller works too, and other tasks get its thread after each piece. Helpers only make it
+//! The caller works too, and other tasks get its thread between pieces. Helpers only make it
 //! finish sooner: one that starts late finds nothing left, and nobody waits for it.
 
 use std::num::NonZero;
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -12,6 +13,10 @@ use tokio::sync::Notify;
 /// Waking a thread takes about as long as a piece, so it must have a few to do.
 const PIECES_PER_THREAD: usize = 3;
 const MAX_HELPERS: usize = 7;
+/// To give way wakes another of the runtime's threads, so the caller does not do it at each piece.
+const PIECES_PER_TURN: usize = 4;
+/// The caller waits this long for the helpers' last pieces without sleeping: to be woken takes as long.
+const SPIN_LIMIT: Duration = Duration::from_micros(120);
 
 static SPARE_CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get) - 1);
@@ -52,24 +57,43 @@ impl<Work> Drop for Foreman<Work> {
     }
 }
 
-/// Calls `work` once with each number below `pieces`. A piece
-/// should take about 100 µs. If this is dropped, pieces that have begun are finished, and no others.
-pub async fn share(pieces: usize, work: impl Fn(usize) + Send + Sync + 'static) {
+/// Calls `work` once with each number below `pieces`. A piece should take about 100 µs. If this is
+/// dropped, pieces that have begun are finished, and no others.
+///
+/// A helper does `chores` afterwards, since it is awake anyway. If there is none, the caller does.
+pub async fn share(
+    pieces: usize,
+    work: impl Fn(usize) + Send + Sync + 'static,
+    chores: impl FnOnce() + Send + 'static,
+) {
     if pieces == 0 {
         return;
     }
     let progress = Progress { unclaimed: 0..pieces, unfinished: pieces };
     let foreman =
         Foreman(Arc::new(Job { work, progress: Mutex::new(progress), finished: Notify::new() }));
-    let helpers = (pieces - 1) / PIECES_PER_THREAD;
+    let (helpers, mut chores) = ((pieces - 1) / PIECES_PER_THREAD, Some(chores));
     for _ in 0..helpers.min(MAX_HELPERS).min(*SPARE_CORES) {
-        let job = foreman.0.clone();
-        tokio::task::spawn_blocking(move || while job.advance() {});
+        let (job, chores) = (foreman.0.clone(), chores.take());
+        tokio::task::spawn_blocking(move || {
+            while job.advance() {}
+            drop(job);
+            chores.into_iter().for_each(|chores| chores());
+        });
     }
-    while foreman.0.advance() {
-        tokio::task::yield_now().await;
+    for done in (0..).take_while(|_| foreman.0.advance()) {
+        if done % PIECES_PER_TURN == 0 {
+            tokio::task::yield_now().await;
+        }
     }
-    foreman.0.finished.notified().await;
+    chores.into_iter().for_each(|chores| chores());
+    let give_up = Instant::now() + SPIN_LIMIT;
+    while foreman.0.progress.lock().unfinished > 0 && Instant::now() < give_up {
+        std::hint::spin_loop();
+    }
+    if foreman.0.progress.lock().unfinished > 0 {
+        foreman.0.finished.notified().await;
+    }
 }
 
 #[cfg(test)]
@@ -83,14 +107,16 @@ mod tests {
         for pieces in 0..200 {
             let done = Arc::new(Mutex::new(Vec::new()));
             let noted = done.clone();
-            share(pieces, move |piece| {
+            let work = move |piece| {
                 std::thread::yield_now();
                 noted.lock().push(piece);
-            })
-            .await;
+            };
+            let (chores, chores_done) = tokio::sync::oneshot::channel();
+            share(pieces, work, || chores.send(()).unwrap()).await;
             let mut done = done.lock().clone();
             done.sort_unstable();
             assert!(done.into_iter().eq(0..pieces));
+            assert_eq!(chores_done.await.is_ok(), pieces > 0);
         }
     }
 
@@ -98,10 +124,11 @@ mod tests {
     async fn helpers_stop_when_the_caller_has_gone() {
         let done = Arc::new(AtomicUsize::new(0));
         let counted = done.clone();
-        let mut sharing = Box::pin(share(10_000, move |_| {
+        let work = move |_| {
             std::thread::sleep(std::time::Duration::from_millis(1));
             counted.fetch_add(1, SeqCst);
-        }));
+        };
+        let mut sharing = Box::pin(share(10_000, work, || ()));
         assert!(futures::poll!(&mut sharing).is_pending());
         drop(sharing);
         let at_the_drop = done.load(SeqCst);

@@ -64,7 +64,8 @@ impl PageSet {
 impl FromIterator<u64> for PageSet {
     fn from_iter<Pages: IntoIterator<Item = u64>>(pages: Pages) -> Self {
         let mut set = Self::default();
-        pages.into_iter().for_each(|page| set.insert(page..page + 1));
+        // Pages mostly come in runs, and each search of the map costs more than a page does.
+        runs_of(pages.into_iter()).iter().for_each(|run| set.insert(run.pages()));
         set
     }
 }

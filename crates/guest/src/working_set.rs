@@ -20,7 +20,7 @@ const AUDIT_GROUP_PAGES: u64 = 8;
 /// A wake that uses less than one in this many of the staged pages says little about them.
 const QUIET_ONE_IN: usize = 8;
 /// Neighbours are worth staging if one in this many gets used: a fault costs that much more.
-const DRIFT_ONE_IN: usize = 16;
+const DRIFT_ONE_IN: usize = 64;
 /// For how many wakes neighbours are staged after the set was last seen to drift.
 const DRIFT_MEMORY_WAKES: u8 = 4;
 /// A new set is taken to drift for this many wakes: to find that out by faults costs far more.

@@ -70,7 +70,7 @@ pub struct Args {
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     pub(crate) threads: Option<NonZero<u8>>,
     /// How many blank `probe` guests to keep started, so that a wake need not wait for one
-    #[arg(long, env = "ROOST_SPARE_GUESTS", value_name = "N", default_value_t = 4)]
+    #[arg(long, env = "ROOST_SPARE_GUESTS", value_name = "N", default_value_t = 8)]
     pub(crate) spare_guests: u8,
 }
 

@@ -42,8 +42,9 @@ impl OpenFile {
         }
         // Whatever has the name goes. If it will not, creating the file reports that.
         let _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
-        let file =
-            File::options().read(true).write(true).create_new(true).mode(0o600).open(path)?;
+        let mut options = File::options();
+        options.read(true).write(true).create_new(true).mode(0o600);
+        let file = options.custom_flags(rustix::fs::OFlags::NOATIME.bits() as i32).open(path)?;
         // Neighbouring slots have nothing to do with each other, so reading ahead is a waste.
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         let metadata = file.metadata()?;

@@ -3,6 +3,9 @@
 //! again, so a wake allocates no page and a sleep frees none.
 //!
 //! A file has no name, and the guest's descriptor is read-only: nobody can change what was checked.
+//!
+//! The host needs a file in its own page tables only while it fills it. To enter the pages and to
+//! drop them takes a quarter as long as to fill them, so both are done when no wake is waiting.
 
 #![allow(unsafe_code)]
 
@@ -30,18 +33,20 @@ const SWEPT_DOWN_TO_PAGES: usize = 2048;
 /// To clear a page is cheaper than to free it and allocate it again, but only so many are kept.
 const SURPLUS_PAGES: usize = 64;
 
+/// No larger file is made ready ahead of need (8 MiB), since it counts as the host's memory meanwhile.
+const MAX_READY_PAGES: usize = 2048;
+
 /// One pool for all of a host's guests.
-pub struct FramePool(Mutex<Vec<Mapping>>);
+pub struct FramePool {
+    idle: Mutex<Vec<Stock>>,
+    /// Files that have been filled, and are still in this process's page tables.
+    filled: Mutex<Vec<Weak<Mapping>>>,
+}
 
 /// A sparse file, and where this process has it mapped.
 struct Mapping {
     read_only: File,
     address: usize,
-    /// Pages from this one on are holes.
-    held_pages: usize,
-    /// Pages from this one on are zeros.
-    used_pages: usize,
-    lent_since_sweep: bool,
 }
 
 impl Mapping {
@@ -53,15 +58,8 @@ impl Mapping {
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let at =
             unsafe { rustix::mm::mmap(anywhere, FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
-        let mapping = Self {
-            read_only,
-            address: at as usize,
-            held_pages: 0,
-            used_pages: 0,
-            lent_since_sweep: false,
-        };
-        // A kernel that refuses this has no huge pages.
-        let _ = mapping.advise(0..MAX_PAGES, Advice::LinuxNoHugepage);
+        let mapping = Self { read_only, address: at as usize };
+        mapping.advise(0..MAX_PAGES, Advice::LinuxNoHugepage);
         Ok(mapping)
     }
 
@@ -69,29 +67,13 @@ impl Mapping {
         (self.address + page * PAGE_BYTES) as *mut u8
     }
 
-    /// Only for advice that changes no contents.
-    fn advise(&self, pages: Range<usize>, advice: Advice) -> rustix::io::Result<()> {
+    /// Only for advice that changes no contents, and that nothing depends on.
+    fn advise(&self, pages: Range<usize>, advice: Advice) {
         // SAFETY: the pages are within the mapping, and it is shared, so even those that are dropped
         // from the page tables keep their bytes.
-        unsafe {
+        let _ = unsafe {
             rustix::mm::madvise(self.at(pages.start).cast(), pages.len() * PAGE_BYTES, advice)
-        }
-    }
-
-    /// Leaves nothing of the last machine's beyond the pages that are about to be overwritten.
-    fn fit(&mut self, pages: usize) -> io::Result<()> {
-        if self.held_pages > pages + SURPLUS_PAGES {
-            let bytes = (self.held_pages - pages) * PAGE_BYTES;
-            // SAFETY: the pages are within the mapping, and `&mut` shows that none is borrowed.
-            unsafe { rustix::mm::madvise(self.at(pages).cast(), bytes, Advice::LinuxRemove)? };
-            self.held_pages = pages;
-        } else if self.used_pages > pages {
-            let _ = self.advise(pages..self.used_pages, Advice::LinuxPopulateRead);
-            // SAFETY: likewise.
-            unsafe { self.at(pages).write_bytes(0, (self.used_pages - pages) * PAGE_BYTES) };
-        }
-        (self.held_pages, self.used_pages) = (self.held_pages.max(pages), pages);
-        Ok(())
+        };
     }
 }
 
@@ -102,61 +84,153 @@ impl Drop for Mapping {
     }
 }
 
+/// A file, and the sole right to change it.
+struct Stock {
+    mapping: Arc<Mapping>,
+    /// Pages from this one on are holes.
+    held_pages: usize,
+    /// Pages from this one on are zeros.
+    used_pages: usize,
+    /// Pages before this one were entered in the page tables ahead of need.
+    ready_pages: usize,
+    lent_since_sweep: bool,
+}
+
+impl Stock {
+    fn new() -> io::Result<Self> {
+        let mapping = Arc::new(Mapping::new()?);
+        Ok(Self { mapping, held_pages: 0, used_pages: 0, ready_pages: 0, lent_since_sweep: false })
+    }
+
+    /// Makes one call in place of a fault for each page.
+    fn enter(&self, pages: Range<usize>) {
+        if pages.end > self.ready_pages {
+            let first = pages.start.max(self.ready_pages);
+            self.mapping.advise(first..pages.end, Advice::LinuxPopulateRead);
+        }
+    }
+
+    /// Leaves nothing of the last machine's beyond the pages that are about to be overwritten.
+    fn fit(&mut self, pages: usize) -> io::Result<()> {
+        let surplus = self.mapping.at(pages);
+        if self.held_pages > pages + SURPLUS_PAGES {
+            let bytes = (self.held_pages - pages) * PAGE_BYTES;
+            // SAFETY: the pages are within the mapping, and `&mut` shows that none is borrowed.
+            unsafe { rustix::mm::madvise(surplus.cast(), bytes, Advice::LinuxRemove)? };
+            (self.held_pages, self.ready_pages) = (pages, self.ready_pages.min(pages));
+        } else if self.used_pages > pages {
+            self.enter(pages..self.used_pages);
+            // SAFETY: likewise.
+            unsafe { surplus.write_bytes(0, (self.used_pages - pages) * PAGE_BYTES) };
+        }
+        (self.held_pages, self.used_pages) = (self.held_pages.max(pages), pages);
+        Ok(())
+    }
+
+    /// Roughly what it costs a wake to use it: pages to enter, to clear, and to allocate.
+    fn work_for(&self, pages: usize) -> usize {
+        pages.saturating_sub(self.ready_pages)
+            + 2 * self.used_pages.saturating_sub(pages)
+            + 4 * pages.saturating_sub(self.held_pages)
+    }
+
+    /// To cut down a much larger file would take longer than to make one.
+    fn suits(&self, pages: usize) -> bool {
+        self.held_pages <= 2 * pages + SURPLUS_PAGES
+    }
+}
+
 async fn keep_sweeping(pool: Weak<FramePool>) {
     loop {
         tokio::time::sleep(SWEEP_EVERY).await;
         let Some(pool) = pool.upgrade() else { return };
+        pool.disown();
         free(pool.sweep());
     }
 }
 
 /// To free thousands of pages takes milliseconds, so it is done on another thread.
-fn free(mappings: Vec<Mapping>) {
-    if let (false, Ok(runtime)) = (mappings.is_empty(), tokio::runtime::Handle::try_current()) {
-        runtime.spawn_blocking(|| drop(mappings));
+fn free(files: Vec<Stock>) {
+    if let (false, Ok(runtime)) = (files.is_empty(), tokio::runtime::Handle::try_current()) {
+        runtime.spawn_blocking(|| drop(files));
     }
 }
 
 impl FramePool {
     pub fn new() -> Arc<Self> {
-        let pool = Arc::new(Self(Mutex::default()));
+        let pool = Arc::new(Self { idle: Mutex::default(), filled: Mutex::default() });
         tokio::spawn(keep_sweeping(Arc::downgrade(&pool)));
         pool
     }
 
     /// Takes out the files that are not worth keeping.
-    fn sweep(&self) -> Vec<Mapping> {
-        let (mut idle, mut pages) = (self.0.lock(), 0);
-        idle.sort_by_key(|mapping| mapping.held_pages);
-        let is_unwanted = |mapping: &mut Mapping| {
-            pages += mapping.held_pages;
-            !std::mem::take(&mut mapping.lent_since_sweep) && pages > SWEPT_DOWN_TO_PAGES
+    fn sweep(&self) -> Vec<Stock> {
+        let (mut idle, mut pages) = (self.idle.lock(), 0);
+        idle.sort_by_key(|stock| stock.held_pages);
+        let is_unwanted = |stock: &mut Stock| {
+            pages += stock.held_pages;
+            !std::mem::take(&mut stock.lent_since_sweep) && pages > SWEPT_DOWN_TO_PAGES
         };
         idle.extract_if(.., is_unwanted).collect()
+    }
+
+    /// The file that is the least work for a set of this size.
+    fn take(&self, pages: usize) -> io::Result<Stock> {
+        let mut idle = self.idle.lock();
+        let fitting = (0..idle.len()).filter(|&at| idle[at].suits(pages));
+        let found =
+            fitting.min_by_key(|&at| idle[at].work_for(pages)).map(|at| idle.swap_remove(at));
+        drop(idle);
+        found.map_or_else(Stock::new, Ok)
+    }
+
+    fn put(&self, stock: Stock) {
+        let mut idle = self.idle.lock();
+        let idle_pages: usize = idle.iter().map(|idle| idle.held_pages).sum();
+        if idle.len() < IDLE_FILES && idle_pages + stock.held_pages <= IDLE_PAGES {
+            return idle.push(stock);
+        }
+        drop(idle);
+        free(vec![stock]);
     }
 
     /// Room for a working set, to be filled in pieces of `piece_pages`. Until then a piece may hold
     /// another machine's pages.
     pub fn lend(self: &Arc<Self>, pages: usize, piece_pages: usize) -> io::Result<Frames> {
         assert!(pages <= MAX_PAGES);
-        let mut idle = self.0.lock();
-        // To cut down a much larger file would take longer than to make one.
-        let fitting =
-            (0..idle.len()).filter(|&at| idle[at].held_pages <= 2 * pages + SURPLUS_PAGES);
-        let nearest = fitting.min_by_key(|&at| idle[at].used_pages.abs_diff(pages));
-        let found = nearest.map(|at| idle.swap_remove(at));
-        drop(idle);
-        let mut mapping = found.map_or_else(Mapping::new, Ok)?;
-        mapping.fit(pages)?;
-        mapping.lent_since_sweep = true;
+        let mut stock = self.take(pages)?;
+        stock.fit(pages)?;
+        stock.lent_since_sweep = true;
         let pieces = (0..pages.div_ceil(piece_pages)).map(|_| Mutex::new(false)).collect();
-        Ok(Frames { mapping: Some(mapping), piece_pages, pieces, home: self.clone() })
+        Ok(Frames { stock: Some(stock), piece_pages, pieces, home: self.clone() })
+    }
+
+    /// Takes filled files out of this process's page tables: they are guests' memory, not the host's.
+    fn disown(&self) {
+        let filled = std::mem::take(&mut *self.filled.lock());
+        for mapping in filled.iter().filter_map(Weak::upgrade) {
+            mapping.advise(0..MAX_PAGES, Advice::LinuxDontNeed);
+        }
+    }
+
+    /// Makes a file ready for a set of about this size, and a new one if none is idle.
+    fn make_ready(&self, pages: usize) {
+        let is_ready = |stock: &Stock| stock.ready_pages > pages / 2 && stock.suits(pages);
+        if !(1..=MAX_READY_PAGES).contains(&pages) || self.idle.lock().iter().any(is_ready) {
+            return;
+        }
+        // A wake that meets the same trouble will report it.
+        let Ok(mut stock) = self.take(pages) else { return };
+        stock.held_pages = stock.held_pages.max(pages);
+        stock.enter(0..stock.held_pages);
+        (stock.ready_pages, stock.lent_since_sweep) = (stock.held_pages, true);
+        self.put(stock);
     }
 }
 
 /// One guest's file. It must outlive the guest, and then goes back to its pool.
 pub struct Frames {
-    mapping: Option<Mapping>,
+    stock: Option<Stock>,
     piece_pages: usize,
     /// Whether each is filled. Its lock guards its pages too.
     pieces: Vec<Mutex<bool>>,
@@ -164,28 +238,23 @@ pub struct Frames {
 }
 
 impl Frames {
-    fn mapping(&self) -> &Mapping {
-        self.mapping.as_ref().expect("it is taken only when this is dropped")
+    fn stock(&self) -> &Stock {
+        self.stock.as_ref().expect("it is taken only when this is dropped")
     }
 
     /// What the guest maps.
     pub fn descriptor(&self) -> BorrowedFd<'_> {
-        self.mapping().read_only.as_fd()
-    }
-
-    /// How many pieces it has.
-    pub fn pieces(&self) -> usize {
-        self.pieces.len()
+        self.stock().mapping.read_only.as_fd()
     }
 
     /// Which of the file's pages a piece is.
     pub fn pages_of(&self, piece: usize) -> Range<usize> {
-        piece * self.piece_pages..self.mapping().used_pages.min((piece + 1) * self.piece_pages)
+        piece * self.piece_pages..self.stock().used_pages.min((piece + 1) * self.piece_pages)
     }
 
     /// The pieces that nobody has filled yet.
     pub fn unfilled(&self) -> Vec<usize> {
-        (0..self.pieces()).filter(|&piece| !*self.pieces[piece].lock()).collect()
+        (0..self.pieces.len()).filter(|&piece| !*self.pieces[piece].lock()).collect()
     }
 
     /// Has `writer` fill a piece, and say whether it could, unless the piece is filled already.
@@ -194,29 +263,31 @@ impl Frames {
         if *is_filled {
             return;
         }
-        let (at, bytes) = (self.mapping().at(pages.start), pages.len() * PAGE_BYTES);
-        // One call in place of a fault for each page.
-        let _ = self.mapping().advise(pages, Advice::LinuxPopulateRead);
+        let (at, bytes) = (self.stock().mapping.at(pages.start), pages.len() * PAGE_BYTES);
+        self.stock().enter(pages);
         // SAFETY: the pages are within the mapping, and the lock keeps other threads off them.
         *is_filled = writer(unsafe { std::slice::from_raw_parts_mut(at, bytes) });
     }
 
-    /// Takes the pages out of this process's page tables: they are the guest's memory, not the host's.
-    pub fn disown(&self) {
-        let _ = self.mapping().advise(0..self.mapping().held_pages, Advice::LinuxDontNeed);
+    /// Says that this process is done with the pages. They leave its page tables within seconds.
+    pub fn release(&self) {
+        self.home.filled.lock().push(Arc::downgrade(&self.stock().mapping));
+    }
+
+    /// Work for the pool that no wake should wait for: on the files released, and on the next one.
+    pub fn chores(&self) -> impl FnOnce() + Send + use<> {
+        let (pool, pages) = (self.home.clone(), self.stock().used_pages);
+        move || {
+            pool.disown();
+            pool.make_ready(pages);
+        }
     }
 }
 
 impl Drop for Frames {
     fn drop(&mut self) {
-        let Some(mapping) = self.mapping.take() else { return };
-        let mut idle = self.home.0.lock();
-        let idle_pages: usize = idle.iter().map(|idle| idle.held_pages).sum();
-        if idle.len() < IDLE_FILES && idle_pages + mapping.held_pages <= IDLE_PAGES {
-            return idle.push(mapping);
-        }
-        drop(idle);
-        free(vec![mapping]);
+        let Some(stock) = self.stock.take() else { return };
+        self.home.put(Stock { ready_pages: 0, ..stock });
     }
 }
 
@@ -230,7 +301,7 @@ mod tests {
     async fn large_files_that_nobody_uses_are_freed() {
         let pool = FramePool::new();
         drop([300, 300, 9000].map(|pages| pool.lend(pages, 32).unwrap()));
-        let swept = || Vec::from_iter(pool.sweep().iter().map(|mapping| mapping.held_pages));
+        let swept = || Vec::from_iter(pool.sweep().iter().map(|stock| stock.held_pages));
         assert_eq!([swept(), swept(), swept()], [vec![], vec![9000], vec![]]);
     }
 
@@ -239,17 +310,20 @@ mod tests {
         let pool = FramePool::new();
         for (mark, pages) in (1..).zip([300, 290, 295, 240, 120, 50, 0, 20, 400]) {
             let frames = pool.lend(pages, 32).unwrap();
-            assert!(pool.0.lock().is_empty(), "the same file serves each time");
+            assert!(pool.idle.lock().is_empty(), "the same file serves each time");
             for piece in frames.unfilled() {
                 frames.fill(piece, |bytes| (bytes.fill(mark), true).1);
             }
-            frames.disown();
+            frames.release();
+            pool.disown();
             let file = File::from(frames.descriptor().try_clone_to_owned().unwrap());
             let mut seen = vec![0xFF; 512 * PAGE_BYTES];
             file.read_exact_at(&mut seen, 0).unwrap();
             let (own, rest) = seen.split_at(pages * PAGE_BYTES);
             assert!(own.iter().all(|&byte| byte == mark) && rest.iter().all(|&byte| byte == 0));
             assert!(file.write_at(&[1], 0).is_err() && file.set_len(0).is_err());
+            drop(frames);
+            pool.make_ready(pages * usize::from(mark % 2));
         }
     }
 }

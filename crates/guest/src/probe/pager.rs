@@ -19,12 +19,10 @@ use super::preload::Preload;
 use crate::pages::{PageSet, runs_of};
 use crate::working_set::{History, Placement};
 
-/// Changing the host's page tables interrupts its other threads, so that waits until the wake is over.
-const DISOWN_AFTER: Duration = Duration::from_millis(3);
 /// Pages brought in around a fault that follows no pattern. They cost a fraction of the fault.
 const AROUND_PAGES: u64 = 8;
 /// Scanning this many empty page-table entries costs about as much as another system call.
-const SCAN_GAP_PAGES: u64 = 256;
+const SCAN_GAP_PAGES: u64 = 64;
 /// The pause before a read that failed for a passing reason is made again.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -82,13 +80,6 @@ impl Pager {
     pub fn new(memory: GuestMemory, preload: Arc<Preload>, buffers: Arc<Buffers>) -> Self {
         let ledger = Mutex::new(Ledger { given: preload.pages(), ..Ledger::default() });
         Self { memory, space: preload.space.clone(), preload, buffers, ledger }
-    }
-
-    /// Does what was left undone to make the wake quicker, and then nothing.
-    pub async fn tidy(&self) -> Infallible {
-        tokio::time::sleep(DISOWN_AFTER).await;
-        self.preload.frames.disown();
-        std::future::pending().await
     }
 
     /// Supplies each page that the guest finds missing, until one cannot be had.

@@ -63,6 +63,12 @@ impl Preload {
     /// Fills every frame with checked bytes. Until it has, the guest must be given no request.
     pub async fn fill(self: &Arc<Self>, buffers: &Arc<Buffers>) -> Result<(), ReadError> {
         AHEAD.increment(self.pages.len() as u64);
+        let outcome = self.fill_somehow(buffers).await;
+        self.frames.release();
+        outcome
+    }
+
+    async fn fill_somehow(self: &Arc<Self>, buffers: &Arc<Buffers>) -> Result<(), ReadError> {
         // Nearly every wake is warm, so the cache is simply tried, and not asked first.
         if self.fill_from_cache().await.is_empty() {
             return Ok(());
@@ -88,11 +94,12 @@ impl Preload {
     /// Returns the pieces that it could not fill.
     async fn fill_from_cache(self: &Arc<Self>) -> Vec<usize> {
         let (this, wanted) = (self.clone(), self.frames.unfilled());
-        crew::share(wanted.len(), move |index| {
+        let pieces = wanted.len();
+        let fill = move |index| {
             let runs = runs_of(this.pages_of(wanted[index]));
             this.frames.fill(wanted[index], |frames| this.space.read_cached(&runs, frames));
-        })
-        .await;
+        };
+        crew::share(pieces, fill, self.frames.chores()).await;
         self.frames.unfilled()
     }
 

@@ -73,7 +73,6 @@ pub fn start(parts: Parts, first_connection: Connection, nursery: Arc<Nursery>) 
             Err(failure) = supervisor.pager.serve_faults() => Some(failure),
             Err(failure) = supervisor.obey(queue) => Some(failure),
             Err(failure) = supervisor.conversation.run(inbox, letters) => Some(failure),
-            never = supervisor.pager.tidy() => match never {},
         };
         if let Some(failure) = failure {
             metrics::counter!("roost_guest_failures_total").increment(1);
