@@ -181,6 +181,14 @@ impl Space {
         }
     }
 
+    /// Brings pages into the cache, for a reader that is waiting for the first and will want the rest.
+    pub async fn warm(&self, run: PageRun) -> Result<(), ReadError> {
+        let (_counted, manifest) = (self.0.readers.clone(), self.manifest());
+        let source = self.source(&manifest, Class::Waiting);
+        let found = MapReader::new(source, &self.0.memo).find(&Vec::from_iter(run.pages())).await?;
+        source.warm(found.iter().filter_map(|found| found.chunk).collect()).await
+    }
+
     /// How many bucket reads its readers have waited for.
     pub fn fetches(&self) -> u64 {
         self.0.fetches.load(Ordering::Relaxed)

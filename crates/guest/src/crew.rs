@@ -1,6 +1,6 @@
 //! Shares work that someone is waiting for among several threads.
 //!
-//! The caller works too, and other tasks get its thread between pieces. Helpers only make it
+//! The caller works too, and other tasks get its thread after each piece. Helpers only make it
 //! finish sooner: one that starts late finds nothing left, and nobody waits for it.
 
 use std::num::NonZero;
@@ -13,10 +13,8 @@ use tokio::sync::Notify;
 /// Waking a thread takes about as long as a piece, so it must have a few to do.
 const PIECES_PER_THREAD: usize = 3;
 const MAX_HELPERS: usize = 7;
-/// To give way wakes another of the runtime's threads, so the caller does not do it at each piece.
-const PIECES_PER_TURN: usize = 4;
-/// The caller waits this long for the helpers' last pieces without sleeping: to be woken takes as long.
-const SPIN_LIMIT: Duration = Duration::from_micros(120);
+/// The helpers' last pieces are expected within this long.
+const LAST_PIECES: Duration = Duration::from_micros(120);
 
 static SPARE_CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get) - 1);
@@ -81,19 +79,25 @@ pub async fn share(
             chores.into_iter().for_each(|chores| chores());
         });
     }
-    for done in (0..).take_while(|_| foreman.0.advance()) {
-        if done % PIECES_PER_TURN == 0 {
-            tokio::task::yield_now().await;
-        }
+    while foreman.0.advance() {
+        tokio::task::yield_now().await;
     }
     chores.into_iter().for_each(|chores| chores());
-    let give_up = Instant::now() + SPIN_LIMIT;
-    while foreman.0.progress.lock().unfinished > 0 && Instant::now() < give_up {
-        std::hint::spin_loop();
+    expect_within(LAST_PIECES, foreman.0.finished.notified()).await;
+}
+
+/// Waits for `event`, and for the first `limit` keeps the thread from sleeping, since to wake it
+/// would take about as long. Other tasks run meanwhile.
+pub async fn expect_within<T>(limit: Duration, event: impl Future<Output = T>) -> T {
+    let (mut event, give_up) = (std::pin::pin!(event), Instant::now() + limit);
+    while Instant::now() < give_up {
+        tokio::select! {
+            biased;
+            output = &mut event => return output,
+            () = tokio::task::yield_now() => {}
+        }
     }
-    if foreman.0.progress.lock().unfinished > 0 {
-        foreman.0.finished.notified().await;
-    }
+    event.await
 }
 
 #[cfg(test)]

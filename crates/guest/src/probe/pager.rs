@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use super::Failure;
 use super::buffers::{BATCH_PAGES, Buffer, Buffers};
 use super::kernel::{Fault, GuestMemory};
 use super::preload::Preload;
+use crate::crew;
 use crate::pages::{PageSet, runs_of};
 use crate::working_set::{History, Placement};
 
@@ -23,6 +24,10 @@ use crate::working_set::{History, Placement};
 const AROUND_PAGES: u64 = 8;
 /// Scanning this many empty page-table entries costs about as much as another system call.
 const SCAN_GAP_PAGES: u64 = 64;
+/// The most that is fetched ahead of a guest that sweeps through its memory (16 MiB).
+const MAX_AHEAD_PAGES: u64 = 4096;
+/// A fault that comes this soon after the last is part of a burst.
+const BURST_GAP: Duration = Duration::from_micros(200);
 /// The pause before a read that failed for a passing reason is made again.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -38,9 +43,33 @@ struct Ledger {
     used: PageSet,
     /// The pages brought in for the last fault.
     window: Range<u64>,
+    /// Those, and the pages of all the faults that led up to them without a gap.
+    sweep: Range<u64>,
 }
 
 impl Ledger {
+    /// The pages that the guest is heading for, if a fault on `page` carries on a sweep: as many
+    /// again as it has covered.
+    fn ahead_of(&self, page: u64, memory_pages: u64) -> Option<Range<u64>> {
+        let reach = (self.sweep.end - self.sweep.start).min(MAX_AHEAD_PAGES);
+        if page == self.sweep.end {
+            Some(page..memory_pages.min(page + reach))
+        } else {
+            (page + 1 == self.sweep.start).then(|| (page + 1).saturating_sub(reach)..page + 1)
+        }
+    }
+
+    fn note_fault(&mut self, page: u64, window: Range<u64>) {
+        self.given.insert(window.clone());
+        self.used.insert(page..page + 1);
+        self.sweep = match &self.sweep {
+            sweep if sweep.end == window.start => sweep.start..window.end,
+            sweep if sweep.start == window.end => window.start..sweep.end,
+            _ => window.clone(),
+        };
+        self.window = window;
+    }
+
     /// The pages to bring in for a fault on `page`: some around it, and twice as many each time
     /// that the guest runs off their end. None but `page` itself has been given before.
     fn window_for(&self, page: u64, memory_pages: u64) -> Range<u64> {
@@ -84,8 +113,12 @@ impl Pager {
 
     /// Supplies each page that the guest finds missing, until one cannot be had.
     pub async fn serve_faults(&self) -> Result<Infallible, Failure> {
+        let mut expected_within = Duration::ZERO;
         loop {
-            let fault = self.memory.fault().await?;
+            let idle_since = Instant::now();
+            let fault = crew::expect_within(expected_within, self.memory.fault()).await?;
+            let is_burst = idle_since.elapsed() < BURST_GAP;
+            expected_within = if is_burst { BURST_GAP } else { Duration::ZERO };
             if fault.page >= self.space.pages() {
                 return Err(Failure::Misbehaved("it reached outside its memory".into()));
             }
@@ -108,11 +141,7 @@ impl Pager {
         let data = buffer.pages((window.end - window.start) as usize);
         self.memory.supply(placement, window.start, data)?;
         self.memory.wake(page)?;
-
-        let mut ledger = self.ledger.lock();
-        ledger.given.insert(window.clone());
-        ledger.used.insert(page..page + 1);
-        ledger.window = window;
+        self.ledger.lock().note_fault(page, window);
         Ok(())
     }
 
@@ -127,6 +156,15 @@ impl Pager {
         let one = [PageRun { first: page, count: 1 }];
         let mut buffer = self.buffers.lend();
         if self.space.read_cached(&all, buffer.pages(count)) {
+            return Ok((window.clone(), buffer));
+        }
+        // In a long sweep the guest will want it all, so it waits once for much and not often for little.
+        let ahead = self.ledger.lock().ahead_of(page, self.space.pages());
+        let ahead = ahead.filter(|ahead| ahead.end - ahead.start > 2 * AROUND_PAGES);
+        if let Some(Range { start, end }) = ahead
+            && self.space.warm(PageRun { first: start, count: (end - start) as u32 }).await.is_ok()
+            && self.space.read_cached(&all, buffer.pages(count))
+        {
             return Ok((window.clone(), buffer));
         }
         if !self.space.read_cached(&one, buffer.pages(1)) {

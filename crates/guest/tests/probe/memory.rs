@@ -109,6 +109,21 @@ pub async fn a_sweep_of_a_large_memory_survives_a_sleep() {
     assert_eq!(status.digest, Some(digest_hex(pages.map(|page| page_sum(7, page)))));
 }
 
+pub async fn a_cold_sweep_is_fetched_in_few_reads() {
+    // Too large to be gleaned whole, and to become the working set.
+    const PAGES: u64 = 45_000;
+    let mut machine = Machine::new(16 + PAGES).await;
+    let (guest, mut client) = machine.wake().await;
+    client.work(Vec::new(), vec![write(16, PAGES, 7)]).await;
+    machine.sleep(guest).await;
+
+    machine.go_cold();
+    let (_guest, mut client) = machine.wake().await;
+    let status = client.work(vec![read(100, 10_000)], Vec::new()).await;
+    assert_eq!(status.digest, Some(digest_hex((100..10_100).map(|page| page_sum(7, page)))));
+    assert!(machine.memory.fetches() < 100, "{} reads", machine.memory.fetches());
+}
+
 pub async fn a_fork_inherits_memory_but_not_the_name() {
     let mut machine = Machine::new(256).await;
     let (parent, mut client) = machine.wake().await;
