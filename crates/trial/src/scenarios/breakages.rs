@@ -24,7 +24,7 @@ pub async fn two_rescuers(rig: &Rig, victim: usize) -> anyhow::Result<()> {
     let survivors: Vec<_> = rig.hosts().into_iter().filter(|host| *host != victim).collect();
     anyhow::ensure!(survivors.len() % 2 == 0, "two equal sides need an odd number of hosts");
     let (left, right) = survivors.split_at(survivors.len() / 2);
-    let mut orphans = rig.owners().await?.on(&rig.fleet.name(victim));
+    let mut orphans = rig.owners_at_rest().await?.on(&rig.fleet.name(victim));
     // A witness must stay its machine's only client.
     orphans.retain(|name| name.starts_with("load"));
     let links = [between(left, right), between(&[victim], &survivors)].concat();
@@ -73,7 +73,7 @@ async fn alive_in_view_of(rig: &Rig, host: usize) -> BTreeSet<String> {
 
 /// An even seed pauses the bucket, and an odd one kills it.
 pub async fn bucket_outage(rig: &Rig, seed: u64) -> anyhow::Result<()> {
-    let (before, start_us) = (rig.owners().await?, rig.recorder.now_us());
+    let (before, start_us) = (rig.owners_at_rest().await?, rig.recorder.now_us());
     let harm = if seed.is_multiple_of(2) { Harm::BucketPause } else { Harm::BucketKill };
     rig.harm(harm, 0, MINUTE).await?;
     let back_us = rig.recorder.now_us();
@@ -103,7 +103,7 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
         let (left, right) = hosts.split_at(few);
         let even = left.len() == right.len();
         let weak = rig.names(if even { &hosts } else { left });
-        let before = rig.owners().await?;
+        let before = if even { rig.owners_at_rest().await? } else { rig.owners().await? };
         rig.recorder.say(format_args!("{note}: {left:?} and {right:?}"));
         let lasts = async {
             let start_us = rig.recorder.now_us();

@@ -64,7 +64,7 @@ pub async fn failover(rig: &Rig, first: usize) -> anyhow::Result<()> {
 
 /// Runs two spinning threads for each CPU that the trial may use, beside the fleet and the load.
 pub async fn busy_cpus(rig: &Rig, lasts: Duration) -> anyhow::Result<()> {
-    let before = rig.owners().await?;
+    let before = rig.owners_at_rest().await?;
     let spinners = 2 * std::thread::available_parallelism()?.get();
     let done = Arc::new(AtomicBool::new(false));
     for _ in 0..spinners {

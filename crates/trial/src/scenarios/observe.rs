@@ -2,10 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use roost_checker::record::{Exchange, Role};
+use tokio::time::sleep;
 
 use crate::rig::Rig;
+
+const REST: Duration = Duration::from_secs(12);
+const MAX_RESTS: usize = 8;
 
 /// Each machine's host and epoch.
 #[derive(Clone)]
@@ -27,6 +32,21 @@ impl Rig {
     pub async fn owners(&self) -> anyhow::Result<Owners> {
         let machines = self.doors.any(Role::Other).machines().await?.into_iter();
         Ok(Owners(machines.map(|it| (it.name, (it.host.unwrap_or_default(), it.epoch))).collect()))
+    }
+
+    /// The owners, once they have stopped changing. A new fleet may be uneven by chance, and the
+    /// moves that even it out look to a client just like takeovers.
+    pub async fn owners_at_rest(&self) -> anyhow::Result<Owners> {
+        let mut before = self.owners().await?;
+        for _ in 0..MAX_RESTS {
+            sleep(REST).await;
+            let after = self.owners().await?;
+            if before.changed(&after).is_empty() {
+                return Ok(after);
+            }
+            before = after;
+        }
+        anyhow::bail!("machines go on changing owners, though there has been no fault")
     }
 
     /// The requests to machines' addresses that were sent in `window_us` and have ended.
