@@ -2,7 +2,7 @@
 
 Each with how it was found, and the test that now holds it.
 
-- **A host that was out of touch called the fleet full.** Cut from the bucket and with no peer in view, it answered a create with 507, which is final, while 14,000 slots were free. Found by `roost trial`, seed 2927295186. Now only a host with a live lease and no doubt about any peer says so. `rescue::a_host_that_is_out_of_touch_does_not_call_the_fleet_full`.
+- **A host that was out of touch called the fleet full.** Cut from the bucket and with no peer in view, it answered a create with 507, which is final, while 14,000 slots were free. Found by `roost trial`, seed 2927295186. Now only a host with a live lease says so, and only once every other has said that it is full. `rescue::a_host_that_is_out_of_touch_does_not_call_the_fleet_full`.
 - **A fork was refused with no fault,** when its parent's share closed under it. Found by the end-to-end tests. It now begins again. `forks::a_fork_that_races_with_its_parents_deletion_is_whole_or_absent`.
 - **A create that was stuck brought back a deleted machine.** Its caller got 502, created the machine elsewhere and deleted it. The stuck write was then refused, and the host tried the next position, however late. Found by reading. Now every attempt needs a live lease and time left. `slow_bucket::a_create_that_was_stuck_does_not_bring_back_a_deleted_machine`.
 - **A volume's delete that was stuck destroyed it later,** with writes made since the 502. Found by reading. A volume's create and delete now act only on a tail that was read before their deadline. `slow_bucket::a_delete_that_was_stuck_does_not_destroy_a_volume_that_has_been_used_since`.
@@ -14,7 +14,11 @@ Each with how it was found, and the test that now holds it.
 - **A request without a token got 503 instead of 401** from a host that was not ready, even for a machine that it knew to be private. Found by `roost trial`, seed 1305527030. The replica now answers whenever it has the name or has caught up. `addresses::a_host_without_a_lease_still_refuses_a_stranger_with_401`.
 - **One create could be carried out twice, around a delete.** When a host's answer was lost the call went to the next host too. The client got 201 and deleted the machine, and the first host, still in time, created it again. Found by reading the fix for the stuck create. A birth now names its call, and no host creates on the grave of its own call. Only the last grave is looked at, so a further life of the name within the same 9 s would hide it. `slow_bucket::a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine`.
 - **`/v1/hosts` did not count a machine that the same host had just created,** because the counts came from summaries that travel slowly. They now come from the replica. `api::a_hosts_count_of_machines_shows_a_create_and_a_delete_at_once`.
-- **Two found by reading, never reproduced, and without tests.** A wake that raced with the loss of a volume's writer could boot within the same epoch; it now goes back first. A conditional delete of an orphan could leave a full host over its slots; it now needs a slot.
+- **A wake that raced with the loss of a volume's writer could boot within the same epoch.** It now goes back first. Found by reading. The window is a few steps between three tasks, and the simulator meets it with half of all steps held up. `a_wake_just_after_its_volume_was_lost_is_in_a_new_epoch`, in `crates/sim`.
+- **A conditional delete of an orphan could leave a full host over its slots.** It now needs a slot. Found by reading. `a_conditional_delete_of_an_orphan_leaves_no_host_over_its_slots`, in `crates/sim`.
+- **A machine whose host had just died was called asleep,** until gossip gave its verdict. That says that its state is in the bucket, which nobody knew. When the owner does not answer, its lease is now watched for up to 2 s, and one missed renewal makes the machine orphaned. `a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep`, in `crates/sim`.
+- **Three found by a client written from the interface alone.** A checkpoint that was repeated with its key and its first `Roost-If-Epoch` got 409 once the epoch had risen (`checkpoints::a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answer`). A host would not start with a file where its cache had been; it now goes without a cache, and leaves the file (`cache::a_host_starts_though_a_file_has_taken_its_caches_place`). And a list's `after` had to be a whole name (`api::lists_come_by_name_a_page_at_a_time`).
+- **More names were refused than had to be.** `80-vole` is the address of a port of `vole`, so it cannot be a name. But then `79-80-vole` is no address, and it is now allowed. We thought of allowing `80-vole` while there is no `vole`. A host whose replica lags would then send one machine's requests to the other, unless each name reserved the other in the bucket. We kept the refusal. `a_label_names_a_port_in_one_way_only`, in `crates/model`.
 - **A stranger could lock a host by sitting on every connection.** One request for `/healthz` kept a place for over a minute, and a full host turned newcomers away. Found by reading, then reproduced. Near the limit, the oldest connection is now closed. `floods::strangers_cannot_lock_a_host_by_taking_every_connection`.
 - **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.
 - **A guest could make its host look broken to the others.** With 98 headers, and Roost's own added, its answer was more than the next host would read, and that host took it for a failed forward. Found by reading, then reproduced. The owner now refuses such an answer and says why. `hostile_guests::a_head_that_no_other_host_could_read_is_blamed_on_the_guest`. The same reading suspected answers with two lengths; that guess was wrong, and its test passed at once.
@@ -25,7 +29,7 @@ Each with how it was found, and the test that now holds it.
 A seed names a run of the code as it was then, and may mean another run now. So each bug has a scripted test, in
 `crates/sim/tests/sim` unless another place is named.
 
-- **A late copy of a create brought a deleted machine back.** One offer went unanswered, a repeat with the same key made the machine elsewhere, both got 201, and the client deleted it. Then the first offer arrived. Seed 1017177. An offer now names the run that may act on it, and a call that finds a repeat's machine answers only once the runs that left it unanswered have ended. (Our first fix never went on to another host before then. That cost a 502 in a SIGTERM, seed 1028612.) `a_stray_copy_of_an_answered_create_brings_no_machine_back`.
+- **A late copy of a create brought a deleted machine back.** One offer went unanswered, a repeat with the same key made the machine elsewhere, both got 201, and the client deleted it. Then the first offer arrived. Seed 1017177. Every call between hosts now names the run that may act on it, and a create that finds a repeat's machine answers only once the runs that left it unanswered have ended. (Our first fix never went on to another host before then. That cost a 502 in a SIGTERM, seed 1028612.) `a_stray_copy_of_an_answered_create_brings_no_machine_back`.
 - **A call that had had effect got a 404 or a 409,** which says that nothing changed. Its first answer was lost, and the machine was deleted before the second try. Seeds 97 and 108. It is now a 502. `a_call_that_had_effect_is_not_then_refused_as_if_it_had_none`.
 - **A host listed an older epoch than it had just answered with,** because it believed that it still owned the name's last life. Seed 1015250. `a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
 - **Machines dropped out of a list.** A row went 3 s after a peer said that it was superseded, whether or not its successor had come. Seed 2328. It now waits until the host has been level with a peer, or for a minute. In `crates/gossip`, `a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing`.
@@ -44,5 +48,8 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A call that was held by an owner whose lease had lapsed got 502, though it had no effect.** When the lease was ended, the host that had forwarded it could not know that. Found when a scripted scenario of the simulator began to fail after unrelated changes. Such an owner now turns the call back at once, and the first host holds it and takes it to the rescuer. `regressions::a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
 - **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was not repeated, so the link is an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. A Linux guest's own server may still serve one. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
 - **The 503 for a request without a token came back by two other ways:** at a host that was still starting, and at one that read the request after a long stall. Found by the closing trials, seeds 740762298 and 1148122622, and with power cuts. Such a request is now held until the host can tell, and gets 401 if it cannot within 9 s, even for a public machine. `addresses::a_host_that_is_starting_refuses_a_stranger_with_401_unless_the_machine_is_public`.
-- **A machine could drop out of a host's list during a partition.** A superseded row was let go once some peer had seen no more than this host had, but that peer could be on the same side and lack the successor too. Found by a fresh seed in a full run of the tests (112339078443516), and by 3 of some 50,000 more. A peer now counts only if it holds something different, and only while no host is out of reach. The four seeds are run in CI; there is no scripted scenario.
-- **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `baseline` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). It has no test, and the runs meant to confirm the fix were too starved to finish.
+- **A machine could drop out of a host's list during a partition.** A superseded row was let go once some peer had seen no more than this host had, but that peer could be on the same side and lack the successor too. Found by a fresh seed in a full run of the tests (112339078443516), and by 3 of some 50,000 more. A peer now counts only if it holds something different, and only while no host is out of reach. Each of the two conditions has a test in `crates/gossip`: `a_machine_stays_listed_while_two_hosts_both_lack_its_next_row` and `a_machine_stays_listed_while_its_next_row_is_behind_a_partition`.
+- **A fork got 503 with no fault, because its names had long histories.** Seed 5096882. Seals are never deleted, and every look at a log listed all of them, twice. With 3 keys to a page one try at a birth took over a second, and tries for one name go in turn. The fork's parent was deleted under it twice, and its third try ran out of time. A listing now begins at a position that the caller knows: the replica's row, the share, the birth, or the seal that it is confirming. After 40 lives of both names a fork took 6.9 s, and now takes under 2. A takeover still lists the whole log once, to sweep it. `a_fork_takes_no_longer_for_the_lives_that_its_names_have_had`.
+- **A create got 507 while a slot was free, in three ways.** The slot had come free on a host that gossip still called full, and only four of those were asked. Or gossip had not heard of the host. Or the slot was held for another create, which then failed. Found by scripts, once the simulator stopped excusing a 507. Before it says 507, a host now lists the leases and asks every holder. Creates that wait together share one such survey. The first three tests in `placement`.
+- **A checkpoint was made a second time, after its call had been answered.** The first copy was held up in a partition, its host's lease was revoked, and the call went to the rescuer. Then the copy reached the next run at the old address, and in seed 6008810 made a checkpoint of another machine of that name. Only creates had named the run that they were for. Now every call does. `a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back`.
+- **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `baseline` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.

@@ -40,6 +40,9 @@ list of fence entries in every record, growing with every move.
 The record is at the *end* of the object. The pack's offsets are then known before the record that
 names them, and one 2 KiB read from the end gets the record without any page.
 
+Seals stay for ever, so a name's listing grows with each move and each life. A reader that knows a position of
+the log lists only from there, and lists all of it if it finds nothing. A wrong guess costs one call.
+
 ## What we got wrong
 
 The first draft had rule 2 for takers only. Writing the check for forks showed that readers need it

@@ -19,7 +19,7 @@ written the code. A step is one call to the bucket, and a host can stop between 
 | a small model for each part | not built: the doubts are about how the parts meet |
 | the real code under the checker | not built: stateright must copy and hash a state, and a future allows neither |
 | one model, every operation, real leases, breadth first | ran out of 12 GB after 44 s |
-| **one model, bounded eleven ways, depth first** | 7.7 million states in 67 core-seconds; the largest world takes 30 MB |
+| **one model, bounded eleven ways, depth first** | 7.7 million states in 67 core-seconds; the largest world took 30 MB. It has since grown to fourteen worlds and 9.7 million states |
 
 Three things made it small.
 
@@ -32,8 +32,8 @@ Three things made it small.
 
 ## What was searched
 
-Measured on a shared 32-core machine. With the counterexamples, the tests take 25 s on four cores.
-The last column was run once: two timeouts where there was one, and the changes that are noted.
+Measured on a shared 32-core machine. With the counterexamples, the tests take 8 s there.
+The last column was run once, before the three newest worlds: two timeouts where there was one, and the changes that are noted.
 
 | world | what races | states | deeper, once |
 | --- | --- | ---: | ---: |
@@ -41,20 +41,23 @@ The last column was run once: two timeouts where there was one, and the changes 
 | `failover` | lease, fence, takeover, volume and collection together | 1,170,487 | not finished in 400 s (a second mortal lease) |
 | `rival_takers` | an owner that collects, under two takers | 238,644 | 1,198,080 |
 | `stale_volume_owners` | three owners in a row write the volume | 717,716 | 3,508,529 |
-| `rival_creators` | one name, one volume, and its deletion | 734,049 | 3,750,792 |
+| `rival_creators` | one name, one volume, and its deletion | 771,017 | 3,750,792 |
 | `a_volume_moves` | takeover, delete, name reuse, a new holder | 581,852 | |
+| `a_grave_frees_its_volume` | a grave is cleared under a late write and a new holder | 414,660 | |
+| `a_volume_is_deleted` | two deletes, a reservation and an audit | 365,573 | |
+| `stray_creates` | one call on two hosts, while its name is used again | 55,741 | |
 | `checkpoints` | restores and lost guests under a takeover | 396,960 | 1,782,842 |
 | `a_fork_races_its_parent` | pins against closing, dropping and deleting | 770,356 | 2,712,122 |
 | `a_fork_grows_up` | a fork lets go of its parent | 545,716 | 2,588,607 |
 | `three_generations` | graves of forks of forks; a reused name | 904,107 | 3,498,660 |
-| `everything` | every operation, four at a time | 1,520,992 | 11,427,320 (five at a time, no timeout) |
+| `everything` | every operation, four at a time | 2,669,634 | 11,427,320 (five at a time, no timeout) |
 
 No promise was broken. Each world must also show what it is there for, such as a doomed claim, a write
 that is still on its way after its position was collected, or two owners answering under wrong clocks.
 
 ## Each safeguard taken out
 
-All 30 give a counterexample, each as a test. None is needless. The search runs on several threads,
+All 35 give a counterexample, each as a test. None is needless. The search runs on several threads,
 so the lengths are near the shortest and vary a little.
 
 | without | what breaks | steps |
@@ -70,6 +73,10 @@ so the lengths are near the shortest and vary a little.
 | the durable acknowledgement | a volume write is lost | 4 |
 | fencing the volume; its epoch rule; its holder rule | the true owner's volume write is refused | 13; 22; 34 |
 | forestalling before clearing a reservation | two machines have one volume | 13 |
+| a marker before a volume's grave | nothing leads the replicas to a deleted volume | 10 |
+| a grave fencing its volume | a late write leaves garbage that nobody will delete | 7 |
+| a grave freeing only the volume that it held | a living machine loses its volume | 17 |
+| knowing one's own grave; reading earlier graves | one call makes a machine twice | 7; 12 |
 | volume durable before memory | memory resumes with other disks | 22 |
 | comparing the count of writes; a flush withdrawing memory | the same | 4; 4 |
 | deleting only after the commit; only one's own packs | a needed pack is deleted | 6; 5 |
@@ -87,6 +94,11 @@ number as its nonce, so a host took its own grave for its own birth. That run di
 When two hosts create one name with one volume, the second may forestall the very position that it aims
 at. It then loses an attempt and tries the next. That costs time and nothing else, so it stays.
 
+Three later changes were added afterwards: a grave fences its volume, a volume's delete writes a marker, and a
+create reads earlier graves. Each needed a promise of its own, and none broke an older one. The first world for
+the grave's fence gave no counterexample without it, because there a taker had always fenced the volume already.
+The owner has to delete the machine itself, with a write on its way.
+
 Reading the code in order to model it found more than the search did: see [bugs.md](bugs.md). Those
 bugs were all where the model does not look.
 
@@ -96,9 +108,11 @@ bugs were all where the model does not look.
   after its caller gave up is lawful here, and three bugs were of that kind.
 - **The code.** It shares none. The simulator and the trial run the real thing.
 - **Pages of a listing.** A listing is one step, and the read after it another. The last key of an
-  ascending listing is the true last when its final page is read, so pages add nothing to finding a tail.
+  ascending listing is the true last when its final page is read, so pages add nothing to finding a tail,
+  and nor does beginning at a position that the log has reached.
   The sweep after a claim uses a fresh listing, where the code uses the one from before the claim.
-- **Markers, side packs and leaks.** It shows that no needed pack goes, not that every other one does.
+- **Most markers, side packs and leaks.** It shows that no needed pack goes. That every other one does, it
+  shows only for a deleted machine's volume. The only markers are those of a volume's delete.
   A pin is written in one step and never times out.
 - **Size.** At most four hosts, three operations each, one timeout, one checkpoint and one share a
   machine, and one life of one volume. A bug that needs more is not found.

@@ -21,6 +21,12 @@ So rows are done by hand. The idea of numbering each author's entries is chitcha
 A fresh entry is pushed once. Each round (1 s, or 0.4 s while things change) a host sends a digest to a
 random peer, and fetches what it lacks. Past 1,000 missing entries it copies by calls, as a newcomer does.
 
+That fetch takes four datagrams in a row, so with a quarter of them lost only one round in three works. A host
+now remembers what it has found missing, and asks for that at once in each later round. With 50 hosts and that
+loss, over 30 seeds, agreement took 12.0 s at the median and 18.6 s at worst, and now takes 8.6 s and 12.6 s, with
+fewer bytes. At 400 hosts and 1% loss the traffic is the same (70.5 and 70.9 kB/s while creating 2,000 a second).
+The tables below are from before this.
+
 Two ways to push, at 400 hosts while 2,000 machines a second are created:
 
 | | kB/s a host | datagrams/s | known to 99%: median, worst |

@@ -90,7 +90,10 @@ acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that eac
   503, which clients may always get. But it excuses more than is said above, and more than the documents allow. Like every
   trouble it also excuses a 507, which is final, and true only with no free slot. And it is not tied to a name, so one busy machine
   excuses errors on all the others for 10 s. The trial's `slots` and the end-to-end `floods` hold those two promises; the simulator does not.
-  Since then overload no longer excuses a 507. The other troubles still do.
+- Both are now as strict as the documents.
+  - No fault excuses a 507. Each host that held a lease throughout the call must have been full or draining at some
+    moment of it. Hosts as they were broke that in three ways.
+  - Overload is noted for one log. It excuses a call on that name, a fork into it, and calls on its volume or that volume's machine.
 
 ## What it does not cover
 
@@ -100,5 +103,6 @@ acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that eac
 - Work takes no time, so it shows that a wake does not wait for the bucket, but not how fast it is.
 - What a writer sends after it has lost its log may stay in the bucket, and so may a pin that lands late. That is not counted as garbage.
 
-One hole is known from reading, and no seed has shown it. A stray copy of a create knows its own machine's grave only while
-that is the end of the log. If the name goes through another life within the call's 9 s, the copy can still make the machine again.
+Two holes are known from reading, and no seed has shown them. A stray copy of a create looks back over 32 lives of its
+name, and would miss its own grave behind more within its 9 s. And if a connection breaks with an order on its way to a
+host that lives on, the order may be carried out again after its repeat was answered.
