@@ -15,7 +15,7 @@ use tower_service::Service;
 use crate::access::{Caller, is_public};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
 use crate::logbook::{Logbook, Subject};
-use crate::refusal::refusal;
+use crate::refusal::{Reason, refusal};
 use crate::stall::Stalls;
 
 /// When a request counts as having arrived.
@@ -38,6 +38,12 @@ impl Front {
         let arrived = self.stalls.arrival(self.env.now());
         let may_dawdle = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
         let mut response = self.sort(request, arrived).await;
+        if response.extensions().get::<Reason>().is_some() {
+            // So that a client can tell a slow refusal from a slow network.
+            let total = format!("total;dur={}", (self.env.now() - arrived).as_millis());
+            let total = total.try_into().expect("digits are fit for a header");
+            response.headers_mut().insert("server-timing", total);
+        }
         // hyper would wait for the rest of a body that is not coming, and keep the connection.
         if may_dawdle && response.status().is_server_error() && self.env.now() >= arrived + PATIENCE
         {

@@ -67,6 +67,13 @@ pub struct Attempt<'a> {
     pub outcome: &'a Result<Answer, Failure>,
 }
 
+/// What an attempt gives besides its answer.
+#[derive(Default)]
+struct Aside {
+    connecting: Duration,
+    upgrade: Option<OnUpgrade>,
+}
+
 /// Sees every [`Attempt`] that runs to its end, on the task that made it; so it should be quick.
 pub type Observer = Arc<dyn Fn(Attempt<'_>) + Send + Sync>;
 
@@ -150,23 +157,25 @@ impl Client {
 
     /// Sends a request once and reads its whole answer, whatever the status.
     pub async fn send(&self, request: &Request) -> Result<Answer, Failure> {
-        self.attempt(request, &mut None).await
+        self.send_timed(request).await.0
+    }
+
+    /// Also gives the time that passed before there was a connection to send on.
+    pub async fn send_timed(&self, request: &Request) -> (Result<Answer, Failure>, Duration) {
+        let mut aside = Aside::default();
+        (self.attempt(request, &mut aside).await, aside.connecting)
     }
 
     /// Sends a request that asks for another protocol, and gives the connection if that is granted.
     pub async fn upgrade(&self, request: &Request) -> Option<(Answer, Upgraded)> {
-        let mut upgrade = None;
-        let answer = self.attempt(request, &mut upgrade).await.ok()?;
-        Some((answer, TokioIo::new(upgrade?.await.ok()?)))
+        let mut aside = Aside::default();
+        let answer = self.attempt(request, &mut aside).await.ok()?;
+        Some((answer, TokioIo::new(aside.upgrade?.await.ok()?)))
     }
 
-    async fn attempt(
-        &self,
-        request: &Request,
-        upgrade: &mut Option<OnUpgrade>,
-    ) -> Result<Answer, Failure> {
+    async fn attempt(&self, request: &Request, aside: &mut Aside) -> Result<Answer, Failure> {
         let sent = std::time::Instant::now();
-        let outcome = self.exchange(request, upgrade).await;
+        let outcome = self.exchange(request, aside).await;
         if let Some(observer) = &self.observer {
             let done = std::time::Instant::now();
             observer(Attempt { entry: self.addr, request, sent, done, outcome: &outcome });
@@ -174,12 +183,9 @@ impl Client {
         outcome
     }
 
-    async fn exchange(
-        &self,
-        request: &Request,
-        upgrade: &mut Option<OnUpgrade>,
-    ) -> Result<Answer, Failure> {
-        let deadline = Instant::now() + self.timeout;
+    async fn exchange(&self, request: &Request, aside: &mut Aside) -> Result<Answer, Failure> {
+        let began = Instant::now();
+        let deadline = began + self.timeout;
         let mut message = request
             .encode(self.addr, &self.domain, self.token.as_deref())
             .map_err(|error| Failure::NeverSent(error.to_string()))?;
@@ -187,10 +193,11 @@ impl Client {
             let (mut connection, kept) = timeout_at(deadline, self.connection())
                 .await
                 .map_err(|_| Failure::NeverSent("timed out connecting".into()))??;
+            aside.connecting = began.elapsed();
             let sent = timeout_at(deadline, connection.try_send_request(message)).await;
             match sent.map_err(|_| Failure::NoAnswer("timed out".into()))? {
                 Ok(mut response) => {
-                    *upgrade = response.extensions_mut().remove();
+                    aside.upgrade = response.extensions_mut().remove();
                     return self.read(response, connection, deadline).await;
                 }
                 Err(mut error) => match error.take_message() {

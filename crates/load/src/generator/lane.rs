@@ -143,8 +143,8 @@ impl Lane {
         }
         let micros = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         let tally = &mut *self.tally.lock();
-        for (error, took) in &exchange.refusals {
-            tally.refusals.entry(error.clone()).or_default().push(micros(*took));
+        for refusal in &exchange.refusals {
+            tally.refusals.entry(refusal.label.clone()).or_default().push(micros(refusal.took));
         }
         let served = exchange.served.as_ref().map(|success| {
             let steps = tally.steps.entry(success.wake).or_default();
@@ -176,8 +176,14 @@ impl Lane {
 /// on another host than before, or was never served. The other series have a prefix.
 fn note(timeline: &Timeline, intent: Intent, due: Instant, owner: Option<&str>, story: &Exchange) {
     timeline.note(due, "generator:late", story.first_sent - due);
-    for (error, took) in &story.refusals {
-        timeline.note(due, &format!("refused:{error}"), *took);
+    for refusal in &story.refusals {
+        timeline.note(due, &format!("refused:{}", refusal.label), refusal.took);
+        if let Some(held) = refusal.held {
+            timeline.note(due, "host:held-to-refuse", held);
+        }
+        if let Some(place) = refusal.overdue() {
+            timeline.note(due, &format!("overdue:{place}"), refusal.took);
+        }
     }
     let Some(success) = &story.served else { return timeline.note(due, "never", due.elapsed()) };
     let series = match success.wake {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 
 use super::entries::OwnEntries;
-use super::ledger::{Ledger, Outcome, Reply};
+use super::ledger::{DELIVERY_LIMIT, Ledger, Outcome, Reply};
 use super::tally::Findings;
 use super::working_set::WorkingSet;
 use super::workload::Workload;
@@ -40,8 +40,31 @@ pub(super) struct State {
 /// A request's whole story.
 pub(super) struct Exchange {
     pub first_sent: Instant,
-    pub refusals: Vec<(String, Duration)>,
+    pub refusals: Vec<Refusal>,
     pub served: Option<Success>,
+}
+
+/// An attempt that was not served.
+pub(super) struct Refusal {
+    pub label: String,
+    pub took: Duration,
+    /// How much of that passed before it was sent.
+    pub connecting: Duration,
+    /// How long the host says that it had the request.
+    pub held: Option<Duration>,
+}
+
+impl Refusal {
+    /// Where the time went, if it took longer than is promised.
+    pub fn overdue(&self) -> Option<&'static str> {
+        match self.held {
+            _ if self.took <= DELIVERY_LIMIT => None,
+            _ if self.took - self.connecting <= DELIVERY_LIMIT => Some("connecting"),
+            Some(held) if held <= DELIVERY_LIMIT => Some("in transit or unread"),
+            Some(_) => Some("in the host"),
+            None => Some("unanswered"),
+        }
+    }
 }
 
 pub(super) struct Success {
@@ -108,7 +131,7 @@ impl Machine {
                 tokio::task::yield_now().await;
             }
             let sent = Instant::now();
-            let result = entry.send(&request).await;
+            let (result, connecting) = entry.send_timed(&request).await;
             let done = Instant::now();
             if failed.is_none() {
                 exchange.first_sent = sent;
@@ -133,7 +156,8 @@ impl Machine {
                     return Exchange { served, ..exchange };
                 }
                 state.ledger.finish(ticket, work.clone(), outcome, done, &mut state.findings);
-                exchange.refusals.push((label(&result), done - sent));
+                let (label, held) = (label(&result), result.as_ref().ok().and_then(held));
+                exchange.refusals.push(Refusal { label, took: done - sent, connecting, held });
                 match &result {
                     Ok(answer) if !answer.is_retryable() => return exchange,
                     Ok(answer) => {
@@ -198,6 +222,11 @@ fn judge(result: &Result<Answer, Failure>) -> Result<Outcome, String> {
     }
 }
 
+fn held(answer: &Answer) -> Option<Duration> {
+    let (_, ms) = answer.server_timing().find(|(step, _)| *step == "total")?;
+    Duration::try_from_secs_f64(ms / 1e3).ok()
+}
+
 fn label(result: &Result<Answer, Failure>) -> String {
     match result {
         Ok(answer) => format!(
@@ -207,5 +236,24 @@ fn label(result: &Result<Answer, Failure>) -> String {
         ),
         Err(Failure::NeverSent(_)) => "no connection".into(),
         Err(Failure::NoAnswer(_)) => "no answer".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_refusal_is_put_down_to_where_the_time_went() {
+        let overdue = |took, connecting, held: Option<u64>| {
+            let [took, connecting] = [took, connecting].map(Duration::from_millis);
+            let held = held.map(Duration::from_millis);
+            Refusal { label: String::new(), took, connecting, held }.overdue()
+        };
+        assert_eq!(overdue(9_900, 0, Some(9_000)), None);
+        assert_eq!(overdue(10_050, 1_020, Some(9_000)), Some("connecting"));
+        assert_eq!(overdue(15_000, 2, Some(9_000)), Some("in transit or unread"));
+        assert_eq!(overdue(15_000, 1_020, Some(13_900)), Some("in the host"));
+        assert_eq!(overdue(30_000, 2, None), Some("unanswered"));
     }
 }

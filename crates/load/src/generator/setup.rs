@@ -207,7 +207,8 @@ impl Setup {
             return Ok(());
         }
         let wrong = machine.state.lock().findings.examples.last().cloned();
-        let why = wrong.or(exchange.refusals.pop().map(|refusal| refusal.0)).unwrap_or_default();
+        let why =
+            wrong.or(exchange.refusals.pop().map(|refusal| refusal.label)).unwrap_or_default();
         Err(LoadError::NotServed { machine: machine.name.clone(), why })
     }
 

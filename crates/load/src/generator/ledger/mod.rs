@@ -17,7 +17,7 @@ use crate::probe::{Space, Status, Work, Write};
 use pages::{Comparison, Pages, Place, places};
 
 /// A request reaches the guest within this long of arriving, or never.
-const DELIVERY_LIMIT: Duration = Duration::from_secs(10);
+pub(super) const DELIVERY_LIMIT: Duration = Duration::from_secs(10);
 /// How many wakes back the pages are remembered. A sleep's upload may still be under way when the
 /// next wake begins, so one would not do.
 const REMEMBERED_WAKES: usize = 4;

@@ -79,12 +79,13 @@ impl Pages {
     }
 
     /// These pages may hold something else, now and in the remembered past.
-    pub fn doubt(&mut self, mut places: BTreeSet<Place>) {
-        self.undo
-            .iter_mut()
-            .filter(|undo| places.contains(&undo.place))
-            .for_each(|undo| undo.sure = false);
-        self.unsure.append(&mut places);
+    pub fn doubt(&mut self, places: BTreeSet<Place>) {
+        // A busy machine's past is long, and this is called for each answer while a doubt stands.
+        if places.iter().any(|place| place.0 != Space::Volume) {
+            let doubted = self.undo.iter_mut().filter(|undo| places.contains(&undo.place));
+            doubted.for_each(|undo| undo.sure = false);
+        }
+        self.unsure.extend(places);
     }
 
     /// Doubts all that was written after `counter`, volumes apart.
