@@ -8,7 +8,7 @@ use roost_model::{Env, Kind, LogName, Name, Network, Row, Run, RunId, Value};
 
 use crate::driver::Driver;
 use crate::fates::Fate;
-use crate::{Member, Summary, hash};
+use crate::{Member, Status, Summary, hash};
 
 /// One host's part in gossip. It lasts as long as the process, through any number of runs.
 ///
@@ -82,6 +82,13 @@ impl Gossip {
     pub fn members(&self) -> Vec<Member> {
         let protocol = self.0.read();
         protocol.roster.all().map(|seat| protocol.member(seat)).collect()
+    }
+
+    /// The members that do not answer, and are not known to have ended.
+    pub fn missing(&self) -> Vec<RunId> {
+        let protocol = self.0.read();
+        let doubted = protocol.roster.all().filter(|seat| seat.status != Status::Alive);
+        doubted.map(|seat| seat.run.id).filter(|&run| protocol.fates.get(run).is_none()).collect()
     }
 
     /// How many [`Gossip::members`] there are.
@@ -175,6 +182,12 @@ impl Gossip {
         members.chain(protocol.replica.authors()).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// The runs that have ended, and of whose writings some are still held.
+    pub fn ended_authors(&self) -> Vec<RunId> {
+        let protocol = self.0.read();
+        protocol.replica.authors().filter(|&run| protocol.fates.get(run).is_some()).collect()
+    }
+
     /// Writes one of this host's rows. It is seen here at once, and spreads as fast as the write
     /// budget allows. A row that loses or is known already is not written, unless its author is
     /// dead or this host owns the machine: then this host becomes its author.
@@ -202,12 +215,22 @@ impl Gossip {
     /// The winning rows that `author` wrote, but for Gone ones.
     pub fn rows_by(&self, author: RunId) -> Vec<Row> {
         let protocol = self.0.read();
-        let mut rows: Vec<Row> = protocol.replica.rows_by(author).collect();
+        let mut rows: Vec<Row> = protocol.replica.rows_by(author, |_| true).collect();
         if author == protocol.me.id {
             let unsent = protocol.replica.unsent_rows();
             rows.extend(unsent.filter(|row| row.value != Value::Gone).cloned());
         }
         rows
+    }
+
+    /// Those of this host's own rows that are about machines which it does not own.
+    pub fn rows_for_others(&self) -> Vec<Row> {
+        let protocol = self.0.read();
+        let (replica, me) = (&protocol.replica, protocol.me.id);
+        let is_anothers =
+            |value: &Value| matches!(value, Value::Machine(it) if it.owner != Some(me));
+        let unsent = replica.unsent_rows().filter(|row| is_anothers(&row.value));
+        replica.rows_by(me, is_anothers).chain(unsent.cloned()).collect()
     }
 
     /// The rows of an `author` that has ended which perhaps only this host has, because earlier

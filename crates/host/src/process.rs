@@ -121,7 +121,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         () = signals.next() => return Ok(()),
     };
     let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), port.wire(), tokens));
-    env.spawn(tend(node.clone(), port.wire(), ingress.clone(), policy, metrics));
+    env.spawn(tend(env.clone(), node.clone(), port.wire(), ingress.clone(), policy, metrics));
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
     front.ingress.get_or_init(|| ingress);
     api.open(node.clone());
@@ -180,12 +180,13 @@ async fn join(config: Config, parts: Parts) -> anyhow::Result<Node> {
 
 async fn keep_pulse(front: Arc<Front>) {
     loop {
-        tokio::time::sleep(BEAT).await;
+        front.env.doze(BEAT).await;
         front.stalls.beat(front.env.now());
     }
 }
 
 async fn tend(
+    env: Env,
     node: Node,
     wire: Arc<Wire>,
     ingress: Arc<Ingress>,
@@ -200,7 +201,7 @@ async fn tend(
         held.set(ingress.held() as f64);
         // Without this, samples would pile up for as long as nobody reads `/metrics`.
         metrics.run_upkeep();
-        tokio::time::sleep(TENDING).await;
+        env.doze(TENDING).await;
     }
 }
 

@@ -9,6 +9,9 @@ use futures::future::{AbortHandle, BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+/// The beat that [`Env::doze`] keeps to.
+const TICK: Duration = Duration::from_millis(200);
+
 /// A reading of one host's steady clock, which keeps counting while the host is suspended.
 ///
 /// Readings of different hosts cannot be compared.
@@ -95,6 +98,8 @@ pub trait Runtime: Send + Sync + 'static {
 pub struct Env {
     runtime: Arc<dyn Runtime>,
     scope: CancellationToken,
+    /// Ticks count from here, so that hosts which share a computer do not all wake together.
+    first_tick: Instant,
 }
 
 /// A deadline passed first.
@@ -105,12 +110,13 @@ pub struct Elapsed;
 impl Env {
     /// An outermost scope on `runtime`.
     pub fn new(runtime: impl Runtime) -> Self {
-        Self { runtime: Arc::new(runtime), scope: CancellationToken::new() }
+        let first_tick = runtime.now();
+        Self { runtime: Arc::new(runtime), scope: CancellationToken::new(), first_tick }
     }
 
     /// A scope within this one, whose tasks can be ended together.
     pub fn scoped(&self) -> Self {
-        Self { runtime: self.runtime.clone(), scope: self.scope.child_token() }
+        Self { scope: self.scope.child_token(), ..self.clone() }
     }
 
     /// Ends every task of this scope and of the scopes within it.
@@ -136,6 +142,14 @@ impl Env {
     /// Completes after `duration`.
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.sleep_until(self.now() + duration)
+    }
+
+    /// Completes at the tick that is nearest to `duration` from now.
+    ///
+    /// It is for standing chores. To wake costs more than most of them do, so they wake together.
+    pub fn doze(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let due = nanos(self.now() + duration.max(TICK) + TICK / 2 - self.first_tick);
+        self.sleep_until(self.first_tick + Duration::from_nanos(due - due % nanos(TICK)))
     }
 
     /// Runs `work` until `deadline` at the latest. No timer is set if it is ready at once.

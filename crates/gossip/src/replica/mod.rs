@@ -92,11 +92,15 @@ impl Replica {
         rows
     }
 
-    /// The rows that `author` has sent, and that nothing here supersedes.
-    pub fn rows_by(&self, author: RunId) -> impl Iterator<Item = Row> {
+    /// The `wanted` rows that `author` has sent, and that nothing here supersedes.
+    pub fn rows_by(
+        &self,
+        author: RunId,
+        wanted: impl Fn(&Value) -> bool,
+    ) -> impl Iterator<Item = Row> {
         let items = self.streams.get(&author).into_iter().flat_map(Stream::items);
-        let rows = items.filter_map(|item| match item {
-            Item::Row(index) => self.table.at(index).map(Held::row),
+        let rows = items.filter_map(move |item| match item {
+            Item::Row(index) => self.table.at(index).filter(|it| wanted(&it.value)).map(Held::row),
             _ => None,
         });
         rows.filter(|row| !self.local.contains_key(&row.key))

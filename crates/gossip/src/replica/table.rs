@@ -25,7 +25,7 @@ pub struct Held {
     pub seq: Seq,
     epoch: Epoch,
     /// With the epoch taken out, so that one host's machines that were made alike share it.
-    value: Arc<Value>,
+    pub value: Arc<Value>,
 }
 
 impl Held {

@@ -34,6 +34,8 @@ const LOOKS_AT_ONCE: usize = 64;
 /// The replica is gone through a page at a time, so that requests are not kept waiting.
 const ROWS_AT_ONCE: usize = 200;
 const BETWEEN_PAGES: Duration = Duration::from_millis(10);
+/// The search for ghosts goes through the replica, so a large one is searched less often.
+const GHOST_PAUSE_A_ROW: Duration = Duration::from_millis(1);
 /// How long others are given to report their shards, when a small fleet starts together.
 const AWAIT_OTHERS_FOR: Duration = Duration::from_millis(500);
 /// A chain of deleted parents is followed this far at once.
@@ -47,13 +49,18 @@ pub async fn keep(run: Arc<ThisRun>) {
     }
     // A large fleet that has lost every replica rebuilds them by this first audit.
     let mut pause = if run.live_hosts() > SMALL_FLEET { FIRST_AUDIT_AFTER } else { AUDIT_EVERY };
+    let mut ghosts_due = run.env.now();
     loop {
-        run.env.sleep(run.env.jitter(std::mem::replace(&mut pause, AUDIT_EVERY))).await;
+        run.env.doze(run.env.jitter(std::mem::replace(&mut pause, AUDIT_EVERY))).await;
         if run.lease.is_live() {
             match audit.markers().await {
                 Ok((own, _)) => {
-                    audit.lay_ghosts(Kind::Volume, &own).await;
-                    audit.lay_ghosts(Kind::Token, &own).await;
+                    let began = run.env.now();
+                    if began >= ghosts_due {
+                        audit.lay_ghosts(Kind::Volume, &own).await;
+                        audit.lay_ghosts(Kind::Token, &own).await;
+                        ghosts_due = began + GHOST_PAUSE_A_ROW * run.gossip().stats().rows as u32;
+                    }
                     audit.look_at(own).await;
                     audit.collect_tokens().await;
                 }
@@ -175,7 +182,11 @@ impl<'a> Audit<'a> {
 
     /// The keys of the rows in this host's shards that are `wanted`.
     async fn own_rows(&self, kind: Kind, wanted: impl Fn(&Row) -> bool) -> Vec<LogName> {
-        let (gossip, shards) = (self.run.gossip(), self.shards());
+        let gossip = self.run.gossip();
+        if gossip.list(kind, None, 1).is_empty() {
+            return Vec::new();
+        }
+        let shards = self.shards();
         let is_own = |row: &Row| {
             let marker = Marker { log: row.key.clone(), position: row.stamp };
             shards.contains(&marker.shard())

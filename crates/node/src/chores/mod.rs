@@ -2,6 +2,7 @@
 //! pick differently only waste a little effort, because the bucket settles every race.
 
 mod audit;
+mod balance;
 mod moves;
 mod rescue;
 mod roster;
@@ -12,7 +13,6 @@ use std::time::Duration;
 
 pub use moves::Unsaved;
 pub(crate) use moves::leave;
-use roost_gossip::Status;
 use roost_model::Instant;
 
 use crate::Node;
@@ -24,17 +24,22 @@ pub(crate) fn start(node: &Node, run: &Arc<ThisRun>) {
     run.env.spawn(roster::serve_probation(run.clone()));
     run.env.spawn(rescue::watch_the_missing(run.clone()));
     run.env.spawn(rescue::adopt_orphans(node.clone(), run.clone()));
-    run.env.spawn(moves::drain_or_balance(run.clone()));
+    run.env.spawn(moves::drain_when_told(run.clone()));
+    run.env.spawn(balance::keep(run.clone()));
     run.env.spawn(audit::keep(run.clone()));
     run.env.spawn(shares::let_go(run.clone()));
     run.env.spawn(tell_who_is_awake(run.clone()));
 }
 
 async fn tell_who_is_awake(run: Arc<ThisRun>) {
+    let mut awake = Vec::new();
     loop {
-        run.env.sleep(Duration::from_secs(1)).await;
-        let awake = run.machines.owned().into_iter().filter(|(_, _, is_awake)| *is_awake);
-        run.gossip().set_awake(&awake.map(|(name, ..)| name).collect::<Vec<_>>());
+        run.env.doze(Duration::from_secs(1)).await;
+        if run.machines.summary().running > 0 || !awake.is_empty() {
+            let owned = run.machines.owned().into_iter();
+            awake = owned.filter_map(|(name, _, is_awake)| is_awake.then_some(name)).collect();
+            run.gossip().set_awake(&awake);
+        }
     }
 }
 
@@ -48,8 +53,8 @@ struct Pace {
 impl Pace {
     /// `fleet_per_s` divided among the hosts, but never less than `least_per_s` for this one.
     fn new(run: &ThisRun, fleet_per_s: usize, least_per_s: usize) -> Self {
-        let per_s = (fleet_per_s / run.live_hosts()).max(least_per_s);
-        Self { every: Duration::from_secs(1) / per_s as u32, next: run.env.now() }
+        let per_s = (fleet_per_s as f64 / run.live_hosts() as f64).max(least_per_s as f64);
+        Self { every: Duration::from_secs(1).div_f64(per_s), next: run.env.now() }
     }
 
     /// When the next piece of work may begin.
@@ -62,7 +67,7 @@ impl Pace {
 
 impl ThisRun {
     fn live_hosts(&self) -> usize {
-        self.gossip().members().iter().filter(|m| m.status != Status::Dead).count().max(1)
+        self.gossip().stats().live_members.max(1)
     }
 
     /// Does `work` for each of `items`, at `pace` and at most `at_once` at a time.

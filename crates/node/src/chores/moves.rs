@@ -1,15 +1,14 @@
-//! Moving machines between live hosts, with their memory: to drain, to leave, and to even the load.
+//! Moving machines between live hosts, with their memory: to drain, and to leave.
 //!
 //! The new host reserves a slot first, and then asks the old one to release the machine.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use roost_fence::record::Record;
-use roost_gossip::{Member, Status};
-use roost_model::{Instant, Name, RunId};
+use roost_gossip::Member;
+use roost_model::Name;
 
 use super::Pace;
 use crate::PATIENCE;
@@ -18,16 +17,9 @@ use crate::machine::Order;
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-const BALANCE_EVERY: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const DRAIN_PER_S: usize = 150;
 const DRAIN_AT_ONCE: usize = 64;
-const FLEET_BALANCE_PER_S: usize = 40;
-const BALANCE_AT_ONCE: usize = 8;
-/// How long a host must have been up and willing before it is given sleeping machines.
-const SETTLE_FOR: Duration = Duration::from_secs(5);
-/// And before it is given running ones, if it still has less than half of its share.
-const SETTLE_LONG_FOR: Duration = Duration::from_secs(60);
 /// How long a host that is leaving tries to hand machines over, and then to save the rest.
 const HAND_OVER_FOR: Duration = Duration::from_secs(30);
 const SAVE_FOR: Duration = Duration::from_secs(50);
@@ -37,17 +29,12 @@ const LAST_WORD: Duration = Duration::from_millis(100);
 
 type Owned = (Name, Arc<Record>, bool);
 
-pub async fn drain_or_balance(run: Arc<ThisRun>) {
-    let mut willing_since = BTreeMap::new();
-    let mut balance_at = run.env.now();
+pub async fn drain_when_told(run: Arc<ThisRun>) {
     while !run.machines.is_closing() {
         if run.machines.summary().draining {
             drain(&run).await;
-        } else if run.env.now() >= balance_at && run.lease.is_live() {
-            balance(&run, &mut willing_since).await;
-            balance_at = run.env.now() + run.env.jitter(BALANCE_EVERY);
         }
-        run.env.sleep(LOOK_EVERY).await;
+        run.env.doze(LOOK_EVERY).await;
     }
 }
 
@@ -121,50 +108,12 @@ async fn drain(run: &Arc<ThisRun>) {
     run.paced(owned, Pace::new(run, 0, DRAIN_PER_S), DRAIN_AT_ONCE, hand_on).await;
 }
 
-/// Gives hosts that have well under their share the machines that they rank first for.
-///
-/// A machine only ever moves to its first choice, so it cannot go back and forth.
-async fn balance(run: &Arc<ThisRun>, willing_since: &mut BTreeMap<RunId, Instant>) {
-    let now = run.env.now();
-    let mut members = run.gossip().members();
-    members.retain(|m| m.status == Status::Alive && !m.summary.draining && m.summary.slots > 0);
-    let since = |m: &Member| (m.run.id, willing_since.get(&m.run.id).copied().unwrap_or(now));
-    *willing_since = members.iter().map(since).collect();
-
-    let sum = |of: fn(&Member) -> u32| members.iter().map(|m| f64::from(of(m))).sum::<f64>();
-    let fleet_fullness = sum(|m| m.summary.machines) / sum(|m| m.summary.slots).max(1.0);
-    let share = |m: &Member| fleet_fullness * f64::from(m.summary.slots);
-    let mut needy: BTreeMap<_, _> = (members.iter())
-        .filter(|m| m.run.id != run.id() && now - willing_since[&m.run.id] > SETTLE_FOR)
-        .filter(|m| f64::from(m.summary.machines + 2) < 0.9 * share(m))
-        .map(|m| (m.run.id, m.clone()))
-        .collect();
-    if needy.is_empty() {
-        return;
-    }
-
-    let mut owned = run.machines.owned();
-    owned.sort_by_key(|(_, _, is_awake)| *is_awake);
-    let mut moves = Vec::new();
-    for machine in owned {
-        let Some(first) = run.willing(&machine.0).next() else { continue };
-        let Some(taker) = needy.get_mut(&first.run.id) else { continue };
-        let has = f64::from(taker.summary.machines);
-        let is_starved =
-            has < share(taker) / 2.0 && now - willing_since[&first.run.id] > SETTLE_LONG_FOR;
-        if has < share(taker) && (!machine.2 || is_starved) {
-            taker.summary.machines += 1;
-            moves.push((machine.0, first, is_starved));
-        }
-    }
-    let pace = Pace::new(run, FLEET_BALANCE_PER_S, 1);
-    let give = |(name, taker, even_if_awake)| async move {
-        hand_over(run, &name, &taker, even_if_awake).await;
-    };
-    run.paced(moves, pace, BALANCE_AT_ONCE, give).await;
-}
-
-async fn hand_over(run: &Arc<ThisRun>, name: &Name, taker: &Member, even_if_awake: bool) {
+pub(super) async fn hand_over(
+    run: &Arc<ThisRun>,
+    name: &Name,
+    taker: &Member,
+    even_if_awake: bool,
+) {
     let order = Order::Take { from: Some(run.lease.run().clone()), even_if_awake };
     let call = Call::Order { name: name.clone(), order, if_epoch: None };
     match run.call_on(&taker.run, call, run.env.now() + PATIENCE).await {

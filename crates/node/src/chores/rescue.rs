@@ -31,13 +31,9 @@ impl ThisRun {
 /// Looks at the leases of hosts that gossip has doubts about.
 pub async fn watch_the_missing(run: Arc<ThisRun>) {
     loop {
-        run.env.sleep(run.env.jitter(LOOK_EVERY)).await;
-        for member in run.gossip().members() {
-            let peer = member.run.id;
-            if member.status != Status::Alive
-                && !run.gossip().has_ended(peer)
-                && run.is_watcher_of(peer)
-            {
+        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
+        for peer in run.gossip().missing() {
+            if run.is_watcher_of(peer) {
                 run.suspect(peer);
             }
         }
@@ -47,7 +43,7 @@ pub async fn watch_the_missing(run: Arc<ThisRun>) {
 /// Finds an owner for each orphan that this host is the steward of.
 pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
     loop {
-        run.env.sleep(run.env.jitter(LOOK_EVERY)).await;
+        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
         if !run.lease.is_live() || run.machines.is_closing() {
             continue;
         }
@@ -69,17 +65,15 @@ pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
 /// ranks first for them, and its own if they are about machines without a live owner.
 fn wards(run: &Arc<ThisRun>) -> Vec<Row> {
     let gossip = run.gossip();
-    let dead: Vec<_> =
-        gossip.authors().into_iter().filter(|&author| gossip.has_ended(author)).collect();
+    let dead = gossip.ended_authors();
     for row in dead.iter().flat_map(|&author| gossip.stranded_rows(author)) {
         gossip.publish(row);
     }
     let mut rows: Vec<_> = dead.iter().flat_map(|&author| gossip.rows_by(author)).collect();
     rows.retain(|row| gossip.is_first(row.name().as_str()));
     let (mut strangers, mut homeless) = (Vec::new(), 0_u32);
-    for row in gossip.rows_by(run.id()) {
+    for row in gossip.rows_for_others() {
         match row.machine().map(|machine| machine.owner) {
-            Some(Some(owner)) if owner == run.id() => {}
             _ if run.is_orphan(&row) => {
                 let has_taker = run.takers(row.name()).next().is_some();
                 homeless += u32::from(!has_taker);

@@ -57,7 +57,7 @@ pub async fn keep(run: Arc<ThisRun>) {
             _ if run.gossip().is_caught_up() => READ_SOON * crowding,
             _ => READ_SOON,
         };
-        run.env.sleep(run.env.jitter(pause)).await;
+        run.env.doze(run.env.jitter(pause)).await;
     }
 }
 

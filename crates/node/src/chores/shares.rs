@@ -19,7 +19,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 pub async fn let_go(run: Arc<ThisRun>) {
     let mut pause = SHORTEST_PAUSE;
     loop {
-        run.env.sleep(run.env.jitter(pause)).await;
+        run.env.doze(run.env.jitter(pause)).await;
         let mut shares = 0;
         for (name, record, _) in run.machines.owned() {
             let Some(machine) = record.machine() else { continue };
