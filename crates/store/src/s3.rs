@@ -42,7 +42,17 @@ impl S3Backend {
     /// A client for `s3://BUCKET[/PREFIX]`, with the region and credentials of the usual AWS
     /// environment. Nothing is sent until the first call.
     pub fn connect(url: &str, endpoint: Option<&str>) -> Result<Self, ConnectError> {
-        let builder = AmazonS3Builder::from_env();
+        Self::connect_to_one_of(1, url, endpoint)
+    }
+
+    /// The same, for one of several `servers` that share the keys.
+    pub(crate) fn connect_to_one_of(
+        servers: usize,
+        url: &str,
+        endpoint: Option<&str>,
+    ) -> Result<Self, ConnectError> {
+        let builder =
+            AmazonS3Builder::from_env().with_http_connector(transport::Connector { servers });
         // Left without keys, the client would go asking the network for an instance's role.
         if builder.get_config_value(&object_store::aws::AmazonS3ConfigKey::AccessKeyId).is_none() {
             let why = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
@@ -59,6 +69,7 @@ impl S3Backend {
         secret_access_key: &str,
     ) -> Result<Self, ConnectError> {
         let builder = AmazonS3Builder::new()
+            .with_http_connector(transport::Connector { servers: 1 })
             .with_access_key_id(access_key_id)
             .with_secret_access_key(secret_access_key);
         Self::build(builder, url, endpoint)
@@ -82,7 +93,6 @@ impl S3Backend {
         }
         let store = builder
             .with_bucket_name(bucket)
-            .with_http_connector(transport::Connector)
             // A conditional write that is repeated can be refused because of its own first try.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             // Roost checks all that it reads against hashes of its own.

@@ -37,7 +37,10 @@ pub fn connect(
     url: &str,
     endpoints: Option<&str>,
 ) -> Result<Arc<dyn Backend>, ConnectError> {
-    let one = |endpoint| Ok(Arc::new(S3Backend::connect(url, endpoint)?) as Arc<dyn Backend>);
+    let count = endpoints.map_or(1, |list| list.split(',').count());
+    let one = |endpoint| {
+        Ok(Arc::new(S3Backend::connect_to_one_of(count, url, endpoint)?) as Arc<dyn Backend>)
+    };
     match endpoints {
         Some(list) if list.contains(',') => {
             let servers = list.split(',').map(Some).map(one).collect::<Result<_, _>>()?;

@@ -27,16 +27,23 @@ use crate::StoreError;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 /// S3 closes a connection after about 20 idle seconds. A write sent just then has no clear answer.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Shared out among the servers, down to a few for each.
 const MAX_IDLE_CONNECTIONS: usize = 128;
-const MAX_BUFFER_BYTES: usize = 128 << 10;
+const LEAST_IDLE_CONNECTIONS: usize = 4;
+/// A connection that has read one large object keeps a buffer of this size for life.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
 const MAX_ERROR_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
-pub(super) struct Connector;
+pub(super) struct Connector {
+    /// How many servers this host has a client for.
+    pub servers: usize,
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Transport { plain: pool(tcp()), secure: OnceLock::new() }))
+        let idle = (MAX_IDLE_CONNECTIONS / self.servers).max(LEAST_IDLE_CONNECTIONS);
+        Ok(HttpClient::new(Transport { plain: pool(tcp(), idle), secure: OnceLock::new() }))
     }
 }
 
@@ -57,11 +64,11 @@ fn tcp() -> connect::HttpConnector {
     tcp
 }
 
-fn pool<C: connect::Connect + Clone>(connector: C) -> Client<C, HttpRequestBody> {
+fn pool<C: connect::Connect + Clone>(connector: C, idle: usize) -> Client<C, HttpRequestBody> {
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
-        .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
+        .pool_max_idle_per_host(idle)
         .http1_max_buf_size(MAX_BUFFER_BYTES)
         .build(connector)
 }
@@ -71,7 +78,7 @@ fn secure_pool() -> Result<SecureClient, StoreError> {
     let roots = HttpsConnectorBuilder::new()
         .with_provider_and_native_roots(rustls::crypto::ring::default_provider())
         .map_err(|error| StoreError::Unreachable(format!("no root certificates: {error}")))?;
-    Ok(pool(roots.https_only().enable_http1().wrap_connector(tcp())))
+    Ok(pool(roots.https_only().enable_http1().wrap_connector(tcp()), MAX_IDLE_CONNECTIONS))
 }
 
 impl Transport {
