@@ -119,3 +119,17 @@ fn orphans_wait_for_a_slot_and_are_not_lost() {
         world.settle(false).await;
     });
 }
+
+/// When each host had a least pace of its own, a fleet of 400 moved 300 machines a second.
+#[test]
+fn a_large_fleet_balances_no_faster_than_a_small_one() {
+    scenario_times(1, hosts(90), async |world| {
+        let names = populate(world, "m", 1500, 200).await;
+        let moved = || epochs(world, &names).iter().filter(|epoch| **epoch > Epoch(1)).count();
+        (0..30).for_each(|_| drop(world.add_host()));
+        assert!(world.until(seconds(60), || moved() > 40).await);
+        let before = moved();
+        world.executor.sleep(seconds(3)).await;
+        assert!(moved() - before <= 3 * 40, "{} moved in 3 s", moved() - before);
+    });
+}
