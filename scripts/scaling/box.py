@@ -18,6 +18,10 @@ from . import plot, report, watch
 # Below the ephemeral range, so that no outgoing connection takes the port of a host that is down.
 FIRST_PORT = 22000
 PATIENCE_S = 600
+STILL_S = 5
+MOVES_TIMED = 3
+# What one core can carry at the peak, with the bucket, the generator and room for the faults.
+MACHINES_A_CORE = 1250
 
 
 class Fleet:
@@ -36,8 +40,15 @@ class Fleet:
             )
 
     def kill(self, names):
+        """As if their computers were lost: no child is left to tell of a host's death."""
         doomed = [self.processes.pop(name) for name in names]
         for process in doomed:
+            process.send_signal(signal.SIGSTOP)
+        for process in doomed:
+            for children in Path(f"/proc/{process.pid}/task").glob("*/children"):
+                with contextlib.suppress(OSError):
+                    for child in children.read_text().split():
+                        os.kill(int(child), signal.SIGKILL)
             process.kill()
         for process in doomed:
             process.wait()
@@ -71,6 +82,12 @@ class Fleet:
         reading = await watch.read_replicas([watch.Server(address) for address in self.addresses])
         return reading["healthy"] == self.size and reading["digests"] == 1 and reading["fewest_listed"] >= machines
 
+    async def is_still(self):
+        host = watch.Server(self.addresses[0])
+        before = await host.json("/v1/replica")
+        await asyncio.sleep(STILL_S)
+        return before == await host.json("/v1/replica")
+
     async def run(self):
         hosts = [f"host-{number}" for number in range(self.size)]
         self.spawn("bucket", "bucket", "--listen", self.bucket, "--dir", self.scratch / "bucket", "--get-ms=25", "--put-ms=50")
@@ -81,6 +98,8 @@ class Fleet:
         self.event("steady")
         await asyncio.sleep(self.args.seconds)
         if self.args.fault_s:
+            self.event("moves")
+            await watch.time_moves(self.addresses, self.results / "watch.jsonl", MOVES_TIMED)
             await self.harm(hosts)
         self.event("audit")
         load = self.processes.pop("load")
@@ -88,7 +107,7 @@ class Fleet:
         load_status = await asyncio.to_thread(load.wait)
         await self.until("the replicas to agree", lambda: self.is_settled(self.size * self.args.machines_per_host))
         watcher.cancel()
-        await asyncio.sleep(10)
+        await self.until("the last rescues and moves", self.is_still)
         with open(self.results / "watch.jsonl", "a") as out:
             print(json.dumps(await watch.idle_cost(self.addresses, self.args.idle_s)), file=out)
         return load_status
@@ -136,6 +155,8 @@ def broken(summary, size):
             name == "never" or name.startswith("refused:") for name in steady.get("waits", {})
         ),
         "every request is served in the end": not any("never" in phase.get("waits", {}) for phase in phases.values()),
+        "no host takes over 10 s to refuse": not any("overdue:in the host" in it.get("waits", {}) for it in phases.values()),
+        "every volume is read back": answers["generators_that_read_back"] == 1,
         "gossip is at most 50 kB/s a host": steady["busiest_gossip_kb_s"] <= 50,
         "a host writes at most a row a second": steady["rows_per_host_s"] <= 1,
         "a host takes at most 150 MB": steady["most_resident_mb"] <= 150,
@@ -146,6 +167,10 @@ def broken(summary, size):
 def run(args):
     for secret in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "ROOST_TOKEN", "ROOST_CLUSTER_KEY"):
         os.environ[secret] = secrets.token_hex(20)
+    if not args.machines_per_host:
+        room = MACHINES_A_CORE * len(os.sched_getaffinity(0)) / args.load
+        args.machines_per_host = max(1, min(450, int(room / max(args.hosts))))
+        print(f"{args.machines_per_host} machines on each host")
     failures = []
     for size in args.hosts:
         results = args.dir / f"{size}-hosts"

@@ -19,6 +19,8 @@ def run_watch(args):
         reading = asyncio.run(watch.idle_cost(args.addresses, args.idle_s))
         with open(path, "a") as out:
             print(json.dumps(reading), file=out)
+    elif args.moves:
+        asyncio.run(watch.time_moves(args.addresses, path, args.moves))
     else:
         asyncio.run(watch.watch(args.addresses, args.buckets, path))
 
@@ -39,12 +41,12 @@ def main():
 
     flag = command("box", box.run, "run fleets on this computer, under load and faults, and check them")
     flag("--hosts", type=int, nargs="+", default=[25, 100, 400], help="the size of each fleet")
-    flag("--machines-per-host", type=int, default=450, help="each adds a sixth of a request a second")
+    flag("--machines-per-host", type=int, help="each adds a sixth of a request a second [default: what the cores can carry, up to 450]")
     flag("--load", type=float, default=1, help="times the peak")
-    flag("--seconds", type=int, default=60, help="of steady load, at least 15")
-    flag("--idle-s", type=int, default=20, help="for how long to measure idle hosts")
+    flag("--seconds", type=int, default=40, help="of steady load, at least 15")
+    flag("--idle-s", type=int, default=10, help="for how long to measure idle hosts")
     flag("--threads", type=int, default=2, help="for each host")
-    flag("--fault-s", type=int, default=30, help="of load after each fault; 0 for no faults")
+    flag("--fault-s", type=int, default=20, help="of load after each fault; 0 for no faults")
     flag("--binary", default="target/release/roost")
     flag("--scratch", help="where the bucket and the caches go [default: the system's temporary directory]")
     flag("--dir", type=Path, default=Path("target/scale"), help="where the results go")
@@ -54,6 +56,7 @@ def main():
     flag("--addresses", type=addresses, required=True, help="HOST:PORT,... in the order host-0, host-1, ...")
     flag("--buckets", type=addresses, default=[], help="HOST:PORT,... of each `roost bucket`")
     flag("--idle-s", type=float, help="instead, measure what the hosts use when left alone for this long")
+    flag("--moves", type=int, help="instead, drain this many hosts for a moment each, and time the news of a move")
 
     flag = command("report", run_report, "join a run's files, and give each phase's figures")
     flag("dir", type=Path, help="the run's directory")

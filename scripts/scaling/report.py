@@ -10,6 +10,8 @@ SERVED = (*WAKES, "none", "volume", "moved")
 BUCKET_CALLS = ("gets", "puts", "lists", "deletes")
 # Amazon S3 Standard in us-east-1, in dollars. Deletes, and traffic within the region, are free.
 PRICE = {"puts": 5e-6, "lists": 5e-6, "gets": 4e-7}
+# A host that sends this much more gossip than most is being copied from.
+COPY_BYTES = 500_000
 MONTH_S = 730 * 3600
 
 
@@ -138,16 +140,44 @@ class Run:
         def first(is_well):
             return next((round(it["at"] - start, 1) for it in readings if is_well(it)), None)
 
-        lags = [reading["lag_s"] for reading in self.readings("lag_s", start, end)]
-        lags = sorted(math.inf if lag is None else lag for lag in lags)
-        finite = [lag if lag < math.inf else "never" for lag in lags]
+        size = max(reading["healthy"] for reading in self.readings("digests", 0, math.inf))
         return {
             "healthy_at_end": readings[-1]["healthy"],
             "listed_at_end": readings[-1]["fewest_listed"],
             "agreed_after_s": first(lambda it: it["digests"] == 1),
             "all_listed_after_s": first(lambda it: it["fewest_listed"] >= most),
-            "lag_s": {"count": len(lags), "p50": finite[len(lags) // 2], "max": finite[-1]} if lags else None,
+            "all_healthy_after_s": first(lambda it: it["healthy"] == size),
         }
+
+    def lags(self, start, end):
+        """How long a new machine, and a change of owner, took to reach 99% of hosts."""
+        figures = {}
+        for kind in ("lag_s", "move_lag_s"):
+            lags = sorted(math.inf if it[kind] is None else it[kind] for it in self.readings(kind, start, end))
+            if lags := [lag if lag < math.inf else "never" for lag in lags]:
+                figures[kind] = {"count": len(lags), "p50": lags[len(lags) // 2], "max": lags[-1]}
+        return figures
+
+    def sources(self, start, end):
+        """Requests that entered at a host in a reading in which a newcomer copied from it, and at
+        the same hosts in the phase's other readings."""
+        readings = self.readings("requests", start, end)
+
+        def is_source(reading, host):
+            return reading["gossip"][host] > statistics.median(reading["gossip"].values()) + COPY_BYTES
+
+        copies = [(index, host) for index, it in enumerate(readings) for host in it["gossip"] if is_source(it, host)]
+        others = {(index, host) for index in range(len(readings)) for _, host in copies} - set(copies)
+
+        def waits(samples):
+            count, *quick = (
+                sum(readings[index][key].get(host, 0) for index, host in samples)
+                for key in ("requests", "within_10_ms", "within_50_ms")
+            )
+            slow = [round(100 - 100 * within / count, 2) if count else None for within in quick]
+            return {"readings": len(samples), "requests": count, "percent_over_10_and_50_ms": slow}
+
+        return {"sources": {"copying": waits(copies), "otherwise": waits(others)}} if copies else {}
 
     def phase(self, event, end):
         start = event["at"]
@@ -161,7 +191,7 @@ class Run:
             figures["bucket_calls_per_s_30_s_before_and_after"] = [
                 self.bucket(at, at + 30).get("bucket_per_s", {}).get("calls") for at in (start - 30, start)
             ]
-        for part in (self.load, self.hosts, self.leases, self.bucket, self.replicas):
+        for part in (self.load, self.hosts, self.leases, self.bucket, self.replicas, self.lags, self.sources):
             figures |= part(start, end)
         return figures
 
@@ -189,6 +219,7 @@ class Run:
         verdicts = self.verdicts(math.inf)
         del verdicts["went_back"]
         verdicts["went_back_from_unharmed_hosts"] = self.went_back_unharmed()
+        verdicts["generators_that_read_back"] = sum(load[-1].get("read_back", False) for load in self.loads if load)
         return summary | {"answers": verdicts}
 
 

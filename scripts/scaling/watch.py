@@ -15,7 +15,12 @@ LAG_POLL_S = 0.05
 LAG_PATIENCE_S = 30
 # Histograms are most of the text, and the generators measure waits better.
 SERIES = re.compile(rb"^((?:roost|process)_\w+(?<!_seconds_bucket)(?:{.*})?) (\S+)$", re.MULTILINE)
+# But only a host's own figures show whether it is slower while a newcomer copies from it.
+WAITS = re.compile(rb'^roost_request_wait_seconds_bucket{wake="none",le="(0.01|0.05|\+Inf)"} (\S+)$', re.MULTILINE)
 EACH_HOST = {
+    "requests": "+Inf_total",
+    "within_10_ms": "0.01_total",
+    "within_50_ms": "0.05_total",
     "resident": "process_resident_memory_bytes",
     "cpu_s": "process_cpu_seconds_total",
     "gossip": "roost_gossip_sent_bytes_total",
@@ -102,6 +107,7 @@ async def read_metrics(hosts):
         text = await host.call("/metrics")
         if text:
             values = {name.decode(): float(value) for name, value in SERIES.findall(text)}
+            values |= {f"{bound.decode()}_total": float(count) for bound, count in WAITS.findall(text)}
             rises = host.rises({name: value for name, value in values.items() if "_total" in name})
             total.update(rises)
             for label, name in EACH_HOST.items():
@@ -119,19 +125,51 @@ async def time_a_new_machine(hosts):
     body = json.dumps({"name": name})
     if not hosts or not await secrets.choice(hosts).call("/v1/machines", "POST", body, 12):
         return None
-    created = time.monotonic()
+    return {"lag_s": await time_news(hosts, time.monotonic(), before, lambda machine: machine["name"] == name)}
+
+
+async def time_news(hosts, since, after, is_news):
+    """Seconds until 99% of `hosts` have news in their lists, just past the name `after`. None if they never do."""
 
     async def lag(host):
-        while (waited := time.monotonic() - created) < LAG_PATIENCE_S:
-            page = await host.json(f"/v1/machines?limit=1&after={before}")
-            if page and [machine["name"] for machine in page["machines"]] == [name]:
-                return time.monotonic() - created
+        while (waited := time.monotonic() - since) < LAG_PATIENCE_S:
+            page = await host.json(f"/v1/machines?limit=2&after={after}")
+            if page and any(map(is_news, page["machines"])):
+                return time.monotonic() - since
             await asyncio.sleep(max(LAG_POLL_S, waited / 5))
         return float("inf")
 
     lags = sorted(await asyncio.gather(*map(lag, hosts)))
     slow = lags[-1 - len(lags) // 100]
-    return {"lag_s": round(slow, 3) if slow < LAG_PATIENCE_S else None}
+    return round(slow, 3) if slow < LAG_PATIENCE_S else None
+
+
+async def time_moves(addresses, path, count):
+    """Drains one host after another until a machine has left it. The clock starts when that
+    machine was last asked about and had not left, so it errs on the slow side."""
+    hosts = [Server(address) for address in addresses]
+    await read_replicas(hosts)
+    hosts = [host for host in hosts if host.is_healthy]
+    listed = (await hosts[0].json("/v1/machines?limit=1000"))["machines"]
+    # A drain goes by name, so each host's first is the one to watch.
+    firsts = {machine["host"]: (before["name"], machine["name"]) for before, machine in reversed(list(zip(listed, listed[1:])))}
+    for owner, (before, name) in list(firsts.items())[:count]:
+        entry, at, since = secrets.choice(hosts), time.time(), time.monotonic()
+
+        def has_left(machine):
+            return machine["name"] == name and machine["host"] not in (owner, None)
+
+        await entry.call(f"/v1/hosts/{owner}/drain", "POST")
+        while time.time() - at < LAG_PATIENCE_S:
+            asked, machine = time.monotonic(), await entry.json(f"/v1/machines/{name}")
+            if machine and has_left(machine):
+                break
+            since = asked if machine and machine["host"] == owner else since
+            await asyncio.sleep(LAG_POLL_S / 5)
+        undo = entry.call(f"/v1/hosts/{owner}/drain", "DELETE")
+        _, lag_s = await asyncio.gather(undo, time_news(hosts, since, before, has_left))
+        with open(path, "a") as out:
+            print(json.dumps({"at": round(at, 3), "move_lag_s": lag_s}), file=out)
 
 
 async def idle_cost(addresses, seconds):

@@ -40,7 +40,7 @@ pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
         }
     }
     let audited = generator.audit().await;
-    writer.write()?;
+    writer.write(audited.is_ok())?;
     audited?;
     let wrong = generator.findings().wrong;
     ensure!(wrong == 0, "{wrong} wrong answers");
@@ -77,20 +77,21 @@ impl Writer {
     async fn keep_writing(&self) -> std::io::Error {
         loop {
             tokio::time::sleep(EVERY).await;
-            if let Err(error) = self.write() {
+            if let Err(error) = self.write(false) {
                 return error;
             }
         }
     }
 
     /// The verdicts are running totals. Machines that went back are counted by the host that they had.
-    fn write(&self) -> std::io::Result<()> {
+    /// The last line says whether every volume has been read back.
+    fn write(&self, read_back: bool) -> std::io::Result<()> {
         let found = self.generator.findings();
         let mut went_back = BTreeMap::<_, u64>::new();
         found.setbacks.iter().for_each(|back| *went_back.entry(&back.host).or_default() += 1);
         let line = json!({ "at": unix_s(SystemTime::now()), "seconds": self.timeline.take(),
             "right": found.right, "undecided": found.undecided, "wrong": found.wrong,
-            "examples": found.examples, "went_back": went_back });
+            "examples": found.examples, "went_back": went_back, "read_back": read_back });
         (&self.file).write_all(format!("{line}\n").as_bytes())
     }
 }
