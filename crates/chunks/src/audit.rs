@@ -151,8 +151,8 @@ impl Auditor<'_> {
             let pack = &layout.packs[&extent.pack];
             let slots = pack.start + extent.first..pack.start + extent.slots().end;
             let bytes =
-                read_slots(bucket, &pack.id, &slots, &Default::default(), Class::Background).await;
-            (extent.pack, count, bytes.map(|bytes| Fetched::new(slots.start, bytes)))
+                read_slots(bucket, pack, &slots, &Default::default(), Class::Background).await;
+            (extent.pack, count, bytes.map(|bytes| Fetched::new(pack, &slots, bytes)))
         });
         let (mut reads, mut rest) = (reads.buffered(PARALLEL_READS), chunks.iter());
         while let Some((number, count, fetched)) = reads.next().await {

@@ -1,6 +1,7 @@
 //! One commit being put together: the packs that it writes, and what happens once it has landed.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use metrics::counter;
@@ -10,6 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::cache::Admission;
 use crate::commit::{self, Outcome};
+use crate::frames::{self, Frames, Offset};
 use crate::hash::Hash;
 use crate::pack::Chunk;
 use crate::{Chunks, DraftError, Frozen, Manifest, PackId, Page, Space};
@@ -24,7 +26,7 @@ pub struct Draft {
     pub(crate) entry: PackId,
     pub(crate) class: Class,
     body: Vec<Bytes>,
-    body_chunks: u32,
+    body_end: Offset,
     next_tag: u64,
     uploads: VecDeque<(Task, oneshot::Receiver<Result<(), StoreError>>)>,
     /// Once an upload has failed, manifests given out earlier may name a pack that is not there.
@@ -74,7 +76,7 @@ impl Draft {
             entry: PackId { log, position, side: None },
             class,
             body: Vec::new(),
-            body_chunks: 0,
+            body_end: Offset::default(),
             next_tag: chunks.0.env.random(),
             uploads: VecDeque::new(),
             failure: None,
@@ -103,20 +105,23 @@ impl Draft {
     }
 
     /// Puts chunks into the entry itself, and says how many are there before them.
-    pub(crate) async fn append(&mut self, batch: Batch) -> u32 {
-        let start = self.body_chunks;
-        self.body_chunks += batch.pages.len() as u32;
-        let bytes = self.seal(batch, Admission::Likely).await;
+    pub(crate) async fn append(&mut self, batch: Batch) -> (u32, Option<Arc<Frames>>) {
+        let (start, count) = (self.body_end, batch.pages.len() as u32);
+        let (bytes, frames) = self.seal(batch, start, Admission::Likely).await;
+        self.body_end = Offset { chunks: start.chunks + count, bytes: start.bytes + bytes.len() };
         self.body.push(bytes);
-        start
+        (start.chunks, frames)
     }
 
     /// Starts to write chunks as a side pack.
-    pub(crate) async fn upload(&mut self, batch: Batch) -> Result<PackId, DraftError> {
+    pub(crate) async fn upload(
+        &mut self,
+        batch: Batch,
+    ) -> Result<(PackId, Option<Arc<Frames>>), DraftError> {
         self.await_uploads(PARALLEL_UPLOADS - 1).await?;
         let id = PackId { side: Some(self.next_tag), ..self.entry.clone() };
         self.next_tag = self.next_tag.wrapping_add(1);
-        let bytes = self.seal(batch, Admission::OnTrial).await;
+        let (bytes, frames) = self.seal(batch, Offset::default(), Admission::OnTrial).await;
         let (bucket, key, class) = (self.chunks.0.bucket.clone(), id.key(), self.class);
         let (sender, receiver) = oneshot::channel();
         let task = self.chunks.0.env.spawn_owned(async move {
@@ -130,18 +135,24 @@ impl Draft {
         });
         self.uploads.push_back((task, receiver));
         counter!("roost_chunks_side_packs_total").increment(1);
-        Ok(id)
+        Ok((id, frames))
     }
 
     /// The chunks go into the cache at once. They are true whether or not the commit lands.
-    async fn seal(&self, batch: Batch, admission: Admission) -> Bytes {
+    async fn seal(
+        &self,
+        batch: Batch,
+        at: Offset,
+        admission: Admission,
+    ) -> (Bytes, Option<Arc<Frames>>) {
         let (cache, count) = (self.chunks.0.cache.clone(), batch.pages.len());
         let keep = move || {
             cache.share(&batch.novel);
             cache.insert(&batch.hashes, &batch.pages, admission);
-            Bytes::from(batch.pages.into_flattened())
+            frames::pack(batch.pages, at)
         };
-        self.chunks.compute(count, keep).await
+        // A page takes some four times as long to compress as to hash.
+        self.chunks.compute(4 * count, keep).await
     }
 
     async fn await_uploads(&mut self, leave: usize) -> Result<(), DraftError> {

@@ -73,8 +73,10 @@ pub(crate) struct Fetched {
 }
 
 impl Fetched {
-    pub fn new(first: u32, bytes: Bytes) -> Self {
-        Self { first, hashes: hash_pages(bytes.as_chunks().0), bytes }
+    /// From what [`read_slots`] gave.
+    pub fn new(pack: &Pack, slots: &Range<u32>, stored: Bytes) -> Self {
+        let bytes = pack.unpack(slots, stored);
+        Self { first: slots.start, hashes: hash_pages(bytes.as_chunks().0), bytes }
     }
 
     /// The chunk's bytes, if they are what they should be.
@@ -90,15 +92,14 @@ impl Fetched {
 /// Reads slots of a pack, counted from the start of the object, straight from the bucket.
 pub(crate) async fn read_slots(
     bucket: &Bucket,
-    id: &PackId,
+    pack: &Pack,
     slots: &Range<u32>,
     inflow: &Inflow,
     class: Class,
 ) -> Result<Bytes, ReadError> {
-    let [start, end] = [slots.start, slots.end].map(|slot| u64::from(slot) * PAGE_BYTES as u64);
-    match bucket.stream(&id.key(), start..end, inflow, class).await {
+    match bucket.stream(&pack.id.key(), pack.bytes_of(slots), inflow, class).await {
         Ok(bytes) => Ok(bytes),
-        Err(StoreError::NotFound) => Err(ReadError::Missing(id.clone())),
+        Err(StoreError::NotFound) => Err(ReadError::Missing(pack.id.clone())),
         Err(error) => Err(ReadError::Unavailable(error)),
     }
 }
@@ -138,14 +139,14 @@ impl Chunks {
     /// so it fills the cache and serves the others even if this caller gives up.
     fn join_or_start(
         &self,
-        id: &PackId,
+        pack: &Pack,
         needed: Range<u32>,
         wanted: Range<u32>,
         class: Class,
         admission: Admission,
     ) -> Arrival {
         let mut flights = self.0.flights.lock();
-        let flights = flights.entry(id.clone()).or_default();
+        let flights = flights.entry(pack.id.clone()).or_default();
         // A waiting request must not queue behind a read of a lesser class.
         let serves = |flight: &&Flight| {
             (flight.class == class || flight.class == Class::Waiting)
@@ -158,9 +159,9 @@ impl Chunks {
         let (sender, receiver) = oneshot::channel();
         let arrival = receiver.shared();
         flights.push(Flight { slots: wanted.clone(), class, arrival: arrival.clone() });
-        let (chunks, id) = (self.clone(), id.clone());
+        let (chunks, id, pack) = (self.clone(), pack.id.clone(), pack.clone());
         self.0.env.spawn(async move {
-            let fetched = chunks.fetch(&id, &wanted, class, admission).await;
+            let fetched = chunks.fetch(pack, &wanted, class, admission).await;
             if let Ok(fetched) = &fetched {
                 chunks.0.atlas.lock().note(&id, fetched.first, &fetched.hashes);
             }
@@ -178,14 +179,14 @@ impl Chunks {
 
     async fn fetch(
         &self,
-        id: &PackId,
+        pack: Pack,
         slots: &Range<u32>,
         class: Class,
         admission: Admission,
     ) -> Result<Arc<Fetched>, ReadError> {
         let read = |inflow: Arc<Inflow>| {
-            let (bucket, id, slots) = (self.0.bucket.clone(), id.clone(), slots.clone());
-            async move { read_slots(&bucket, &id, &slots, &inflow, class).await }.boxed()
+            let (bucket, pack, slots) = (self.0.bucket.clone(), pack.clone(), slots.clone());
+            async move { read_slots(&bucket, &pack, &slots, &inflow, class).await }.boxed()
         };
         let bytes = if class == Class::Waiting {
             let (bytes, may_hedge) = (slots.len() * PAGE_BYTES, || self.0.landing.is_calm());
@@ -195,9 +196,9 @@ impl Chunks {
         };
         counter!("roost_chunks_fetches_total").increment(1);
         counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
-        let (first, cache) = (slots.start, self.0.cache.clone());
+        let (wanted, cache) = (slots.clone(), self.0.cache.clone());
         let keep = move || {
-            let fetched = Fetched::new(first, bytes);
+            let fetched = Fetched::new(&pack, &wanted, bytes);
             cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, admission);
             Arc::new(fetched)
         };
@@ -325,7 +326,7 @@ impl Source<'_> {
         let wanted =
             pack.start + start.saturating_sub(margin)..pack.start + pack.slots.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
-        let arrival = self.chunks.join_or_start(&pack.id, needed, wanted, self.class, admission);
+        let arrival = self.chunks.join_or_start(pack, needed, wanted, self.class, admission);
         arrival.await.unwrap_or(Err(STOPPING))
     }
 }

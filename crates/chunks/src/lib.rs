@@ -17,6 +17,7 @@ mod compaction;
 mod draft;
 mod error;
 mod fetch;
+mod frames;
 mod gleaning;
 mod hash;
 mod hedge;

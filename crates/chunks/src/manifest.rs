@@ -6,6 +6,7 @@ use std::sync::Arc;
 use roost_model::{LogName, PAGE_BYTES, Position};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::frames::Frames;
 use crate::hash::Hash;
 use crate::pack::{Chunk, Extent, PackNumber, Place, SIDE_PACK_CHUNKS};
 use crate::{PackId, ReadError};
@@ -50,6 +51,7 @@ pub(crate) struct Pack {
     pub slots: u32,
     /// How many pages, map nodes and working set lists are in it. Pages may share a slot.
     pub references: u32,
+    pub frames: Option<Arc<Frames>>,
 }
 
 impl Pack {
@@ -95,6 +97,7 @@ impl Layout {
             extent.count > 0 && pack.is_some_and(|pack| extent.slots().end <= pack.slots)
         };
         self.packs.values().all(|pack| pack.slots <= SIDE_PACK_CHUNKS && pack.start < 1 << 24)
+            && self.packs.values().all(|pack| pack.frames.iter().all(|it| it.fit(pack.slots)))
             && self.layers.iter().all(|it| !it.extents.is_empty() && it.extents.iter().all(holds))
             && self.working_set.iter().all(|chunk| self.pack(chunk.place).is_ok())
             && self.wake_reads.iter().all(holds)
@@ -105,15 +108,20 @@ impl Layout {
 #[derive(Serialize, Deserialize)]
 enum Stored {
     /// Every chunk takes 4,096 bytes of its pack.
-    Uncompressed {
-        logs: Vec<LogName>,
-        /// By pack number.
-        packs: Vec<StoredPack>,
-        layers: Vec<Layer>,
-        working_set: Vec<Chunk>,
-        wake_reads: Vec<Extent>,
-        allowance: i64,
-    },
+    Uncompressed(StoredLayout),
+    /// But for these packs.
+    Compressed(StoredLayout, Vec<(PackNumber, Frames)>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredLayout {
+    logs: Vec<LogName>,
+    /// By pack number.
+    packs: Vec<StoredPack>,
+    layers: Vec<Layer>,
+    working_set: Vec<Chunk>,
+    wake_reads: Vec<Extent>,
+    allowance: i64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,49 +143,62 @@ enum StoredPack {
 
 fn next_side(previous: &Pack, references: u32) -> Option<Pack> {
     let id = PackId { side: Some(previous.id.side?.wrapping_add(1)), ..previous.id.clone() };
-    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references })
+    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references, frames: None })
 }
 
 impl From<&Layout> for Stored {
     fn from(layout: &Layout) -> Self {
         let (mut logs, mut packs, mut previous) = (Vec::new(), Vec::new(), None);
+        let mut frames = Vec::new();
         for (&number, pack) in &layout.packs {
+            frames.extend(pack.frames.as_deref().map(|frames| (number, frames.clone())));
             packs.resize_with(number as usize, || StoredPack::Vacant);
-            let Pack { ref id, start, slots, references } = *pack;
+            let Pack { ref id, start, slots, references, .. } = *pack;
             let expected = previous.replace(pack).and_then(|it| next_side(it, references));
-            packs.push(if expected.as_ref() == Some(pack) {
-                StoredPack::NextSide { unreferenced: i64::from(slots) - i64::from(references) }
-            } else {
-                let log = logs.iter().position(|log| *log == id.log).unwrap_or_else(|| {
-                    logs.push(id.log.clone());
-                    logs.len() - 1
-                });
-                let (position, side) = (id.position, id.side);
-                StoredPack::Named { log, position, side, start, slots, references }
-            });
+            packs.push(
+                if expected.is_some_and(|it| (&it.id, it.start, it.slots) == (id, start, slots)) {
+                    StoredPack::NextSide { unreferenced: i64::from(slots) - i64::from(references) }
+                } else {
+                    let log = logs.iter().position(|log| *log == id.log).unwrap_or_else(|| {
+                        logs.push(id.log.clone());
+                        logs.len() - 1
+                    });
+                    let (position, side) = (id.position, id.side);
+                    StoredPack::Named { log, position, side, start, slots, references }
+                },
+            );
         }
-        Self::Uncompressed {
+        let stored = StoredLayout {
             logs,
             packs,
             layers: layout.layers.clone(),
             working_set: layout.working_set.clone(),
             wake_reads: layout.wake_reads.clone(),
             allowance: layout.allowance,
+        };
+        if frames.is_empty() {
+            Self::Uncompressed(stored)
+        } else {
+            Self::Compressed(stored, frames)
         }
     }
 }
 
 impl Stored {
     fn into_layout(self) -> Option<Layout> {
-        let Self::Uncompressed { logs, packs: stored, layers, working_set, wake_reads, allowance } =
-            self;
+        let (layout, frames) = match self {
+            Self::Uncompressed(layout) => (layout, Vec::new()),
+            Self::Compressed(layout, frames) => (layout, frames),
+        };
+        let StoredLayout { logs, packs: stored, layers, working_set, wake_reads, allowance } =
+            layout;
         let mut packs = BTreeMap::new();
         for (number, pack) in (0..).zip(stored) {
             let pack = match pack {
                 StoredPack::Vacant => continue,
                 StoredPack::Named { log, position, side, start, slots, references } => {
                     let id = PackId { log: logs.get(log)?.clone(), position, side };
-                    Pack { id, start, slots, references }
+                    Pack { id, start, slots, references, frames: None }
                 }
                 StoredPack::NextSide { unreferenced } => {
                     let references = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;
@@ -185,6 +206,9 @@ impl Stored {
                 }
             };
             packs.insert(number, pack);
+        }
+        for (number, frames) in frames {
+            packs.get_mut(&number)?.frames = Some(Arc::new(frames));
         }
         Some(Layout { packs, layers, working_set, wake_reads, allowance }).filter(Layout::is_sound)
     }

@@ -36,14 +36,23 @@ impl<'a> Packer<'a> {
     /// Stores a chunk, with one reference to it.
     pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
         if self.batch.pages.len() == SIDE_PACK_CHUNKS as usize {
-            let id = self.draft.upload(std::mem::take(&mut self.batch)).await?;
-            self.layout.packs.entry(self.open).and_modify(|pack| pack.id = id);
+            let (id, frames) = self.draft.upload(std::mem::take(&mut self.batch)).await?;
+            self.layout
+                .packs
+                .entry(self.open)
+                .and_modify(|pack| (pack.id, pack.frames) = (id, frames));
             self.expect(SIDE_PACK_CHUNKS as usize);
         }
         while self.batch.pages.is_empty() && self.layout.packs.contains_key(&self.open) {
             self.open += 1;
         }
-        let empty = || Pack { id: self.draft.entry.clone(), start: 0, slots: 0, references: 0 };
+        let empty = || Pack {
+            id: self.draft.entry.clone(),
+            start: 0,
+            slots: 0,
+            references: 0,
+            frames: None,
+        };
         let pack = self.layout.packs.entry(self.open).or_insert_with(empty);
         let place = Place { pack: self.open, slot: pack.slots };
         pack.slots += 1;
@@ -99,8 +108,11 @@ impl<'a> Packer<'a> {
     /// Puts what is left into the entry, and drops the packs that nothing refers to.
     pub async fn finish(mut self) -> Layout {
         if !self.batch.pages.is_empty() {
-            let start = self.draft.append(self.batch).await;
-            self.layout.packs.entry(self.open).and_modify(|pack| pack.start = start);
+            let placed = self.draft.append(self.batch).await;
+            self.layout
+                .packs
+                .entry(self.open)
+                .and_modify(|pack| (pack.start, pack.frames) = placed);
         }
         self.layout.packs.retain(|_, pack| pack.references > 0);
         self.layout

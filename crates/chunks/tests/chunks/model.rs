@@ -8,10 +8,19 @@ use roost_chunks::{Cache, Chunks, Frozen, Manifest, MemoryMedium, PageRun, Space
 use roost_model::PAGE_BYTES;
 use roost_store::Class;
 
-use crate::rig::{Rig, buffer_for, page, read, run, sendable};
+use crate::rig::{Rig, buffer_for, read, run, sendable};
 
 /// Enough for side packs, and for a layer that is loaded lazily.
 const PAGES: u64 = 4000;
+
+/// Two pages in three are noise, and the third compresses well: so some frames do and some do not.
+fn page(seed: u64) -> Vec<u8> {
+    let mut bytes = crate::rig::page(seed);
+    if seed.is_multiple_of(3) {
+        bytes[100..].fill(0);
+    }
+    bytes
+}
 
 /// The seed of each page that is not zero.
 type Table = BTreeMap<u64, u64>;
