@@ -4,6 +4,8 @@
 //! that is *staged* costs it a quick fault inside the kernel, and does. So pages that have proved
 //! themselves are mapped, but for a different quarter at each wake, and all others are staged.
 
+mod unstaged;
+
 use std::ops::Range;
 
 use roost_chunks::PageRun;

@@ -96,7 +96,7 @@ impl Builder {
         let mut step = progress.step("Booting");
         let mut devices = None;
         for wake in 0..=REHEARSALS {
-            let guest = self.driver.start(self.launch(devices)).await?;
+            let guest = self.driver.start(self.launch(wake, devices)?).await?;
             let ran = tokio::time::timeout(COMMAND_TIMEOUT, run_a_command(&*guest)).await;
             ran.context("its agent does not answer")??;
             guest.hang_up();
@@ -111,9 +111,10 @@ impl Builder {
         self.commit().await.map(|()| drop(step))
     }
 
-    fn launch(&self, resume: Option<Bytes>) -> Launch {
-        Launch {
-            name: self.settings.image.clone(),
+    fn launch(&self, wake: usize, resume: Option<Bytes>) -> anyhow::Result<Launch> {
+        Ok(Launch {
+            // A new name each time, as a copy will have.
+            name: format!("rehearsal-{wake}").parse()?,
             settings: self.settings.clone(),
             memory: self.memory.clone(),
             disk: Arc::new(RootDisk(self.disk.clone())),
@@ -121,7 +122,7 @@ impl Builder {
             resume,
             outbound: None,
             console: Default::default(),
-        }
+        })
     }
 
     /// Packs that this drops are few, and go with the image.

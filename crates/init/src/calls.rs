@@ -10,12 +10,9 @@ use roost_model::codec::Format;
 use rustix::fs::{FlockOperation, flock};
 use rustix::time::{ClockId, Timespec};
 
-use crate::kernel;
-use crate::protocol::{BOOTED, Call, GUEST, HOST, PORT, Reply, Request};
+use crate::protocol::{BOOTED, Call, GUEST, HOST, PARKS, PORT, Refresh, Reply, Request};
 use crate::setup::AWAKE_LOCK;
-
-/// Ahead of everything else, so that little can run between a resume and its refresh.
-const PRIORITY: i32 = -20;
+use crate::{kernel, parking};
 
 /// Starts to answer, and tells the host that the guest has booted.
 pub fn serve() -> io::Result<()> {
@@ -30,36 +27,58 @@ pub fn serve() -> io::Result<()> {
     std::thread::Builder::new().spawn(move || {
         for number in wanted {
             rustix::fs::sync();
-            reply(&replies, number, true);
+            reply(&replies, number, 1);
         }
     })?;
 
+    // A page that had to be read from the disk would let others run before the reseeding.
+    kernel::keep_resident()?;
+    let page_table = File::open("/proc/self/pagemap")?;
+    let mut refresher = Refresher { random, known_name: None };
     std::thread::Builder::new().spawn(move || {
-        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), PRIORITY);
-        reply(&socket, BOOTED, true);
-        let (mut datagram, mut known_name) = ([0; 256], None);
+        // Parking would be a lie if anything could run beside it.
+        let level = if kernel::outrank_all().is_ok() { PARKS } else { 1 };
+        reply(&socket, BOOTED, level);
+        let (mut datagram, mut last_ticket) = ([0; 256], None);
         loop {
             let Ok(length) = socket.recv(&mut datagram) else { continue };
             let Ok(Request { number, call }) = Request::decode(&datagram[..length]) else {
                 continue;
             };
             match call {
-                Call::Refresh { unix_ns, seed, name } => {
-                    let done = (kernel::reseed(&random, seed).and_then(|()| set_clock(unix_ns)))
-                        .and_then(|()| rename(&mut known_name, name));
-                    reply(&socket, number, done.is_ok());
-                }
+                Call::Refresh(it) => reply(&socket, number, refresher.apply(it).is_ok().into()),
                 Call::Sync => drop(syncs.try_send(number)),
-                Call::IsBusy => reply(&socket, number, is_locked(&awake)),
+                Call::IsBusy => reply(&socket, number, is_locked(&awake).into()),
+                // A repeat is read only after the wake.
+                Call::Park { ticket } if last_ticket.replace(ticket) == Some(ticket) => {}
+                Call::Park { ticket } => {
+                    reply(&socket, number, parking::open(ticket, &page_table).unwrap_or(0));
+                    let _ = parking::wait(ticket).map(|it| refresher.apply(it));
+                    parking::close();
+                }
             }
         }
     })?;
     Ok(())
 }
 
-fn reply(socket: &UdpSocket, number: u32, yes: bool) {
+struct Refresher {
+    random: File,
+    known_name: Option<Name>,
+}
+
+impl Refresher {
+    /// The seed comes first: the rest may block, and so let others run.
+    fn apply(&mut self, Refresh { unix_ns, seed, name }: Refresh) -> io::Result<()> {
+        kernel::reseed(&self.random, seed)?;
+        set_clock(unix_ns)?;
+        rename(&mut self.known_name, name)
+    }
+}
+
+fn reply(socket: &UdpSocket, number: u32, value: u64) {
     // The host asks again.
-    let _ = socket.send(&Reply { number, yes }.encode());
+    let _ = socket.send(&Reply { number, value }.encode());
 }
 
 fn set_clock(unix_ns: u64) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! The `ioctl`s that no library wraps.
+//! The calls that no library wraps.
 
 #![allow(unsafe_code)]
 
@@ -33,6 +33,26 @@ pub fn reseed(random: &File, seed: [u8; 32]) -> io::Result<()> {
     unsafe {
         ioctl(random, RNDADDENTROPY, &PoolInfo { entropy_bits: 256, bytes: 32, seed })?;
         ioctl(random, RNDRESEEDCRNG, &())
+    }
+}
+
+/// Lets nothing else run while this thread can. What it starts is ordinary again.
+pub fn outrank_all() -> io::Result<()> {
+    let policy = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
+    // SAFETY: it only reads its argument.
+    match unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 99 }) }
+    {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Keeps each page of this process in memory once it has been used.
+pub fn keep_resident() -> io::Result<()> {
+    // SAFETY: it takes only flags.
+    match unsafe { libc::mlockall(libc::MCL_CURRENT | libc::MCL_FUTURE | libc::MCL_ONFAULT) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod calls;
 mod kernel;
+mod parking;
 pub mod protocol;
 mod setup;
 

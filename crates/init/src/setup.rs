@@ -33,13 +33,15 @@ const FILESYSTEMS: [(&str, &str, &CStr); 7] = [
     ("tmpfs", "/run", c"mode=755"),
 ];
 
-const KERNEL_SETTINGS: [(&str, &str); 4] = [
+const KERNEL_SETTINGS: [(&str, &str); 5] = [
     // The host connects to 127.0.0.1, and so reaches servers that listen only there.
     ("net/ipv4/conf/all/route_localnet", "1"),
     ("net/ipv4/ip_unprivileged_port_start", "0"),
     // What is still in the guest's cache is not covered by the host's flushes, so keep that short.
     ("vm/dirty_expire_centisecs", "200"),
     ("vm/dirty_writeback_centisecs", "200"),
+    // Or others would be given a turn while init is parked.
+    ("kernel/sched_rt_runtime_us", "-1"),
 ];
 
 /// Makes the system ready for its first process.

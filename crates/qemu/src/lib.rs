@@ -15,6 +15,7 @@ mod memory;
 mod nbd;
 mod nearby;
 mod net;
+mod parking;
 mod platform;
 mod process;
 mod qmp;
@@ -160,7 +161,12 @@ impl Shared {
         let mut spares = self.spares.lock();
         if spares.iter().all(|(its, _)| *its != shape) {
             let shared = self.clone();
-            let start = async move { Qemu::start(&shared.installed, shape, None).await };
+            let start = async move {
+                let qemu = Qemu::start(&shared.installed, shape, None).await?;
+                let mapping = qemu.mapping.clone();
+                tokio::task::spawn_blocking(move || mapping.make_room_for_code()).await??;
+                Ok(qemu)
+            };
             spares.push((shape, AbortOnDropHandle::new(tokio::spawn(start))));
             let excess = spares.len().saturating_sub(MAX_SPARES);
             spares.drain(..excess);

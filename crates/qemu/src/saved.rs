@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::memory::Files;
 use crate::net::Leftovers;
+use crate::parking::Mailbox;
 use crate::platform::Platform;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,18 +19,22 @@ pub struct Saved {
     devices: Bytes,
     pub network: Leftovers,
     pub history: History,
+    /// Whether its init can be asked to park.
+    pub parks: bool,
+    /// Where it waits, if it was saved while parked.
+    pub mailbox: Option<Mailbox>,
 }
 
 impl Format for Saved {
     const NAME: &'static str = "a Linux guest's device state";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 impl Saved {
     /// For a guest that is about to boot.
     pub fn blank(platform: Platform, under_kvm: bool) -> Self {
         let (devices, network, history) = Default::default();
-        Self { platform, under_kvm, devices, network, history }
+        Self { platform, under_kvm, devices, network, history, parks: false, mailbox: None }
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, GuestError> {

@@ -10,14 +10,15 @@ use crate::memory::{INITRD, KERNEL, MEMORY};
 /// The guest's network card.
 pub const GUEST_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0x02];
 /// x86-64-v2, which today's Python wheels need. Wider vectors are slower to emulate than to do without.
-const EMULATED_CPU: &str = "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt";
+/// With `arat` the kernel trusts its timer, and stops its tick while it is idle.
+const EMULATED_CPU: &str = "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt,+arat";
 /// Room for translated code.
 const TRANSLATION_MIB: u32 = 64;
 /// A panic or a reboot ends QEMU at once. The rest saves time, or keeps the kernel from doubting a
 /// clock that stops whenever the host is busy.
 const KERNEL_ARGUMENTS: &str = "console=ttyS0 quiet panic=-1 oops=panic reboot=t pci=off \
     tsc=reliable no_timer_check nowatchdog rcupdate.rcu_cpu_stall_suppress=1 cryptomgr.notests \
-    i8042.noaux i8042.nokbd transparent_hugepage=never audit=0";
+    i8042.noaux i8042.nokbd transparent_hugepage=never audit=0 psi=0 apparmor=0";
 
 /// All that QEMU must know before it starts. Machines of one shape can use the same spare QEMU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,13 +1,15 @@
 //! A Linux guest from its start to its end.
 
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use roost_chunks::Space;
 use roost_guest::{Guest, GuestError, Launch, Stream, WorkingSet};
-use roost_init::protocol::Call;
+use roost_init::protocol::{Call, PARKS, Refresh, mailbox};
 use roost_model::Name;
 use roost_model::codec::Format;
 use serde_json::json;
@@ -16,6 +18,7 @@ use tokio::time::timeout;
 use crate::boot::Boot;
 use crate::memory::STATE;
 use crate::net::Policy;
+use crate::parking::Mailbox;
 use crate::process::Qemu;
 use crate::saved::Saved;
 use crate::unavailable;
@@ -40,6 +43,8 @@ pub struct Vm {
     saved: Saved,
     /// What was installed ahead; none after a boot.
     working_set: Option<WorkingSet>,
+    /// Where the guest waits, while it is paused after a capture.
+    mailbox: Mutex<Option<Mailbox>>,
 }
 
 impl Vm {
@@ -50,7 +55,15 @@ impl Vm {
         }
         let Launch { name, settings, memory, .. } = launch;
         let qemu = Arc::new(qemu);
-        Self { qemu, name, default_port: settings.port, memory, saved, working_set: None }
+        Self {
+            qemu,
+            name,
+            default_port: settings.port,
+            memory,
+            saved,
+            working_set: None,
+            mailbox: Mutex::default(),
+        }
     }
 
     pub async fn boot(
@@ -59,10 +72,10 @@ impl Vm {
         launch: Launch,
         policy: &Arc<Policy>,
     ) -> Result<Self, GuestError> {
-        let vm = Self::new(qemu, saved, launch, policy);
+        let mut vm = Self::new(qemu, saved, launch, policy);
         let booted = async {
             vm.qemu.monitor.lock().await.run().await.ok()?;
-            vm.qemu.network.booted().await;
+            vm.saved.parks = vm.qemu.network.booted().await >= PARKS;
             refresh(&vm.qemu, &vm.name).await.ok()
         };
         let booted = vm.qemu.life.stop.run_until_cancelled(timeout(BOOT_TIMEOUT, booted)).await;
@@ -84,21 +97,18 @@ impl Vm {
     ) -> Result<Self, GuestError> {
         *qemu.files.state.lock() = saved.devices()?;
         let mut vm = Self::new(qemu, saved, launch, policy);
-        let (files, runs) = (vm.qemu.files.clone(), vm.memory.working_set());
-        vm.working_set = Some(WorkingSet::load(&runs, &vm.saved.history, vm.memory.pages()));
-        tokio::task::spawn_blocking(move || files.install(&runs));
+        let set = WorkingSet::load(&vm.memory.working_set(), &vm.saved.history, vm.memory.pages());
+        vm.qemu.files.install(&set.plan_unstaged());
+        vm.working_set = Some(set);
 
         let loaded = async {
-            let mut monitor = vm.qemu.monitor.lock().await;
             let from = json!({"uri": format!("file:{}", STATE.path())});
-            monitor.call("migrate-incoming", from).await?;
-            monitor.run().await
+            vm.qemu.monitor.lock().await.call("migrate-incoming", from).await?;
+            let began = vm.run(vm.saved.mailbox).await?;
+            vm.refreshed(vm.saved.mailbox, began).await
         };
-        // Both at once, so that the call is waiting in the network card when the guest runs.
-        let began = Instant::now();
-        let refreshed = timeout(REFRESH_TIMEOUT, refresh(&vm.qemu, &vm.name));
-        let (loaded, refreshed) = tokio::join!(loaded, refreshed);
-        if loaded.is_err() || refreshed != Ok(Ok(())) {
+        let refreshed = timeout(REFRESH_TIMEOUT, loaded).await;
+        if !matches!(refreshed, Ok(Ok(()))) {
             let console = vm.qemu.life.last_words().await;
             // Memory is given up only for what would happen again.
             let is_lasting = console.contains("load of migration failed")
@@ -107,13 +117,39 @@ impl Vm {
             let why = format!("it did not come back: {console}");
             return Err(if is_lasting { GuestError::CannotResume(why) } else { unavailable(why) });
         }
-        if began.elapsed() > CLOCK_SLACK {
-            let (qemu, name) = (vm.qemu.clone(), vm.name.clone());
-            tokio::spawn(async move { timeout(COURTESY, refresh(&qemu, &name)).await });
-        }
         vm.qemu.network.reset(&vm.saved.network);
         vm.report_crash();
         Ok(vm)
+    }
+
+    /// Lets the guest run, with its letter if it is parked. Returns when that was written.
+    async fn run(&self, mailbox: Option<Mailbox>) -> io::Result<Instant> {
+        let began = Instant::now();
+        if let Some(mailbox) = mailbox {
+            mailbox.post(&self.qemu.mapping, &fresh(&self.name)).await?;
+        }
+        self.qemu.monitor.lock().await.run().await.map(|()| began)
+    }
+
+    /// Completes once the running guest has the time, fresh randomness and its name.
+    async fn refreshed(&self, mailbox: Option<Mailbox>, began: Instant) -> io::Result<()> {
+        match mailbox {
+            Some(mailbox) => mailbox.emptied(&self.qemu.mapping).await?,
+            None => refresh(&self.qemu, &self.name).await.map_err(io::Error::other)?,
+        }
+        if began.elapsed() > CLOCK_SLACK {
+            let (qemu, name) = (self.qemu.clone(), self.name.clone());
+            tokio::spawn(async move { timeout(COURTESY, refresh(&qemu, &name)).await });
+        }
+        Ok(())
+    }
+
+    /// Asks init to park. Returns its mailbox's physical page, and the ticket that should be there.
+    async fn park(&self) -> Option<(u64, u64)> {
+        let ticket = rand::random_range(mailbox::POSTED + 1..u64::MAX);
+        let call = self.saved.parks.then(|| self.qemu.network.call(|| Call::Park { ticket }))?;
+        let page = self.qemu.life.stop.run_until_cancelled(timeout(COURTESY, call)).await;
+        Some((page?.ok()?, ticket))
     }
 
     fn report_crash(&self) {
@@ -128,19 +164,21 @@ impl Vm {
     }
 
     /// QEMU's monitor fails only when the guest is beyond saving.
-    fn lost(&self, error: std::io::Error) -> GuestError {
+    fn lost(&self, error: io::Error) -> GuestError {
         tracing::warn!(machine = %self.name, %error, "QEMU has failed");
         self.qemu.life.stop.cancel();
         GuestError::Gone
     }
 }
 
-/// Gives the guest the time, fresh randomness and its name.
+fn fresh(name: &Name) -> Refresh {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Refresh { unix_ns: now.as_nanos() as u64, seed: rand::random(), name: name.clone() }
+}
+
+/// For a guest that is not parked.
 async fn refresh(qemu: &Qemu, name: &Name) -> Result<(), GuestError> {
-    let call = || {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Call::Refresh { unix_ns: now.as_nanos() as u64, seed: rand::random(), name: name.clone() }
-    };
+    let call = || Call::Refresh(fresh(name));
     let answered = qemu.life.stop.run_until_cancelled(qemu.network.call(call)).await;
     answered.map(drop).ok_or(GuestError::Gone)
 }
@@ -156,7 +194,7 @@ impl Guest for Vm {
     }
 
     async fn is_busy(&self) -> bool {
-        timeout(COURTESY, self.qemu.network.call(|| Call::IsBusy)).await == Ok(true)
+        timeout(COURTESY, self.qemu.network.call(|| Call::IsBusy)).await == Ok(1)
     }
 
     async fn flush_caches(&self) {
@@ -171,6 +209,7 @@ impl Guest for Vm {
     async fn capture(&self) -> Result<Bytes, GuestError> {
         // So that the disks are worth having even if this memory is never resumed.
         self.flush_caches().await;
+        let parked = self.park().await;
         let captured = async {
             let mut monitor = self.qemu.monitor.lock().await;
             // This returns once the guest's disk requests are done.
@@ -180,26 +219,36 @@ impl Guest for Vm {
             let to = json!({"filename": STATE.path(), "live": false});
             monitor.call("xen-save-devices-state", to).await?;
             let (mapping, memory) = (self.qemu.mapping.clone(), self.memory.clone());
-            tokio::task::spawn_blocking(move || mapping.save(&memory)).await?
+            let save = move || {
+                let mailbox = parked.and_then(|(page, it)| Mailbox::find(&mapping, page, it));
+                Ok((mapping.save(&memory)?, mailbox))
+            };
+            tokio::task::spawn_blocking(save).await?
         };
-        let used = captured.await.map_err(|error| self.lost(error))?;
+        let (used, mailbox) = captured.await.map_err(|error| self.lost(error))?;
 
+        *self.mailbox.lock() = mailbox;
+        if mailbox.is_none() {
+            metrics::counter!("roost_linux_unparked_captures_total").increment(1);
+        }
         let mut saved = self.saved.clone();
+        saved.mailbox = mailbox;
         saved.set_devices(&std::mem::take(&mut *self.qemu.files.state.lock()));
         saved.network = self.qemu.network.leftovers();
         // A boot touches far more than any wake, and so teaches nothing.
         if let Some(working_set) = &self.working_set {
             let runs;
-            (runs, saved.history) = working_set.learn(&used, self.memory.pages()).save();
+            (runs, saved.history) = working_set.learn_unstaged(&used).save();
             self.memory.set_working_set(runs);
         }
         Ok(saved.encode().into())
     }
 
     async fn resume(&self) -> Result<(), GuestError> {
-        self.qemu.monitor.lock().await.run().await.map_err(|error| self.lost(error))?;
+        let mailbox = self.mailbox.lock().take();
+        let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
         // Its clock stood still meanwhile.
-        let _ = timeout(COURTESY, refresh(&self.qemu, &self.name)).await;
+        let _ = timeout(COURTESY, self.refreshed(mailbox, began)).await;
         Ok(())
     }
 

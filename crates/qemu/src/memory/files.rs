@@ -18,7 +18,7 @@ use roost_model::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::{BATCH_PAGES, Source, batches};
+use super::{Source, batches};
 use crate::boot::Boot;
 use crate::jail;
 
@@ -32,6 +32,10 @@ pub const INITRD: Entry = Entry(INodeNo(4), "initrd");
 /// The state of the guest's devices: read at a resume, and written at a capture.
 pub const STATE: Entry = Entry(INodeNo(5), "state");
 
+/// A millisecond or two of work.
+const PAGES_PER_INSTALLER: usize = 256;
+const MAX_INSTALLERS: usize = 4;
+const RUNS_AT_ONCE: usize = 16;
 const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 
 impl Entry {
@@ -87,15 +91,26 @@ impl Files {
         Ok(files)
     }
 
-    /// Puts cached pages where the guest finds them without asking. This blocks, and may go on
-    /// while the guest runs: it cannot touch a page that the guest has written.
-    pub fn install(&self, runs: &[PageRun]) {
+    /// Starts to put cached pages where the guest finds them without asking. This may go on while
+    /// the guest runs: it cannot touch a page that the guest has written.
+    pub fn install(self: &Arc<Self>, runs: &[PageRun]) {
+        let runs: Vec<_> = batches(runs.iter().map(PageRun::pages)).collect();
+        let pages: usize = runs.iter().map(|run| run.count as usize).sum();
+        metrics::counter!("roost_guest_pages_ahead_total").increment(pages as u64);
+        let threads = (pages / PAGES_PER_INSTALLER).clamp(1, MAX_INSTALLERS.min(crate::cores()));
+        // Not on the caller's thread: a store waits for any read of its page that is under way.
+        for share in runs.chunks(runs.len().div_ceil(threads).max(1)) {
+            let (files, share) = (self.clone(), share.to_vec());
+            self.runtime.spawn_blocking(move || files.store(&share));
+        }
+    }
+
+    fn store(&self, runs: &[PageRun]) {
         let (Some(source), Some(notifier)) = (self.source.get(), self.notifier.get()) else {
             return;
         };
-        let runs: Vec<_> = batches(runs.iter().map(PageRun::pages)).collect();
         let mut buffer = Vec::new();
-        for group in runs.chunks(BATCH_PAGES as usize).take_while(|_| !self.stop.is_cancelled()) {
+        for group in runs.chunks(RUNS_AT_ONCE).take_while(|_| !self.stop.is_cancelled()) {
             buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
             if !source.space.read_cached(group, &mut buffer) {
                 continue;

@@ -15,6 +15,8 @@ const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const FROM_FILE: u64 = 1 << 61;
 const ENTRIES_AT_ONCE: u64 = 8192;
+/// About what one wake of an emulated guest translates.
+const WAKES_CODE_BYTES: u64 = 8 << 20;
 
 /// The files stay tied to the process that they were opened for, even if its id is used again.
 pub struct Mapping {
@@ -22,6 +24,8 @@ pub struct Mapping {
     contents: File,
     address: u64,
     pages: u64,
+    /// Where translated code goes; nowhere under KVM.
+    translations: Option<u64>,
 }
 
 impl Mapping {
@@ -31,8 +35,39 @@ impl Mapping {
         let address = (maps.lines().find(|line| line.ends_with(&MEMORY.path())))
             .and_then(|line| u64::from_str_radix(line.split_once('-')?.0, 16).ok())
             .ok_or_else(|| io::Error::other("QEMU has not mapped the guest's memory"))?;
-        let open = |name| File::open(format!("/proc/{pid}/{name}"));
-        Ok(Self { page_table: open("pagemap")?, contents: open("mem")?, address, pages })
+        let page_table = File::open(format!("/proc/{pid}/pagemap"))?;
+        let contents = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
+        Ok(Self { page_table, contents, address, pages, translations: translations(&maps) })
+    }
+
+    /// Has the kernel provide the memory that a wake's translated code will fill, by writing back what
+    /// is there. Only before the guest has run. This blocks.
+    pub fn make_room_for_code(&self) -> io::Result<()> {
+        let Some(start) = self.translations else { return Ok(()) };
+        let mut bytes = vec![0; BATCH_PAGES as usize * PAGE_BYTES];
+        for at in (start..start + WAKES_CODE_BYTES).step_by(bytes.len()) {
+            self.contents.read_exact_at(&mut bytes, at)?;
+            self.contents.write_all_at(&bytes, at)?;
+        }
+        Ok(())
+    }
+
+    /// This blocks.
+    pub fn first_word(&self, page: u64) -> io::Result<u64> {
+        let mut word = [0; 8];
+        self.contents.read_exact_at(&mut word, self.address_of(page)?)?;
+        Ok(u64::from_le_bytes(word))
+    }
+
+    /// Changes the start of a page, as if the guest had. This blocks.
+    pub fn overwrite(&self, page: u64, bytes: &[u8]) -> io::Result<()> {
+        assert!(bytes.len() <= PAGE_BYTES);
+        self.contents.write_all_at(bytes, self.address_of(page)?)
+    }
+
+    fn address_of(&self, page: u64) -> io::Result<u64> {
+        let address = (page < self.pages).then(|| self.address + page * PAGE_BYTES as u64);
+        address.ok_or_else(|| io::ErrorKind::InvalidInput.into())
     }
 
     /// Copies every page that the paused guest has written into `space`, and returns the pages that
@@ -68,4 +103,13 @@ impl Mapping {
         }
         Ok((used, written))
     }
+}
+
+/// The one large mapping that can be both written and run.
+fn translations(maps: &str) -> Option<u64> {
+    maps.lines().find_map(|line| {
+        let (start, end) = line.split_once(" rwxp ")?.0.split_once('-')?;
+        let [start, end] = [start, end].map(|it| u64::from_str_radix(it, 16).ok());
+        start.filter(|start| end >= Some(start + WAKES_CODE_BYTES))
+    })
 }

@@ -2,7 +2,7 @@
 //!
 //! QEMU maps a file privately, and the host serves that file by FUSE from the machine's chunks. So a
 //! page is read when it is first touched, and a page that the guest writes becomes QEMU's own copy.
-//! The kernel's page tables then say which pages were used and which were changed.
+//! The kernel's page tables then say which pages were changed, and roughly which were used.
 
 mod files;
 mod mapping;

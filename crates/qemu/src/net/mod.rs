@@ -47,8 +47,8 @@ struct Shared {
     /// The stack has something to send.
     changed: Notify,
     /// The calls to init that wait for a reply.
-    calls: Mutex<Vec<(u32, oneshot::Sender<bool>)>>,
-    booted: SetOnce<()>,
+    calls: Mutex<Vec<(u32, oneshot::Sender<u64>)>>,
+    booted: SetOnce<u64>,
     outbound: SetOnce<Outbound>,
 }
 
@@ -113,12 +113,12 @@ impl Network {
     }
 
     fn take_reply(&self, datagram: &[u8]) {
-        let Ok(Reply { number, yes }) = Reply::decode(datagram) else { return };
+        let Ok(Reply { number, value }) = Reply::decode(datagram) else { return };
         if number == BOOTED {
-            let _ = self.0.booted.set(());
+            let _ = self.0.booted.set(value);
         }
         for (_, caller) in self.0.calls.lock().extract_if(.., |(its, _)| *its == number) {
-            let _ = caller.send(yes);
+            let _ = caller.send(value);
         }
     }
 
@@ -137,13 +137,13 @@ impl Network {
         let _ = self.0.outbound.set(Outbound { policy, gate });
     }
 
-    /// Completes when init says that the guest has booted.
-    pub async fn booted(&self) {
-        self.0.booted.wait().await;
+    /// Completes when init says that the guest has booted, with init's level.
+    pub async fn booted(&self) -> u64 {
+        *self.0.booted.wait().await
     }
 
     /// Calls init until it replies, which may be never.
-    pub async fn call(&self, call: impl Fn() -> Call) -> bool {
+    pub async fn call(&self, call: impl Fn() -> Call) -> u64 {
         // Random, so that a reply which was on its way when the guest was saved matches nothing.
         let number = rand::random_range(BOOTED + 1..u32::MAX);
         let (sender, mut reply) = oneshot::channel();
@@ -152,8 +152,8 @@ impl Network {
         loop {
             let request = Request { number, call: call() }.encode();
             self.send_datagram(HOSTS_END, SocketAddrV4::new(GUEST, PORT), &request);
-            if let Ok(yes) = tokio::time::timeout(CALL_AGAIN_AFTER, &mut reply).await {
-                return yes == Ok(true);
+            if let Ok(value) = tokio::time::timeout(CALL_AGAIN_AFTER, &mut reply).await {
+                return value.unwrap_or(0);
             }
         }
     }

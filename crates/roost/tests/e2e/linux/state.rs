@@ -123,6 +123,27 @@ async fn forks_go_their_own_ways_with_their_own_names_and_randomness() {
 }
 
 #[tokio::test]
+async fn no_process_draws_random_bytes_between_a_resume_and_its_reseeding() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    lab.create_linux("vole", "").await;
+    succeeds(lab.cli("exec vole --detach -- sudo python3 -c").arg(include_str!("draws.py"))).await;
+    let request = Request::machine("vole", Method::GET, "/");
+    retried(async || client.call(&request).await).await;
+    let checkpoint = client.checkpoint("vole").await.unwrap();
+
+    // Draws from before the checkpoint are the same in every copy, and so are their times.
+    let mut draws = BTreeSet::new();
+    for _ in 0..3 {
+        client.restore("vole", &checkpoint).await.unwrap();
+        let answer = client.call(&request).await.unwrap();
+        draws.extend(String::from_utf8_lossy(&answer.body).lines().map(String::from));
+    }
+    let bytes: BTreeSet<_> = draws.iter().map(|draw| draw.split_once(' ').unwrap().1).collect();
+    assert!(draws.len() > 100 && bytes.len() == draws.len(), "{} of {}", bytes.len(), draws.len());
+}
+
+#[tokio::test]
 async fn a_server_with_one_thread_is_not_blocked_by_the_hosts_idle_connections() {
     let lab = Lab::with_linux(1).await;
     start_counter(&lab, "vole", "").await;
