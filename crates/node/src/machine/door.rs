@@ -21,6 +21,8 @@ use crate::route::Bounce;
 /// How often an answer that is held for a late flush looks again.
 const FLUSH_POLL: Duration = Duration::from_millis(50);
 const BUSY_POLL: Duration = Duration::from_secs(1);
+/// An overloaded host refuses nothing to a machine whose requests are this far apart.
+const QUIET_AFTER: Duration = Duration::from_millis(250);
 
 /// The terms on which a request asks for a machine.
 #[derive(Clone, Copy, Debug)]
@@ -169,6 +171,11 @@ impl Door {
         })
     }
 
+    /// Whether no request has ended lately.
+    pub fn is_quiet(&self, now: Instant) -> bool {
+        now - self.activity.lock().last > QUIET_AFTER
+    }
+
     /// Counts as activity.
     pub fn touch(&self) {
         self.activity.lock().last = self.tenure.env.now();
@@ -198,7 +205,7 @@ impl Door {
         let quiet = async {
             loop {
                 let went_quiet = self.went_quiet.notified();
-                if self.activity.lock().is_quiet() {
+                if self.activity.lock().is_vacant() {
                     break;
                 }
                 went_quiet.await;
@@ -218,14 +225,14 @@ impl Door {
         let mut activity = self.activity.lock();
         change(&mut activity);
         activity.last = self.tenure.env.now();
-        if !activity.is_open && activity.is_quiet() {
+        if !activity.is_open && activity.is_vacant() {
             self.went_quiet.notify_waiters();
         }
     }
 }
 
 impl Activity {
-    fn is_quiet(&self) -> bool {
+    fn is_vacant(&self) -> bool {
         self.passes == self.lingering
     }
 }

@@ -271,8 +271,14 @@ impl ThisRun {
             self.gossip_activity(name);
         }
         let door = self.machines.notice(name).and_then(|notice| notice.door.lock().clone());
-        if let Some(pass) = door.and_then(|door| door.enter(admission, None)) {
-            return pass;
+        if let Some(door) = door
+            && let Some(pass) = door.enter(admission, None)
+        {
+            // A request that is refused has still kept its machine awake: a wake would cost more.
+            let pass = pass?;
+            let is_quiet = || door.is_quiet(arrived);
+            self.machines.turnstile.check_request(arrived, is_quiet).map_err(Bounce::Failed)?;
+            return Ok(pass);
         }
         let (reply, replied) = oneshot::channel();
         self.post(name, Mail::Request { admission, arrived, reply })?;
