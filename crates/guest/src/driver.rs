@@ -85,6 +85,8 @@ pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
     fn deliver_within(&mut self, _: Duration) {}
 }
 
+impl Io for tokio::net::UnixStream {}
+
 /// A connection to a port of a guest.
 pub type Stream = Box<dyn Io>;
 

@@ -9,10 +9,10 @@ use http_body::Body as _;
 use hyper::body::Incoming;
 use roost_model::{Code, Env, Error, Instant, TraceId};
 use roost_node::PATIENCE;
-use roost_wire::{Body, boxed, whole};
 use tower_service::Service;
 
 use crate::access::{Caller, is_public};
+use crate::body::{Body, boxed, whole};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
 use crate::logbook::{Logbook, Subject};
 use crate::refusal::{Reason, refusal};

@@ -12,6 +12,7 @@
 mod access;
 mod api;
 mod args;
+mod body;
 mod coroner;
 pub mod doctor;
 mod drivers;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use http::HeaderValue;
 use metrics::Histogram;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use roost_model::Code;
+use roost_node::Wake;
 
 const WAIT: &str = "roost_request_wait_seconds";
-const WAKES: [&str; 4] = ["none", "warm", "cold", "boot"];
+const WAKES: [Wake; 4] = [Wake::None, Wake::Warm, Wake::Cold, Wake::Boot];
 const RARE_EVENTS: [&str; 6] = [
     "roost_connections_refused_total",
     "roost_host_stalls_total",
@@ -76,13 +76,11 @@ pub struct Waits([Histogram; WAKES.len()]);
 impl Waits {
     /// Names the histograms, so that they show before the first request.
     pub fn register() -> Self {
-        Self(WAKES.map(|wake| metrics::histogram!(WAIT, "wake" => wake)))
+        Self(WAKES.map(|wake| metrics::histogram!(WAIT, "wake" => wake.as_str())))
     }
 
-    /// Notes an answer whose `Roost-Wake` is `wake`.
-    pub fn record(&self, wake: Option<&HeaderValue>, waited: Duration) {
-        if let Some(kind) = WAKES.iter().position(|kind| wake.is_some_and(|wake| wake == kind)) {
-            self.0[kind].record(waited);
-        }
+    /// Notes an answer.
+    pub fn record(&self, wake: Wake, waited: Duration) {
+        self.0[wake as usize].record(waited);
     }
 }

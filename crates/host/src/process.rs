@@ -6,15 +6,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use http::{Request, Response};
-use hyper::body::Incoming;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
 use roost_model::{Env, Instant, Service, SystemRuntime};
 use roost_node::{Config, Node, Parts};
 use roost_qemu::Policy;
 use roost_store::{Bucket, ConditionsError};
-use roost_wire::{Body, Handler, PeerPort, Wire};
+use roost_wire::{Handler, Message, PeerPort, Wire};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -256,7 +254,7 @@ impl Handler for Peers {
         self.node.on_call(service, request, deadline).await
     }
 
-    async fn on_forward(&self, request: Request<Incoming>, deadline: Instant) -> Response<Body> {
+    async fn on_forward(&self, request: Message, deadline: Instant) -> Message {
         self.ingress.receive(request, deadline).await
     }
 }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 
@@ -11,7 +12,7 @@ use crate::Instant;
 pub const MAX_DATAGRAM_BYTES: usize = 1350;
 
 /// Which part of the other host a call is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Service {
     /// Membership and the replica.
     Gossip,
@@ -20,7 +21,7 @@ pub enum Service {
 }
 
 /// Why a call got no answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
     /// The other host has not acted on it, and never will.
     #[error("the host could not be reached")]

@@ -3,35 +3,24 @@
 use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use http::Response;
-use http_body_util::{BodyExt, Limited};
-use hyper::body::Incoming;
 use metrics::Counter;
 use parking_lot::Mutex;
 use roost_model::CallError::{self, NotDelivered, Unanswered};
 use roost_model::{Env, Instant, Network, Service};
 use tokio_rustls::TlsConnector;
 
-use crate::envelope::{Envelope, Purpose};
-use crate::pool::Peer;
+use crate::frame::{Envelope, Purpose};
+use crate::peer::Peer;
 use crate::seal::{Opened, Sealer};
-use crate::{Keys, Parcel};
+use crate::{Keys, Message, Parcel};
 
 /// The most that a call, or its answer, may hold.
 pub(crate) const MAX_CALL_BYTES: usize = 64 << 20;
-/// Warm connections are shared out among the peers: each gets at least one, and at most four.
-const WARM_IN_ALL: usize = 256;
-const MAX_WARM_PER_PEER: usize = 4;
 /// Paces warming, so that a fleet that starts all at once does not spend itself on handshakes.
 const MAX_DIALS_PER_TENDING: usize = 16;
-/// How long before a forwarded request's deadline its silence starts to be looked into.
-const DOUBT_AHEAD: Duration = Duration::from_secs(1);
-/// How often the peer must then show that it is still there.
-const DOUBT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A host's way to the others. It is made by [`PeerPort::bind`](crate::PeerPort::bind).
 pub struct Wire {
@@ -63,57 +52,37 @@ impl Wire {
         &self,
         to: SocketAddr,
         via: Option<SocketAddr>,
+        head: &Bytes,
         parcel: &Parcel,
         deadline: Instant,
-    ) -> Result<Response<Incoming>, CallError> {
-        self.exchange(to, via, Purpose::Forward, parcel, deadline).await
+    ) -> Result<Message, CallError> {
+        let envelope = Envelope { purpose: Purpose::Forward, deadline, onward: via.map(|_| to) };
+        self.exchange(via.unwrap_or(to), envelope, head, parcel).await
     }
 
     pub(crate) async fn exchange(
         &self,
         to: SocketAddr,
-        via: Option<SocketAddr>,
-        purpose: Purpose,
+        envelope: Envelope,
+        head: &Bytes,
         parcel: &Parcel,
-        deadline: Instant,
-    ) -> Result<Response<Incoming>, CallError> {
-        let peer = self.peer(via.unwrap_or(to));
-        let envelope = Envelope { purpose, deadline, onward: via.map(|_| to) };
-        let given_up = async {
-            if purpose != Purpose::Forward {
-                return self.env.sleep_until(deadline).await;
-            }
-            self.env.sleep_until(deadline - DOUBT_AHEAD).await;
-            while Box::pin(peer.answers(self.env.now() - DOUBT_AHEAD)).await {
-                self.env.sleep(DOUBT_INTERVAL).await;
-            }
-            self.env.sleep_until(deadline).await;
-        };
-        let mut so_far = NotDelivered;
-        let outcome = tokio::select! {
-            biased;
-            outcome = peer.exchange(envelope, parcel, &mut so_far) => Some(outcome),
-            () = given_up => None,
-        };
-        outcome.unwrap_or(Err(so_far)).inspect_err(|error| {
+    ) -> Result<Message, CallError> {
+        self.peer(to).exchange(envelope, head, parcel).await.inspect_err(|error| {
             let kind = if *error == NotDelivered { "not_delivered" } else { "unanswered" };
             metrics::counter!("roost_peer_failures_total", "kind" => kind).increment(1);
         })
     }
 
-    /// Keeps connections to `live` peers ready, so that no request waits for a handshake, and
-    /// closes those that are no longer needed. Call it about once a second.
+    /// Keeps a line to each of the `live` peers ready, so that no request waits for a handshake,
+    /// and closes those that are no longer needed. Call it about once a second.
     pub fn tend(&self, live: &[SocketAddr]) {
         // The set's order is random, so peers that cannot be reached do not use up every turn.
         let live: HashSet<SocketAddr> = live.iter().copied().collect();
-        let warm = (WARM_IN_ALL / live.len().max(1)).clamp(1, MAX_WARM_PER_PEER);
         let mut dials = 0;
         for address in &live {
-            dials += usize::from(self.peer(*address).tend(warm, dials < MAX_DIALS_PER_TENDING));
+            dials += usize::from(self.peer(*address).tend(dials < MAX_DIALS_PER_TENDING));
         }
-        self.peers.lock().retain(|address, peer| {
-            live.contains(address) || peer.tend(0, false) || !peer.is_unused()
-        });
+        self.peers.lock().retain(|address, peer| live.contains(address) || !peer.is_unused());
     }
 
     fn peer(&self, address: SocketAddr) -> Arc<Peer> {
@@ -163,11 +132,11 @@ impl Network for Wire {
         if request.len() > MAX_CALL_BYTES {
             return Err(NotDelivered);
         }
-        let parcel = Parcel::message(request);
-        let response = self.exchange(to, None, Purpose::Call(service), &parcel, deadline).await?;
-        let answer = Limited::new(response.into_body(), MAX_CALL_BYTES).collect();
-        match self.env.timeout_at(deadline, answer).await {
-            Ok(Ok(answer)) => Ok(answer.to_bytes()),
+        let envelope = Envelope { purpose: Purpose::Call(service), deadline, onward: None };
+        let parcel = Parcel::Kept(request);
+        let answer = self.exchange(to, envelope, &Bytes::new(), &parcel).await?;
+        match self.env.timeout_at(deadline, answer.content.collect(MAX_CALL_BYTES)).await {
+            Ok(Ok(answer)) => Ok(answer),
             _ => Err(Unanswered),
         }
     }

@@ -1,21 +1,13 @@
 //! The receiving half of the peer network.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Request, Response, StatusCode};
-use http_body_util::{BodyExt, Limited};
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper::upgrade::OnUpgrade;
-use hyper_util::rt::TokioIo;
-use roost_model::CallError::{self, NotDelivered, Unanswered};
+use roost_model::CallError::{self, NotDelivered};
 use roost_model::{Env, Instant, Service};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
@@ -23,15 +15,17 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::client::{MAX_CALL_BYTES, count_dropped};
-use crate::envelope::{Envelope, PROTOCOL_VERSION, Purpose, Receipt};
-use crate::link::MAX_BUFFER_BYTES;
-use crate::{Body, Keys, Parcel, Wire, boxed, socket, whole};
+use crate::exchange::Exchange;
+use crate::frame::{Envelope, PROTOCOL_VERSION, Purpose};
+use crate::line::{Line, Question};
+use crate::{Content, Keys, Message, Wire, socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Past this many the oldest handshake is dropped, so that silent strangers cannot lock peers out.
 const MAX_HANDSHAKES: usize = 1024;
 const MAX_CONNECTIONS: usize = 32_768;
 const MAX_CALLS: usize = 8192;
+const MAX_RELAYS: usize = 8192;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// How many free TCP ports are tried in search of one whose UDP twin is free too.
 const MAX_BIND_ATTEMPTS: usize = 16;
@@ -49,12 +43,12 @@ pub trait Handler: Send + Sync + 'static {
         deadline: Instant,
     ) -> impl Future<Output = Bytes> + Send;
 
-    /// Answers a client's request. The sender holds a streamed body back until it is first read.
+    /// Answers a client's request. The future is dropped if the client goes away.
     fn on_forward(
         &self,
-        request: Request<Incoming>,
+        request: Message,
         deadline: Instant,
-    ) -> impl Future<Output = Response<Body>> + Send;
+    ) -> impl Future<Output = Message> + Send;
 }
 
 /// A host's peer port, TCP and UDP.
@@ -105,7 +99,8 @@ impl PeerPort {
             tls: self.tls,
             handler,
             connections: Semaphore::new(MAX_CONNECTIONS),
-            calls: Arc::new(Semaphore::new(MAX_CALLS)),
+            calls: Semaphore::new(MAX_CALLS),
+            relays: Semaphore::new(MAX_RELAYS),
         });
         tokio::join!(server.receive_datagrams(self.udp), server.accept_connections(self.tcp));
     }
@@ -122,7 +117,8 @@ struct Server<H> {
     tls: TlsAcceptor,
     handler: Arc<H>,
     connections: Semaphore,
-    calls: Arc<Semaphore>,
+    calls: Semaphore,
+    relays: Semaphore,
 }
 
 impl<H: Handler> Server<H> {
@@ -163,15 +159,26 @@ impl<H: Handler> Server<H> {
             _ = evicted => None,
         };
         let Some(stream) = greeted else { return count_dropped("handshake") };
-        let service = service_fn(|request| self.answer(request));
-        let connection = http1::Builder::new()
-            .auto_date_header(false)
-            .max_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), service)
-            .with_upgrades();
-        if let Err(error) = connection.await {
-            tracing::trace!(%error, "a peer's connection ended");
-        }
+        let line = Line::new(self.wire.env.clone(), None);
+        let take_up = |Question { id, envelope, opening }| {
+            let (exchange, question) = Exchange::take_up(line.clone(), id, opening);
+            let server = self.clone();
+            // Each kind has a task of its own size.
+            match envelope {
+                Envelope { onward: Some(to), .. } => {
+                    tokio::spawn(server.pass_on(exchange, to, envelope, question))
+                }
+                Envelope { purpose: Purpose::Call(service), deadline, .. } => {
+                    tokio::spawn(async move {
+                        exchange.reply(server.call(service, question, deadline).await).await;
+                    })
+                }
+                Envelope { deadline, .. } => {
+                    tokio::spawn(server.visit(exchange, question, deadline))
+                }
+            };
+        };
+        line.run(stream, None, take_up).await;
     }
 
     async fn greet(&self, stream: TcpStream) -> io::Result<Box<TlsStream<TcpStream>>> {
@@ -182,30 +189,6 @@ impl<H: Handler> Server<H> {
         Ok(stream)
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Body>, Infallible> {
-        let outcome = self.deliver(request).await;
-        let failure = outcome.as_ref().err().copied();
-        let mut response = outcome.unwrap_or_default();
-        Receipt { clock: self.wire.env.now(), failure }.put(response.headers_mut());
-        Ok(response)
-    }
-
-    async fn deliver(&self, mut request: Request<Incoming>) -> Result<Response<Body>, CallError> {
-        let Some(envelope) = Envelope::take(request.headers_mut()) else {
-            count_dropped("malformed");
-            return Err(NotDelivered);
-        };
-        if envelope.purpose == Purpose::Ping {
-            return Ok(Response::default());
-        }
-        self.check(envelope.deadline)?;
-        match (envelope.onward, envelope.purpose) {
-            (Some(to), _) => Box::pin(self.pass_on(to, envelope, request)).await,
-            (None, Purpose::Call(service)) => self.call(service, request, envelope.deadline).await,
-            (None, _) => Ok(self.handler.on_forward(request, envelope.deadline).await),
-        }
-    }
-
     fn check(&self, deadline: Instant) -> Result<(), CallError> {
         if self.wire.env.now() < deadline {
             return Ok(());
@@ -214,47 +197,48 @@ impl<H: Handler> Server<H> {
         Err(NotDelivered)
     }
 
+    async fn visit(self: Arc<Self>, exchange: Exchange, request: Message, deadline: Instant) {
+        let answer = tokio::select! {
+            biased;
+            () = exchange.broken() => return,
+            answer = async {
+                self.check(deadline)?;
+                Ok(self.handler.on_forward(request, deadline).await)
+            } => answer,
+        };
+        exchange.reply(answer).await;
+    }
+
     async fn call(
         &self,
         service: Service,
-        request: Request<Incoming>,
+        request: Message,
         deadline: Instant,
-    ) -> Result<Response<Body>, CallError> {
-        let place = self.calls.clone().try_acquire_owned().map_err(|_| NotDelivered)?;
-        let body = Limited::new(request.into_body(), MAX_CALL_BYTES).collect().await;
-        let request = body.map_err(|_| NotDelivered)?.to_bytes();
+    ) -> Result<Message, CallError> {
+        let _place = self.calls.try_acquire().map_err(|_| NotDelivered)?;
+        let request = request.content.collect(MAX_CALL_BYTES).await.map_err(|_| NotDelivered)?;
         self.check(deadline)?;
-        let handler = self.handler.clone();
-        let answer = tokio::spawn(async move {
-            let _place = place;
-            handler.on_call(service, request, deadline).await
-        });
-        Ok(Response::new(whole(answer.await.map_err(|_| Unanswered)?)))
+        let answer = self.handler.on_call(service, request, deadline).await;
+        Ok(Message { head: Bytes::new(), content: Content::Whole(answer) })
     }
 
     async fn pass_on(
-        &self,
+        self: Arc<Self>,
+        exchange: Exchange,
         to: SocketAddr,
         envelope: Envelope,
-        mut request: Request<Incoming>,
-    ) -> Result<Response<Body>, CallError> {
+        question: Message,
+    ) {
         metrics::counter!("roost_peer_relayed_total").increment(1);
-        let sender = hyper::upgrade::on(&mut request);
-        let parcel = Parcel::receive(request.map(boxed)).await.map_err(|_| NotDelivered)?;
-        let mut response =
-            self.wire.exchange(to, None, envelope.purpose, &parcel, envelope.deadline).await?;
-        if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-            tokio::spawn(splice(sender, hyper::upgrade::on(&mut response)));
-        }
-        Ok(response.map(boxed))
-    }
-}
-
-/// Joins two connections that are switching protocols, until both directions end or one breaks.
-pub async fn splice(one: OnUpgrade, other: OnUpgrade) {
-    if let Ok((one, other)) = tokio::try_join!(one, other) {
-        let (mut one, mut other) = (TokioIo::new(one), TokioIo::new(other));
-        // Either end learns of a failure by the close that follows.
-        drop(tokio::io::copy_bidirectional(&mut one, &mut other).await);
+        let Ok(_place) = self.relays.try_acquire() else {
+            return exchange.reply(Err(NotDelivered)).await;
+        };
+        let (envelope, parcel) = (Envelope { onward: None, ..envelope }, question.content.into());
+        let answer = tokio::select! {
+            biased;
+            () = exchange.broken() => return,
+            answer = self.wire.exchange(to, envelope, &question.head, &parcel) => answer,
+        };
+        exchange.reply(answer).await;
     }
 }

@@ -3,18 +3,16 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use http::{Request, Response, StatusCode};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
-use hyper_util::rt::TokioIo;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_model::CallError::{self, NotDelivered, Unanswered};
 use roost_model::{Env, Instant, Network, Runtime, Service, SystemRuntime};
-use roost_wire::{Body, Handler, Keys, Parcel, PeerPort, Wire, boxed, whole};
+use roost_wire::{Content, Handler, Keys, Message, Parcel, PeerPort, Piece, Wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{RwLock, mpsc};
@@ -51,6 +49,8 @@ impl Runtime for Older {
 struct Echo {
     datagrams: mpsc::UnboundedSender<Vec<u8>>,
     calls: Mutex<Vec<(Bytes, Instant)>>,
+    /// Counts the bytes of endless answers. Each of those, and each request that hangs, has a clone.
+    poured: Arc<AtomicUsize>,
 }
 
 impl Handler for Echo {
@@ -66,20 +66,20 @@ impl Handler for Echo {
         request
     }
 
-    async fn on_forward(&self, request: Request<Incoming>, deadline: Instant) -> Response<Body> {
+    async fn on_forward(&self, request: Message, deadline: Instant) -> Message {
         self.calls.lock().push((Bytes::new(), deadline));
-        let answer = Response::builder();
-        match request.uri().path() {
-            "/decline" => answer.status(421).body(whole("")).unwrap(),
-            "/upgrade" => {
-                tokio::spawn(async move {
-                    let stream = TokioIo::new(hyper::upgrade::on(request).await.unwrap());
-                    let (mut reader, mut writer) = tokio::io::split(stream);
-                    tokio::io::copy(&mut reader, &mut writer).await
+        let poured = self.poured.clone();
+        match &request.head[..] {
+            b"decline" => Message::bare("declined"),
+            b"hang" => std::future::pending().await,
+            b"pour" => {
+                let endless = stream::repeat_with(move || {
+                    poured.fetch_add(4096, SeqCst);
+                    Ok(Piece::Data(Bytes::from_static(&[0; 4096])))
                 });
-                answer.status(101).header("upgrade", "echo").body(whole("")).unwrap()
+                Message { content: Content::Flow(endless.boxed()), ..request }
             }
-            _ => Response::new(whole(request.into_body().collect().await.unwrap().to_bytes())),
+            _ => request,
         }
     }
 }
@@ -104,7 +104,8 @@ impl Host {
         let keys = Keys::new(keys[0], &keys[1..]).unwrap();
         let port = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
         let (sender, datagrams) = mpsc::unbounded_channel();
-        let echo = Arc::new(Echo { datagrams: sender, calls: Mutex::default() });
+        let echo =
+            Arc::new(Echo { datagrams: sender, calls: Mutex::default(), poured: Arc::default() });
         let (address, wire) = (port.address(), port.wire());
         runtime.spawn(port.serve(echo.clone()));
         drop(entered);
@@ -113,6 +114,17 @@ impl Host {
 
     async fn call(&self, to: SocketAddr, text: &'static str) -> Result<Bytes, CallError> {
         self.wire.call(to, Service::Node, text.into(), self.env.now() + AMPLE).await
+    }
+
+    /// Forwards a request with no body.
+    async fn forward(
+        &self,
+        to: SocketAddr,
+        head: &'static str,
+        within: Duration,
+    ) -> Result<Message, CallError> {
+        let (head, parcel) = (head.into(), Parcel::Kept(Bytes::new()));
+        self.wire.forward(to, None, &head, &parcel, self.env.now() + within).await
     }
 
     async fn crash(mut self) {
@@ -130,11 +142,11 @@ impl Drop for Host {
 }
 
 /// Passes one connection on to `to`, holding what goes that way while the lock is taken.
-async fn delay_line(to: SocketAddr) -> (SocketAddr, Arc<RwLock<()>>, tokio::task::JoinHandle<()>) {
+async fn delay_line(to: SocketAddr) -> (SocketAddr, Arc<RwLock<()>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, valve) = (listener.local_addr().unwrap(), Arc::new(RwLock::new(())));
     let held = valve.clone();
-    let drained = tokio::spawn(async move {
+    tokio::spawn(async move {
         let (mut from_near, mut to_near) = listener.accept().await.unwrap().0.into_split();
         let (mut from_far, mut to_far) = TcpStream::connect(to).await.unwrap().into_split();
         tokio::spawn(async move {
@@ -142,13 +154,19 @@ async fn delay_line(to: SocketAddr) -> (SocketAddr, Arc<RwLock<()>>, tokio::task
             while let Ok(length @ 1..) = from_near.read(&mut buffer).await {
                 drop(held.read().await);
                 to_far.write_all(&buffer[..length]).await.unwrap();
-                // The sender's close stays behind, or the receiver might not look at the request.
+                // The sender's giving up stays behind, or the receiver might not look at the request.
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         });
         drop(tokio::io::copy(&mut from_far, &mut to_near).await);
     });
-    (address, valve, drained)
+    (address, valve)
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }
 
 #[tokio::test]
@@ -183,9 +201,7 @@ async fn a_crash_leaves_in_doubt_only_the_call_that_was_sent() {
     let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
     let address = b.address;
     let crash = async {
-        while b.echo.calls.lock().is_empty() {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
+        until(|| !b.echo.calls.lock().is_empty()).await;
         b.crash().await;
     };
     assert_eq!(tokio::join!(a.call(address, "hang"), crash).0, Err(Unanswered));
@@ -204,8 +220,8 @@ async fn a_deadline_arrives_on_the_receivers_clock_and_no_later() {
     let [a, relay, b] = &hosts;
     for via in [None, Some(relay.address)] {
         let deadline = a.env.now() + AMPLE;
-        let parcel = Parcel::receive(Request::default()).await.unwrap();
-        a.wire.forward(b.address, via, &parcel, deadline).await.unwrap();
+        let parcel = Parcel::Kept(Bytes::new());
+        a.wire.forward(b.address, via, &Bytes::new(), &parcel, deadline).await.unwrap();
         let exact = deadline - Duration::from_secs(3 * 86_400);
         let (_, given) = b.echo.calls.lock().pop().unwrap();
         assert!(given <= exact && given > exact - AMPLE / 10, "{given:?} for {exact:?}");
@@ -216,14 +232,16 @@ async fn a_deadline_arrives_on_the_receivers_clock_and_no_later() {
 #[tokio::test]
 async fn a_call_held_up_past_its_deadline_is_never_acted_on() {
     let (a, b) = (Host::start(&[KEY], 9), Host::start(&[KEY], 0));
-    let (address, valve, drained) = delay_line(b.address).await;
+    let (address, valve) = delay_line(b.address).await;
     a.call(address, "in time").await.unwrap();
     let closed = valve.write().await;
     let deadline = a.env.now() + Duration::from_millis(500);
     assert_eq!(a.wire.call(address, Service::Node, "late".into(), deadline).await, Err(Unanswered));
     drop(closed);
-    drained.await.unwrap();
-    assert_eq!(b.echo.calls.lock().len(), 1);
+    // This can only arrive behind the late one, on the one connection that the delay line takes.
+    while a.call(address, "afterwards").await.is_err() {}
+    let calls: Vec<_> = b.echo.calls.lock().iter().map(|call| call.0.clone()).collect();
+    assert_eq!(calls, ["in time", "afterwards"]);
 }
 
 #[tokio::test]
@@ -239,29 +257,75 @@ async fn a_streamed_body_that_is_declined_can_go_elsewhere() {
     let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
     let large = Bytes::from_iter((0..3_000_000u32).map(|number| number as u8));
     for via in [None, Some(relay.address)] {
-        let request = Request::put("/decline").body(whole(large.clone())).unwrap();
-        let mut parcel = Parcel::receive(request).await.unwrap();
+        let parcel = Parcel::from(Content::Flow(Content::Whole(large.clone()).into_flow()));
         let deadline = a.env.now() + AMPLE;
-        let declined = a.wire.forward(b.address, via, &parcel, deadline).await.unwrap();
-        assert_eq!(declined.status(), StatusCode::MISDIRECTED_REQUEST);
+        let forward = async |head: &'static str| {
+            a.wire.forward(b.address, via, &head.into(), &parcel, deadline).await.unwrap()
+        };
+        assert_eq!(forward("decline").await.head, "declined");
         assert!(parcel.is_intact());
 
-        parcel.uri = "/echo".parse().unwrap();
-        let echoed = a.wire.forward(b.address, via, &parcel, deadline).await.unwrap();
-        assert!(boxed(echoed.into_body()).collect().await.unwrap().to_bytes() == large);
+        assert!(forward("echo").await.content.collect(usize::MAX).await.unwrap() == large);
         assert!(!parcel.is_intact());
     }
+    let echoed = a.wire.call(b.address, Service::Gossip, large.clone(), a.env.now() + AMPLE);
+    assert!(echoed.await.unwrap() == large);
 }
 
 #[tokio::test]
-async fn an_upgrade_passes_through_a_relay() {
+async fn a_conversation_passes_through_a_relay_and_a_crash_is_not_taken_for_its_end() {
     let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
-    let request = Request::get("/upgrade").header("upgrade", "echo").body(whole("")).unwrap();
-    let parcel = Parcel::receive(request).await.unwrap();
-    let response = a.wire.forward(b.address, Some(relay.address), &parcel, a.env.now() + AMPLE);
-    let mut stream = TokioIo::new(hyper::upgrade::on(response.await.unwrap()).await.unwrap());
-    stream.write_u32(7).await.unwrap();
-    assert_eq!(stream.read_u32().await.unwrap(), 7);
+    let (say, said) = futures::channel::mpsc::unbounded();
+    let (head, parcel) = (Bytes::new(), Content::Flow(said.boxed()).into());
+    let answer =
+        a.wire.forward(b.address, Some(relay.address), &head, &parcel, a.env.now() + AMPLE);
+    let mut heard = answer.await.unwrap().content.into_flow();
+    for piece in [Piece::Data("one".into()), Piece::Trailers("two".into())] {
+        say.unbounded_send(Ok(piece.clone())).unwrap();
+        assert_eq!(heard.try_next().await, Ok(Some(piece)));
+    }
+    b.crash().await;
+    heard.try_next().await.unwrap_err();
+}
+
+#[tokio::test]
+async fn an_answer_that_nobody_reads_is_held_back_and_holds_up_no_other() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let unread = a.forward(b.address, "pour", AMPLE).await.unwrap();
+    for _ in 0..200 {
+        a.call(b.address, "meanwhile").await.unwrap();
+    }
+    assert!(b.echo.poured.load(SeqCst) <= 256 << 10);
+    assert_eq!(unread.content.into_flow().take(1000).count().await, 1000);
+    until(|| Arc::strong_count(&b.echo.poured) == 1).await;
+}
+
+#[tokio::test]
+async fn a_request_that_is_given_up_is_given_up_at_its_owner_too() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let is_in_hand = || Arc::strong_count(&b.echo.poured) > 1;
+    tokio::select! {
+        _ = a.forward(b.address, "hang", AMPLE) => panic!("it has no answer"),
+        () = until(is_in_hand) => {}
+    }
+    until(|| !is_in_hand()).await;
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_sent_nothing_more_and_its_requests_end_together() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let (address, valve) = delay_line(b.address).await;
+    a.call(address, "in time").await.unwrap();
+    let _closed = valve.write().await;
+    // Polled once each, so that all are sent before the peer's silence is noticed.
+    let within = Duration::from_secs(2);
+    let mut sent: Vec<_> = (0..20).map(|_| a.forward(address, "lost", within).boxed()).collect();
+    assert!(sent.iter_mut().all(|forward| forward.now_or_never().is_none()));
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(a.call(address, "free to go elsewhere").await, Err(NotDelivered));
+    // One ping after another would take a second each.
+    let outcomes = tokio::time::timeout(5 * within, join_all(sent)).await.unwrap();
+    assert!(outcomes.iter().all(Result::is_err) && matches!(outcomes[0], Err(Unanswered)));
 }
 
 #[tokio::test]

@@ -3,14 +3,16 @@
 //! The host never reads what an agent answers, so a hostile one is no more than a hostile guest.
 
 use base64::Engine;
+use bytes::Bytes;
 use http::header::AUTHORIZATION;
-use http::{HeaderMap, Request, Response, StatusCode};
+use http::{HeaderMap, Response, StatusCode};
 use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER};
 use roost_model::{Code, Name, Pairs, Result, Settings};
 use roost_node::{MachineState, Node};
-use roost_wire::{Body, whole};
 
 use super::headers::TOKEN;
+use super::ticket::Ticket;
+use crate::body::{Body, whole};
 use crate::refusal::{Reason, refusal_for_e2b};
 
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
@@ -49,13 +51,14 @@ pub async fn health(node: &Node, machine: &Name) -> Result<Response<Body>> {
     Ok(response)
 }
 
-/// Gives a request that starts a command its machine's environment.
-pub fn add_environment(request: &mut Request<Body>, environment: &Pairs) {
-    if request.uri().path() == "/process.Process/Start" {
-        let json = serde_json::to_vec(environment).expect("it is plain data");
-        let value = BASE64.encode(json).try_into().expect("base64 is fit for a header");
-        request.headers_mut().insert(ENVIRONMENT_HEADER, value);
+/// A request's head. One that starts a command is given its machine's environment.
+pub fn with_environment(Ticket { port, head, .. }: &Ticket, environment: &Pairs) -> Bytes {
+    if *port != PORT || !head.starts_with(b"POST /process.Process/Start") {
+        return head.clone();
     }
+    let json = serde_json::to_vec(environment).expect("it is plain data");
+    let last = format!("\r\n{ENVIRONMENT_HEADER}: {}\r\n\r\n", BASE64.encode(json));
+    [head.strip_suffix(b"\r\n\r\n").unwrap_or(head), last.as_bytes()].concat().into()
 }
 
 /// Words one of Roost's own errors for the SDKs. To them a 404 would be a missing file or process:

@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use http::header::{
-    CONNECTION, COOKIE, HOST, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE, TRANSFER_ENCODING,
-    UPGRADE,
+    CONNECTION, CONTENT_LENGTH, COOKIE, EXPECT, HOST, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE,
+    TRANSFER_ENCODING, UPGRADE,
 };
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, Version};
-use http_body::Frame;
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version};
 use roost_model::{Code, Name, Result};
+
+use super::http1::{MAX_HEAD_BYTES, MAX_HEADERS, Parsed, header_room};
+use super::ticket::Framing;
 
 pub const TOKEN: HeaderName = HeaderName::from_static("roost-token");
 pub const OWNER: HeaderName = HeaderName::from_static("roost-host");
@@ -15,11 +18,8 @@ pub const EPOCH: HeaderName = HeaderName::from_static("roost-epoch");
 pub const WAKE: HeaderName = HeaderName::from_static("roost-wake");
 pub const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
-/// hyper reads at most 100 headers, and hosts add a few of their own on the way.
-const MAX_HEADERS: usize = 90;
-/// Half of what hosts read from each other.
-const MAX_ANSWER_HEAD_BYTES: usize = 64 << 10;
-const WEBSOCKET: HeaderValue = HeaderValue::from_static("websocket");
+/// How many headers hosts add to an answer.
+const OWN_HEADERS: usize = 6;
 
 /// The machine whose address `request` is for, if it is for one.
 pub fn machine_addressed<B>(request: &Request<B>, domain: &str) -> Option<Name> {
@@ -35,109 +35,160 @@ pub fn machine_addressed<B>(request: &Request<B>, domain: &str) -> Option<Name> 
     rest.eq_ignore_ascii_case(domain).then(|| label.to_ascii_lowercase().parse().ok())?
 }
 
-/// Turns a client's request into the HTTP/1.1 request that the guest is to see.
-pub fn prepare_request<B>(request: &mut Request<B>) -> Result<()> {
-    if request.method() == Method::CONNECT {
+/// Writes the HTTP/1.1 head that the guest is to see, for a body of `length` if that is known.
+///
+/// hyper has checked that no part holds a line's end, nor the first line's parts a space. Only
+/// this function says how the body is framed, so a request cannot be read in two ways.
+pub fn write_request(request: &Parts, length: Option<u64>) -> Result<(Bytes, Framing)> {
+    let Parts { method, uri, version, headers, .. } = request;
+    if method == Method::CONNECT {
         return Err(Code::BadRequest.because("a machine's address is not a proxy"));
     }
-    if request.headers().get_all(HOST).iter().count() > 1 {
+    let mut hosts = headers.get_all(HOST).into_iter().map(HeaderValue::as_bytes);
+    let (host, None) = (hosts.next(), hosts.next()) else {
         return Err(Code::BadRequest.because("a request may have only one Host"));
-    }
-    let host = match request.uri().authority() {
-        Some(authority) => HeaderValue::from_str(authority.as_str()).ok(),
-        None => request.headers().get(HOST).cloned(),
     };
-    if request.uri().authority().is_some() {
-        *request.uri_mut() =
-            request.uri().path_and_query().cloned().map(Uri::from).unwrap_or_default();
+    let mut head = Lines(Vec::with_capacity(256));
+    let path = Some(uri.path()).filter(|path| !path.is_empty()).unwrap_or("/");
+    let [mark, query] = uri.query().map_or(["", ""], |query| ["?", query]);
+    for part in [method.as_str(), " ", path, mark, query, " HTTP/1.1\r\n"] {
+        head.0.extend_from_slice(part.as_bytes());
     }
-    let version = request.version();
-    let headers = request.headers_mut();
-    // Only WebSockets: after an upgrade to HTTP/2, say, headers would pass unseen.
-    let is_websocket = version == Version::HTTP_11 && is_websocket(headers);
-    let takes_trailers = lists(headers, TE, "trailers");
-    strip(headers, is_websocket);
-    if let Some(host) = host {
-        headers.insert(HOST, host);
+    let host = uri.authority().map(|authority| authority.as_str().as_bytes()).or(host);
+    host.into_iter().for_each(|host| head.add("host", host));
+    let count = head.add_all(headers, *version == Version::HTTP_2);
+    if lists(headers, TE, "trailers") {
+        head.add("te", b"trailers");
     }
-    if takes_trailers {
-        headers.insert(TE, HeaderValue::from_static("trailers"));
+    let framing = match length {
+        // Only WebSockets: after an upgrade to HTTP/2, say, headers would pass unseen.
+        Some(0) if *version == Version::HTTP_11 && is_websocket(headers) => Framing::Tunnel,
+        Some(length) => Framing::Length(length),
+        None => Framing::Chunked,
+    };
+    match framing {
+        Framing::Tunnel => head.add("connection: upgrade\r\nupgrade", b"websocket"),
+        Framing::Length(0) if !headers.contains_key(CONTENT_LENGTH) => {}
+        Framing::Length(length) => {
+            head.add("content-length", itoa::Buffer::new().format(length).as_bytes());
+        }
+        Framing::Chunked => head.add("transfer-encoding", b"chunked"),
     }
-    if version == Version::HTTP_2 {
-        join_cookies(headers);
+    if count >= MAX_HEADERS || head.0.len() > MAX_HEAD_BYTES {
+        let limits = format!("{MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes in all");
+        return Err(Code::TooLarge.because(format!("a request may have {limits}")));
     }
-    if headers.len() > MAX_HEADERS {
-        return Err(Code::TooLarge.because(format!("a request may have {MAX_HEADERS} headers")));
-    }
-    Ok(())
+    Ok((head.end(), framing))
 }
 
-/// Refuses a guest's answer that the next host could not read. That host would blame this one.
-pub fn check_answer(headers: &HeaderMap) -> Result<()> {
-    let bytes: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
-    if headers.len() > MAX_HEADERS || bytes > MAX_ANSWER_HEAD_BYTES {
-        return Err(Code::Interrupted.because(format!(
-            "a guest's answer may have {MAX_HEADERS} headers, of {MAX_ANSWER_HEAD_BYTES} bytes in all"
-        )));
-    }
-    Ok(())
+/// Writes the trailers that the guest is to see.
+pub fn write_trailers(trailers: &HeaderMap) -> Bytes {
+    let mut lines = Lines(Vec::new());
+    lines.add_all(trailers, false);
+    lines.end()
 }
 
-/// Whether these headers ask for a WebSocket, or agree to one.
-pub fn is_websocket(headers: &HeaderMap) -> bool {
+struct Lines(Vec<u8>);
+
+impl Lines {
+    fn add(&mut self, name: &str, value: &[u8]) {
+        for part in [name.as_bytes(), b": ", value, b"\r\n"] {
+            self.0.extend_from_slice(part);
+        }
+    }
+
+    /// Adds those that a client may send its guest, and says how many they were.
+    fn add_all(&mut self, headers: &HeaderMap, is_http2: bool) -> usize {
+        let private = private(items(headers, CONNECTION));
+        let mut count = 0;
+        // HTTP/2 may split the `Cookie` header, and HTTP/1.1 may not (RFC 9113, section 8.2.3).
+        let mut crumbs = Vec::new();
+        for (name, value) in headers {
+            if is_http2 && name == COOKIE {
+                crumbs.push(value.as_bytes());
+            } else if may_cross(name) && !matches!(*name, HOST | EXPECT) && !private.contains(name)
+            {
+                self.add(name.as_str(), value.as_bytes());
+                count += 1;
+            }
+        }
+        if !crumbs.is_empty() {
+            self.add("cookie", &crumbs.join(&b"; "[..]));
+        }
+        count
+    }
+
+    fn end(mut self) -> Bytes {
+        self.0.extend_from_slice(b"\r\n");
+        self.0.into()
+    }
+}
+
+/// What a client is to see of the head of its guest's answer.
+pub fn read_answer(bytes: &Bytes) -> Option<(StatusCode, HeaderMap)> {
+    let mut room = header_room();
+    let head = Parsed::from(bytes, &mut room).ok()??;
+    let status = StatusCode::from_u16(head.status).ok()?;
+    let mut headers = read_all(bytes, head.headers, &private(head.items("connection")))?;
+    if status == StatusCode::SWITCHING_PROTOCOLS {
+        headers.insert(CONNECTION, HeaderValue::from_static("upgrade"));
+        headers.insert(UPGRADE, HeaderValue::from_static("websocket"));
+    } else if let Some(length) = head.length().ok()?
+        && status != StatusCode::NO_CONTENT
+    {
+        headers.insert(CONTENT_LENGTH, length.into());
+    }
+    Some((status, headers))
+}
+
+/// The same for its trailers.
+pub fn read_trailers(bytes: &Bytes) -> Option<HeaderMap> {
+    match httparse::parse_headers(bytes, &mut [httparse::EMPTY_HEADER; MAX_HEADERS]) {
+        Ok(httparse::Status::Complete((_, headers))) => read_all(bytes, headers, &[]),
+        _ => None,
+    }
+}
+
+fn read_all(
+    bytes: &Bytes,
+    headers: &[httparse::Header],
+    private: &[HeaderName],
+) -> Option<HeaderMap> {
+    let mut map = HeaderMap::with_capacity(headers.len() + OWN_HEADERS);
+    for header in headers {
+        let name = HeaderName::from_bytes(header.name.as_bytes()).ok()?;
+        if may_cross(&name) && name != SERVER_TIMING && !private.contains(&name) {
+            map.append(name, HeaderValue::from_maybe_shared(bytes.slice_ref(header.value)).ok()?);
+        }
+    }
+    Some(map)
+}
+
+/// False for what only Roost may say, what frames a body, and what concerns only one connection.
+fn may_cross(name: &HeaderName) -> bool {
+    let text = name.as_str();
+    !(text.starts_with("roost-")
+        || matches!(text, "keep-alive" | "proxy-connection")
+        || matches!(*name, CONNECTION | CONTENT_LENGTH | TE | TRANSFER_ENCODING | UPGRADE)
+        || matches!(*name, PROXY_AUTHENTICATE | PROXY_AUTHORIZATION))
+}
+
+/// The headers that the items of `Connection` keep to that connection.
+fn private<'a>(items: impl Iterator<Item = &'a [u8]>) -> Vec<HeaderName> {
+    items.filter_map(|item| HeaderName::from_bytes(item).ok()).filter(may_cross).collect()
+}
+
+fn is_websocket(headers: &HeaderMap) -> bool {
     lists(headers, UPGRADE, "websocket") && lists(headers, CONNECTION, "upgrade")
 }
 
-/// Removes what only Roost may say, and what concerns only the connection that it came on.
-pub fn strip(headers: &mut HeaderMap, is_websocket: bool) {
-    let named = items(headers, CONNECTION).filter_map(|item| item.parse().ok());
-    let unwanted = headers.keys().filter(|name| is_roosts(name) || is_hop_by_hop(name)).cloned();
-    for name in unwanted.chain(named).collect::<Vec<HeaderName>>() {
-        headers.remove(name);
-    }
-    if is_websocket {
-        headers.insert(CONNECTION, HeaderValue::from_static("upgrade"));
-        headers.insert(UPGRADE, WEBSOCKET);
-    }
-}
-
-/// The same for a frame of a body, if it holds trailers.
-pub fn strip_trailers(mut frame: Frame<Bytes>) -> Frame<Bytes> {
-    if let Some(trailers) = frame.trailers_mut() {
-        strip(trailers, false);
-        trailers.remove(SERVER_TIMING);
-    }
-    frame
-}
-
-fn is_roosts(name: &HeaderName) -> bool {
-    name.as_str().starts_with("roost-")
-}
-
-fn is_hop_by_hop(name: &HeaderName) -> bool {
-    matches!(
-        *name,
-        CONNECTION | PROXY_AUTHENTICATE | PROXY_AUTHORIZATION | TE | TRANSFER_ENCODING | UPGRADE
-    ) || matches!(name.as_str(), "keep-alive" | "proxy-connection")
-}
-
-fn items(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
-    let values = headers.get_all(name).into_iter().filter_map(|value| value.to_str().ok());
-    values.flat_map(|value| value.split(',')).map(str::trim)
+fn items(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &[u8]> {
+    let values = headers.get_all(name).into_iter().map(HeaderValue::as_bytes);
+    values.flat_map(|value| value.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
 }
 
 fn lists(headers: &HeaderMap, name: HeaderName, wanted: &str) -> bool {
-    items(headers, name).any(|item| item.eq_ignore_ascii_case(wanted))
-}
-
-/// HTTP/2 may split the `Cookie` header, and HTTP/1.1 may not (RFC 9113, section 8.2.3).
-fn join_cookies(headers: &mut HeaderMap) {
-    let crumbs: Vec<&[u8]> = headers.get_all(COOKIE).iter().map(HeaderValue::as_bytes).collect();
-    if crumbs.len() > 1
-        && let Ok(joined) = HeaderValue::from_bytes(&crumbs.join(&b"; "[..]))
-    {
-        headers.insert(COOKIE, joined);
-    }
+    items(headers, name).any(|item| item.eq_ignore_ascii_case(wanted.as_bytes()))
 }
 
 #[cfg(test)]
@@ -155,13 +206,12 @@ mod tests {
             .unwrap()
     }
 
-    fn prepared(mut request: Request<()>) -> Vec<String> {
-        prepare_request(&mut request).unwrap();
-        let line =
-            |(name, value): (_, &HeaderValue)| format!("{name}: {}", value.to_str().unwrap());
-        let mut lines: Vec<_> = request.headers().iter().map(line).collect();
+    fn prepared(request: Request<()>) -> Vec<String> {
+        let (head, _) = write_request(&request.into_parts().0, Some(0)).unwrap();
+        let text = str::from_utf8(&head).unwrap().strip_suffix("\r\n\r\n").unwrap();
+        let mut lines: Vec<_> = text.split("\r\n").map(String::from).collect();
         lines.sort();
-        [vec![request.uri().to_string()], lines].concat()
+        lines
     }
 
     #[test]
@@ -191,7 +241,7 @@ mod tests {
         ];
         assert_eq!(
             prepared(request("/a?b", &headers)),
-            ["/a?b", "accept: */*", "host: vole.localhost"]
+            ["GET /a?b HTTP/1.1", "accept: */*", "host: vole.localhost"]
         );
     }
 
@@ -201,30 +251,56 @@ mod tests {
         let mut request = request("http://vole.localhost:7/x", &headers);
         *request.version_mut() = Version::HTTP_2;
         assert_eq!(machine_addressed(&request, "localhost").unwrap().as_str(), "vole");
-        assert_eq!(prepared(request), ["/x", "cookie: a=1; b=2", "host: vole.localhost:7"]);
+        assert_eq!(
+            prepared(request),
+            ["GET /x HTTP/1.1", "cookie: a=1; b=2", "host: vole.localhost:7"]
+        );
     }
 
     #[test]
     fn trailers_cannot_forge_either() {
         let forged = [("roost-epoch", "9"), ("server-timing", "x"), ("digest", "1")];
-        let frame = strip_trailers(Frame::trailers(request("/", &forged).headers().clone()));
-        assert_eq!(frame.trailers_ref().unwrap().keys().collect::<Vec<_>>(), ["digest"]);
+        let written = write_trailers(request("/", &forged).headers());
+        assert_eq!(written, "server-timing: x\r\ndigest: 1\r\n\r\n");
+        let read = read_trailers(&[b"Roost-Epoch: 9\r\n", &written[..]].concat().into()).unwrap();
+        assert_eq!(read.keys().collect::<Vec<_>>(), ["digest"]);
+    }
+
+    fn junk_headers() -> impl Strategy<Value = Vec<(String, String)>> {
+        let name =
+            "(roost-[a-z]{0,3}|host|connection|upgrade|te|cookie|content-length|transfer-encoding)";
+        let value = "([ -~é]{0,20}(\\.localhost)?|chunked|content-length|7|websocket|upgrade)";
+        prop::collection::vec((name, value), 0..8)
     }
 
     proptest! {
         #[test]
-        fn junk_never_leaves_a_roost_header(
-            headers in prop::collection::vec(
-                ("(roost-[a-z]{0,3}|host|connection|upgrade|te|cookie)", "[ -~é]{0,20}(\\.localhost)?"),
-                0..8,
-            ),
+        fn a_clients_junk_leaves_one_head_with_one_framing_and_no_roost_header(
+            headers in junk_headers(),
+            length: Option<u64>,
         ) {
             let headers: Vec<_> = headers.iter().map(|(name, value)| (&**name, &**value)).collect();
-            let mut request = request("/", &headers);
+            let request = request("/", &headers);
             machine_addressed(&request, "localhost");
-            if prepare_request(&mut request).is_ok() {
-                prop_assert!(!request.headers().keys().any(is_roosts));
+            if let Ok((head, _)) = write_request(&request.into_parts().0, length) {
+                let mut room = [httparse::EMPTY_HEADER; 16];
+                let mut read = httparse::Request::new(&mut room);
+                prop_assert_eq!(read.parse(&head), Ok(httparse::Status::Complete(head.len())));
+                let count = |start| read.headers.iter().filter(|it| it.name.starts_with(start)).count();
+                prop_assert_eq!(count("roost-"), 0);
+                prop_assert_eq!(count("transfer-encoding"), usize::from(length.is_none()));
+                prop_assert!(count("content-length") <= usize::from(length.is_some()));
             }
+        }
+
+        #[test]
+        fn a_guests_junk_never_leaves_a_roost_header(headers in junk_headers(), junk: Vec<u8>) {
+            let lines: String = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
+            let head = read_answer(&format!("HTTP/1.1 200 OK\r\n{lines}\r\n").into()).map(|it| it.1);
+            for read in [head, read_trailers(&format!("{lines}\r\n").into())].iter().flatten() {
+                prop_assert!(read.keys().all(|name| !name.as_str().starts_with("roost-")));
+            }
+            drop((read_answer(&junk.clone().into()), read_trailers(&junk.into())));
         }
     }
 }

@@ -3,8 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use roost_model::{Code, Name, Result};
+use roost_wire::Flow;
 
 const MAX_IN_ALL: usize = 16_384;
 /// Enough for a herd.
@@ -51,6 +53,17 @@ impl Holds {
     /// How many requests are in hand.
     pub fn count(&self) -> usize {
         self.0.lock().in_all
+    }
+}
+
+impl Hold {
+    /// Keeps the place until `flow` is dropped.
+    pub fn for_the_length_of(self, flow: Flow) -> Flow {
+        let held = flow.map(move |piece| {
+            let _hold = &self;
+            piece
+        });
+        held.boxed()
     }
 }
 

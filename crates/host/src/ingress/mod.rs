@@ -1,4 +1,5 @@
-//! Requests for machines' addresses. This is the hot path, so it is written on bare hyper.
+//! Requests for machines' addresses. This is the hot path: hyper reads what clients send, and from
+//! there to the guest and back a request is bytes that are looked at as little as is safe.
 //!
 //! ```text
 //! client ─► Ingress::enter ─► Node::dispatch ─► here ───────────────────────► visit ─► guest
@@ -8,32 +9,37 @@
 pub mod agent;
 mod headers;
 mod holds;
+mod http1;
+mod link;
 mod release;
 mod ticket;
 mod upload;
 mod visit;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use http::header::UPGRADE;
+use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
-use hyper::upgrade::OnUpgrade;
+use roost_model::codec::Format;
 use roost_model::{CallError, Code, Env, Instant, Name, Result, TraceId};
 use roost_node::{Bounce, Errand, Node, PATIENCE, Route};
-use roost_wire::{Body, Parcel, Wire, boxed, whole};
+use roost_wire::{Content, Message, Parcel, Wire};
+use tokio::sync::Semaphore;
 
-use self::headers::{SERVER_TIMING, WAKE};
 pub use self::headers::{TOKEN, machine_addressed};
 use self::holds::Holds;
-use self::release::Answer;
-use self::ticket::Ticket;
-use self::upload::Upload;
-use self::visit::{milliseconds, visit};
+use self::release::release;
+use self::ticket::{Answer, Framing, Ticket};
+use self::upload::Upgrade;
+use self::visit::visit;
 use crate::access::{Tokens, is_public};
+use crate::body::{Body, whole};
 use crate::meters::Waits;
 use crate::refusal::refusal;
+
+/// Room for the requests that other hosts have sent whole, until their guests have them.
+const MAX_FORWARDED_BYTES: usize = 128 << 20;
 
 /// Takes requests to guests, on this host or another, and brings their answers back.
 pub struct Ingress {
@@ -42,13 +48,15 @@ pub struct Ingress {
     wire: Arc<Wire>,
     tokens: Arc<Tokens>,
     holds: Holds,
+    forwarded_bytes: Semaphore,
     waits: Waits,
 }
 
 impl Ingress {
     /// The ingress of the host that `node` decides for.
     pub fn new(env: Env, node: Node, wire: Arc<Wire>, tokens: Arc<Tokens>) -> Self {
-        Self { env, node, wire, tokens, holds: Holds::default(), waits: Waits::register() }
+        let (holds, forwarded_bytes) = (Holds::default(), Semaphore::new(MAX_FORWARDED_BYTES));
+        Self { env, node, wire, tokens, holds, forwarded_bytes, waits: Waits::register() }
     }
 
     /// What decides for this host.
@@ -70,15 +78,8 @@ impl Ingress {
         request: Request<Incoming>,
         arrived: Instant,
     ) -> Response<Body> {
-        match self.carry(id, machine, port, request, arrived + PATIENCE).await {
-            Ok(mut response) => {
-                let waited = self.env.now() - arrived;
-                self.waits.record(response.headers().get(WAKE), waited);
-                add_total(response.headers_mut(), waited);
-                response
-            }
-            Err(error) => refusal(&error).map(whole),
-        }
+        let outcome = self.carry(id, machine, port, request, arrived).await;
+        outcome.unwrap_or_else(|error| refusal(&error).map(whole))
     }
 
     async fn carry(
@@ -86,22 +87,39 @@ impl Ingress {
         id: TraceId,
         machine: &Name,
         port: Option<u16>,
-        mut request: Request<Incoming>,
-        deadline: Instant,
+        request: Request<Incoming>,
+        arrived: Instant,
     ) -> Result<Response<Body>> {
-        let public_only = self.authorize(machine, port, request.headers(), deadline).await?;
-        if port == agent::PORT && request.uri().path() == "/health" {
-            return agent::health(&self.node, machine).await;
+        let (deadline, (mut request, body)) = (arrived + PATIENCE, request.into_parts());
+        let public_only = self.authorize(machine, port, &request.headers, deadline).await?;
+        if port == agent::PORT && request.uri.path() == "/health" {
+            return Box::pin(agent::health(&self.node, machine)).await;
         }
         let hold = self.holds.take(machine)?;
-        headers::prepare_request(&mut request)?;
-        let upgrade = upgrade_of(&mut request);
-        let request = request.map(|body| boxed(Upload::new(body)));
-        let parcel = self.read(request, deadline).await?;
-        let ticket = Ticket { id, machine: machine.clone(), port, public_only };
-        let mut journey = Journey { ingress: self, ticket, parcel, deadline };
+        let (head, framing) = headers::write_request(&request, upload::length(&body))?;
+        if self.env.now() >= deadline {
+            return Err(Code::Unavailable.because("the request waited too long for this host"));
+        }
+        let late = |_| Code::Unavailable.because("the request's body did not arrive in time");
+        let received = self.env.timeout_at(deadline, upload::receive(body)).await.map_err(late)?;
+        let (mut content, _room) = received.map_err(|broken| Code::BadRequest.because(broken))?;
+        let upgrade =
+            request.extensions.remove().filter(|_| framing == Framing::Tunnel).map(|it| {
+                let upgrade;
+                (upgrade, content) = Upgrade::new(it);
+                upgrade
+            });
+        let mut journey = Journey {
+            ingress: self,
+            ticket: Ticket { id, machine: machine.clone(), port, public_only, head, framing },
+            parcel: content.into(),
+            is_safe: matches!(request.method, Method::GET | Method::HEAD),
+            deadline,
+        };
         let answer = self.node.dispatch(machine, deadline, &mut journey).await?;
-        Ok(answer.release(hold, upgrade))
+        let waited = self.env.now() - arrived;
+        self.waits.record(answer.receipt.wake, waited);
+        release(answer, waited, hold, upgrade)
     }
 
     /// Whether the request may go on only if the machine is public. A stranger is judged by the
@@ -126,52 +144,34 @@ impl Ingress {
         }
     }
 
-    async fn read(&self, request: Request<Body>, deadline: Instant) -> Result<Parcel> {
-        if self.env.now() >= deadline {
-            return Err(Code::Unavailable.because("the request waited too long for this host"));
-        }
-        match self.env.timeout_at(deadline, Parcel::receive(request)).await {
-            Ok(parcel) => parcel.map_err(|broken| Code::BadRequest.because(broken)),
-            Err(_) => Err(Code::Unavailable.because("the request's body did not arrive in time")),
-        }
-    }
-
     /// Answers a request that another host has forwarded, taking this one for the owner.
-    pub async fn receive(
-        &self,
-        mut request: Request<Incoming>,
-        deadline: Instant,
-    ) -> Response<Body> {
-        let Some(ticket) = Ticket::take(request.headers_mut()) else {
+    pub async fn receive(&self, request: Message, deadline: Instant) -> Message {
+        let Ok(ticket) = Ticket::decode(&request.head) else {
             let error = Code::Unavailable.because("the hosts run versions that do not fit");
-            return ticket::bounced(Bounce::Failed(error));
+            return ticket::pack(Err(Bounce::Failed(error)));
         };
-        let answer = async {
-            let hold = self.holds.take(&ticket.machine).map_err(Bounce::Failed)?;
-            let upgrade = upgrade_of(&mut request);
-            let parcel = self.read(request.map(boxed), deadline).await;
-            let parcel = parcel.map_err(|error| Bounce::Later(Code::Unavailable.because(error)))?;
-            let answer = visit(&self.env, &self.node, &ticket, &parcel, deadline).await?;
-            Ok(answer.release(hold, upgrade))
-        };
-        answer.await.unwrap_or_else(|bounce| {
+        let outcome = self.visit_for_peer(&ticket, request.content, deadline).await;
+        ticket::pack(outcome.inspect_err(|bounce| {
             tracing::debug!(request = %ticket.id, machine = %ticket.machine, ?bounce, "bounced");
-            ticket::bounced(bounce)
-        })
+        }))
     }
-}
 
-fn upgrade_of(request: &mut Request<Incoming>) -> Option<OnUpgrade> {
-    request.headers().contains_key(UPGRADE).then(|| hyper::upgrade::on(request))
-}
-
-/// What the owner's figures leave of the total was spent in finding it and getting there.
-fn add_total(headers: &mut HeaderMap, total: Duration) {
-    if let Some(timing) = headers.get_mut(SERVER_TIMING)
-        && let Ok(owners) = timing.to_str()
-        && let Ok(joined) = format!("{owners}, total;dur={}", milliseconds(total)).try_into()
-    {
-        *timing = joined;
+    async fn visit_for_peer(
+        &self,
+        ticket: &Ticket,
+        content: Content,
+        deadline: Instant,
+    ) -> Result<Answer, Bounce> {
+        let hold = self.holds.take(&ticket.machine).map_err(Bounce::Failed)?;
+        let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
+        let _room = self.forwarded_bytes.try_acquire_many(bytes as u32).map_err(|_| {
+            Bounce::Failed(Code::Overloaded.because("the machine's host has too much in hand"))
+        })?;
+        let mut answer = visit(&self.env, &self.node, ticket, &content.into(), deadline).await?;
+        if let Content::Flow(flow) = answer.content {
+            answer.content = Content::Flow(hold.for_the_length_of(flow));
+        }
+        Ok(answer)
     }
 }
 
@@ -180,6 +180,8 @@ struct Journey<'a> {
     ingress: &'a Ingress,
     ticket: Ticket,
     parcel: Parcel,
+    /// Whether it is a GET or a HEAD.
+    is_safe: bool,
     deadline: Instant,
 }
 
@@ -202,26 +204,22 @@ impl Errand for Journey<'_> {
 
     async fn here(&mut self) -> Result<Answer, Bounce> {
         let Ingress { env, node, .. } = self.ingress;
-        self.parcel.headers.remove(ticket::TICKET);
         let outcome = visit(env, node, &self.ticket, &self.parcel, self.deadline).await;
         outcome.map_err(|bounce| self.judge(bounce))
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, Bounce> {
-        self.ticket.put(&mut self.parcel.headers);
-        let wire = &self.ingress.wire;
-        let bounce = match wire.forward(route.owner, route.via, &self.parcel, self.deadline).await {
-            Ok(response) => match ticket::bounce_in(response.headers()) {
-                None => return Ok(Answer { response, pass: None }),
-                Some(bounce) => bounce,
-            },
-            Err(CallError::NotDelivered) => Bounce::Unreachable,
-            Err(CallError::Unanswered) => Bounce::Unanswered,
-        };
-        Err(self.judge(bounce))
+        let (wire, head) = (&self.ingress.wire, Bytes::from(self.ticket.encode()));
+        let outcome =
+            wire.forward(route.owner, route.via, &head, &self.parcel, self.deadline).await;
+        let outcome = outcome.map_err(|error| match error {
+            CallError::NotDelivered => Bounce::Unreachable,
+            CallError::Unanswered => Bounce::Unanswered,
+        });
+        outcome.and_then(ticket::unpack).map_err(|bounce| self.judge(bounce))
     }
 
     fn may_repeat(&self) -> bool {
-        matches!(self.parcel.method, Method::GET | Method::HEAD) && self.parcel.is_intact()
+        self.is_safe && self.parcel.is_intact()
     }
 }

@@ -1,14 +1,16 @@
-//! What the host that a client reached tells a machine's owner, and how the owner says no.
+//! What passes between the host that a client reached and a machine's owner, be they one or two.
+//!
+//! The first writes the request's head just as the guest is to see it, and the owner passes the
+//! answer's head back just as the guest wrote it. So each is turned to or from a map only once.
 
-use http::{HeaderMap, HeaderName, HeaderValue, Response};
+use std::time::Duration;
+
+use bytes::Bytes;
 use roost_model::codec::Format;
-use roost_model::{Name, TraceId};
-use roost_node::Bounce;
-use roost_wire::Body;
+use roost_model::{Epoch, HostName, Name, TraceId};
+use roost_node::{Bounce, Wake};
+use roost_wire::{Content, Message};
 use serde::{Deserialize, Serialize};
-
-pub const TICKET: HeaderName = HeaderName::from_static("roost-ticket");
-const BOUNCE: HeaderName = HeaderName::from_static("roost-bounce");
 
 /// What was settled about a request when it arrived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,50 +21,64 @@ pub struct Ticket {
     pub port: Option<u16>,
     /// It had no good token. The replica that called the machine public may be out of date.
     pub public_only: bool,
+    /// In HTTP/1.1, up to and with the empty line.
+    pub head: Bytes,
+    pub framing: Framing,
+}
+
+/// How a request's head says that its body is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Framing {
+    Length(u64),
+    Chunked,
+    /// It asks for a WebSocket. Its "body" is whatever the client sends once the guest has agreed.
+    Tunnel,
 }
 
 impl Format for Ticket {
     const NAME: &'static str = "a forwarded request's ticket";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
-impl Ticket {
-    pub fn put(&self, headers: &mut HeaderMap) {
-        headers.insert(TICKET, to_header(self));
-    }
+/// A guest's answer. Its owner clears each part of it before that part can be read here.
+pub struct Answer {
+    pub receipt: Receipt,
+    pub content: Content,
+}
 
-    pub fn take(headers: &mut HeaderMap) -> Option<Self> {
-        from_header(&headers.remove(TICKET)?)
-    }
+/// The head of an answer, and what the owner vouches for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// As the guest wrote it, with any lies.
+    pub head: Bytes,
+    pub host: HostName,
+    pub epoch: Epoch,
+    pub wake: Wake,
+    pub wake_time: Duration,
+    pub guest_time: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Bounced(Bounce);
+struct Outcome(Result<Receipt, Bounce>);
 
-impl Format for Bounced {
-    const NAME: &'static str = "a bounce";
+impl Format for Outcome {
+    const NAME: &'static str = "a forwarded request's outcome";
     const VERSION: u8 = 1;
 }
 
-/// The answer that carries `bounce` back. It has no body, so it arrives whole or not at all.
-pub fn bounced(bounce: Bounce) -> Response<Body> {
-    let mut response = Response::default();
-    response.headers_mut().insert(BOUNCE, to_header(&Bounced(bounce)));
-    response
+/// The message that carries an owner's answer or bounce back.
+pub fn pack(outcome: Result<Answer, Bounce>) -> Message {
+    match outcome {
+        Ok(Answer { receipt, content }) => {
+            Message { head: Outcome(Ok(receipt)).encode().into(), content }
+        }
+        Err(bounce) => Message::bare(Outcome(Err(bounce)).encode()),
+    }
 }
 
-/// The bounce in an owner's answer, unless that is the guest's.
-pub fn bounce_in(headers: &HeaderMap) -> Option<Bounce> {
-    let bounced: Option<Bounced> = from_header(headers.get(BOUNCE)?);
-    Some(bounced.map_or(Bounce::Unanswered, |bounced| bounced.0))
-}
-
-fn to_header(value: &impl Format) -> HeaderValue {
-    hex::encode(value.encode()).try_into().expect("hex digits are fit for a header")
-}
-
-fn from_header<T: Format>(header: &HeaderValue) -> Option<T> {
-    T::decode(&hex::decode(header).ok()?).ok()
+pub fn unpack(Message { head, content }: Message) -> Result<Answer, Bounce> {
+    let receipt = Outcome::decode(&head).map_err(|_| Bounce::Unanswered)?.0?;
+    Ok(Answer { receipt, content })
 }
 
 #[cfg(test)]
@@ -73,20 +89,15 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_ticket_arrives_whole_and_junk_is_never_a_guests_answer(
-            id: u64,
-            port: Option<u16>,
-            public_only: bool,
-            junk in "(01)?[0-9a-g]{0,40}",
-        ) {
-            let ticket = Ticket { id: TraceId(id), machine: "vole".parse().unwrap(), port, public_only };
-            let mut headers = HeaderMap::new();
-            ticket.put(&mut headers);
-            prop_assert_eq!(Ticket::take(&mut headers), Some(ticket));
-            headers.insert(TICKET, junk.parse().unwrap());
-            headers.insert(BOUNCE, junk.parse().unwrap());
-            Ticket::take(&mut headers);
-            prop_assert!(bounce_in(&headers).is_some());
+        fn junk_and_mutations_never_panic(junk: Vec<u8>, at: prop::sample::Index, byte: u8) {
+            let (head, framing) = ("GET / HTTP/1.1\r\n\r\n".into(), Framing::Length(7));
+            let machine = "vole".parse().unwrap();
+            let ticket = Ticket { id: TraceId(1), machine, port: None, public_only: false, head, framing };
+            let bounce = pack(Err(Bounce::Moved(None))).head;
+            for mut bytes in [ticket.encode(), bounce.into(), [&[1, 0], &junk[..]].concat()] {
+                *at.get_mut(&mut bytes) = byte;
+                drop((Ticket::decode(&bytes), unpack(Message::bare(bytes))));
+            }
         }
     }
 }

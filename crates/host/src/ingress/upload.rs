@@ -1,67 +1,97 @@
 //! A request's body, as a client sends it.
 
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body::{Frame, SizeHint};
-use roost_wire::BoxError;
-use tokio::time::Sleep;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use http_body::Body;
+use http_body_util::BodyExt;
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper_util::rt::TokioIo;
+use roost_wire::{Broken, Content, Flow, MAX_WHOLE_BYTES, Piece};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio_util::io::ReaderStream;
 
-use super::headers::strip_trailers;
+use super::headers::write_trailers;
 
 /// A client that sends nothing for this long in the middle of a body is taken to have gone. Until
 /// then it keeps its machine awake.
 const MAX_SILENCE: Duration = Duration::from_secs(60);
+const TUNNEL_READ_BYTES: usize = 16 << 10;
+
+/// Room for all the bodies that this process keeps. When it runs out, small bodies stream too.
+static KEPT_BYTES: Semaphore = Semaphore::const_new(32 << 20);
+
+/// A body's length, if that is known before it is read.
+pub fn length(body: &impl Body) -> Option<u64> {
+    if body.is_end_stream() { Some(0) } else { body.size_hint().exact() }
+}
+
+/// Takes a body in. A small one is read now, so that it can be sent again, and takes up room until
+/// the permit is dropped. Any other is left untouched.
+pub async fn receive<B>(body: B) -> Result<(Content, Option<SemaphorePermit<'static>>), Broken>
+where
+    B: Body<Data = Bytes> + Send + Unpin + 'static,
+{
+    if body.is_end_stream() {
+        return Ok((Content::Whole(Bytes::new()), None));
+    }
+    let room = length(&body)
+        .filter(|length| *length <= MAX_WHOLE_BYTES as u64)
+        .and_then(|length| KEPT_BYTES.try_acquire_many(length as u32).ok());
+    if room.is_none() {
+        return Ok((Content::Flow(flow(body)), None));
+    }
+    Ok((Content::Whole(body.collect().await.map_err(|_| Broken)?.to_bytes()), room))
+}
 
 /// A body that has none of Roost's headers in its trailers, and that cannot stall for ever.
-pub struct Upload<B> {
-    body: B,
-    silence: Option<Pin<Box<Sleep>>>,
+fn flow(body: impl Body<Data = Bytes> + Send + Unpin + 'static) -> Flow {
+    let next = |mut body| async move {
+        let frame = tokio::time::timeout(MAX_SILENCE, BodyExt::frame(&mut body)).await;
+        let Some(frame) = frame.map_err(|_| Broken)? else { return Ok(None) };
+        let piece = match frame.map_err(|_| Broken)?.into_data() {
+            Ok(bytes) => Piece::Data(bytes),
+            Err(other) => Piece::Trailers(write_trailers(other.trailers_ref().ok_or(Broken)?)),
+        };
+        Ok(Some((piece, body)))
+    };
+    stream::try_unfold(body, next).boxed()
 }
 
-impl<B> Upload<B> {
-    pub fn new(body: B) -> Self {
-        Self { body, silence: None }
-    }
+/// A client's connection, which becomes a WebSocket if its guest agrees.
+pub struct Upgrade {
+    connection: OnUpgrade,
+    reader: oneshot::Sender<ReadHalf<TokioIo<Upgraded>>>,
 }
 
-impl<B> http_body::Body for Upload<B>
-where
-    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Unpin,
-{
-    type Data = Bytes;
-    type Error = BoxError;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
-        let polled = Pin::new(&mut self.body).poll_frame(cx);
-        if polled.is_ready() {
-            self.silence = None;
-            return polled.map_ok(strip_trailers).map_err(Into::into);
-        }
-        let silence = self.silence.get_or_insert_with(|| Box::pin(tokio::time::sleep(MAX_SILENCE)));
-        ready!(silence.as_mut().poll(cx));
-        Poll::Ready(Some(Err("the client stopped sending the body".into())))
+impl Upgrade {
+    /// With what the client will send from then on.
+    pub fn new(connection: OnUpgrade) -> (Self, Content) {
+        let (reader, promised) = oneshot::channel();
+        let read = |reader| {
+            let bytes = ReaderStream::with_capacity(reader, TUNNEL_READ_BYTES);
+            bytes.map_ok(Piece::Data).map_err(|_| Broken)
+        };
+        let flow = promised.map_ok(read).map_err(|_| Broken).try_flatten_stream();
+        (Self { connection, reader }, Content::Flow(flow.boxed()))
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    /// This is how a body is known to be small enough to keep.
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+    /// Waits until the client has been told, and gives the way to it.
+    pub async fn complete(self) -> io::Result<WriteHalf<TokioIo<Upgraded>>> {
+        let connection = self.connection.await.map_err(io::Error::other)?;
+        let (reader, writer) = tokio::io::split(TokioIo::new(connection));
+        drop(self.reader.send(reader));
+        Ok(writer)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::{StreamExt, stream};
-    use http_body_util::{BodyExt, StreamBody};
+    use http_body::Frame;
+    use http_body_util::StreamBody;
 
     use super::*;
 
@@ -69,12 +99,12 @@ mod tests {
     async fn a_body_may_be_slow_but_may_not_stop() {
         let slow = stream::iter(0..3).then(|_| async {
             tokio::time::sleep(MAX_SILENCE * 3 / 4).await;
-            Ok::<_, BoxError>(Frame::data(Bytes::from("more")))
+            Ok::<_, Broken>(Frame::data(Bytes::from("more")))
         });
-        let mut upload = Upload::new(StreamBody::new(slow.chain(stream::pending()).boxed()));
+        let mut upload = flow(StreamBody::new(slow.chain(stream::pending()).boxed()));
         for _ in 0..3 {
-            upload.frame().await.unwrap().unwrap();
+            upload.try_next().await.unwrap().unwrap();
         }
-        upload.frame().await.unwrap().unwrap_err();
+        upload.try_next().await.unwrap_err();
     }
 }

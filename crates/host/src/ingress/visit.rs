@@ -1,22 +1,23 @@
-//! The owner's part: wake the machine, hand the request to its guest, and sign the answer's head.
+//! The owner's part: wake the machine, hand the request to its guest, and let the answer out.
+//!
+//! Each lot of the answer is cleared after the guest has produced it and before it leaves, so a host
+//! that has lost its lease or the machine says nothing more for it.
 
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::UPGRADE;
-use http::{HeaderValue, Response, StatusCode, Version};
-use hyper::body::Incoming;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use roost_model::{CallError, Code, Env, Instant, Task};
+use roost_model::{Code, Env, Instant, Task};
 use roost_node::{Admission, Bounce, Node, Pass};
-use roost_wire::{Link, Parcel};
+use roost_wire::{Broken, Content, Parcel, Piece};
 use tokio::sync::Semaphore;
 
 use super::agent;
-use super::headers::{self, EPOCH, OWNER, SERVER_TIMING, WAKE};
-use super::release::Answer;
-use super::ticket::Ticket;
+use super::http1::Head;
+use super::link::{Failure, Link};
+use super::ticket::{Answer, Framing, Receipt, Ticket};
 
 /// How many requests a guest may have without having begun their answers. The rest wait here,
 /// where their deadlines still count.
@@ -44,6 +45,24 @@ impl Links {
         let newest = idle.iter().rposition(|idle| idle.port == port)?;
         Some(idle.remove(newest).link)
     }
+
+    fn keep(self: &Arc<Self>, env: &Env, pass: &Pass, port: Option<u16>, link: Link) {
+        let Some(link) = link.into_idle() else { return };
+        let expiry = pass.guest().idle_connection_limit().map(|limit| {
+            let at = env.now() + limit;
+            let (due, links) = (env.sleep_until(at), Arc::downgrade(self));
+            let expire = async move {
+                due.await;
+                let is_due = |idle: &IdleLink| idle.expiry.as_ref().is_some_and(|it| it.0 <= at);
+                links.upgrade().inspect(|links| links.idle.lock().retain(|idle| !is_due(idle)));
+            };
+            (at, env.spawn_owned(expire))
+        });
+        let mut idle = self.idle.lock();
+        if idle.len() < MAX_IDLE_LINKS {
+            idle.push(IdleLink { port, link, expiry });
+        }
+    }
 }
 
 impl Default for Links {
@@ -52,7 +71,7 @@ impl Default for Links {
     }
 }
 
-/// Gets the guest's answer to `parcel`, if this host owns the machine.
+/// Gets the guest's answer to a request, if this host owns the machine.
 pub async fn visit(
     env: &Env,
     node: &Node,
@@ -64,40 +83,78 @@ pub async fn visit(
     let pass = node.admit(&ticket.machine, admission).await?;
     let admitted = env.now();
     let links = pass.attachment::<Links>();
+    let (mut link, head) = ask(env, &pass, &links, ticket, parcel, deadline).await?;
+    match head.switches {
+        Some(true) if ticket.framing == Framing::Tunnel => pass.linger(),
+        Some(_) => return Err(interrupted("the guest switched protocols unasked")),
+        None => {}
+    }
+    tracing::debug!(request = %ticket.id, machine = %ticket.machine, "the guest answered");
+    let receipt = Receipt {
+        head: head.bytes,
+        host: pass.host().clone(),
+        epoch: pass.epoch(),
+        wake: pass.wake(),
+        wake_time: pass.wake_time(),
+        guest_time: env.now() - admitted,
+    };
+    let content = match link.take_whole() {
+        Some(body) => {
+            links.keep(env, &pass, ticket.port, link);
+            Content::Whole(body)
+        }
+        None => {
+            let outflow = Outflow { env: env.clone(), pass, port: ticket.port, link: Some(link) };
+            Content::Flow(stream::try_unfold(outflow, Outflow::next).boxed())
+        }
+    };
+    Ok(Answer { receipt, content })
+}
+
+/// The head of the answer, and the link that it came on. All that the link has read is cleared.
+async fn ask(
+    env: &Env,
+    pass: &Pass,
+    links: &Links,
+    ticket: &Ticket,
+    parcel: &Parcel,
+    deadline: Instant,
+) -> Result<(Link, Head), Bounce> {
     let _turn = env.timeout_at(deadline, links.turns.acquire()).await.map_err(|_| {
         Bounce::Failed(Code::Overloaded.because("the guest is busy with other requests"))
     })?;
-    let mut response = loop {
-        let (mut link, is_new) = link(env, &pass, &links, ticket.port, deadline).await?;
-        if env.now() >= deadline {
+    loop {
+        let kept = links.take(ticket.port);
+        let is_new = kept.is_none();
+        let mut link = match kept {
+            Some(link) => link,
+            None => {
+                let stream = env.timeout_at(deadline, pass.guest().connect(ticket.port)).await;
+                Link::new(stream.map_err(|_| too_late())?.map_err(not_listening)?)
+            }
+        };
+        let head = agent::with_environment(ticket, pass.environment());
+        let within = deadline - env.now();
+        if within.is_zero() {
             return Err(too_late());
         }
         let answered = async {
-            let mut request = parcel.request();
-            if ticket.port == agent::PORT {
-                agent::add_environment(&mut request, pass.environment());
-            }
-            let response = link.send(request).await?;
-            pass.cleared().await.map(|()| response).map_err(|_| CallError::Unanswered)
+            let head = link.send(head, ticket.framing, parcel.offer(), within).await?;
+            pass.cleared().await.map(|()| head).map_err(|_| Failure::Unanswered)
         };
         let outcome = tokio::select! {
             biased;
             outcome = answered => outcome,
-            () = hopeless(env, &pass, deadline) => Err(CallError::Unanswered),
+            () = hopeless(env, pass, deadline) => Err(Failure::Unanswered),
         };
         match outcome {
-            Ok(response) => {
-                keep(env, &pass, &links, ticket.port, link);
-                break response;
-            }
-            Err(CallError::NotDelivered) if !is_new => {}
-            Err(CallError::NotDelivered) => return Err(not_listening("it hung up")),
-            Err(CallError::Unanswered) => return Err(Bounce::Unanswered),
+            Ok(head) => return Ok((link, head)),
+            Err(Failure::NotDelivered) if !is_new => {}
+            Err(Failure::NotDelivered) => return Err(not_listening("it hung up")),
+            Err(Failure::Unanswered) => return Err(Bounce::Unanswered),
+            Err(Failure::Unreadable(why)) => return Err(interrupted(why)),
         }
-    };
-    sign(&mut response, parcel, &pass, env.now() - admitted)?;
-    tracing::debug!(request = %ticket.id, machine = %ticket.machine, "the guest answered");
-    Ok(Answer { response, pass: Some(pass) })
+    }
 }
 
 fn too_late() -> Bounce {
@@ -108,43 +165,8 @@ fn not_listening(why: impl Display) -> Bounce {
     Bounce::Later(Code::Unavailable.because(format!("the guest takes no connection: {why}")))
 }
 
-/// A connection to the guest, and whether it is a new one.
-async fn link(
-    env: &Env,
-    pass: &Pass,
-    links: &Links,
-    port: Option<u16>,
-    deadline: Instant,
-) -> Result<(Link, bool), Bounce> {
-    if let Some(link) = links.take(port) {
-        return Ok((link, false));
-    }
-    let stream =
-        env.timeout_at(deadline, pass.guest().connect(port)).await.map_err(|_| too_late())?;
-    let link = Link::open(stream.map_err(not_listening)?).await;
-    Ok((link.map_err(not_listening)?, true))
-}
-
-fn keep(env: &Env, pass: &Pass, links: &Arc<Links>, port: Option<u16>, link: Link) {
-    let kept = Arc::downgrade(links);
-    let limit = pass.guest().idle_connection_limit().map(|limit| (env.clone(), limit));
-    link.when_free(move |link| {
-        let Some(links) = kept.upgrade() else { return };
-        let expiry = limit.map(|(env, limit)| {
-            let at = env.now() + limit;
-            let due = env.sleep_until(at);
-            let expire = async move {
-                due.await;
-                let is_due = |idle: &IdleLink| idle.expiry.as_ref().is_some_and(|it| it.0 <= at);
-                kept.upgrade().inspect(|links| links.idle.lock().retain(|idle| !is_due(idle)));
-            };
-            (at, env.spawn_owned(expire))
-        });
-        let mut idle = links.idle.lock();
-        if idle.len() < MAX_IDLE_LINKS {
-            idle.push(IdleLink { port, link, expiry });
-        }
-    });
+fn interrupted(why: impl Display) -> Bounce {
+    Bounce::Failed(Code::Interrupted.because(why))
 }
 
 /// A guest may think for as long as it likes, but its client is not kept past the deadline for an
@@ -163,36 +185,27 @@ async fn hopeless(env: &Env, pass: &Pass, deadline: Instant) {
     }
 }
 
-/// Replaces whatever the guest said in Roost's name with the truth.
-fn sign(
-    response: &mut Response<Incoming>,
-    parcel: &Parcel,
-    pass: &Pass,
-    in_guest: Duration,
-) -> Result<(), Bounce> {
-    let switches = response.status() == StatusCode::SWITCHING_PROTOCOLS;
-    *response.version_mut() = Version::HTTP_11;
-    // It means nothing, and the guest can make it as long as a head.
-    response.extensions_mut().remove::<hyper::ext::ReasonPhrase>();
-    let head = response.headers_mut();
-    if switches && !(parcel.headers.contains_key(UPGRADE) && headers::is_websocket(head)) {
-        return Err(Bounce::Failed(
-            Code::Interrupted.because("the guest switched protocols unasked"),
-        ));
-    }
-    headers::strip(head, switches);
-    headers::check_answer(head).map_err(Bounce::Failed)?;
-    let (wake, guest) = (milliseconds(pass.wake_time()), milliseconds(in_guest));
-    let timing = format!("wake;dur={wake}, guest;dur={guest}");
-    head.insert(OWNER, pass.host().as_str().try_into().expect("a host's name is checked"));
-    head.insert(EPOCH, pass.epoch().0.into());
-    head.insert(WAKE, HeaderValue::from_static(pass.wake().as_str()));
-    head.insert(SERVER_TIMING, timing.try_into().expect("it is ASCII"));
-    Ok(())
+/// The rest of an answer. While it lives, the machine stays awake.
+struct Outflow {
+    env: Env,
+    pass: Pass,
+    port: Option<u16>,
+    link: Option<Link>,
 }
 
-/// A duration as `Server-Timing` writes it.
-pub fn milliseconds(duration: Duration) -> impl Display {
-    let micros = duration.as_micros() as u64;
-    std::fmt::from_fn(move |f| write!(f, "{}.{:03}", micros / 1000, micros % 1000))
+impl Outflow {
+    async fn next(mut self) -> Result<Option<(Piece, Self)>, Broken> {
+        let Some(link) = &mut self.link else { return Ok(None) };
+        let piece = tokio::select! {
+            biased;
+            piece = link.next() => piece?,
+            () = self.pass.closed() => return Err(Broken),
+        };
+        // Now, because a reader that knows the length will not ask for the end.
+        if let Some(link) = self.link.take_if(|link| link.is_done()) {
+            self.pass.attachment::<Links>().keep(&self.env, &self.pass, self.port, link);
+        }
+        self.pass.cleared().await.map_err(|_| Broken)?;
+        Ok(piece.map(|piece| (piece, self)))
+    }
 }
