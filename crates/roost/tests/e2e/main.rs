@@ -29,6 +29,7 @@ mod https;
 mod linux;
 mod moves;
 mod odd_clients;
+mod overload;
 mod peer_port;
 mod rescue;
 mod secrets;
