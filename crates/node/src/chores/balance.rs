@@ -2,7 +2,7 @@
 //!
 //! A machine only ever moves to its first choice, so it cannot go back and forth. A move may cost a
 //! cold wake, and nobody is waiting for it. So the fleet as a whole moves few machines a second,
-//! those that have least to lose go first, and nothing moves while hosts are coming and going.
+//! those that have least to lose go first, and nothing moves while any host is missing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -81,7 +81,8 @@ impl Balancer {
             short.filter(|m| age(m) > settled).map(|m| (m.run.id, m.clone())).collect();
         let state =
             (needy.keys().copied().collect(), members.len(), run.machines.summary().machines);
-        if needy.is_empty() || state == self.fruitless {
+        // Behind a split, a host's first choice is only the first on its side.
+        if needy.is_empty() || state == self.fruitless || !run.gossip().missing().is_empty() {
             return Vec::new();
         }
 
