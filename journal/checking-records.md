@@ -65,6 +65,20 @@ writes alone.
 - A wrong 507 was noticed only when it happened to answer a repeated key. Now `slots` checks every create.
 - In a random schedule a kill nearly always overlaps something that excuses a slow failover. Now each ends with a lone kill.
 
-**What a trial does not see.** Requests to guests are HTTP/1.1 `GET` and `POST /work`: no `PUT`, no WebSockets, no
-HTTPS, no Linux guests. One client makes, tries and revokes machine tokens, but lets none expire. Clocks neither jump nor drift. Power is cut only from outside. While a fault touches a host, any loss of
+**`PUT`, WebSockets, HTTPS and Linux** were added later, by someone else who had not read the hosts' code.
+
+- A `PUT` does not step the counter, and writing the same bytes twice leaves no trace. So two clients overwrite one span of
+  pages, each time with a new seed. A seed that was seen, then seen replaced, and is seen again was delivered twice. A second
+  delivery with no other write in between still cannot be seen.
+- A message on a WebSocket carries no epoch, so it is given that of the socket's opening. One socket of each pair enters
+  at the owner, because only there does it outlive a partition. A build without the lease check broke `stream-fenced` at its first run.
+- For Linux we could have written new checks, of counters in memory and in files. Instead 70 lines of Python answer as a probe does,
+  from the process's memory and two synced files, and the replay of witnesses applies as it is. It needed one allowance: Linux
+  writes to its disks unasked, so no client can say that memory had to be resumed. That leaves a needless boot after a crash unseen.
+- A host's children can now tell of its death, so a kill has three forms: the process alone, the whole family, and the process while
+  its children are stopped until it is back. Children are also killed under a running host, and under a stopped one.
+
+**What a trial does not see.** Clients speak only HTTP/1.1, and send their bodies at once. Every page is incompressible, and every
+machine small. One client makes, tries and revokes machine tokens, but lets none expire. Clocks neither jump nor drift. Unsynced
+writes are dropped only by a power cut from outside. Linux machines are not forked, restored or partitioned. While a fault touches a host, any loss of
 that host's unsaved state is excused, so a needless takeover is caught only by the scenarios that forbid one.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::process::{Pid, kill_process};
+
 use crate::harness::*;
 
 /// A machine with memory saved by a suspend, and awake again.
@@ -186,4 +188,33 @@ async fn a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effec
     for _ in 0..2 {
         assert_eq!(lab.client(0).status("vole").await.unwrap().0.counter, before.counter);
     }
+}
+
+/// A wake takes a spare and has another made, so the blow finds processes at every stage of their making.
+#[tokio::test]
+async fn children_that_are_killed_in_the_middle_of_a_wake_cost_no_saved_state() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    let threads = format!("/proc/{}/task", lab.pid(0).unwrap());
+    let kill_most_children = move || {
+        std::thread::sleep(std::time::Duration::from_micros(rand::random_range(0..3000)));
+        let threads = fs::read_dir(&threads).unwrap().flatten();
+        let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+        for child in lists.collect::<String>().split_whitespace().filter(|_| rand::random_bool(0.8))
+        {
+            // It may have gone since it was listed.
+            let _ = kill_process(Pid::from_raw(child.parse().unwrap()).unwrap(), Signal::KILL);
+        }
+    };
+    for _ in 0..20 {
+        retried(async || client.suspend("vole").await).await;
+        let blow = tokio::task::spawn_blocking(kill_most_children.clone());
+        assert_eq!(retried(async || client.status("vole").await).await.0.counter, 1);
+        blow.await.unwrap();
+    }
+    retried(async || client.suspend("vole").await).await;
+    retried(async || client.wake("vole").await).await;
+    client.check_mark("vole", 1).await;
 }
