@@ -52,4 +52,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A fork got 503 with no fault, because its names had long histories.** Seed 5096882. Seals are never deleted, and every look at a log listed all of them, twice. With 3 keys to a page one try at a birth took over a second, and tries for one name go in turn. The fork's parent was deleted under it twice, and its third try ran out of time. A listing now begins at a position that the caller knows: the replica's row, the share, the birth, or the seal that it is confirming. After 40 lives of both names a fork took 6.9 s, and now takes under 2. A takeover still lists the whole log once, to sweep it. `a_fork_takes_no_longer_for_the_lives_that_its_names_have_had`.
 - **A create got 507 while a slot was free, in three ways.** The slot had come free on a host that gossip still called full, and only four of those were asked. Or gossip had not heard of the host. Or the slot was held for another create, which then failed. Found by scripts, once the simulator stopped excusing a 507. Before it says 507, a host now lists the leases and asks every holder. Creates that wait together share one such survey. The first three tests in `placement`.
 - **A checkpoint was made a second time, after its call had been answered.** The first copy was held up in a partition, its host's lease was revoked, and the call went to the rescuer. Then the copy reached the next run at the old address, and in seed 6008810 made a checkpoint of another machine of that name. Only creates had named the run that they were for. Now every call does. `a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back`.
+- **And again, by the same run.** We then saw that the simulator never broke a connection whose request could still be read. Once it did, 4 of 5,000 seeds made a dropped checkpoint again. A late suspend or wake could have done the like. Each try now says how many before it went unanswered, and a host turns down a try that a later one has overtaken. `a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing`.
 - **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `baseline` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.

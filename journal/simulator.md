@@ -23,7 +23,7 @@ every machine must answer, every replica must agree with the bucket, `roost fsck
 | --- | --- |
 | host | killed, alone or all at once; paused for up to 90 s; SIGTERM; drained; new ones join; back under its old name or a new one |
 | clock | up to 2% fast or slow; the wall clock jumps; tasks run in any order, and some are held up |
-| network | even, one-way and partial cuts; gossip alone cut; loss, repeats and up to 3 s of delay; connections break |
+| network | even, one-way and partial cuts; gossip alone cut; loss, repeats and up to 3 s of delay; connections break, some with a request still to be read |
 | bucket | for one host or all, leases included or not: slow, busy, refused, swallowed, applied but reported failed, applied up to 40 s later; listings in pages of 3 |
 | cache | wiped, damaged, rolled back, full, or 16 pages in all |
 | guest | crashes, hangs, cannot be captured |
@@ -104,5 +104,6 @@ acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that eac
 - What a writer sends after it has lost its log may stay in the bucket, and so may a pin that lands late. That is not counted as garbage.
 
 Two holes are known from reading, and no seed has shown them. A stray copy of a create looks back over 32 lives of its
-name, and would miss its own grave behind more within its 9 s. And if a connection breaks with an order on its way to a
-host that lives on, the order may be carried out again after its repeat was answered.
+name, and would miss its own grave behind more within its 9 s. And a try at an order is turned down only
+by the host that saw a later try. If that one was served elsewhere, and the machine or its name comes to the first host
+within the same 9 s, the order is carried out again.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use roost_fence::watch::Verdict;
 use roost_gossip::{Gossip, Member, Status};
 use roost_model::{
@@ -12,8 +11,9 @@ use roost_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{Answer, Call, Courier};
+use crate::calls::{Answer, Attempt, Call, Courier};
 use crate::machine::{Detail, Order, Report};
+use crate::recent::Recent;
 use crate::this_run::ThisRun;
 use crate::{Node, PATIENCE};
 
@@ -243,20 +243,21 @@ impl Node {
         &self,
         target: Target<'_>,
         order: Order,
-        mut deadline: Instant,
+        deadline: Instant,
     ) -> Result<Report> {
         let Target { name, if_epoch } = target;
         let began = self.env().now();
         let mut is_under_way = false;
+        let attempt = Attempt { call: self.env().random(), unanswered: 0 };
+        let mut courier = Courier { node: self, name, order: &order, if_epoch, deadline, attempt };
         while self.env().now() - began < LONGEST_UPLOAD {
-            let mut courier = Courier { node: self, name, order: &order, if_epoch, deadline };
-            match self.dispatch(name, deadline, &mut courier).await {
+            match self.dispatch(name, courier.deadline, &mut courier).await {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
                     return Ok(*report);
                 }
                 Ok(Answer::Working) => {
-                    (is_under_way, deadline) = (true, self.env().now() + PATIENCE)
+                    (is_under_way, courier.deadline) = (true, self.env().now() + PATIENCE)
                 }
                 Ok(_) => return Err(strange_answer()),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),
@@ -401,32 +402,6 @@ impl ThisRun {
 /// The effects of calls that this host has answered, shown until gossip has had time to bring them.
 #[derive(Default)]
 pub(crate) struct Hints {
-    awake: Recent<Name>,
-    draining: Recent<roost_model::RunId>,
-}
-
-struct Recent<K>(Mutex<BTreeMap<K, (bool, Instant)>>);
-
-impl<K> Default for Recent<K> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: Ord> Recent<K> {
-    const LASTS: Duration = Duration::from_secs(8);
-    const PRUNE_EVERY: usize = 256;
-
-    fn note(&self, key: K, value: bool, now: Instant) {
-        let mut notes = self.0.lock();
-        if notes.insert(key, (value, now)).is_none()
-            && notes.len().is_multiple_of(Self::PRUNE_EVERY)
-        {
-            notes.retain(|_, (_, noted)| now - *noted < Self::LASTS);
-        }
-    }
-
-    fn get(&self, key: &K, now: Instant) -> Option<bool> {
-        self.0.lock().get(key).filter(|(_, noted)| now - *noted < Self::LASTS).map(|note| note.0)
-    }
+    awake: Recent<Name, bool, 8>,
+    draining: Recent<roost_model::RunId, bool, 8>,
 }

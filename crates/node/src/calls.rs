@@ -9,7 +9,9 @@ use roost_model::codec::Format;
 use roost_model::{CallError, Code, Drivers, Epoch, Instant, Name, RunId, Service, TraceId};
 use serde::{Deserialize, Serialize};
 
+use crate::PATIENCE;
 use crate::machine::{Order, Report};
+use crate::recent::Recent;
 use crate::route::{Bounce, Errand, Route};
 use crate::this_run::ThisRun;
 
@@ -23,6 +25,7 @@ pub(crate) enum Call {
         name: Name,
         order: Order,
         if_epoch: Option<Epoch>,
+        attempt: Option<Attempt>,
     },
     /// Asks the owner about a machine. Nobody becomes the owner for this.
     Status {
@@ -36,6 +39,18 @@ pub(crate) enum Call {
     /// Asks a run whether it has a slot to give.
     Vacancy,
 }
+
+/// Tells one try at a client's call from the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub call: u64,
+    /// How many tries before this one got no answer, and may yet arrive.
+    pub unanswered: u32,
+}
+
+/// For calls that have been tried again, [`Attempt::unanswered`] of the latest try. It is kept until
+/// the earlier ones are past their deadline.
+pub(crate) type Repeats = Recent<u64, u32, { PATIENCE.as_secs() + 1 }>;
 
 impl Call {
     fn machine(&self) -> Option<&Name> {
@@ -145,10 +160,23 @@ impl ThisRun {
         self.unless_ended(peer.id, self.call(Route::to(peer), call, deadline)).await
     }
 
+    /// Whether a later try has come first. The client may have its answer, and have moved on.
+    fn is_overtaken(&self, Attempt { call, unanswered }: Attempt) -> bool {
+        let now = self.env.now();
+        let latest = self.repeats.get(&call, now).unwrap_or(0);
+        if unanswered > latest {
+            self.repeats.note(call, unanswered, now);
+        }
+        unanswered < latest
+    }
+
     /// Carries out a call on this host.
     pub async fn obey(self: &Arc<Self>, call: Call, deadline: Instant) -> Result<Answer, Bounce> {
         match call {
-            Call::Order { name, order, if_epoch } => {
+            Call::Order { attempt: Some(attempt), .. } if self.is_overtaken(attempt) => {
+                Err(Bounce::Moved(None))
+            }
+            Call::Order { name, order, if_epoch, .. } => {
                 self.order(&name, order, if_epoch, deadline).await
             }
             Call::Status { name } => {
@@ -177,11 +205,13 @@ pub(crate) struct Courier<'a> {
     pub order: &'a Order,
     pub if_epoch: Option<Epoch>,
     pub deadline: Instant,
+    pub attempt: Attempt,
 }
 
 impl Courier<'_> {
     fn call(&self) -> Call {
-        Call::Order { name: self.name.clone(), order: self.order.clone(), if_epoch: self.if_epoch }
+        let (name, order) = (self.name.clone(), self.order.clone());
+        Call::Order { name, order, if_epoch: self.if_epoch, attempt: Some(self.attempt) }
     }
 }
 
@@ -193,7 +223,9 @@ impl Errand for Courier<'_> {
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, Bounce> {
-        self.node.this_run().call(route, self.call(), self.deadline).await
+        let outcome = self.node.this_run().call(route, self.call(), self.deadline).await;
+        self.attempt.unanswered += u32::from(matches!(outcome, Err(Bounce::Unanswered)));
+        outcome
     }
 
     /// A second try under a new epoch would be told that it changed nothing, which may be untrue.
@@ -225,8 +257,14 @@ mod tests {
         let report = Report { row, epoch, host: "host".parse().ok(), is_awake: true, detail };
         let request = roost_fence::record::RequestId([1; 16]);
         let create = Create { request, call: 1, settings, profile: Arc::default(), forked: None };
+        let attempt = Some(Attempt { call: 1, unanswered: 2 });
         let offer = Offer { create, since: Position::default() };
-        let call = Call::Order { name, order: Order::Create(offer.into()), if_epoch: Some(epoch) };
+        let call = Call::Order {
+            name,
+            order: Order::Create(offer.into()),
+            if_epoch: Some(epoch),
+            attempt,
+        };
         [
             Request { trace: None, to: RunId(7), pass_on_to: "10.0.0.1:7".parse().ok(), call }
                 .encode(),

@@ -24,6 +24,7 @@ mod names;
 mod node;
 mod placement;
 mod profiles;
+mod recent;
 mod route;
 mod this_run;
 mod tokens;

@@ -93,7 +93,8 @@ impl Placement<'_> {
         for host in hosts {
             let offer = Offer { create: self.create.clone(), since: self.since };
             let order = Order::Create(Box::new(offer));
-            let call = Call::Order { name: self.name.clone(), order, if_epoch: None };
+            let call =
+                Call::Order { name: self.name.clone(), order, if_epoch: None, attempt: None };
             match run.call_on(&host, call, self.deadline).await {
                 Ok(Answer::Report(report)) => {
                     if let (Some(row), Detail::Created { receipt, call }) =

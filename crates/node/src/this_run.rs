@@ -11,6 +11,7 @@ use roost_model::{
 };
 
 use crate::allowance::Allowance;
+use crate::calls::Repeats;
 use crate::lookout::Lookout;
 use crate::machine::Machines;
 use crate::node::Host;
@@ -35,6 +36,7 @@ pub(crate) struct ThisRun {
     pub lease: Lease,
     pub machines: Machines,
     pub lookout: Lookout,
+    pub repeats: Repeats,
     pub last_survey: tokio::sync::Mutex<Option<Arc<Survey>>>,
     /// Keeps a flood of unknown names from becoming a flood of bucket calls.
     pub lookups: Allowance,
@@ -55,6 +57,7 @@ impl ThisRun {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
             machines: Machines::new(&env, &host.config, host.parts.driver.drivers(), on_probation),
             lookout: Lookout::default(),
+            repeats: Repeats::default(),
             last_survey: Default::default(),
             lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
             second_thoughts: Allowance::new(SECOND_THOUGHTS_PER_S, SECOND_THOUGHT_BURST),

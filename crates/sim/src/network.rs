@@ -16,6 +16,8 @@ use crate::world::{Host, World};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
+/// How long a request may lie unread on a connection that its caller has lost.
+const UNREAD_FOR_MS: u64 = 3000;
 
 /// A way in which the network is unwell. It ends when the rule is removed.
 #[derive(Clone, Debug)]
@@ -131,7 +133,13 @@ impl Port {
         let slack = world.chance.millis(0..20);
         let deadline = host.process.reading_at(self.process.time_of(deadline)) - slack;
         let (mut sender, answer) = tokio::sync::oneshot::channel();
+        // The caller's end may be reset while the other still has the request to read.
+        let path = world.path(from, to);
+        let is_reset = path.loss_percent > 0 && world.chance.percent(path.loss_percent / 4);
         self.world.spawn(async move {
+            if is_reset {
+                world.executor.sleep(world.chance.millis(0..UNREAD_FOR_MS)).await;
+            }
             if !world.carry(from, to).await {
                 return;
             }
@@ -147,6 +155,9 @@ impl Port {
                 drop(sender.send(output));
             }
         });
+        if is_reset {
+            return Err(Unanswered);
+        }
         answer.await.map_err(|_| Unanswered)
     }
 }

@@ -148,7 +148,7 @@ impl Desk {
     ) -> Result<Option<Epoch>, Bounce> {
         self.take_slot(true)?;
         let order = Order::Release { even_if_awake };
-        let call = Call::Order { name: self.name.clone(), order, if_epoch: None };
+        let call = Call::Order { name: self.name.clone(), order, if_epoch: None, attempt: None };
         let Answer::Report(report) = self.run.call_on(from, call, deadline).await? else {
             return Ok(None);
         };

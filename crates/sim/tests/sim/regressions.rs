@@ -366,3 +366,24 @@ fn a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back() {
         assert_eq!(world.oracle().counted("checkpoints"), 1);
     });
 }
+
+/// Under this much loss, one connection in ten is reset with its request still to be read.
+#[test]
+fn a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        for _ in 0..20 {
+            let lossy = world.break_network(NetworkFault::Lossy { percent: 40, delay_ms: 0 });
+            let (made, ()) =
+                futures::join!(world.call_at(&others[0], Ask::Checkpoint.of(name)), async {
+                    world.pass_ms(1).await;
+                    drop(lossy);
+                });
+            if let Some(id) = made.ok().and_then(|made| made.checkpoint) {
+                world.call_at(&owner, Ask::DropCheckpoint(id).of(name)).await.expect("it was made");
+            }
+            world.pass_ms(4000).await;
+        }
+    });
+}
