@@ -6,6 +6,8 @@
 //!
 //! The host needs a file in its own page tables only while it fills it. To enter the pages and to
 //! drop them takes a quarter as long as to fill them, so both are done when no wake is waiting.
+//! A file that is used again is first moved to huge pages, where the kernel allows: then they take no
+//! time to speak of.
 
 #![allow(unsafe_code)]
 
@@ -30,9 +32,9 @@ const IDLE_FILES: usize = 32;
 /// This often, idle files are freed down to 8 MiB, unless they have been lent since the last time.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 const SWEPT_DOWN_TO_PAGES: usize = 2048;
-/// To clear a page is cheaper than to free it and allocate it again, but only so many are kept.
+/// A file may be this much larger than twice its set.
 const SURPLUS_PAGES: usize = 64;
-
+const HUGE_PAGES: usize = 512;
 /// No larger file is made ready ahead of need (8 MiB), since it counts as the host's memory meanwhile.
 const MAX_READY_PAGES: usize = 2048;
 
@@ -46,7 +48,10 @@ pub struct FramePool {
 /// A sparse file, and where this process has it mapped.
 struct Mapping {
     read_only: File,
+    /// A multiple of a huge page's size.
     address: usize,
+    /// The address space around it.
+    reserved: Range<usize>,
 }
 
 impl Mapping {
@@ -54,13 +59,24 @@ impl Mapping {
         let file = rustix::fs::memfd_create(c"frames", MemfdFlags::CLOEXEC)?;
         rustix::fs::ftruncate(&file, FILE_BYTES as u64)?;
         let read_only = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-        let (access, anywhere) = (ProtFlags::READ | ProtFlags::WRITE, std::ptr::null_mut());
+        let (anywhere, bytes) = (std::ptr::null_mut(), FILE_BYTES + HUGE_PAGES * PAGE_BYTES);
+        let (none, access) = (ProtFlags::empty(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel chooses the address, so nothing is replaced.
-        let at =
-            unsafe { rustix::mm::mmap(anywhere, FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
-        let mapping = Self { read_only, address: at as usize };
-        mapping.advise(0..MAX_PAGES, Advice::LinuxNoHugepage);
+        let start =
+            unsafe { rustix::mm::mmap_anonymous(anywhere, bytes, none, MapFlags::PRIVATE)? };
+        let reserved = start as usize..start as usize + bytes;
+        let address = reserved.start.next_multiple_of(HUGE_PAGES * PAGE_BYTES);
+        let (mapping, flags) =
+            (Self { read_only, address, reserved }, MapFlags::SHARED | MapFlags::FIXED);
+        // SAFETY: it replaces only what has just been reserved.
+        unsafe { rustix::mm::mmap(mapping.at(0).cast(), FILE_BYTES, access, flags, &file, 0)? };
         Ok(mapping)
+    }
+
+    /// Moves the first pages into huge ones, and says whether it could. This takes milliseconds.
+    fn collapse(&self, pages: usize) -> bool {
+        // SAFETY: the pages are within the mapping, and keep their bytes.
+        unsafe { libc::madvise(self.at(0).cast(), pages * PAGE_BYTES, libc::MADV_COLLAPSE) == 0 }
     }
 
     fn at(&self, page: usize) -> *mut u8 {
@@ -80,7 +96,7 @@ impl Mapping {
 impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: nothing borrows it any more.
-        let _ = unsafe { rustix::mm::munmap(self.at(0).cast(), FILE_BYTES) };
+        let _ = unsafe { rustix::mm::munmap(self.reserved.start as _, self.reserved.len()) };
     }
 }
 
@@ -93,13 +109,22 @@ struct Stock {
     used_pages: usize,
     /// Pages before this one were entered in the page tables ahead of need.
     ready_pages: usize,
+    /// Pages before this one are in huge pages, or could not be put there.
+    huge_pages: usize,
     lent_since_sweep: bool,
 }
 
 impl Stock {
     fn new() -> io::Result<Self> {
         let mapping = Arc::new(Mapping::new()?);
-        Ok(Self { mapping, held_pages: 0, used_pages: 0, ready_pages: 0, lent_since_sweep: false })
+        Ok(Self {
+            mapping,
+            held_pages: 0,
+            used_pages: 0,
+            ready_pages: 0,
+            huge_pages: 0,
+            lent_since_sweep: false,
+        })
     }
 
     /// Makes one call in place of a fault for each page.
@@ -111,20 +136,26 @@ impl Stock {
     }
 
     /// Leaves nothing of the last machine's beyond the pages that are about to be overwritten.
-    fn fit(&mut self, pages: usize) -> io::Result<()> {
-        let surplus = self.mapping.at(pages);
-        if self.held_pages > pages + SURPLUS_PAGES {
-            let bytes = (self.held_pages - pages) * PAGE_BYTES;
-            // SAFETY: the pages are within the mapping, and `&mut` shows that none is borrowed.
-            unsafe { rustix::mm::madvise(surplus.cast(), bytes, Advice::LinuxRemove)? };
-            (self.held_pages, self.ready_pages) = (pages, self.ready_pages.min(pages));
-        } else if self.used_pages > pages {
+    fn fit(&mut self, pages: usize) {
+        if self.used_pages > pages {
             self.enter(pages..self.used_pages);
-            // SAFETY: likewise.
-            unsafe { surplus.write_bytes(0, (self.used_pages - pages) * PAGE_BYTES) };
+            // SAFETY: the pages are within the mapping, and `&mut` shows that none is borrowed.
+            unsafe {
+                self.mapping.at(pages).write_bytes(0, (self.used_pages - pages) * PAGE_BYTES)
+            };
         }
         (self.held_pages, self.used_pages) = (self.held_pages.max(pages), pages);
-        Ok(())
+    }
+
+    /// Moves the pages that were last used to huge ones, as far as they fill half of one.
+    fn collapse(&mut self) {
+        let pages = (self.used_pages + HUGE_PAGES / 2) / HUGE_PAGES * HUGE_PAGES;
+        if pages > self.huge_pages {
+            self.huge_pages = pages;
+            if self.mapping.collapse(pages) {
+                self.held_pages = self.held_pages.max(pages);
+            }
+        }
     }
 
     /// Roughly what it costs a wake to use it: pages to enter, to clear, and to allocate.
@@ -134,7 +165,7 @@ impl Stock {
             + 4 * pages.saturating_sub(self.held_pages)
     }
 
-    /// To cut down a much larger file would take longer than to make one.
+    /// A much larger file would be a waste of memory.
     fn suits(&self, pages: usize) -> bool {
         self.held_pages <= 2 * pages + SURPLUS_PAGES
     }
@@ -175,13 +206,10 @@ impl FramePool {
     }
 
     /// The file that is the least work for a set of this size.
-    fn take(&self, pages: usize) -> io::Result<Stock> {
+    fn take(&self, pages: usize) -> Option<Stock> {
         let mut idle = self.idle.lock();
         let fitting = (0..idle.len()).filter(|&at| idle[at].suits(pages));
-        let found =
-            fitting.min_by_key(|&at| idle[at].work_for(pages)).map(|at| idle.swap_remove(at));
-        drop(idle);
-        found.map_or_else(Stock::new, Ok)
+        fitting.min_by_key(|&at| idle[at].work_for(pages)).map(|at| idle.swap_remove(at))
     }
 
     fn put(&self, stock: Stock) {
@@ -198,8 +226,8 @@ impl FramePool {
     /// another machine's pages.
     pub fn lend(self: &Arc<Self>, pages: usize, piece_pages: usize) -> io::Result<Frames> {
         assert!(pages <= MAX_PAGES);
-        let mut stock = self.take(pages)?;
-        stock.fit(pages)?;
+        let mut stock = self.take(pages).map_or_else(Stock::new, Ok)?;
+        stock.fit(pages);
         stock.lent_since_sweep = true;
         let pieces = (0..pages.div_ceil(piece_pages)).map(|_| Mutex::new(false)).collect();
         Ok(Frames { stock: Some(stock), piece_pages, pieces, home: self.clone() })
@@ -216,14 +244,20 @@ impl FramePool {
     /// Makes a file ready for a set of about this size, and a new one if none is idle.
     fn make_ready(&self, pages: usize) {
         let is_ready = |stock: &Stock| stock.ready_pages > pages / 2 && stock.suits(pages);
-        if !(1..=MAX_READY_PAGES).contains(&pages) || self.idle.lock().iter().any(is_ready) {
+        if pages == 0 || self.idle.lock().iter().any(is_ready) {
             return;
         }
         // A wake that meets the same trouble will report it.
-        let Ok(mut stock) = self.take(pages) else { return };
-        stock.held_pages = stock.held_pages.max(pages);
-        stock.enter(0..stock.held_pages);
-        (stock.ready_pages, stock.lent_since_sweep) = (stock.held_pages, true);
+        let new = || (pages <= MAX_READY_PAGES).then(Stock::new)?.ok();
+        let Some(mut stock) = self.take(pages).or_else(new) else { return };
+        stock.collapse();
+        if pages <= MAX_READY_PAGES {
+            stock.held_pages = stock.held_pages.max(pages);
+            stock.enter(0..stock.held_pages);
+            (stock.ready_pages, stock.lent_since_sweep) = (stock.held_pages, true);
+        } else {
+            stock.mapping.advise(0..MAX_PAGES, Advice::LinuxDontNeed);
+        }
         self.put(stock);
     }
 }
@@ -308,7 +342,7 @@ mod tests {
     #[tokio::test]
     async fn a_guest_can_neither_write_its_file_nor_find_the_last_machine_in_it() {
         let pool = FramePool::new();
-        for (mark, pages) in (1..).zip([300, 290, 295, 240, 120, 50, 0, 20, 400]) {
+        for (mark, pages) in (1..).zip([0, 20, 0, 50, 120, 300, 290, 295, 240, 400, 600, 500]) {
             let frames = pool.lend(pages, 32).unwrap();
             assert!(pool.idle.lock().is_empty(), "the same file serves each time");
             for piece in frames.unfilled() {
@@ -317,7 +351,7 @@ mod tests {
             frames.release();
             pool.disown();
             let file = File::from(frames.descriptor().try_clone_to_owned().unwrap());
-            let mut seen = vec![0xFF; 512 * PAGE_BYTES];
+            let mut seen = vec![0xFF; 1024 * PAGE_BYTES];
             file.read_exact_at(&mut seen, 0).unwrap();
             let (own, rest) = seen.split_at(pages * PAGE_BYTES);
             assert!(own.iter().all(|&byte| byte == mark) && rest.iter().all(|&byte| byte == 0));

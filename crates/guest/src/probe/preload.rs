@@ -15,6 +15,7 @@ use crate::working_set::{History, Placement, WorkingSet};
 
 /// Pages read and checked in one go: they stay in the core's cache between the two.
 const PIECE_PAGES: usize = 32;
+const PIECES_PER_TABLE: usize = 512 / PIECE_PAGES;
 
 static AHEAD: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_ahead_total"));
 
@@ -93,7 +94,9 @@ impl Preload {
 
     /// Returns the pieces that it could not fill.
     async fn fill_from_cache(self: &Arc<Self>) -> Vec<usize> {
-        let (this, wanted) = (self.clone(), self.frames.unfilled());
+        let (this, mut wanted) = (self.clone(), self.frames.unfilled());
+        // Threads that worked side by side in one page table would spin on its lock.
+        wanted.sort_by_key(|piece| (piece / (8 * PIECES_PER_TABLE), piece % PIECES_PER_TABLE));
         let pieces = wanted.len();
         let fill = move |index| {
             let runs = runs_of(this.pages_of(wanted[index]));
