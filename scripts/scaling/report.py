@@ -152,7 +152,7 @@ class Run:
     def lags(self, start, end):
         """How long a new machine, and a change of owner, took to reach 99% of hosts."""
         figures = {}
-        for kind in ("lag_s", "move_lag_s"):
+        for kind in ("lag_s", "move_lag_s", "move_and_lag_s"):
             lags = sorted(math.inf if it[kind] is None else it[kind] for it in self.readings(kind, start, end))
             if lags := [lag if lag < math.inf else "never" for lag in lags]:
                 figures[kind] = {"count": len(lags), "p50": lags[len(lags) // 2], "max": lags[-1]}

@@ -145,8 +145,8 @@ async def time_news(hosts, since, after, is_news):
 
 
 async def time_moves(addresses, path, count):
-    """Drains one host after another until a machine has left it. The clock starts when that
-    machine was last asked about and had not left, so it errs on the slow side."""
+    """Drains one host after another until a machine has left it, and times the news from when its
+    new owner first answers for it. A second figure counts from when the old one last did."""
     hosts = [Server(address) for address in addresses]
     await read_replicas(hosts)
     hosts = [host for host in hosts if host.is_healthy]
@@ -166,10 +166,11 @@ async def time_moves(addresses, path, count):
                 break
             since = asked if machine and machine["host"] == owner else since
             await asyncio.sleep(LAG_POLL_S / 5)
-        undo = entry.call(f"/v1/hosts/{owner}/drain", "DELETE")
-        _, lag_s = await asyncio.gather(undo, time_news(hosts, since, before, has_left))
+        handing_over_s, undo = time.monotonic() - since, entry.call(f"/v1/hosts/{owner}/drain", "DELETE")
+        _, lag_s = await asyncio.gather(undo, time_news(hosts, time.monotonic(), before, has_left))
         with open(path, "a") as out:
-            print(json.dumps({"at": round(at, 3), "move_lag_s": lag_s}), file=out)
+            whole_s = lag_s and round(lag_s + handing_over_s, 3)
+            print(json.dumps({"at": round(at, 3), "move_lag_s": lag_s, "move_and_lag_s": whole_s}), file=out)
 
 
 async def idle_cost(addresses, seconds):
