@@ -1,7 +1,7 @@
 //! Hosts that lack something, and guests that misbehave.
 
 use super::*;
-use crate::harness::processes::fails;
+use crate::harness::processes::{self, fails};
 
 async fn add_host(lab: &Lab, change: impl FnOnce(&mut roost_load::fleet::ProcessSpec)) -> usize {
     let mut host = HostSpec::default();
@@ -59,6 +59,45 @@ async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epo
     assert_eq!(lab.sh("vole", "cat file; ls /dev/shm").await, "disk");
     assert_eq!(lab.client(other).machine("vole").await.unwrap().epoch, 3);
     assert!(lab.log_tail(other, 50).contains("not 99.0"));
+}
+
+#[tokio::test]
+async fn a_request_for_a_stalled_guest_is_refused_in_time_and_never_served() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    start_counter(&lab, "vole", "").await;
+    let qemus = qemus(&lab, 0);
+    // This leaves a kept connection, on which the next request needs no handshake.
+    let (before, _) = ask(&client, "vole", Method::POST).await;
+    for &qemu in &qemus {
+        processes::freeze(qemu).await;
+    }
+    let request = Request::machine("vole", Method::POST, "/");
+    let answer = client.with_timeout(std::time::Duration::from_secs(20)).send(&request).await;
+    qemus.iter().for_each(|&qemu| processes::signal(qemu, rustix::process::Signal::CONT));
+    for _ in 0..2 {
+        assert_eq!(ask(&client, "vole", Method::GET).await.0.count, before.count);
+    }
+    assert_eq!(error_status(&answer.unwrap()), 503);
+}
+
+#[tokio::test]
+async fn a_request_that_waits_for_a_slow_boot_is_refused_in_time_and_the_boot_goes_on() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0).with_timeout(std::time::Duration::from_secs(20));
+    lab.create_linux("vole", "--memory-mib 300").await;
+    let request = Request::machine("vole", Method::POST, "/");
+    let stall = async {
+        until("it is booting", async || !qemus(&lab, 0).is_empty()).await;
+        let qemu = qemus(&lab, 0)[0];
+        processes::freeze(qemu).await;
+        qemu
+    };
+    let (answer, qemu) = tokio::join!(client.send(&request), stall);
+    processes::signal(qemu, rustix::process::Signal::CONT);
+    assert_eq!(error_status(&answer.unwrap()), 503);
+    retried(async || client.wake("vole").await).await;
+    assert!(qemus(&lab, 0).contains(&qemu));
 }
 
 #[tokio::test]
