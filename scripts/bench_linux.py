@@ -1,9 +1,12 @@
-"""The body of scripts/bench-linux:  bench_linux.py ROOST DOWNLOADS ROUNDS
+"""The body of scripts/bench-linux:  bench_linux.py DOWNLOADS ROUNDS ROOST [OTHER_ROOST]
 
-One host, a bucket with S3's delays, and a 256 MiB guest that serves HTTP from Python. Beside it QEMU
-alone resumes the same kernel, packages and server from plain local files. The rounds alternate.
+For each binary: one host, a bucket with S3's delays, and a 256 MiB guest that serves HTTP from Python.
+Beside them QEMU alone resumes the same kernel, packages and server from plain local files. The rounds
+alternate.
 """
 
+import collections
+import concurrent.futures
 import contextlib
 import glob
 import http.client
@@ -19,10 +22,10 @@ import sys
 import tempfile
 import time
 
-ROOST, DOWNLOADS, ROUNDS = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2]), int(sys.argv[3])
+DOWNLOADS, ROUNDS, BINARIES = os.path.abspath(sys.argv[1]), int(sys.argv[2]), list(map(os.path.abspath, sys.argv[3:]))
 IP = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
-HOST, BUCKET, ALONE = 21000, 21001, 21003
-GET_MS, PUT_MS, PAGE, WARM_UP, COPIES = 25, 50, 4096, 5, 20
+ALONE = 21000
+GET_MS, PUT_MS, WARM_UP, COPIES, BOOTS = 25, 50, 3, 20, 2
 SERVER = """import http.server
 class Handler(http.server.BaseHTTPRequestHandler):
     count = 0
@@ -39,8 +42,6 @@ os.environ.update(
     {name: secrets.token_hex(20) for name in ("AWS_SECRET_ACCESS_KEY", "ROOST_CLUSTER_KEY", "ROOST_TOKEN")},
     AWS_ACCESS_KEY_ID="roost",
     ROOST_BUCKET="s3://roost",
-    ROOST_BUCKET_ENDPOINT=f"http://{IP}:{BUCKET}",
-    ROOST_URL=f"http://{IP}:{HOST}",
     ROOST_DOWNLOADS=DOWNLOADS,
     ROOST_ACCEL="tcg",
     ROOST_LOG="error",
@@ -71,32 +72,6 @@ def timed(call):
     began = time.perf_counter()
     result = call()
     return (time.perf_counter() - began) * 1000, result
-
-
-def bucket(field):
-    return json.loads(request(BUCKET, "GET", "/_stats").body)[field]
-
-
-def metric(name):
-    lines = request(HOST, "GET", "/metrics").body.decode().splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
-
-
-def create_and_run(name, **more):
-    settings = json.dumps({"name": name, "image": "base", "idle_timeout_ms": 0} | more)
-    request(HOST, "POST", "/v1/machines", settings, Content_Type="application/json")
-    start = json.dumps({"process": {"cmd": "/bin/bash", "args": ["-l", "-c", "true"]}}).encode()
-    start = struct.pack(">BI", 0, len(start)) + start
-    headers = {"Host": f"49983-{name}.localhost", "Content_Type": "application/connect+json"}
-    assert b'"end"' in patiently(lambda: request(HOST, "POST", "/process.Process/Start", start, **headers)).body
-
-
-def suspend(name):
-    request(HOST, "POST", f"/v1/machines/{name}/suspend")
-
-
-def visit():
-    return request(HOST, "GET", "/", Host="vole.localhost")
 
 
 class Alone:
@@ -172,90 +147,146 @@ def started(command, **how):
             process.kill()
 
 
-def measure_wakes(alone, rows):
-    for round in range(WARM_UP + ROUNDS):
-        if round == WARM_UP:
-            rows.clear()
-        note = lambda row, value: rows.setdefault(row, []).append(value)
-        note("alone", timed(alone.wake)[0])
-        alone.sleep()
-        wait, answer = timed(visit)
-        note(answer.headers["Roost-Wake"], wait)
-        uploaded, changed = bucket("bytes_in"), metric("roost_chunks_changed_bytes_total")
-        suspend("vole")
-        note("uploaded", (bucket("bytes_in") - uploaded) / PAGE)
-        note("changed", (metric("roost_chunks_changed_bytes_total") - changed) / PAGE)
-        note("create", timed(lambda: create_and_run(f"new-{round}"))[0])
-        request(HOST, "DELETE", f"/v1/machines/new-{round}")
-        time.sleep(0.2)
+class Fleet:
+    """One binary's host and bucket, and what has been measured on them."""
+
+    def __init__(self, roost, number):
+        self.port, self.bucket_port, peer_port = (ALONE + 10 * number + it for it in (1, 2, 3))
+        self.roost, self.cache, self.rows = roost, f"cache-{number}", collections.defaultdict(list)
+        urls = {"ROOST_BUCKET_ENDPOINT": self.bucket_port, "ROOST_URL": self.port}
+        self.env = os.environ | {name: f"http://{IP}:{port}" for name, port in urls.items()}
+        bucket = f"bucket --listen={IP}:{self.bucket_port} --dir=bucket-{number} --get-ms={GET_MS} --put-ms={PUT_MS}"
+        running.enter_context(started([roost, *bucket.split()]))
+        host = f"host --name=host --cache={self.cache} --listen={IP}:{self.port} --peer-listen={IP}:{peer_port}"
+        self.host = running.enter_context(started([roost, *host.split()], env=self.env))
+        self.names = (f"new-{it}" for it in range(10**6))
+
+    def prepare(self):
+        run = lambda *words: subprocess.run([self.roost, *words], check=True, env=self.env, stdout=subprocess.DEVNULL)
+        patiently(lambda: request(self.port, "GET", "/healthz"))
+        run("image", "build", "base")
+        self.image_mib = self.bucket("stored_bytes") / 2**20
+        self.create_and_run("vole")
+        run("exec", "vole", "--detach", "--", "python3", "-c", SERVER)
+        patiently(self.visit)
+        self.suspend("vole")
+
+    def bucket(self, field):
+        return json.loads(request(self.bucket_port, "GET", "/_stats").body)[field]
+
+    def changed_bytes(self):
+        lines = request(self.port, "GET", "/metrics").body.decode().splitlines()
+        return sum(float(it.split()[-1]) for it in lines if it.startswith("roost_chunks_changed_bytes_total"))
+
+    def qemus(self):
+        pids = [pid for it in glob.glob(f"/proc/{self.host.pid}/task/*/children") for pid in open(it).read().split()]
+        return [pid for pid in pids if open(f"/proc/{pid}/comm").read().startswith("qemu")]
+
+    def cpu_ms(self):
+        """Of the host, and of its children that have ended."""
+        ticks = [int(it) * 1000 / os.sysconf("SC_CLK_TCK") for it in open(f"/proc/{self.host.pid}/stat").read().split()[13:17]]
+        return sum(ticks[:2]), sum(ticks[2:])
+
+    def create_and_run(self, name, **more):
+        settings = json.dumps({"name": name, "image": "base", "idle_timeout_ms": 0} | more)
+        request(self.port, "POST", "/v1/machines", settings, Content_Type="application/json")
+        start = json.dumps({"process": {"cmd": "/bin/bash", "args": ["-l", "-c", "true"]}}).encode()
+        start = struct.pack(">BI", 0, len(start)) + start
+        headers = {"Host": f"49983-{name}.localhost", "Content_Type": "application/connect+json"}
+        assert b'"end"' in patiently(lambda: request(self.port, "POST", "/process.Process/Start", start, **headers)).body
+
+    def visit(self):
+        return request(self.port, "GET", "/", Host="vole.localhost")
+
+    def suspend(self, name, row="unreported"):
+        uploaded, changed = self.bucket("bytes_in"), self.changed_bytes()
+        request(self.port, "POST", f"/v1/machines/{name}/suspend")
+        self.rows[f"{row} uploaded"].append((self.bucket("bytes_in") - uploaded) / 1024)
+        self.rows[f"{row} changed"].append((self.changed_bytes() - changed) / 1024)
+
+    def wake(self, row):
+        (host, qemu), read = self.cpu_ms(), self.bucket("bytes_out")
+        wait, answer = timed(self.visit)
+        self.rows[f"{row} read"].append((self.bucket("bytes_out") - read) / 1024)
+        self.rows[row if answer.headers["Roost-Wake"] == row else "unreported"].append(wait)
+        self.suspend("vole", row)
+        self.rows[f"{row} host"].append(self.cpu_ms()[0] - host)
+        self.rows[f"{row} qemu"].append(self.cpu_ms()[1] - qemu)
+
+    def create(self, row, **more):
+        name = next(self.names)
+        self.rows[row].append(timed(lambda: self.create_and_run(name, **more))[0])
+        return name
+
+    def warm_round(self):
+        self.wake("warm")
+        name = self.create("create")
+        self.suspend(name, "first")
+        request(self.port, "DELETE", f"/v1/machines/{name}")
+
+    def burst(self):
+        names = [self.create("burst") for _ in range(COPIES)]
+        pss = [it for pid in self.qemus() for it in open(f"/proc/{pid}/smaps_rollup") if it.startswith("Pss:")]
+        self.rows["pss"] = [int(line.split()[1]) / 1024 for line in pss]
+        for name in names:
+            request(self.port, "DELETE", f"/v1/machines/{name}")
+
+    def empty_cache(self):
+        os.truncate(f"{self.cache}/chunks", 0)
 
 
-def measure_cold_wakes(rows):
-    for _ in range(ROUNDS):
-        os.truncate("cache/chunks", 0)
-        wait, answer = timed(visit)
-        assert answer.headers["Roost-Wake"] == "cold"
-        rows.setdefault("emptied", []).append(wait)
-        suspend("vole")
-        time.sleep(1)
-
-
-def measure_cold_boots(rows):
-    for boot in range(3):
-        os.truncate("cache/chunks", 0)
-        rows.setdefault("boot", []).append(timed(lambda: create_and_run(f"boot-{boot}", memory_mib=300))[0])
-
-
-def measure_sharing(host):
-    for copy in range(COPIES):
-        create_and_run(f"copy-{copy}")
-    pids = [pid for it in glob.glob(f"/proc/{host.pid}/task/*/children") for pid in open(it).read().split()]
-    qemus = [pid for pid in pids if open(f"/proc/{pid}/comm").read().startswith("qemu")]
-    pss = [int(it.split()[1]) for pid in qemus for it in open(f"/proc/{pid}/smaps_rollup") if it.startswith("Pss:")]
-    before, changed = bucket("bytes_in"), metric("roost_chunks_changed_bytes_total")
-    for copy in range(COPIES):
-        suspend(f"copy-{copy}")
-    own = (bucket("bytes_in") - before) / COPIES / 2**20
-    changed = (metric("roost_chunks_changed_bytes_total") - changed) / COPIES / 2**20
-    image = json.loads(request(HOST, "GET", "/v1/images/base").body)["stored_mib"]
-    print(f"{COPIES} machines share an image of {image} MiB; after one command each stores {own:.1f} MiB of its own")
-    print(f"of which {changed:.1f} MiB had changed; while they run, each QEMU takes {statistics.median(pss) / 1024:.0f} MiB of memory (PSS)")
-
-
-def report(rows):
+def report(fleet, alone):
+    rows = fleet.rows | {"alone": alone, "image": [fleet.image_mib]}
     median = {row: statistics.median(values) for row, values in rows.items()}
     limits = [
         ("QEMU alone, ms", "alone", None),
         ("warm wake, ms", "warm", median["alone"]),
-        ("cold wake, ms", "emptied", median["alone"] + 8 * GET_MS),
+        ("  with its sleep: the host's CPU, ms", "warm host", None),
+        ("  and QEMU's, from its start", "warm qemu", None),
+        ("  KiB changed", "warm changed", None),
+        ("  KiB uploaded", "warm uploaded", 2 * median["warm changed"]),
+        ("cold wake, ms", "cold", median["alone"] + 8 * GET_MS),
+        ("  with its sleep: the host's CPU, ms", "cold host", None),
+        ("  KiB read", "cold read", None),
         ("create to first command, ms", "create", 2 * median["warm"]),
-        ("the same with a cold boot, ms", "boot", None),
-        ("pages changed in a wake", "changed", None),
-        ("pages uploaded by its sleep", "uploaded", 2 * median["changed"]),
+        ("  one straight after another", "burst", 2 * median["warm"]),
+        ("  with a cold boot", "boot", None),
+        ("  KiB changed by its first sleep", "first changed", None),
+        ("  KiB uploaded", "first uploaded", 2 * median["first changed"]),
+        (f"MiB that {COPIES} machines share in the bucket", "image", None),
+        ("MiB of memory that each takes (PSS)", "pss", None),
     ]
-    print(f"{'':30}{'n':>4}{'median':>8}{'mean':>8}{'most':>8}{'target':>8}")
+    print(f"{os.path.basename(fleet.roost):42}{'n':>3}{'median':>7}{'mean':>7}{'most':>7}{'target':>7}")
     for title, row, limit in limits:
-        verdict = f"{limit:8.0f}  {'met' if median[row] <= limit else 'MISSED'}" if limit else ""
+        verdict = f"{limit:7.0f}  {'met' if median[row] <= limit else 'MISSED'}" if limit else ""
         values = rows[row]
-        print(f"{title:30}{len(values):4}{median[row]:8.0f}{statistics.mean(values):8.0f}{max(values):8.0f}{verdict}")
-    print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
+        print(f"{title:42}{len(values):3}{median[row]:7.0f}{statistics.mean(values):7.0f}{max(values):7.0f}{verdict}")
 
 
-with contextlib.ExitStack() as running:
+with contextlib.ExitStack() as running, concurrent.futures.ThreadPoolExecutor() as threads:
     os.chdir(running.enter_context(tempfile.TemporaryDirectory()))
-    delays = [f"--get-ms={GET_MS}", f"--put-ms={PUT_MS}"]
-    running.enter_context(started([ROOST, "bucket", f"--listen={IP}:{BUCKET}", "--dir=bucket", *delays]))
-    ports = [f"--listen={IP}:{HOST}", f"--peer-listen={IP}:21002"]
-    host = running.enter_context(started([ROOST, "host", "--name=host", "--cache=cache", *ports]))
-    patiently(lambda: request(HOST, "GET", "/healthz"))
-    subprocess.run([ROOST, "image", "build", "base"], check=True, stdout=subprocess.DEVNULL)
-    create_and_run("vole")
-    subprocess.run([ROOST, "exec", "vole", "--detach", "--", "python3", "-c", SERVER], check=True, stdout=subprocess.DEVNULL)
-    patiently(visit)
-    suspend("vole")
-    rows = {}
-    measure_wakes(Alone(), rows)
-    measure_sharing(host)
-    measure_cold_wakes(rows)
-    measure_cold_boots(rows)
-    report(rows)
+    fleets = [Fleet(roost, number) for number, roost in enumerate(BINARIES)]
+    list(threads.map(Fleet.prepare, fleets))
+    alone, alone_ms = Alone(), []
+    for round in range(WARM_UP + ROUNDS):
+        if round == WARM_UP:
+            for rows in [alone_ms, *(fleet.rows for fleet in fleets)]:
+                rows.clear()
+        alone_ms.append(timed(alone.wake)[0])
+        alone.sleep()
+        for fleet in fleets:
+            fleet.warm_round()
+        # For what the hosts prepare ahead.
+        time.sleep(0.5)
+    for fleet in fleets:
+        fleet.burst()
+    for fleet in fleets * ROUNDS:
+        fleet.empty_cache()
+        fleet.wake("cold")
+        time.sleep(1 / len(fleets))
+    for fleet in fleets * BOOTS:
+        fleet.empty_cache()
+        fleet.create("boot", memory_mib=300)
+    for fleet in fleets:
+        report(fleet, alone_ms)
+    print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
