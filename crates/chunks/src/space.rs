@@ -79,6 +79,11 @@ impl Space {
         }))
     }
 
+    /// Another space, which holds what this one last committed.
+    pub fn as_committed(&self) -> Self {
+        Self::open(&self.0.chunks, self.manifest(), self.0.pages)
+    }
+
     /// Its size.
     pub fn pages(&self) -> u64 {
         self.0.pages

@@ -70,6 +70,7 @@ impl Debian<'_> {
         Ok(Boot {
             kernel: take("vmlinuz")?.into(),
             initrd: cpio::write_cpio(contents, Vec::new())?.into(),
+            reads: Vec::new(),
         })
     }
 

@@ -150,6 +150,6 @@ impl Make {
         };
         let (disk, boot) = tokio::try_join!(disk, debian.boot())?;
         builder.upload(&boot, &disk, &progress).await?;
-        builder.boot(&progress).await
+        builder.boot(boot, &progress).await
     }
 }

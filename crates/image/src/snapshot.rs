@@ -6,20 +6,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use async_trait::async_trait;
 use bytes::Bytes;
 use indicatif::HumanBytes;
+use parking_lot::Mutex;
 use roost_chunks::{Cache, Chunks, Draft, PageRun, Space};
 use roost_fence::Fence;
 use roost_fence::log::Writer;
 use roost_fence::record::{DeviceState, Image, Resume, State};
-use roost_guest::{Disk, DiskError, Driver, Guest, GuestError, Launch};
+use roost_guest::{Disk, DiskError, Driver, Launch, PageSet};
 use roost_model::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings, SystemRuntime};
-use roost_qemu::{BOOT_AREA_MIB, Boot, QemuDriver};
+use roost_qemu::{BOOT_AREA_MIB, Boot, QemuDriver, as_image, run_a_command};
 use roost_store::{Backend, Bucket, Class};
 use rustix::fs::SeekFrom;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::tools::Progress;
 
@@ -30,7 +30,6 @@ const STEP_BYTES: u64 = 1 << 20;
 /// Two wakes, so that the pages which both use are trusted to be needed at the next.
 const REHEARSALS: usize = 2;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_ANSWER_BYTES: u64 = 1 << 16;
 
 /// An image that has its name, and is not ready yet.
 pub struct Builder {
@@ -41,6 +40,8 @@ pub struct Builder {
     chunks: Chunks,
     memory: Space,
     disk: Space,
+    /// The pages of the disk that guests have read.
+    reads: Arc<Mutex<PageSet>>,
 }
 
 impl Builder {
@@ -62,7 +63,7 @@ impl Builder {
         let image = writer.last().image().expect("an image's writer holds an image").clone();
         let blank = |mib| Space::open(&chunks, Default::default(), u64::from(mib) * PAGES_PER_MIB);
         let (memory, disk) = (blank(*memory_mib), blank(*disk_mib));
-        Ok(Self { writer, image, settings, driver, chunks, memory, disk })
+        Ok(Self { writer, image, settings, driver, chunks, memory, disk, reads: Arc::default() })
     }
 
     /// Stores the root disk: the kernel, and then the filesystem in this sparse file.
@@ -92,7 +93,7 @@ impl Builder {
     }
 
     /// Boots the disk, and saves the machine after a few wakes like those that its copies will have.
-    pub async fn boot(&mut self, progress: &Progress) -> anyhow::Result<()> {
+    pub async fn boot(&mut self, boot: Boot, progress: &Progress) -> anyhow::Result<()> {
         let mut step = progress.step("Booting");
         let mut devices = None;
         for wake in 0..=REHEARSALS {
@@ -106,8 +107,10 @@ impl Builder {
                 step = progress.step("Saving a snapshot");
             }
         }
-        let resume = |state| Resume { devices: DeviceState::Inline(state), volume_writes: 0 };
-        self.image.snapshot.resume = devices.map(resume);
+        let devices = DeviceState::Inline(as_image(&devices.unwrap_or_default())?);
+        self.image.snapshot.resume = Some(Resume { devices, volume_writes: 0 });
+        let boot = boot.with_reads(&self.reads.lock());
+        self.disk.write(0, &boot.to_pages().context("the kernel is too large")?);
         self.commit().await.map(|()| drop(step))
     }
 
@@ -117,7 +120,7 @@ impl Builder {
             name: format!("rehearsal-{wake}").parse()?,
             settings: self.settings.clone(),
             memory: self.memory.clone(),
-            disk: Arc::new(RootDisk(self.disk.clone())),
+            disk: Arc::new(RootDisk(self.disk.clone(), self.reads.clone())),
             volume: None,
             resume,
             outbound: None,
@@ -156,34 +159,7 @@ impl Builder {
     }
 }
 
-/// Has the agent run a command as the SDKs do, which both tests the image and shows what it uses.
-async fn run_a_command(guest: &dyn Guest) -> anyhow::Result<()> {
-    let mut agent = loop {
-        match guest.connect(Some(Settings::AGENT_PORT)).await {
-            Err(GuestError::NoSuchPort(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
-            connected => break connected?,
-        }
-    };
-    let script = "if [ -x /bin/bash ]; then exec /bin/bash -l -c true; fi";
-    let message = serde_json::json!({"process": {"cmd": "/bin/sh", "args": ["-c", script]}});
-    let message = message.to_string();
-    let head = format!(
-        "POST /process.Process/Start HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
-         content-type: application/connect+json\r\ncontent-length: {}\r\n\r\n\0",
-        5 + message.len(),
-    );
-    let length = (message.len() as u32).to_be_bytes();
-    agent.write_all(&[head.as_bytes(), &length, message.as_bytes()].concat()).await?;
-    let mut answer = Vec::new();
-    agent.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
-    let answer = String::from_utf8_lossy(&answer);
-    let reason = answer.split("\"message\":\"").nth(1).and_then(|rest| rest.split('"').next());
-    let reason = reason.unwrap_or_default().escape_debug();
-    ensure!(answer.contains("\"end\""), "it boots, but cannot run /bin/sh: {reason}");
-    Ok(())
-}
-
-struct RootDisk(Space);
+struct RootDisk(Space, Arc<Mutex<PageSet>>);
 
 #[async_trait]
 impl Disk for RootDisk {
@@ -192,6 +168,7 @@ impl Disk for RootDisk {
     }
 
     async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        runs.iter().for_each(|run| self.1.lock().insert(run.pages()));
         self.0.read(runs, out).await.map_err(|error| DiskError(error.to_string()))
     }
 

@@ -21,13 +21,16 @@ mod process;
 mod qmp;
 mod saved;
 mod shape;
+mod understudy;
 mod vm;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use parking_lot::Mutex;
+use roost_chunks::Space;
 use roost_guest::{Driver, Guest, GuestError, Launch};
 use roost_model::{Drivers, PAGES_PER_MIB};
 use tokio::runtime::Runtime;
@@ -41,7 +44,10 @@ pub use self::platform::Accel;
 use self::platform::Installed;
 use self::process::Qemu;
 use self::saved::Saved;
+pub use self::saved::as_image;
 use self::shape::Shape;
+use self::understudy::Understudies;
+pub use self::understudy::run_a_command;
 use self::vm::Vm;
 
 /// How many shapes of machine have a QEMU started ahead for them: those most recently run.
@@ -74,6 +80,7 @@ struct Shared {
     starts: Semaphore,
     /// Oldest first.
     spares: Mutex<Vec<(Shape, AbortOnDropHandle<std::io::Result<Qemu>>)>>,
+    understudies: Understudies,
 }
 
 impl QemuDriver {
@@ -81,9 +88,17 @@ impl QemuDriver {
     pub fn new(accel: Accel, policy: Arc<Policy>) -> anyhow::Result<Self> {
         let installed = Installed::find()?;
         jail::try_out()?;
-        let (kvm_boots, spares) = Default::default();
+        let (kvm_boots, spares, understudies) = Default::default();
         let starts = Semaphore::new(STARTS_PER_CORE * cores());
-        Ok(Self(Arc::new(Shared { installed, accel, kvm_boots, policy, starts, spares })))
+        Ok(Self(Arc::new(Shared {
+            installed,
+            accel,
+            kvm_boots,
+            policy,
+            starts,
+            spares,
+            understudies,
+        })))
     }
 }
 
@@ -119,9 +134,15 @@ impl Shared {
             accel => accel == Accel::Kvm,
         };
         let shape = shape_of(&launch, under_kvm);
+        let read_ahead = boot::read_ahead(launch.disk.clone(), boot.reads.clone());
         let qemu = Qemu::start(&self.installed, shape, Some(boot)).await.map_err(unavailable)?;
         let saved = Saved::blank(self.installed.platform.clone(), under_kvm);
-        let vm = Vm::boot(qemu, saved, launch, &self.policy).await?;
+        let booted =
+            Vm::new(qemu, saved, launch.memory.clone()).assign(launch, &self.policy).boot();
+        let vm = tokio::select! {
+            booted = booted => booted?,
+            never = read_ahead.then(|()| std::future::pending()) => never,
+        };
         self.keep_spare(shape);
         Ok(vm)
     }
@@ -138,9 +159,49 @@ impl Shared {
             return Err(GuestError::CannotResume(conflict));
         }
         let shape = shape_of(&launch, saved.under_kvm);
-        let (qemu, prefetched) = tokio::join!(self.take_spare(shape), launch.memory.prefetch());
-        prefetched?;
-        let vm = Vm::resume(qemu.map_err(unavailable)?, saved, launch, &self.policy).await;
+        // Under KVM there is nothing to translate.
+        let Some(image) = saved.image.filter(|_| !saved.under_kvm) else {
+            return self.wake(shape, saved, launch.memory.clone(), Some(launch)).await;
+        };
+        let images_memory = launch.memory.as_committed();
+        let vm = match self.understudies.take(image).await {
+            Some(vm) => {
+                metrics::counter!("roost_linux_understudies_used_total").increment(1);
+                vm.assign(launch, &self.policy).take_the_stage().await?
+            }
+            None => self.wake(shape, saved.clone(), launch.memory.clone(), Some(launch)).await?,
+        };
+        let shared = self.clone();
+        self.understudies.keep(image, async move {
+            let _turn = shared.starts.acquire().await;
+            shared.wake(shape, saved, images_memory, None).await.ok()
+        });
+        Ok(vm)
+    }
+
+    /// Without a `launch`, the guest is an understudy.
+    async fn wake(
+        self: &Arc<Self>,
+        shape: Shape,
+        saved: Saved,
+        memory: Space,
+        launch: Option<Launch>,
+    ) -> Result<Vm, GuestError> {
+        // The spare is for those who wait.
+        let qemu = async {
+            match launch {
+                Some(_) => self.take_spare(shape).await,
+                None => Qemu::start(&self.installed, shape, None).await,
+            }
+        };
+        let (qemu, prefetched) = tokio::join!(qemu, memory.prefetch());
+        prefetched.map_err(|error| match error.is_retryable() {
+            true => unavailable(error),
+            false => GuestError::Unsupported(error.to_string()),
+        })?;
+        let vm = Vm::new(qemu.map_err(unavailable)?, saved, memory);
+        let Some(launch) = launch else { return vm.wake().await };
+        let vm = vm.assign(launch, &self.policy).wake().await;
         self.keep_spare(shape);
         vm
     }

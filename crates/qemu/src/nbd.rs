@@ -133,8 +133,12 @@ impl Export {
     }
 
     async fn answer(&self, cookie: u64, request: Request, nearby: &Nearby) -> io::Result<Vec<u8>> {
-        let disk = self.disk.wait().await;
         let mut reply = [&REPLY_MAGIC.to_be_bytes()[..], &[0; 4], &cookie.to_be_bytes()].concat();
+        // QEMU flushes whenever it stops a guest, even one that has never had a disk to write to.
+        if matches!(request, Request::Flush) && self.disk.get().is_none() {
+            return Ok(reply);
+        }
+        let disk = self.disk.wait().await;
         let outcome = match request {
             Request::Read(run) => {
                 let (runs, head) = ([run], reply.len());

@@ -132,7 +132,7 @@ impl Qemu {
     /// Gives it its machine.
     pub fn assign(&self, launch: &Launch) {
         self.life.machines_console.get_or_init(|| launch.console.clone());
-        self.files.source.get_or_init(|| Source::new(launch.memory.clone()));
+        *self.files.source.lock() = Some(Source::new(launch.memory.clone()));
         for (slot, disk) in self.disks.iter().zip([&launch.disk].into_iter().chain(&launch.volume))
         {
             let _ = slot.set(disk.clone());

@@ -9,6 +9,7 @@ use crate::memory::Files;
 use crate::net::Leftovers;
 use crate::parking::Mailbox;
 use crate::platform::Platform;
+use crate::understudy::ImageId;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Saved {
@@ -23,18 +24,34 @@ pub struct Saved {
     pub parks: bool,
     /// Where it waits, if it was saved while parked.
     pub mailbox: Option<Mailbox>,
+    /// Set while it is an image's snapshot, which no machine has changed.
+    pub image: Option<ImageId>,
 }
 
 impl Format for Saved {
     const NAME: &'static str = "a Linux guest's device state";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
+}
+
+/// Marks a capture's device state as that of an image, from which many machines will start.
+pub fn as_image(state: &[u8]) -> Result<Bytes, GuestError> {
+    Ok(Saved { image: Some(rand::random()), ..Saved::read(state)? }.encode().into())
 }
 
 impl Saved {
     /// For a guest that is about to boot.
     pub fn blank(platform: Platform, under_kvm: bool) -> Self {
         let (devices, network, history) = Default::default();
-        Self { platform, under_kvm, devices, network, history, parks: false, mailbox: None }
+        Self {
+            platform,
+            under_kvm,
+            devices,
+            network,
+            history,
+            parks: false,
+            mailbox: None,
+            image: None,
+        }
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, GuestError> {

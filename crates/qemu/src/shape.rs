@@ -18,7 +18,7 @@ const TRANSLATION_MIB: u32 = 64;
 /// clock that stops whenever the host is busy.
 const KERNEL_ARGUMENTS: &str = "console=ttyS0 quiet panic=-1 oops=panic reboot=t pci=off \
     tsc=reliable no_timer_check nowatchdog rcupdate.rcu_cpu_stall_suppress=1 cryptomgr.notests \
-    i8042.noaux i8042.nokbd transparent_hugepage=never audit=0 psi=0 apparmor=0";
+    8250.nr_uarts=1 i8042.noaux i8042.nokbd transparent_hugepage=never audit=0 psi=0 apparmor=0";
 
 /// All that QEMU must know before it starts. Machines of one shape can use the same spare QEMU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +64,7 @@ impl Shape {
             return [arguments, vec!["-incoming".into(), "defer".into()]].concat();
         };
         // An emulated processor does not speculate, and is too jittery to time its own counter.
-        let emulated = format!("mitigations=off tsc_early_khz={khz}");
+        let emulated = format!("mitigations=off noreplace-smp tsc_early_khz={khz}");
         let append = format!("{KERNEL_ARGUMENTS} {}", if self.under_kvm { "" } else { &emulated });
         let boot = [("-kernel", KERNEL.path()), ("-initrd", INITRD.path()), ("-append", append)];
         arguments.extend(boot.into_iter().flat_map(|(flag, value)| [flag.into(), value]));

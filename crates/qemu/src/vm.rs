@@ -16,7 +16,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::boot::Boot;
-use crate::memory::STATE;
+use crate::memory::{STATE, Source};
 use crate::net::Policy;
 use crate::parking::Mailbox;
 use crate::process::Qemu;
@@ -48,17 +48,13 @@ pub struct Vm {
 }
 
 impl Vm {
-    fn new(qemu: Qemu, saved: Saved, launch: Launch, policy: &Arc<Policy>) -> Self {
-        qemu.assign(&launch);
-        if let Some(gate) = launch.outbound {
-            qemu.network.allow_outbound(policy.clone(), gate);
-        }
-        let Launch { name, settings, memory, .. } = launch;
-        let qemu = Arc::new(qemu);
+    /// A guest that is nobody's yet, and has only its memory.
+    pub fn new(qemu: Qemu, saved: Saved, memory: Space) -> Self {
+        *qemu.files.source.lock() = Some(Source::new(memory.clone()));
         Self {
-            qemu,
-            name,
-            default_port: settings.port,
+            qemu: Arc::new(qemu),
+            name: "localhost".parse().expect("it is a DNS label"),
+            default_port: 0,
             memory,
             saved,
             working_set: None,
@@ -66,60 +62,88 @@ impl Vm {
         }
     }
 
-    pub async fn boot(
-        qemu: Qemu,
-        saved: Saved,
-        launch: Launch,
-        policy: &Arc<Policy>,
-    ) -> Result<Self, GuestError> {
-        let mut vm = Self::new(qemu, saved, launch, policy);
+    /// Makes it a machine's. The machine's memory must hold what this guest's began from.
+    pub fn assign(mut self, launch: Launch, policy: &Arc<Policy>) -> Self {
+        self.qemu.assign(&launch);
+        if let Some(gate) = launch.outbound {
+            self.qemu.network.allow_outbound(policy.clone(), gate);
+        }
+        (self.name, self.default_port, self.memory) =
+            (launch.name, launch.settings.port, launch.memory);
+        self.saved.image = None;
+        self.report_crash();
+        self
+    }
+
+    pub async fn boot(mut self) -> Result<Self, GuestError> {
         let booted = async {
-            vm.qemu.monitor.lock().await.run().await.ok()?;
-            vm.saved.parks = vm.qemu.network.booted().await >= PARKS;
-            refresh(&vm.qemu, &vm.name).await.ok()
+            self.qemu.monitor.lock().await.run().await.ok()?;
+            self.saved.parks = self.qemu.network.booted().await >= PARKS;
+            refresh(&self.qemu, &self.name).await.ok()
         };
-        let booted = vm.qemu.life.stop.run_until_cancelled(timeout(BOOT_TIMEOUT, booted)).await;
+        let booted = self.qemu.life.stop.run_until_cancelled(timeout(BOOT_TIMEOUT, booted)).await;
         if booted != Some(Ok(Some(()))) {
-            let console = vm.qemu.life.last_words().await;
+            let console = self.qemu.life.last_words().await;
             let why = if console.is_empty() { "its console is empty" } else { &console };
             return Err(GuestError::Unsupported(format!("it did not boot: {why}")));
         }
-        *vm.qemu.files.boot.lock() = Boot::default();
-        vm.report_crash();
-        Ok(vm)
+        *self.qemu.files.boot.lock() = Boot::default();
+        Ok(self)
     }
 
-    pub async fn resume(
-        qemu: Qemu,
-        saved: Saved,
-        launch: Launch,
-        policy: &Arc<Policy>,
-    ) -> Result<Self, GuestError> {
-        *qemu.files.state.lock() = saved.devices()?;
-        let mut vm = Self::new(qemu, saved, launch, policy);
-        let set = WorkingSet::load(&vm.memory.working_set(), &vm.saved.history, vm.memory.pages());
-        vm.qemu.files.install(&set.plan_unstaged());
-        vm.working_set = Some(set);
+    /// Loads the saved state, and returns once the guest runs and has been refreshed.
+    pub async fn wake(mut self) -> Result<Self, GuestError> {
+        *self.qemu.files.state.lock() = self.saved.devices()?;
+        let Self { qemu, memory, saved, .. } = &self;
+        let set = WorkingSet::load(&memory.working_set(), &saved.history, memory.pages());
+        qemu.files.install(&set.plan_unstaged());
 
         let loaded = async {
             let from = json!({"uri": format!("file:{}", STATE.path())});
-            vm.qemu.monitor.lock().await.call("migrate-incoming", from).await?;
-            let began = vm.run(vm.saved.mailbox).await?;
-            vm.refreshed(vm.saved.mailbox, began).await
+            qemu.monitor.lock().await.call("migrate-incoming", from).await?;
+            self.refreshed(saved.mailbox, self.run(saved.mailbox).await?).await
         };
         let refreshed = timeout(REFRESH_TIMEOUT, loaded).await;
         if !matches!(refreshed, Ok(Ok(()))) {
-            let console = vm.qemu.life.last_words().await;
+            let console = qemu.life.last_words().await;
             // Memory is given up only for what would happen again.
             let is_lasting = console.contains("load of migration failed")
                 || console.contains("Kernel panic")
-                || refreshed.is_err() && vm.memory.fetches() == 0;
+                || refreshed.is_err() && memory.fetches() == 0;
             let why = format!("it did not come back: {console}");
             return Err(if is_lasting { GuestError::CannotResume(why) } else { unavailable(why) });
         }
-        vm.qemu.network.reset(&vm.saved.network);
-        vm.report_crash();
-        Ok(vm)
+        qemu.network.reset(&saved.network);
+        self.working_set = Some(set);
+        Ok(self)
+    }
+
+    /// Pauses an understudy, and says whether it is parked.
+    pub async fn stand_by(&self) -> bool {
+        self.pause().await.is_ok_and(|mailbox| mailbox.is_some())
+    }
+
+    /// Lets an understudy carry on, now that it has a machine.
+    pub async fn take_the_stage(self) -> Result<Self, GuestError> {
+        let mailbox = self.mailbox.lock().take();
+        let refreshed = async { self.refreshed(mailbox, self.run(mailbox).await?).await };
+        timeout(REFRESH_TIMEOUT, refreshed).await.map_err(unavailable)?.map_err(unavailable)?;
+        Ok(self)
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !self.qemu.life.stop.is_cancelled()
+    }
+
+    /// Parks the guest if it can, and stops it once its disk requests are done.
+    async fn pause(&self) -> io::Result<Option<Mailbox>> {
+        let parked = self.park().await;
+        self.qemu.monitor.lock().await.call("stop", json!({})).await?;
+        let mapping = self.qemu.mapping.clone();
+        let find = move || parked.and_then(|(page, ticket)| Mailbox::find(&mapping, page, ticket));
+        let mailbox = tokio::task::spawn_blocking(find).await?;
+        *self.mailbox.lock() = mailbox;
+        Ok(mailbox)
     }
 
     /// Lets the guest run, with its letter if it is parked. Returns when that was written.
@@ -209,25 +233,17 @@ impl Guest for Vm {
     async fn capture(&self) -> Result<Bytes, GuestError> {
         // So that the disks are worth having even if this memory is never resumed.
         self.flush_caches().await;
-        let parked = self.park().await;
         let captured = async {
-            let mut monitor = self.qemu.monitor.lock().await;
-            // This returns once the guest's disk requests are done.
-            monitor.call("stop", json!({})).await?;
+            let mailbox = self.pause().await?;
             self.qemu.files.state.lock().clear();
             // For all its name, this is QEMU's one way to save all but memory.
             let to = json!({"filename": STATE.path(), "live": false});
-            monitor.call("xen-save-devices-state", to).await?;
+            self.qemu.monitor.lock().await.call("xen-save-devices-state", to).await?;
             let (mapping, memory) = (self.qemu.mapping.clone(), self.memory.clone());
-            let save = move || {
-                let mailbox = parked.and_then(|(page, it)| Mailbox::find(&mapping, page, it));
-                Ok((mapping.save(&memory)?, mailbox))
-            };
-            tokio::task::spawn_blocking(save).await?
+            Ok((tokio::task::spawn_blocking(move || mapping.save(&memory)).await??, mailbox))
         };
         let (used, mailbox) = captured.await.map_err(|error| self.lost(error))?;
 
-        *self.mailbox.lock() = mailbox;
         if mailbox.is_none() {
             metrics::counter!("roost_linux_unparked_captures_total").increment(1);
         }

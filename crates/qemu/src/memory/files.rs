@@ -18,7 +18,7 @@ use roost_model::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::{Source, batches};
+use super::{BATCH_PAGES, Source, batches};
 use crate::boot::Boot;
 use crate::jail;
 
@@ -49,7 +49,7 @@ impl Entry {
 pub struct Files {
     memory_pages: u64,
     /// Unset in a QEMU that was started ahead and has no machine yet.
-    pub source: OnceLock<Arc<Source>>,
+    pub source: Mutex<Option<Arc<Source>>>,
     pub boot: Mutex<Boot>,
     pub state: Mutex<Vec<u8>>,
     notifier: OnceLock<Notifier>,
@@ -70,7 +70,7 @@ impl Files {
     ) -> io::Result<Arc<Self>> {
         let files = Arc::new(Self {
             memory_pages,
-            source: OnceLock::new(),
+            source: Mutex::default(),
             boot: Mutex::new(boot),
             state: Mutex::default(),
             notifier: OnceLock::new(),
@@ -94,7 +94,7 @@ impl Files {
     /// Starts to put cached pages where the guest finds them without asking. This may go on while
     /// the guest runs: it cannot touch a page that the guest has written.
     pub fn install(self: &Arc<Self>, runs: &[PageRun]) {
-        let runs: Vec<_> = batches(runs.iter().map(PageRun::pages)).collect();
+        let runs: Vec<_> = batches(runs.iter().map(PageRun::pages), BATCH_PAGES).collect();
         let pages: usize = runs.iter().map(|run| run.count as usize).sum();
         metrics::counter!("roost_guest_pages_ahead_total").increment(pages as u64);
         let threads = (pages / PAGES_PER_INSTALLER).clamp(1, MAX_INSTALLERS.min(crate::cores()));
@@ -106,7 +106,8 @@ impl Files {
     }
 
     fn store(&self, runs: &[PageRun]) {
-        let (Some(source), Some(notifier)) = (self.source.get(), self.notifier.get()) else {
+        let (Some(source), Some(notifier)) = (self.source.lock().clone(), self.notifier.get())
+        else {
             return;
         };
         let mut buffer = Vec::new();
@@ -133,7 +134,7 @@ impl Files {
         if !is_whole || count == 0 {
             return reply.error(Errno::EIO);
         }
-        let Some(source) = self.source.get() else {
+        let Some(source) = self.source.lock().clone() else {
             // A boot begins from zeros. A spare must keep none, or its machine would see them.
             return match self.boot.lock().kernel.is_empty() {
                 true => reply.error(Errno::EIO),
@@ -146,7 +147,7 @@ impl Files {
         if source.space.read_cached(&[run], &mut pages) {
             return reply.data(&pages);
         }
-        let (source, stop) = (source.clone(), self.stop.clone());
+        let stop = self.stop.clone();
         // QEMU cannot die while it waits for a reply, so it always gets one.
         self.runtime.spawn(async move {
             match stop.run_until_cancelled(source.fetch(run)).await {

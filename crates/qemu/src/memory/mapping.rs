@@ -75,7 +75,7 @@ impl Mapping {
     pub fn save(&self, space: &Space) -> io::Result<PageSet> {
         let (used, written) = self.scan()?;
         let mut buffer = vec![0; BATCH_PAGES as usize * PAGE_BYTES];
-        for run in batches(written.runs()) {
+        for run in batches(written.runs(), BATCH_PAGES) {
             let pages = &mut buffer[..run.count as usize * PAGE_BYTES];
             self.contents.read_exact_at(pages, self.address + run.first * PAGE_BYTES as u64)?;
             space.write(run.first, pages);

@@ -48,10 +48,13 @@ impl Source {
     }
 }
 
-/// The same pages, in runs of at most [`BATCH_PAGES`].
-fn batches(runs: impl IntoIterator<Item = std::ops::Range<u64>>) -> impl Iterator<Item = PageRun> {
-    runs.into_iter().flat_map(|run| {
-        let batch = move |first| PageRun { first, count: BATCH_PAGES.min(run.end - first) as u32 };
-        (run.start..run.end).step_by(BATCH_PAGES as usize).map(batch)
+/// The same pages, in runs of at most `longest`.
+pub fn batches(
+    runs: impl IntoIterator<Item = std::ops::Range<u64>>,
+    longest: u64,
+) -> impl Iterator<Item = PageRun> {
+    runs.into_iter().flat_map(move |run| {
+        let batch = move |first| PageRun { first, count: longest.min(run.end - first) as u32 };
+        (run.start..run.end).step_by(longest as usize).map(batch)
     })
 }

@@ -144,6 +144,36 @@ async fn no_process_draws_random_bytes_between_a_resume_and_its_reseeding() {
 }
 
 #[tokio::test]
+async fn a_machine_that_takes_over_from_an_understudy_is_its_own_and_is_saved_whole() {
+    let lab = Lab::with_linux(2).await;
+    let used = async |host| {
+        let metrics = lab.client(host).metrics().await.unwrap();
+        metrics.sum("roost_linux_understudies_used_total", "").unwrap_or(0.0)
+    };
+    let (mut randoms, mut name) = (BTreeSet::new(), String::new());
+    for number in 0.. {
+        assert!(number < 40, "no understudy was ever ready");
+        name = format!("vole-{number}");
+        lab.create_linux(&name, "").await;
+        let script = "ls . /dev/shm | wc -w; uname -n | tee mine >/dev/shm/mine; uname -n; \
+                      cat /proc/sys/kernel/random/uuid";
+        let said = lab.sh(&name, script).await;
+        let (start, random) = said.rsplit_once('\n').unwrap();
+        assert_eq!(start, format!("2\n{name}"));
+        assert!(randoms.insert(random.to_owned()));
+        if used(0).await + used(1).await >= 2.0 {
+            break;
+        }
+        lab.client(0).delete(&name).await.unwrap();
+    }
+    lab.client(0).suspend(&name).await.unwrap();
+    succeeds(&mut lab.cli("image rm base")).await;
+    let client = lab.destroy_owner(&name).await;
+    retried(async || client.wake(&name).await).await;
+    assert_eq!(lab.sh(&name, "cat mine /dev/shm/mine").await, format!("{name}\n{name}"));
+}
+
+#[tokio::test]
 async fn a_server_with_one_thread_is_not_blocked_by_the_hosts_idle_connections() {
     let lab = Lab::with_linux(1).await;
     start_counter(&lab, "vole", "").await;
