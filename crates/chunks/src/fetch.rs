@@ -36,7 +36,7 @@ const NEIGHBOUR_CHUNKS: u32 = 8;
 /// times as much as to hash them, and other machines' requests would wait behind it.
 const INLINE_FETCH_CHUNKS: usize = 32;
 /// How many reads one caller has in flight.
-const PARALLEL_READS: usize = 64;
+const PARALLEL_READS: usize = 128;
 /// A read's task ends without a word only when the host is stopping.
 pub(crate) const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
 

@@ -16,10 +16,11 @@ use crate::manifest::Layer;
 use crate::map::{MapReader, Memo, overlay};
 use crate::{Cache, Manifest, ReadError};
 
-/// What a miss earns (32 MiB): about what a 10 Gbit/s link carries while it waits.
-const CHUNKS_PER_MISS: u64 = 8192;
-/// One miss is no pattern.
-const LEAST_MISSES: u64 = 2;
+/// What a miss earns (64 MiB): about what a 10 Gbit/s link carries while it waits for a leaf
+/// of the map and then for its page.
+const CHUNKS_PER_MISS: u64 = 16_384;
+/// But one miss is no pattern, and earns only this (2 MiB).
+const FIRST_MISS_CHUNKS: u64 = 512;
 /// Nothing larger than this (160 MiB) is gleaned, and a host gleans twice as much at a time.
 const MOST_CHUNKS: u64 = 40_960;
 /// Gleaning that evicts keeps its share of the host's allowance for this long afterwards. A host
@@ -68,13 +69,14 @@ impl Misses {
     ) -> Option<Gleaning> {
         self.count += 1;
         let (unused, expendable) = cache.room_in_chunks();
-        let earned = (self.count * CHUNKS_PER_MISS).min(MOST_CHUNKS).min(unused.max(expendable));
+        let earned = if self.count == 1 { FIRST_MISS_CHUNKS } else { self.count * CHUNKS_PER_MISS };
+        let earned = earned.min(MOST_CHUNKS).min(unused.max(expendable));
         let sizes = [
             (Reach::Everything, manifest.live_bytes() / PAGE_BYTES as u64),
             (Reach::Map, manifest.0.layers.iter().map(Layer::nodes).sum()),
         ];
         let (reach, chunks) = sizes.into_iter().find(|(_, chunks)| *chunks <= earned)?;
-        if self.count < LEAST_MISSES || reach <= self.reach {
+        if reach <= self.reach {
             return None;
         }
         let _share = host.0.clone().try_acquire_many_owned(chunks as u32).ok()?;

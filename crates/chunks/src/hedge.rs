@@ -1,5 +1,5 @@
-//! Hedged reads. A cold wake waits for the slowest of about ten reads, so a read that is late is
-//! sent a second time, and the one that begins first counts.
+//! Hedged reads. A cold wake waits for the slowest of about ten reads, so a read that has not
+//! begun after the median time is sent a second time, and the one that begins first counts.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,12 +11,10 @@ use roost_model::Env;
 use roost_store::Inflow;
 use tokio::sync::Semaphore;
 
-/// A read is late if no byte has come after this many medians, which about one in eight is.
-const LATE_MEDIANS: u32 = 2;
 const FIRST_GUESS: Duration = Duration::from_millis(25);
 const LEAST_MEDIAN: Duration = Duration::from_millis(2);
 /// When every read is late the bucket is overloaded, and more reads would make that worse.
-const MAX_HEDGES_IN_FLIGHT: usize = 8;
+const MAX_HEDGES_IN_FLIGHT: usize = 32;
 /// To cancel a read closes its connection, so a loser up to this size runs to its end.
 const CHEAP_BYTES: usize = 128 << 10;
 
@@ -68,10 +66,10 @@ impl Hedger {
             let inflow = Arc::new(Inflow::default());
             Attempt { read: maybe_done(read(inflow.clone())), inflow }
         };
-        let (mut first, start) = (attempt(), env.now());
+        let mut first = attempt();
         let median = Duration::from_nanos(self.median_nanos.load(Ordering::Relaxed));
-        let is_late = env.timeout(median * LATE_MEDIANS, first.begins()).await.is_err();
-        self.learn(env.now() - start > median);
+        let is_late = env.timeout(median, first.begins()).await.is_err();
+        self.learn(is_late);
         let permit = (is_late && may_hedge()).then(|| self.permits.try_acquire().ok()).flatten();
         if permit.is_none() {
             return first.outcome().await;
@@ -135,9 +133,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn hedging_cuts_the_tail_for_few_more_reads() {
+    async fn hedging_cuts_the_tail_for_half_as_many_reads_again() {
         let (plain, hedged) = (rounds(None).await, rounds(Some(Hedger::new())).await);
         println!("p50, p99, reads: plain {plain:.2?}, hedged {hedged:.2?}");
-        assert!(hedged[1] < 0.8 * plain[1] && hedged[2] < 1.2);
+        assert!(hedged[1] < 0.65 * plain[1] && hedged[2] < 1.55);
     }
 }

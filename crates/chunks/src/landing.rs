@@ -15,6 +15,7 @@ use roost_store::{Turn, Widths};
 use crate::cache::Admission;
 use crate::fetch::{Arrival, READ_CHUNKS, STOPPING, Source};
 use crate::hash::Hash;
+use crate::manifest::{Layout, Pack};
 use crate::pack::{Extent, Place};
 use crate::{PackId, ReadError};
 
@@ -22,6 +23,8 @@ use crate::{PackId, ReadError};
 const ATLAS_PLACES: usize = 131_072;
 /// A pack's name takes as much memory as this many places.
 const PLACES_PER_NAME: usize = 16;
+/// A space whose packs come to no more than this (8 MiB) is small.
+const SMALL_SPACE_CHUNKS: u32 = 2048;
 /// A read spans this many chunks that are here already (256 KiB) rather than become two.
 const KNOWN_GAP_CHUNKS: u32 = 64;
 
@@ -106,9 +109,23 @@ impl<'a> Source<'a> {
         Ok(())
     }
 
+    /// A small space is read whole, if the bucket has room: that costs less than a single miss would.
+    fn extents_for_wake(&self) -> Vec<Extent> {
+        let Layout { packs, wake_reads, working_set, .. } = self.layout;
+        let whole: u32 = packs.values().map(|pack| pack.slots).sum();
+        let live: u32 = packs.values().map(Pack::live).sum();
+        let hinted: u32 = wake_reads.iter().map(|extent| extent.count).sum();
+        let could_miss = !working_set.is_empty() && hinted < live;
+        if could_miss && whole <= SMALL_SPACE_CHUNKS && self.chunks.0.landing.is_calm() {
+            packs.iter().map(|(&pack, it)| Extent { pack, first: 0, count: it.slots }).collect()
+        } else {
+            wake_reads.clone()
+        }
+    }
+
     fn wanted_for_wake(&self) -> Result<Wanted, ReadError> {
         let (host, mut wanted) = (&self.chunks.0, Wanted::default());
-        for extent in &self.layout.wake_reads {
+        for extent in &self.extents_for_wake() {
             let pack = self.layout.pack(Place { pack: extent.pack, slot: extent.first })?;
             let in_object = |place: &Place| pack.start + place.slot;
             let mut places: Vec<Place> = extent.places().collect();
