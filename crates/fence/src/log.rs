@@ -184,16 +184,22 @@ impl Log {
         let position = last.map(Record::next).unwrap_or_default();
         let nonce = self.fence.env.random();
         let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
-        self.create(Vec::new(), &record, class).await?;
+        self.create(Vec::new(), &record, class, false).await?;
         // Where the log had no writer, only a seal can have come next, and none is ever deleted.
         if last.is_some_and(Record::has_writer) {
             self.confirm_is_last(position, class).await?;
         }
-        Ok(Writer { log: self.clone(), last: record })
+        Ok(Writer { log: self.clone(), last: record, is_hurried: false })
     }
 
     /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
-    async fn create(&self, pack: Vec<Bytes>, record: &Record, class: Class) -> Result<(), Fenced> {
+    async fn create(
+        &self,
+        pack: Vec<Bytes>,
+        record: &Record,
+        class: Class,
+        is_hurried: bool,
+    ) -> Result<(), Fenced> {
         let key = self.entry(record.position).key();
         let mut body = pack;
         body.push(entry::trailer(record));
@@ -201,19 +207,23 @@ impl Log {
         let condition = if fenced { Condition::Absent } else { Condition::None };
         let mut failures = 0;
         loop {
-            let error =
-                match self.fence.bucket.put(&key, body.clone(), condition.clone(), class).await {
-                    Ok(_) => return Ok(()),
-                    Err(StoreError::Refused) => match self.read(record.position, class).await {
-                        Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
-                        Ok(_) | Err(FenceError::Unreadable { .. }) => {
-                            metrics::counter!("roost_fence_refused_total").increment(1);
-                            return Err(Fenced);
-                        }
-                        Err(FenceError::Store(error)) => error,
-                    },
-                    Err(error) => error,
-                };
+            let (bucket, body, condition) = (&self.fence.bucket, body.clone(), condition.clone());
+            let written = match is_hurried && failures == 0 {
+                true => bucket.put_twice(&key, body, condition, class).await,
+                false => bucket.put(&key, body, condition, class).await,
+            };
+            let error = match written {
+                Ok(_) => return Ok(()),
+                Err(StoreError::Refused) => match self.read(record.position, class).await {
+                    Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
+                    Ok(_) | Err(FenceError::Unreadable { .. }) => {
+                        metrics::counter!("roost_fence_refused_total").increment(1);
+                        return Err(Fenced);
+                    }
+                    Err(FenceError::Store(error)) => error,
+                },
+                Err(error) => error,
+            };
             tracing::debug!(key, %error, failures, "writing a log entry again");
             self.fence.back_off(failures).await;
             failures += 1;
@@ -242,6 +252,7 @@ fn last_entry(objects: &[PackId]) -> Option<Position> {
 pub struct Writer {
     log: Log,
     last: Record,
+    is_hurried: bool,
 }
 
 impl Writer {
@@ -253,6 +264,12 @@ impl Writer {
     /// The last entry that this writer committed.
     pub fn last(&self) -> &Record {
         &self.last
+    }
+
+    /// Says whether others are queueing for its commits. If so each is sent twice at once, which
+    /// makes it quicker. The copies are the same bytes under the same condition, as any repeat is.
+    pub fn set_hurried(&mut self, is_hurried: bool) {
+        self.is_hurried = is_hurried;
     }
 
     /// Commits `state`, and the `pack` that it refers to, in one write at `self.last().next()`.
@@ -269,7 +286,7 @@ impl Writer {
         let stamp = if epoch == self.last.epoch { self.last.stamp } else { position };
         let nonce = self.log.fence.env.random();
         let record = Record { position, nonce, seals: false, stamp, epoch, state };
-        self.log.create(pack, &record, class).await?;
+        self.log.create(pack, &record, class, self.is_hurried).await?;
         let before = std::mem::replace(&mut self.last, record);
 
         let name = &self.log.name;
@@ -286,7 +303,7 @@ impl Writer {
         let nonce = self.log.fence.env.random();
         let epoch = self.last.epoch;
         let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
-        self.log.create(Vec::new(), &record, class).await?;
+        self.log.create(Vec::new(), &record, class, false).await?;
         Ok(record)
     }
 }

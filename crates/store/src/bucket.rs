@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all, select_ok};
 use roost_model::Env;
 use tokio::sync::Notify;
 
@@ -40,6 +40,8 @@ const UPLOAD_BYTES: Widths = Widths {
     first: 16 << 20,
     widest: 512 << 20,
 };
+/// No larger write is sent twice.
+const TWICE_BYTES: usize = 64 << 10;
 /// Attempts at a call that fails for any reason but a busy store.
 const MAX_FAILURES: u32 = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
@@ -177,6 +179,30 @@ impl Bucket {
         let etag =
             self.persist(call, || self.backend.put(key, body.clone(), condition.clone())).await?;
         self.meters.of(Operation::Put, class).bytes.increment(size_bytes);
+        Ok(etag)
+    }
+
+    /// Like [`Bucket::put`], but a small write is sent twice at once unless the store is busy, and
+    /// the first success counts. So an error may be caused by the other copy, and proves nothing.
+    pub async fn put_twice(
+        &self,
+        key: &str,
+        body: Vec<Bytes>,
+        condition: Condition,
+        class: Class,
+    ) -> Result<ETag, StoreError> {
+        if body.iter().map(Bytes::len).sum::<usize>() > TWICE_BYTES || self.budget.is_limited() {
+            return self.put(key, body, condition, class).await;
+        }
+        let copies = [(); 2].map(|()| {
+            let (bucket, key) = (self.clone(), key.to_owned());
+            let (body, condition) = (body.clone(), condition.clone());
+            Box::pin(async move { bucket.put(&key, body, condition, class).await })
+        });
+        let (etag, slower) = select_ok(copies).await?;
+        // To cancel it now would close its connection.
+        let env = self.env.clone();
+        self.env.spawn(async move { drop(env.timeout(OVERDUE, join_all(slower)).await) });
         Ok(etag)
     }
 

@@ -149,6 +149,13 @@ impl Budget {
         started.await.map(|()| slot).map_err(|_| StoreError::Busy)
     }
 
+    /// Whether the store has lately asked this host to slow down.
+    pub fn is_limited(&self) -> bool {
+        let pace = &mut self.state.lock().pace;
+        pace.advance(self.env.now());
+        pace.is_limited()
+    }
+
     /// The store refused a call that was sent at `sent`.
     pub fn slow_down(&self, sent: Instant) {
         let pace = &mut self.state.lock().pace;

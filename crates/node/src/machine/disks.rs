@@ -29,6 +29,8 @@ const MAX_UNSAVED_PAGES: usize = 4 * COMMIT_AT_PAGES;
 const DEVICE_PAGES: u64 = 16 * PAGES_PER_MIB;
 /// Device state up to this size goes in the record.
 const MAX_INLINE_DEVICE_BYTES: usize = 1024;
+/// A volume's commits are hurried for this long after a write has had to wait for one.
+const HURRY_FOR: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// A machine's spaces, as of one saved state and whatever has been written since.
@@ -319,14 +321,20 @@ impl Volume {
 
     async fn commit_on_demand(self: Arc<Self>, run: Arc<ThisRun>, mut writer: Writer) {
         let _failed_when_dropped = self.failed.drop_guard_ref();
+        let mut hurry_until = Instant::default();
         loop {
             self.wanted.notified().await;
+            writer.set_hurried(self.env.now() < hurry_until);
             if !self.env.upholds(Safeguard::DurableAck) {
                 self.env.sleep(Duration::from_secs(1)).await;
             }
             if let Err(error) = Box::pin(self.commit(&run, &mut writer)).await {
                 tracing::error!(volume = %writer.log().name().name, %error, "cannot commit");
                 return;
+            }
+            let Progress { written, durable, .. } = *self.progress.lock();
+            if written > durable {
+                hurry_until = self.env.now() + HURRY_FOR;
             }
         }
     }
