@@ -326,7 +326,8 @@ impl Source<'_> {
         let wanted =
             pack.start + start.saturating_sub(margin)..pack.start + pack.slots.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
-        let arrival = self.chunks.join_or_start(pack, needed, wanted, self.class, admission);
+        let arrival =
+            self.chunks.join_or_start(pack, needed, pack.widen(wanted), self.class, admission);
         arrival.await.unwrap_or(Err(STOPPING))
     }
 }

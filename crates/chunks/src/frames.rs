@@ -97,6 +97,13 @@ impl Pack {
         offset(start)..offset(end)
     }
 
+    /// These slots, and any others that a read of them brings along.
+    pub fn widen(&self, slots: Range<u32>) -> Range<u32> {
+        let Range { start, end } = self.frames_of(&slots);
+        let slot = |frame: u32| self.start + self.slots.min(frame * FRAME_CHUNKS);
+        if self.frames.is_some() { slot(start)..slot(end) } else { slots }
+    }
+
     /// These slots' chunks, from what was read at [`Pack::bytes_of`] them. If that is damaged, they
     /// may be fewer and hold anything.
     pub fn unpack(&self, slots: &Range<u32>, stored: Bytes) -> Bytes {

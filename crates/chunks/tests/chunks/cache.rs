@@ -193,10 +193,17 @@ fn a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same() {
 
 #[test]
 fn a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues() {
+    // The larger is read only in part.
+    [0, 3000].into_iter().for_each(rescue_forks);
+}
+
+fn rescue_forks(unused_pages: u64) {
     run(async {
         let mut rig = Rig::new();
         let (dead, rescuer) = (rig.host(), rig.host());
-        let shared = sleeper(&mut rig, &dead, "parent", 1).await.manifest();
+        let parent = sleeper(&mut rig, &dead, "parent", 1).await;
+        fill(&parent, 1000..1000 + unused_pages, 1);
+        let shared = rig.commit(&dead, "parent", &parent).await.manifest;
         let mut forks = Vec::new();
         for number in 1..=20 {
             let name = format!("fork-{number}");
@@ -213,7 +220,7 @@ fn a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues() {
         for fork in in_turn {
             assert!(!wakes_warm(fork, 1).await);
         }
-        // The parent's 200 pages, the forks' 210, and a little map for each.
-        assert!(rig.meter().read_bytes < pages(500), "{}", rig.meter().read_bytes / pages(1));
+        // The parent's 200 pages, the forks' 210, and their maps.
+        assert!(rig.meter().read_bytes < pages(700), "{}", rig.meter().read_bytes / pages(1));
     });
 }
