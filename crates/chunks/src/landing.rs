@@ -15,7 +15,7 @@ use roost_store::{Turn, Widths};
 use crate::cache::Admission;
 use crate::fetch::{Arrival, READ_CHUNKS, STOPPING, Source};
 use crate::hash::Hash;
-use crate::manifest::{Layout, Pack};
+use crate::manifest::Layout;
 use crate::pack::{Extent, Place};
 use crate::{PackId, ReadError};
 
@@ -113,10 +113,8 @@ impl<'a> Source<'a> {
     fn extents_for_wake(&self) -> Vec<Extent> {
         let Layout { packs, wake_reads, working_set, .. } = self.layout;
         let whole: u32 = packs.values().map(|pack| pack.slots).sum();
-        let live: u32 = packs.values().map(Pack::live).sum();
-        let hinted: u32 = wake_reads.iter().map(|extent| extent.count).sum();
-        let could_miss = !working_set.is_empty() && hinted < live;
-        if could_miss && whole <= SMALL_SPACE_CHUNKS && self.chunks.0.landing.is_calm() {
+        if !working_set.is_empty() && whole <= SMALL_SPACE_CHUNKS && self.chunks.0.landing.is_calm()
+        {
             packs.iter().map(|(&pack, it)| Extent { pack, first: 0, count: it.slots }).collect()
         } else {
             wake_reads.clone()

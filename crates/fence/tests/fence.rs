@@ -451,3 +451,18 @@ proptest! {
         });
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_is_sent_twice_is_one_commit_and_is_fenced_like_any() {
+    let [old, new] = hosts();
+    let mut writer = old.claim(None).await.expect("no rival");
+    writer.set_hurried(true);
+    assert_eq!(commit(&mut writer, 1).await, Ok(()));
+    // The copy that lands says nothing, and the other is refused because of it.
+    old.suffer(Fault::LoseOneAnswer);
+    assert_eq!(commit(&mut writer, 2).await, Ok(()));
+    let taker = new.take_over().await;
+    assert_eq!(taker.last().state, state(2));
+    assert_eq!(commit(&mut writer, 3).await, Err(Fenced));
+    assert_eq!(new.tail().await, *taker.last());
+}

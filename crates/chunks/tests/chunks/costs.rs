@@ -51,7 +51,7 @@ impl Machine {
     }
 
     fn plots(load: &Workload) -> u64 {
-        load.image_pages.max(16_384) / PLOT_PAGES
+        (if load.image_pages == 0 { 16_384 } else { load.image_pages }) / PLOT_PAGES
     }
 
     fn fill(&self) {
@@ -225,6 +225,13 @@ fn a_working_set_that_jumps_about_is_not_chased_at_any_price() {
     assert!(costs.written_per_changed <= 3.5 && costs.worst_stored_per_live <= 2.0);
     // Each run that jumped would cost a round or two, if the rest were not gleaned.
     assert!(costs.most_packs <= 120 && costs.cold_rounds <= 12.0);
+}
+
+#[test]
+fn a_small_space_wakes_in_one_round_wherever_its_working_set_jumps() {
+    let costs =
+        run(measure(Workload { image_pages: 900, slides: 0, jumps: 16, sleeps: 100, ..REFERENCE }));
+    assert!(costs.cold_rounds < 1.1);
 }
 
 #[test]

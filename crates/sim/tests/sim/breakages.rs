@@ -173,6 +173,31 @@ fn a_stampede_costs_no_lease_and_holds_up_no_warm_wake() {
     });
 }
 
+/// The bucket needs half a minute for this, so most requests cannot be served in their ten seconds.
+#[test]
+fn a_stampede_too_large_for_the_bucket_is_served_at_its_pace() {
+    const CALLS_PER_S: u32 = 250;
+    scenario_times(1, hosts(1), async |world| {
+        let (orphans, _) = kill_a_full_host(world).await;
+        world.throttle.lock().calls_per_s = Some(CALLS_PER_S);
+        let (_swamped, began) = (world.trouble(roost_sim::Trouble::Shortage), world.now());
+        let ask = async |name| loop {
+            let outcome = world.call(Ask::Request(Work::Read).of(name)).await;
+            assert!(is_served_or_retryable(&outcome) && world.now() - began < seconds(120));
+            if outcome.is_ok() {
+                break world.now() - began;
+            }
+            world.pass_ms(1000).await;
+        };
+        let mut waits = join_all(orphans.iter().map(ask)).await;
+        waits.sort_unstable();
+        let [tenth, half, all] = [100, 500, 999].map(|nth| waits[nth]);
+        println!("a tenth were served in {tenth:?}, half in {half:?}, and all in {all:?}");
+        assert!(tenth < seconds(14) && half < seconds(28) && all < seconds(50));
+        assert_eq!(world.oracle().counted("leases ended"), 1);
+    });
+}
+
 #[test]
 fn a_rescued_machine_that_nobody_asks_for_is_not_read() {
     scenario_times(2, hosts(1), async |world| {

@@ -22,6 +22,30 @@ fn arrivals(store: &Distant, key: &str) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_sent_twice_is_quicker_and_is_sent_once_to_a_busy_store() {
+    let distant = Distant::new(1);
+    let (bucket, env) = (distant.bucket(), &distant.env);
+    let (start, class) = (env.now(), Class::Waiting);
+    for nth in 0..200 {
+        bucket.put(&format!("once/{nth}"), Vec::new(), Condition::Absent, class).await.unwrap();
+    }
+    let once = env.now() - start;
+    let put_twice = async |key: &str| {
+        bucket.put_twice(key, Vec::new(), Condition::Absent, class).await.unwrap();
+    };
+    for nth in 0..200 {
+        put_twice(&format!("twice/{nth}")).await;
+    }
+    assert!(env.now() - start - once < once.mul_f64(0.95));
+
+    distant.weather().fault = Fault::Answers(StoreError::Busy);
+    assert!(bucket.get("once/0", Part::Whole, Class::Lease).await.is_err());
+    distant.weather().fault = Fault::None;
+    put_twice("busy").await;
+    assert_eq!(distant.weather().arrivals.iter().filter(|key| *key == "busy").count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_what_is_safe_is_repeated() {
     let store = Distant::new(1);
     let bucket = store.bucket();
