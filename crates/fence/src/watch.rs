@@ -50,6 +50,11 @@ impl Watch {
             (Some((seen, _)), Some(end)) if end <= self.fence.env.now() => self.end(seen).await,
             _ => self.look().await,
         };
+        // Most likely another watcher has just ended it.
+        let outcome = match outcome {
+            Err(FenceError::Store(StoreError::Refused)) => self.look().await,
+            outcome => outcome,
+        };
         let now = self.fence.env.now();
         match outcome {
             Ok(verdict) => {

@@ -332,6 +332,19 @@ async fn a_silent_holder_has_stopped_before_its_lease_is_ended_and_then_finds_ou
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_watcher_that_loses_the_race_to_end_a_lease_knows_as_soon_as_the_winner() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    let outlast = async || {
+        watcher.outlast(&own, &held).await;
+        Instant::now()
+    };
+    let (one, other) = tokio::join!(outlast(), outlast());
+    assert_eq!(one, other);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_revoked_lease_is_waited_out_for_a_whole_term() {
     let [holder, watcher] = hosts();
     let (held, own) = (holder.lease().await, watcher.lease().await);

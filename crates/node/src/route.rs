@@ -367,13 +367,17 @@ impl ThisRun {
     ) -> Result<T, Bounce> {
         let ended = async {
             let mut suspect_at = self.env.now();
+            let status = || self.gossip().member(peer).map(|member| member.status);
+            let mut is_doubted = false;
             loop {
-                if self.is_silent(peer) {
+                if is_doubted || self.is_silent(peer) {
                     self.await_verdict().await;
                 } else {
                     self.env.sleep(SUSPECT_AFTER).await;
                 }
-                match self.gossip().member(peer).map(|member| member.status) {
+                // Most hosts of a large fleet watch no lease, and have only gossip to go by.
+                is_doubted = status() != Some(Status::Alive);
+                match status() {
                     _ if self.gossip().has_ended(peer) => break,
                     Some(Status::Alive) if self.env.now() < suspect_at => continue,
                     Some(Status::Dead) => self.failed_to_reach(peer),
