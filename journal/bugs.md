@@ -18,6 +18,7 @@ Each with how it was found, and the test that now holds it.
 - **A conditional delete of an orphan could leave a full host over its slots.** It now needs a slot. Found by reading. `a_conditional_delete_of_an_orphan_leaves_no_host_over_its_slots`, in `crates/sim`.
 - **A machine whose host had just died was called asleep,** until gossip gave its verdict. That says that its state is in the bucket, which nobody knew. When the owner does not answer, its lease is now watched for up to 2 s, and one missed renewal makes the machine orphaned. `a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep`, in `crates/sim`.
 - **Three found by a client written from the interface alone.** A checkpoint that was repeated with its key and its first `Roost-If-Epoch` got 409 once the epoch had risen (`checkpoints::a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answer`). A host would not start with a file where its cache had been; it now goes without a cache, and leaves the file (`cache::a_host_starts_though_a_file_has_taken_its_caches_place`). And a list's `after` had to be a whole name (`api::lists_come_by_name_a_page_at_a_time`).
+- **A host depended on whoever read its log.** With nobody reading its standard error it froze after 64 kB, and lost its lease; if the reader went away, it died. Found by the same client. A server's lines now go through a bounded queue. `watching::a_host_does_not_depend_on_whoever_reads_its_log`.
 - **More names were refused than had to be.** `80-vole` is the address of a port of `vole`, so it cannot be a name. But then `79-80-vole` is no address, and it is now allowed. We thought of allowing `80-vole` while there is no `vole`. A host whose replica lags would then send one machine's requests to the other, unless each name reserved the other in the bucket. We kept the refusal. `a_label_names_a_port_in_one_way_only`, in `crates/model`.
 - **A stranger could lock a host by sitting on every connection.** One request for `/healthz` kept a place for over a minute, and a full host turned newcomers away. Found by reading, then reproduced. Near the limit, the oldest connection is now closed. `floods::strangers_cannot_lock_a_host_by_taking_every_connection`.
 - **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.

@@ -3,7 +3,12 @@
 use std::io::IsTerminal;
 
 use anyhow::Context;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+/// How many of a server's lines may wait to be written. Any more are dropped.
+const MAX_WAITING_LINES: usize = 4096;
 
 /// How much to log, and in what form.
 #[derive(clap::Args)]
@@ -26,16 +31,29 @@ enum Format {
     Json,
 }
 
-/// Installs the process's logger. Call it once.
-pub fn start(args: &Args) -> anyhow::Result<()> {
+/// Installs the process's logger. Call it once, and drop what it returns to write the last lines.
+///
+/// Unless they go to a file, a server's lines are written by a thread of their own: a host that
+/// waited for whoever reads its log would lose its lease.
+pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>> {
     let filter = EnvFilter::try_new(&args.filter)
         .with_context(|| format!("`{}` is not a log filter", args.filter))?;
     // It warns of every file operation that a guest's QEMU tries and has no need of.
     let filter = filter.add_directive("fuser=error".parse()?);
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let is_file = std::fs::metadata("/proc/self/fd/2").is_ok_and(|it| it.is_file());
+    let (writer, flusher) = if is_server && !is_file {
+        let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES);
+        let (writer, flusher) = queue.thread_name("log").finish(std::io::stderr());
+        (BoxMakeWriter::new(writer), Some(flusher))
+    } else {
+        (BoxMakeWriter::new(std::io::stderr), None)
+    };
+    // To complain of a closed standard error on standard error is to panic.
+    let logger = tracing_subscriber::fmt().log_internal_errors(false);
+    let logger = logger.with_env_filter(filter).with_writer(writer);
     match args.format {
         Format::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
         Format::Json => logger.json().flatten_event(true).init(),
     }
-    Ok(())
+    Ok(flusher)
 }

@@ -67,7 +67,8 @@ fn main() -> ExitCode {
 }
 
 fn run(cli: Cli) -> anyhow::Result<()> {
-    logs::start(&cli.logs)?;
+    let is_server = matches!(cli.command, Command::Host(_) | Command::Bucket(_));
+    let _flusher = logs::start(&cli.logs, is_server)?;
     match cli.command {
         Command::Dev(args) => dev::run(args),
         Command::Bucket(args) => roost_bucket::run(args),

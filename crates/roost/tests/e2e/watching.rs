@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use crate::harness::processes::{roost, signal};
 use crate::harness::*;
 
 const ALERTS: &str = include_str!("../../../../docs/alerts.yml");
@@ -137,4 +138,35 @@ async fn a_host_that_leaves_a_machine_unsaved_exits_with_a_failure() {
     lab.tap.set(Mode::Away);
     assert_eq!(lab.terminate(0, PATIENCE).await.unwrap().code(), Some(1));
     assert!(fs::read_to_string(lab.log_path(0)).unwrap().contains("unsaved state of 1 machine"));
+}
+
+#[tokio::test]
+async fn a_host_does_not_depend_on_whoever_reads_its_log() {
+    let lab = Lab::start(1).await;
+    let ((endpoint, url), spec, client) = (lab.bucket_location(), lab.spec(), lab.client(0));
+    client.make("vole").await;
+    lab.terminate(0, PATIENCE).await.unwrap();
+    for reader_leaves in [false, true] {
+        let words = format!(
+            "host --name unread --listen {} --peer-listen 127.0.0.1:0 --cache unread \
+             --bucket {url} --bucket-endpoint {endpoint} --log roost=debug",
+            client.addr()
+        );
+        let mut command = roost(lab.dir(), &words);
+        command.stderr(std::process::Stdio::piped()).envs([
+            ("ROOST_TOKEN", &spec.token),
+            ("ROOST_CLUSTER_KEY", &spec.cluster_key),
+            ("AWS_ACCESS_KEY_ID", &spec.access_key_id),
+            ("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key),
+        ]);
+        let mut host = command.spawn().unwrap();
+        drop(host.stderr.take_if(|_| reader_leaves));
+        until("it serves", async || client.status("vole").await.is_ok()).await;
+        // A line each, and so several times what a pipe holds.
+        for _ in 0..1500 {
+            retried(async || client.status("vole").await).await;
+        }
+        signal(host.id().unwrap(), Signal::TERM);
+        assert!(tokio::time::timeout(PATIENCE, host.wait()).await.unwrap().unwrap().success());
+    }
 }
