@@ -2,39 +2,58 @@
 //!
 //! A socket that is closed with bytes unread is reset. A client that is still sending a body which
 //! has been refused would then see a broken pipe, and never the reason.
+//!
+//! And a client that has shut down its sending half, as `nc` does, looks like one that has gone.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::time::Sleep;
 
 /// How long a client has to finish sending, and to hang up.
 const LINGER: Duration = Duration::from_secs(5);
+/// How long a client that has said all is taken to be waiting for its answer still.
+const HALF_CLOSED: Duration = Duration::from_secs(2);
 /// Past this many at once, connections are closed outright.
 static LINGERING: Semaphore = Semaphore::const_new(256);
 
 /// A connection that, once dropped, goes on discarding what its client sends for a while.
-pub struct Lingering(Option<TcpStream>);
+pub struct Lingering {
+    stream: Option<TcpStream>,
+    /// Whether the client was the last to say something.
+    is_owed_answer: bool,
+    /// When the end of what the client sends is to be reported.
+    half_closed: Option<Pin<Box<Sleep>>>,
+}
 
 impl Lingering {
     pub fn new(stream: TcpStream) -> Self {
-        Self(Some(stream))
+        Self { stream: Some(stream), is_owed_answer: false, half_closed: None }
+    }
+
+    fn for_writing(mut self: Pin<&mut Self>, cx: &Context) -> Pin<&mut TcpStream> {
+        self.is_owed_answer = false;
+        if self.half_closed.take().is_some() {
+            cx.waker().wake_by_ref();
+        }
+        self.stream()
     }
 
     fn stream(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
-        Pin::new(self.get_mut().0.as_mut().expect("only `drop` takes it"))
+        Pin::new(self.get_mut().stream.as_mut().expect("only `drop` takes it"))
     }
 }
 
 impl Drop for Lingering {
     fn drop(&mut self) {
         let (Some(mut stream), Ok(permit), Ok(runtime)) =
-            (self.0.take(), LINGERING.try_acquire(), Handle::try_current())
+            (self.stream.take(), LINGERING.try_acquire(), Handle::try_current())
         else {
             return;
         };
@@ -50,17 +69,25 @@ impl Drop for Lingering {
 
 impl AsyncRead for Lingering {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.stream().poll_read(cx, buffer)
+        let before = buffer.filled().len();
+        ready!(self.as_mut().stream().poll_read(cx, buffer))?;
+        if buffer.filled().len() > before {
+            self.is_owed_answer = true;
+        } else if self.is_owed_answer {
+            let wait = || Box::pin(tokio::time::sleep(HALF_CLOSED));
+            ready!(self.half_closed.get_or_insert_with(wait).as_mut().poll(cx));
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Lingering {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream().poll_write(cx, bytes)
+        self.for_writing(cx).poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -68,7 +95,7 @@ impl AsyncWrite for Lingering {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.stream().poll_write_vectored(cx, slices)
+        self.for_writing(cx).poll_write_vectored(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

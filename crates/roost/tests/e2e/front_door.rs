@@ -125,6 +125,16 @@ async fn a_client_cannot_speak_as_a_host() {
 }
 
 #[tokio::test]
+async fn a_client_that_shuts_down_its_sending_half_is_answered() {
+    let (lab, owner, entry) = awake_machine().await;
+    for host in [owner, entry] {
+        let mut stream = write(&lab, host, &format!("{}\r\n", opening(&lab, "POST /count"))).await;
+        stream.shutdown().await.unwrap();
+        assert!(read(stream).await.starts_with("HTTP/1.1 200"));
+    }
+}
+
+#[tokio::test]
 async fn slow_and_oversized_requests_are_cut_off_and_do_nothing() {
     let (lab, _, entry) = awake_machine().await;
     let opening = opening(&lab, "POST /count");
