@@ -57,7 +57,6 @@ const CASES: [Case; 6] = [
 ];
 
 fn main() -> Result<()> {
-    roost_probe::main_if_guest();
     let wanted = std::env::args().nth(1).unwrap_or_default();
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;

@@ -38,9 +38,6 @@ use crate::working_set::{History, WorkingSet};
 use crate::{DiskError, Driver, Guest, GuestError, Launch};
 
 /// Runs `probe` guests. It needs Linux 6.7, and no privilege.
-///
-/// Guests are forked from a second run of this very program, so its `main` must begin with
-/// [`roost_probe::main_if_guest`].
 pub struct ProbeDriver {
     nursery: Arc<Nursery>,
     spares: Option<Spares>,

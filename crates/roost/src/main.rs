@@ -49,8 +49,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    // A guest is this same binary, so this comes before any flag, thread or log exists.
-    roost_probe::main_if_guest();
+    // These are this same binary, so they come before any flag, thread or log exists.
     roost_host::main_if_coroner();
     roost_qemu::main_if_jailer();
     roost_init::main_if_init();

@@ -3,8 +3,9 @@
 //! A zygote forks them, as children of this process. The kernel kills each when the *thread* that
 //! started the zygote ends, so one thread, the keeper, does only that and outlives them all.
 
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use roost_probe::channel::{Inbox, Step, ToHost};
+use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::io::Errno;
 use rustix::net::SocketType;
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
@@ -24,6 +26,8 @@ use super::process::Process;
 use super::{Failure, is_shortage, unavailable};
 use crate::GuestError;
 
+/// The `roost-probe` program, which `build.rs` has built.
+static PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/roost-probe"));
 /// A zygote that has made no guest in this time is taken to be stopped, and is replaced.
 const HATCH_LIMIT: Duration = Duration::from_secs(3);
 /// How often the keeper reaps children that nobody else waits for.
@@ -182,10 +186,24 @@ fn reap(options: WaitIdOptions) {
     while let Ok(Some(_)) | Err(Errno::INTR) = rustix::process::waitid(WaitId::All, options) {}
 }
 
+/// [`PROGRAM`], as a sealed file in memory.
+fn program() -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING | MemfdFlags::EXEC;
+    let mut file =
+        File::from(rustix::fs::memfd_create(c"roost-probe", flags).map_err(|errno| {
+            io::Error::other(format!(
+                "no program can be run from memory; see vm.memfd_noexec ({errno})"
+            ))
+        })?);
+    file.write_all(PROGRAM)?;
+    rustix::fs::fcntl_add_seals(&file, SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK)?;
+    Ok(file)
+}
+
 fn start_zygote(socket: OwnedFd) -> io::Result<OwnedFd> {
-    // This names the running binary even if its file has been replaced since.
-    let zygote = Command::new("/proc/self/exe")
-        .arg0(roost_probe::ZYGOTE_NAME)
+    let program = program()?;
+    let zygote = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))
+        .arg0("roost-zygote")
         .env_clear()
         .current_dir("/")
         .stdin(socket)

@@ -32,7 +32,6 @@ macro_rules! trials {
 }
 
 fn main() -> ExitCode {
-    roost_probe::main_if_guest();
     if std::env::var_os(life::BE_A_HOST).is_some() {
         block_on(life::be_a_host());
         return ExitCode::SUCCESS;
