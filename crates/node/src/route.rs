@@ -269,6 +269,8 @@ impl Search {
             self.hold(run, owner);
             return None;
         }
+        // A host that has left is about to exit, with whatever it is passing on.
+        let detour = detour.filter(|detour| run.third_hosts(owner).contains(detour));
         let via = detour.or_else(|| self.go_round.then(|| run.third_host(owner)).flatten());
         Some(Hop::There {
             peer: owner,
@@ -396,12 +398,16 @@ impl ThisRun {
         }
     }
 
-    /// Some live host other than this one and `peer`.
-    fn third_host(&self, peer: RunId) -> Option<SocketAddr> {
+    /// The live hosts other than this one and `peer`.
+    fn third_hosts(&self, peer: RunId) -> Vec<SocketAddr> {
         let mut others = self.gossip().members();
         others.retain(|m| m.status == Status::Alive && m.run.id != peer && m.run.id != self.id());
-        let chosen = (self.env.random() as usize).checked_rem(others.len())?;
-        Some(others[chosen].run.address)
+        others.into_iter().map(|member| member.run.address).collect()
+    }
+
+    fn third_host(&self, peer: RunId) -> Option<SocketAddr> {
+        let others = self.third_hosts(peer);
+        Some(others[(self.env.random() as usize).checked_rem(others.len())?])
     }
 
     /// Reads what lives at `log` from the bucket, within this host's budget for that.

@@ -387,3 +387,21 @@ fn a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing() {
         }
     });
 }
+
+#[test]
+fn no_request_goes_round_by_a_host_that_has_left() {
+    scenario(hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let cut = split(world, &others[..1], std::slice::from_ref(&owner));
+        while count_at(world, &others[0], name).await.is_err() {}
+        drop(cut);
+        let ask = async |number: u64| {
+            world.pass_ms(3 * number).await;
+            count_at(world, &others[0], name).await
+        };
+        let asks = futures::future::join_all((0..500).map(ask));
+        let (outcomes, _) = futures::join!(asks, world.terminate(&others[1]));
+        assert!(outcomes.iter().all(Result::is_ok), "{:?}", outcomes.iter().find(|it| it.is_err()));
+    });
+}
