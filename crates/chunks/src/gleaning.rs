@@ -60,14 +60,18 @@ pub(crate) struct Gleaning {
 }
 
 impl Misses {
-    /// Counts a miss, and says what to fetch now, if anything.
+    /// So many misses earn the most.
+    pub const MANY: u64 = MOST_CHUNKS / CHUNKS_PER_MISS;
+
+    /// Counts misses, and says what to fetch now, if anything.
     pub fn add(
         &mut self,
+        misses: u64,
         manifest: &Manifest,
         cache: &Cache,
         host: &Allowance,
     ) -> Option<Gleaning> {
-        self.count += 1;
+        self.count += misses;
         let (unused, expendable) = cache.room_in_chunks();
         let earned = if self.count == 1 { FIRST_MISS_CHUNKS } else { self.count * CHUNKS_PER_MISS };
         let earned = earned.min(MOST_CHUNKS).min(unused.max(expendable));

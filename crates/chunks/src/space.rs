@@ -113,7 +113,7 @@ impl Space {
                 Some(outcome) => outcome,
                 None => {
                     if self.fetches() > fetches {
-                        self.note_miss(&manifest);
+                        self.note_misses(1, &manifest);
                     }
                     outcome.await
                 }
@@ -231,13 +231,18 @@ impl Space {
         *self.0.misses.lock() = Misses::default();
     }
 
+    /// Fetches the rest in the background if there is room, for a guest that is sure to stray.
+    pub fn expect_misses(&self) {
+        self.note_misses(Misses::MANY, &self.manifest());
+    }
+
     /// A reader has begun to wait for the bucket.
-    fn note_miss(&self, manifest: &Manifest) {
+    fn note_misses(&self, misses: u64, manifest: &Manifest) {
         let host = &self.0.chunks.0;
         if !host.landing.is_calm() {
             return;
         }
-        let earned = self.0.misses.lock().add(manifest, &host.cache, &host.gleaning);
+        let earned = self.0.misses.lock().add(misses, manifest, &host.cache, &host.gleaning);
         let Some(gleaning) = earned else { return };
         let (chunks, manifest) = (self.0.chunks.clone(), manifest.clone());
         host.env.spawn(async move {

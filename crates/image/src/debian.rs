@@ -24,6 +24,8 @@ const MODULES: [&str; 7] = [
     "net_failover",
     "virtio_net",
 ];
+const WITHOUT_ROOT: &str =
+    "without root, this needs the package uidmap and a range in /etc/subuid and /etc/subgid";
 const UNWANTED: [&str; 3] = ["doc", "locale", "man"];
 
 pub struct Debian<'a> {
@@ -85,9 +87,13 @@ impl Debian<'_> {
             fs::create_dir_all(self.downloads)?;
             let partial = tempfile::Builder::new().suffix(".tar").tempfile_in(self.downloads)?;
             let mut command = tool("mmdebstrap");
-            command.args(["--verbose", "--architectures=amd64"]).args(options);
+            // Left to choose, it would fall back on `fakechroot`, which fails obscurely.
+            let is_root = rustix::process::geteuid().is_root();
+            let mode = if is_root { "--mode=root" } else { "--mode=unshare" };
+            command.args(["--verbose", "--architectures=amd64", mode]).args(options);
             command.arg(SUITE).arg(partial.path()).args(self.mirror);
-            run(&mut command, &self.progress.step(what)).await.context(what)?;
+            let ran = run(&mut command, &self.progress.step(what)).await;
+            ran.context(if is_root { what.into() } else { format!("{what} ({WITHOUT_ROOT})") })?;
             partial.persist(&archive)?;
         }
         Ok(archive)

@@ -194,11 +194,16 @@ impl Shared {
                 None => Qemu::start(&self.installed, shape, None).await,
             }
         };
+        let fetches = memory.fetches();
         let (qemu, prefetched) = tokio::join!(qemu, memory.prefetch());
         prefetched.map_err(|error| match error.is_retryable() {
             true => unavailable(error),
             false => GuestError::Unsupported(error.to_string()),
         })?;
+        if memory.fetches() > fetches {
+            // Linux hands out pages that it has not used lately, at every wake.
+            memory.expect_misses();
+        }
         let vm = Vm::new(qemu.map_err(unavailable)?, saved, memory);
         let Some(launch) = launch else { return vm.wake().await };
         let vm = vm.assign(launch, &self.policy).wake().await;
