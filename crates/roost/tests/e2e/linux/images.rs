@@ -57,6 +57,31 @@ async fn an_imported_image_runs_and_is_kept_only_as_long_as_a_machine_needs_it()
 }
 
 #[tokio::test]
+async fn an_image_that_is_made_without_root_keeps_its_owners_and_modes() {
+    let lab = Lab::with_linux(1).await;
+    let tools = "/bin/stat $(ldd /bin/stat | grep -o '/[^ ]*')";
+    let odd = "mkdir shut && echo secret >shut/file && chmod 4711 shut/file && chmod 555 shut";
+    make_tar(&lab, &format!("cp -nL --parents {tools} . ; {odd}")).await;
+
+    // All that it needs goes where anyone can read it: the checkout may be in root's home.
+    let (scratch, import) =
+        (tempfile::tempdir().unwrap(), lab.image_command("import odd root.tar"));
+    let import = import.as_std();
+    let script = r#"set -e; chmod u+w "$1/root/shut"
+        cp "$0" "$1/root.tar" "$ROOST_DOWNLOADS"/*-kernel.tar .; chmod -R a+rwX .; shift
+        [ "$(id -u)" != 0 ] || nobody="setpriv --reuid 65534 --regid 65534 --clear-groups"
+        ROOST_DOWNLOADS=. TMPDIR=$PWD exec $nobody ./roost "$@""#;
+    let mut shell = tokio::process::Command::new("sh");
+    shell.args(["-c", script]).arg(import.get_program()).arg(lab.dir()).args(import.get_args());
+    shell.envs(import.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    succeeds(shell.current_dir(&scratch).kill_on_drop(true)).await;
+
+    succeeds(&mut lab.cli("create vole --image odd")).await;
+    let modes = lab.sh("vole", "/bin/stat -c '%u %a' /shut /shut/file /.roost/roost").await;
+    assert_eq!(modes, "7 555\n7 4711\n0 755");
+}
+
+#[tokio::test]
 async fn what_cannot_become_an_image_gets_a_clear_error_and_leaves_the_name_free() {
     let lab = Lab::with_linux(1).await;
     let import = async || fails(&mut lab.image_command("import bad root.tar --disk-mib 200")).await;
