@@ -171,3 +171,62 @@ twice, and the bucket and all hosts together twice. One host was also cut off fr
 were split two against two for as long. Hosts came back on whatever was left of their caches. No acknowledged write was lost, in
 16,312 observations of volumes, and `roost fsck` found 1,014 machines sound. No 4 KiB block was ever half written, and the kernels
 did not restart, so this is gentler than pulling a plug.
+
+## With PUTs, WebSockets, HTTPS and Linux
+
+By a third person, who had not read the hosts' code either, while others were changing it. Release builds at scale 0.2, each with a
+fresh seed, and none run twice. *Load* is the shared 32-core machine's load average, at the start or the end, whichever was higher.
+Builds before 07e5af7 have the old clients and faults.
+
+| commit | scenario | seed | requests | load | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 56ce428 | mixed | 3154519114 | 88,556 | 95 | held |
+| 56ce428 | mixed | 1953635441 | 83,107 | 95 | held |
+| 07e5af7, before it landed | stale-owner, without the lease check | 618538773 | 12,726 | 93 | broken, as expected: epoch-order, stream-fenced, volume-durable |
+| aff1620 | mixed | 2534117705 | 84,915 | 93 | held |
+| 07e5af7, before it landed | rolling-restart | 1093766332 | 26,806 | 112 | held |
+| 07e5af7, before it landed | late-writes | 521290742 | 26,271 | 112 | held |
+| 07e5af7, before it landed | linux | 2793056780 | 48,477 | 113 | **failover** (12) |
+| 1d70d97 | mixed | 3824338718 | 80,066 | 104 | held |
+| 07e5af7, before it landed | mixed | 2938355269 | 126,134 | 102 | held |
+| 9d80c34 | mixed | 3186525291 | 91,248 | 104 | held |
+| 69dca28 | unflushed | 3416795224 | 30,527 | 103 | held |
+| 09e7248 | rolling-restart | 1510626921 | 26,281 | 116 | held |
+| 09e7248 | crash-after-ack | 4065618276 | 15,892 | 116 | held |
+| 69dca28 | mixed | 327682771 | 67,938 | 98 | held |
+| 09e7248 | partition | 2674231435 | 27,858 | 126 | **minority** (11) |
+| 09e7248 | mixed: deaths and stalls, 2 rounds | 1290887366 | 108,056 | 126 | held |
+| 09e7248 | mixed | 2590199232 | 130,773 | 98 | held |
+| a65a69c | late-writes | 1585514145 | 26,102 | 68 | held |
+| 66811ca | bucket-outage | 4001932193 | 28,316 | 79 | **bucket-outage** (13) |
+| 86ba7bd | stale-owner | 688853885 | 12,168 | 80 | held |
+| 86ba7bd | two-rescuers | 2155934176 | 27,232 | 103 | held |
+| a65a69c | mixed | 2142109580 | 128,876 | 103 | held |
+| 86ba7bd | partition | 3692966004 | 35,260 | 103 | held |
+| e3647dc | late-writes | 4279606651 | 26,036 | 227 | held |
+| e3647dc | two-rescuers | 2979633171 | 22,009 | 282 | held |
+| 86ba7bd | mixed | 457411073 | 122,148 | 282 | held |
+| ca685da | rolling-restart | 4115165248 | 26,283 | 282 | held |
+| ca685da | mixed: guests, caches and moves, 2 rounds | 2918975395 | 83,358 | 171 | held |
+| ca685da | mixed | 4288692285 | 125,637 | 282 | held |
+| ca685da | bucket-outage | 3978099452 | 26,545 | 181 | **bucket-outage** (14) |
+| ca685da | linux | 500008687 | 51,607 | 134 | **failover** (12) |
+| ae4c504 | mixed: deaths and stalls, 2 rounds | 2780331533 | 111,766 | 181 | held |
+| ae4c504 | mixed | 3349665140 | 122,442 | 162 | held |
+| e72177b | unflushed | 2720609310 | 39,501 | 108 | held |
+| e72177b | crash-after-ack | 2404850473 | 15,838 | 145 | held |
+| 0a22e01 | stale-owner | 3665603748 | 12,277 | 145 | held |
+| e72177b | mixed | 979586980 | 153,165 | 81 | held |
+| 0a22e01 | mixed: deaths and stalls, 2 rounds | 3797643391 | 105,075 | 133 | held |
+| dde812c | crash-after-ack | 500983487 | 15,962 | 80 | held |
+| dde812c | stale-owner | 1594724952 | 12,411 | 87 | held |
+| dde812c | mixed: guests, caches and moves, 2 rounds | 59190106 | 83,109 | 118 | held |
+
+11. **The trial was wrong.** The new fleet was uneven by chance, from 75 machines on one host to 125 on another. The moves that
+    evened it out were counted as takeovers; the hosts' logs show that each was a handover. No condition was changed. The four scenarios that count
+    new epochs now wait until no owner has changed for 12 s. So the even split no longer begins while a fleet is still evening itself out.
+12. **A miss.** Linux machines that had to boot answered 11.3 to 14.9 s after their host died: three in the first run, two in the second. They
+    were emulated, on an overloaded machine. Every other promise held for them.
+13. **A miss.** Service was back 3.19 s after the bucket, where 3 s is allowed. All requests but one were served within 1.5 s. That one waited for
+    an overdue flush of its root disk, which was not tried again until the owner's next look, every 4 s.
+14. **A miss,** at 3.11 s. Hundreds of requests were as late, on every host, so the cause may be the CPUs. That was not shown.

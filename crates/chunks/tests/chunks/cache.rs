@@ -194,10 +194,11 @@ fn a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same() {
 #[test]
 fn a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues() {
     // The larger is read only in part.
-    [0, 3000].into_iter().for_each(rescue_forks);
+    rescue_forks(0, 500);
+    rescue_forks(3000, 540);
 }
 
-fn rescue_forks(unused_pages: u64) {
+fn rescue_forks(unused_pages: u64, most_pages: u64) {
     run(async {
         let mut rig = Rig::new();
         let (dead, rescuer) = (rig.host(), rig.host());
@@ -221,6 +222,10 @@ fn rescue_forks(unused_pages: u64) {
             assert!(!wakes_warm(fork, 1).await);
         }
         // The parent's 200 pages, the forks' 210, and their maps.
-        assert!(rig.meter().read_bytes < pages(700), "{}", rig.meter().read_bytes / pages(1));
+        assert!(
+            rig.meter().read_bytes < pages(most_pages),
+            "{}",
+            rig.meter().read_bytes / pages(1)
+        );
     });
 }

@@ -1,6 +1,7 @@
 //! What sleeps and wakes cost in the long run, counted in bytes, objects and bucket reads.
 //!
 //! Each test prints its figures: `cargo test -p roost-chunks costs -- --nocapture`.
+//! The runs are seeded, so a bound that is not a target can lie just above what was measured.
 
 use std::collections::BTreeSet;
 
@@ -214,17 +215,17 @@ fn a_tiny_working_set_stays_cheap() {
 #[test]
 fn a_huge_working_set_stays_cheap() {
     let costs = run(measure(Workload { runs: 1024, slides: 410, sleeps: 1000, ..REFERENCE }));
-    assert!(costs.written_per_changed <= 3.0 && costs.worst_stored_per_live <= 2.0);
-    assert!(costs.most_cold_reads <= 128 && costs.cold_rounds < 2.1);
+    assert!(costs.written_per_changed <= 2.6 && costs.worst_stored_per_live <= 2.0);
+    assert!(costs.most_cold_reads <= 105 && costs.cold_rounds < 1.1);
 }
 
 #[test]
 fn a_working_set_that_jumps_about_is_not_chased_at_any_price() {
     let costs = run(measure(Workload { image_pages: 16_384, slides: 0, jumps: 16, ..REFERENCE }));
     // Gathering it at every sleep would write 128 more pages for each 25 that change.
-    assert!(costs.written_per_changed <= 3.5 && costs.worst_stored_per_live <= 2.0);
+    assert!(costs.written_per_changed <= 3.25 && costs.worst_stored_per_live <= 2.0);
     // Each run that jumped would cost a round or two, if the rest were not gleaned.
-    assert!(costs.most_packs <= 120 && costs.cold_rounds <= 12.0);
+    assert!(costs.most_packs <= 75 && costs.cold_rounds <= 7.0);
 }
 
 #[test]
@@ -300,7 +301,7 @@ fn a_volume_written_page_by_page_keeps_few_packs_and_small_commits() {
                 "volume of {span} pages: at most {packs} packs and {manifest_bytes} bytes of manifest; \
                  {stored:.2} stored per live; KiB a commit: mean {mean}, p50 {p50}, p99 {p99}, max {max}"
             );
-            assert!(packs as u64 <= 40 + COMMITS / 256 && manifest_bytes <= 1200 && stored <= 2.2);
+            assert!(packs <= 68 && manifest_bytes <= 1200 && stored <= 2.2);
             assert!(p50 <= 16 && max <= 4200);
             assert_eq!((rig.meter().puts, space.fetches()), (COMMITS, 0));
         });
@@ -331,8 +332,8 @@ fn a_fork_stays_small_and_shares_the_cache() {
             assert!(sleep > 0 || most < before / 100);
         }
         println!("a fork of {} KiB added at most {} KiB", before / 1024, most / 1024);
-        // Twice its plots, with a page of margin on each side.
-        assert!(most < 2 * load.runs as u64 * (PLOT_PAGES + 2) * PAGE_BYTES as u64);
+        // Twice its plots, with a page of margin on each.
+        assert!(most < 2 * load.runs as u64 * (PLOT_PAGES + 1) * PAGE_BYTES as u64);
         assert_eq!(rig.meter().gets, 0);
     });
 }

@@ -1,0 +1,49 @@
+# Reviews
+
+A test that is changed after it has failed must be checked by someone who did not change it. These are the verdicts of a
+reviewer who read the tests and the documents, and none of the hosts' code.
+
+## Changes that nobody had checked
+
+| change | verdict | now |
+| --- | --- | --- |
+| Four bounds in the chunks' cost tests were raised after measuring. | No document sets them, and the targets of the reference load were not touched. But the runs are seeded, and need no such margin: a cost could have grown by 11 to 27% unseen. | Just above the measure. Cold reads of a huge working set: 105 for 101 (was 128). Bytes written by one that jumps: 3.25 times for 3.14 (3.5). A volume's packs: 68 for 65 (79). A fork's growth: 3,328 KiB for 3,239 (3,584). Four bounds beside them were lowered too. |
+| The race test has 4 racers on SeaweedFS, and 32 on `roost bucket`. | Weaker than it need be. It took 11 s with 4, 22 s with 8 and 72 s with 32, and passed each time. | 8. The test is of another's server, which the rest of that stage shares. |
+| The start-up test has 3 racers, not 4. | Accepted. It is part of the host, and is held to catching each of three kinds of broken store. No small number is sure to catch a narrow race, and [its entry](bucket-budget.md) says so. | Unchanged. |
+| The test of spare guests waits until they are ready. | Right for what it checks, but it dropped a case: a spare that is killed half made. | A new test kills a host's children in the middle of wakes. It passed 60 times of 60. |
+| Schemathesis accepts 413 and 422 for a valid request. | Too wide. Each has a reason on one call, and was accepted on all 30. So were 401 and 403. | 422 only on creating a machine, 413 only on creating a token, and neither of the others. |
+| `MAX_LASTING_DOUBTS` lets the checker give up on a witness. | The bound is needed, and applies only when the faults are unknown. But such a trial still ended with "every promise held". | A trial that gave up on any machine fails. A test holds the bound to unknown faults. |
+
+## Changes since
+
+Every later change to an existing test or check was read. Most added cases, or followed a change of interface.
+
+| change | verdict |
+| --- | --- |
+| The simulator excuses no 507, and overload only for the names concerned. | Stricter. |
+| End-to-end tests destroy a host together with its children. | Needed. Killing the process alone has become the easier case. |
+| A call that was held up past its deadline is judged after a later call on the same connection, which no longer closes. | As strict. The late call is 100 ms ahead. |
+| A distant page has 2,200 others around it, because a small machine is now read whole. | As strict. The test still asserts that the page is not cached. |
+| The test that a parent is read once gained a case, and its bound went from 500 pages to 700. | **Too loose:** 700 would pass a parent that was read twice. The cases measure 493 and 520, and now have 500 and 540. |
+| The generator's ledger skips its past when only a volume is in doubt. | As strict. Volumes never go back. |
+| Four trials wait until a new fleet has stopped moving machines. | The reviewer's own change, so one of the hosts' authors checked it and agreed. See [trials](trials.md). |
+
+## The interface, line by line
+
+A throwaway client went through every sentence of the public interface on real fleets, with input that is odd but lawful.
+What it found is in [bugs.md](bugs.md), and what already worked is held by `e2e/odd_clients.rs`. It found seven faults:
+
+- A client that shut down its sending half got no answer from a machine.
+- A cold guest read 250 MiB of memory in order at 3 MiB/s. It now takes 4 s in all.
+- A host froze for good once 64 kB of its log lay unread in a pipe, and died if the reader had gone.
+- A host would not start if a file had taken its cache's place.
+- A checkpoint that was repeated with its key and its first `Roost-If-Epoch` got 409.
+- A list refused an `after` that was not a whole name.
+- A name such as `80-vole` is a DNS label, and is refused. **This one stays:** it is the address of a port.
+
+These were seen and left, as the documents allow or do not decide them. A method that a path does not take gets 405. A head
+that cannot be parsed gets a bare 400 or 431. A machine may have 256 checkpoints. An orphan that no host has a slot for cannot
+be suspended. A request to a stopped guest waits without end.
+
+A second client compared every byte with a model through sleeps, forks, restores, drains, kills and damaged caches of 2 MiB and
+up. Unlike a trial's, its pages were also zeros, duplicates and text, and its machines up to 2 GiB. In 19 runs of 90 s no byte was wrong.
