@@ -100,6 +100,7 @@ impl Space {
     /// several calls, or with [`Space::read_cached`] on a thread that may block.
     pub async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), ReadError> {
         let _counted = self.0.readers.clone();
+        self.0.chunks.0.cache.notice_loss();
         loop {
             let Remainder { manifest, pages, buffers } = self.read_unsaved(runs, out)?;
             let source = self.source(&manifest, Class::Waiting);

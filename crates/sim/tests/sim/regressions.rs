@@ -405,3 +405,20 @@ fn no_request_goes_round_by_a_host_that_has_left() {
         assert!(outcomes.iter().all(Result::is_ok), "{:?}", outcomes.iter().find(|it| it.is_err()));
     });
 }
+/// The flush that was held up is as old as the outage, so a second must follow it before any answer.
+#[test]
+fn a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back() {
+    scenario(Setup { hiccup_percent: 0, ..hosts(1) }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let fault =
+            roost_sim::BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let outage = world.break_bucket(fault);
+        world.pass_ms(30_000).await;
+        world.call(Ask::Request(Work::Disk).of(name)).await.expect("it is not overdue yet");
+        world.executor.sleep(world.chance.millis(60_000..64_000)).await;
+        drop(outage);
+        let back = world.now();
+        count(world, name).await.expect("the bucket is back");
+        assert!(world.now() - back < seconds(1), "{:?}", world.now() - back);
+    });
+}

@@ -293,6 +293,10 @@ impl<'a> Owner<'a> {
             Some(_) => *look_at = now + LONGEST_NAP / 16,
             None => {}
         }
+        // A flush that the bucket holds up may leave the next one overdue in the moment that it lands.
+        if self.spaces.disk.needs_flush(now) {
+            *look_at = (*look_at).min(now + LONGEST_NAP / 32);
+        }
         self.flush_if_due();
         Continue(())
     }
