@@ -25,6 +25,8 @@ const ATLAS_PLACES: usize = 131_072;
 const PLACES_PER_NAME: usize = 16;
 /// A space whose packs come to no more than this (8 MiB) is small.
 const SMALL_SPACE_CHUNKS: u32 = 2048;
+/// If it holds less than this (512 KiB) beside what a wake reads anyway, that is mostly garbage.
+const LEAST_REST_CHUNKS: u32 = 128;
 /// A read spans this many chunks that are here already (256 KiB) rather than become two.
 const KNOWN_GAP_CHUNKS: u32 = 64;
 
@@ -113,8 +115,9 @@ impl<'a> Source<'a> {
     fn extents_for_wake(&self) -> Vec<Extent> {
         let Layout { packs, wake_reads, working_set, .. } = self.layout;
         let whole: u32 = packs.values().map(|pack| pack.slots).sum();
-        if !working_set.is_empty() && whole <= SMALL_SPACE_CHUNKS && self.chunks.0.landing.is_calm()
-        {
+        let hinted: u32 = wake_reads.iter().map(|extent| extent.count).sum();
+        let is_worth_it = (hinted + LEAST_REST_CHUNKS..=SMALL_SPACE_CHUNKS).contains(&whole);
+        if is_worth_it && !working_set.is_empty() && self.chunks.0.landing.is_calm() {
             packs.iter().map(|(&pack, it)| Extent { pack, first: 0, count: it.slots }).collect()
         } else {
             wake_reads.clone()

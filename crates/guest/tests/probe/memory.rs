@@ -146,8 +146,7 @@ pub async fn a_fork_inherits_memory_but_not_the_name() {
 /// A sleeping machine with page 5000 in the bucket alone, and far from its working set.
 async fn with_a_distant_page() -> Machine {
     let mut machine = Machine::new(8192).await;
-    // With less around it, a cold wake would simply read the whole machine.
-    for writes in [vec![write(3900, 2200, 3)], vec![], vec![]] {
+    for writes in [vec![write(5000, 1, 3)], vec![], vec![]] {
         let (guest, mut client) = machine.wake().await;
         client.work(Vec::new(), writes).await;
         machine.sleep(guest).await;
