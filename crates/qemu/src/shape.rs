@@ -12,8 +12,9 @@ pub const GUEST_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0x02];
 /// x86-64-v2, which today's Python wheels need. Wider vectors are slower to emulate than to do without.
 /// With `arat` the kernel trusts its timer, and stops its tick while it is idle.
 const EMULATED_CPU: &str = "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt,+arat";
-/// Room for translated code.
+/// Room for translated code. When it is full all is translated again, and a boot needs some 90 MiB.
 const TRANSLATION_MIB: u32 = 64;
+const BOOTS_TRANSLATION_MIB: u32 = 128;
 /// A panic or a reboot ends QEMU at once. The rest saves time, or keeps the kernel from doubting a
 /// clock that stops whenever the host is busy.
 const KERNEL_ARGUMENTS: &str = "console=ttyS0 quiet panic=-1 oops=panic reboot=t pci=off \
@@ -34,9 +35,10 @@ impl Shape {
     pub fn arguments(&self, boot_at_khz: Option<u32>) -> Vec<String> {
         let mib = self.memory_pages / PAGES_PER_MIB;
         let mac = GUEST_MAC.map(|byte| format!("{byte:02x}")).join(":");
+        let room_mib = if boot_at_khz.is_some() { BOOTS_TRANSLATION_MIB } else { TRANSLATION_MIB };
         let processor = match self.under_kvm {
             true => format!("-add-fd fd={KVM_FD},set=1 -accel kvm,device=/dev/fdset/1 -cpu host"),
-            false => format!("-accel tcg,tb-size={TRANSLATION_MIB} -cpu {EMULATED_CPU}"),
+            false => format!("-accel tcg,tb-size={room_mib} -cpu {EMULATED_CPU}"),
         };
         let mut line = format!(
             "-S -nodefaults -no-user-config -no-reboot -display none {processor}
