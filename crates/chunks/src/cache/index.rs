@@ -8,6 +8,7 @@
 //! together, when its machine has slept the longest.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use hashbrown::HashTable;
 
@@ -53,7 +54,7 @@ pub(super) struct Index {
     /// By slot. These grow as the file does.
     keys: Vec<Key>,
     states: Vec<State>,
-    used_at: Vec<u32>,
+    used_at: Vec<AtomicU32>,
     free: Vec<Slot>,
     /// Oldest first. A slot whose state has changed since is skipped when its turn comes.
     retired: VecDeque<Slot>,
@@ -117,7 +118,16 @@ impl Index {
             State::OnTrial | State::Retired | State::Kept => State::Kept,
             State::Shared => State::Shared,
         };
-        self.used_at[slot as usize] = self.now;
+        self.used_at[slot as usize].store(self.now, Relaxed);
+        Some(slot)
+    }
+
+    /// [`Index::touch`] for a chunk whose state that would not change. Many threads may do it at once.
+    pub fn touch_kept(&self, key: Key) -> Option<Slot> {
+        let is_kept =
+            |slot: &Slot| matches!(self.states[*slot as usize], State::Kept | State::Shared);
+        let slot = self.find(key).filter(is_kept)?;
+        self.used_at[slot as usize].store(self.now, Relaxed);
         Some(slot)
     }
 
@@ -137,7 +147,7 @@ impl Index {
 
     pub fn publish(&mut self, slot: Slot, admission: Admission) {
         self.now = self.now.wrapping_add(1);
-        self.used_at[slot as usize] = self.now;
+        self.used_at[slot as usize].store(self.now, Relaxed);
         match admission {
             Admission::Likely => self.states[slot as usize] = State::Kept,
             Admission::OnTrial => {
@@ -199,7 +209,7 @@ impl Index {
         if self.free.is_empty() && self.keys.len() < self.capacity as usize {
             self.free.push(self.keys.len() as Slot);
             self.keys.push(0);
-            self.used_at.push(0);
+            self.used_at.push(AtomicU32::new(0));
             self.states.push(State::Free);
         }
         self.free.pop()
@@ -229,7 +239,7 @@ impl Index {
 
     fn age(&self, slot: usize) -> Option<u32> {
         let holds = !matches!(self.states[slot], State::Free | State::Reserved);
-        holds.then(|| self.now.wrapping_sub(self.used_at[slot]))
+        holds.then(|| self.now.wrapping_sub(self.used_at[slot].load(Relaxed)))
     }
 
     fn sample_old_at(&self) -> u32 {

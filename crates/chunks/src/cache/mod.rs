@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use metrics::{Counter, Gauge, counter, gauge};
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use roost_model::PAGE_BYTES;
 
 pub(crate) use self::index::Admission;
@@ -31,7 +31,7 @@ pub struct Cache(Arc<Shared>);
 
 struct Shared {
     medium: Box<dyn Medium>,
-    index: Mutex<Index>,
+    index: RwLock<Index>,
     hits: Counter,
     misses: Counter,
     damaged: Counter,
@@ -53,7 +53,7 @@ impl Cache {
         let slots = Slot::try_from(capacity_bytes / PAGE_BYTES as u64).unwrap_or(Slot::MAX);
         Self(Arc::new(Shared {
             medium,
-            index: Mutex::new(Index::new(slots)),
+            index: RwLock::new(Index::new(slots)),
             hits: counter!("roost_cache_hits_total"),
             misses: counter!("roost_cache_misses_total"),
             damaged: counter!("roost_cache_damaged_total"),
@@ -63,18 +63,18 @@ impl Cache {
 
     /// How much it believes that it holds.
     pub fn used_bytes(&self) -> u64 {
-        self.0.index.lock().len() as u64 * PAGE_BYTES as u64
+        self.0.index.read().len() as u64 * PAGE_BYTES as u64
     }
 
     /// How many chunks fit in slots that nothing uses, and how many in those that bulk may take.
     pub(crate) fn room_in_chunks(&self) -> (u64, u64) {
-        let (unused, expendable) = self.0.index.lock().room();
+        let (unused, expendable) = self.0.index.read().room();
         (unused as u64, expendable as u64)
     }
 
     /// Whether it believes that it holds this chunk. To ask is not to use it.
     pub(crate) fn holds(&self, hash: Hash) -> bool {
-        self.0.index.lock().find(hash.prefix()).is_some()
+        self.0.index.read().find(hash.prefix()).is_some()
     }
 
     /// Starts afresh if the file was deleted, replaced or cut short. Costs one `stat`.
@@ -82,7 +82,7 @@ impl Cache {
         if self.0.medium.renew_if_lost() {
             tracing::warn!("the cache's file was deleted, replaced or cut short; starting afresh");
             counter!("roost_cache_resets_total").increment(1);
-            self.0.index.lock().clear();
+            self.0.index.write().clear();
             self.0.used_bytes.set(0);
         }
     }
@@ -94,22 +94,36 @@ impl Cache {
 
     /// The same, by [`Hash::prefix`].
     pub(crate) fn retain_absent_keys<T>(&self, items: &mut Vec<T>, key: impl Fn(&T) -> u64) {
-        let mut index = self.0.index.lock();
-        items.retain(|item| index.touch(key(item)).is_none());
+        let mut slots = self.touch(&Vec::from_iter(items.iter().map(key))).into_iter();
+        items.retain(|_| slots.next().flatten().is_none());
+    }
+
+    /// Finds chunks, and counts that as a use of each. The threads of one wake all do this at once,
+    /// and would put each other to sleep, so the index is theirs alone only if a chunk is new or absent.
+    fn touch(&self, keys: &[u64]) -> Vec<Option<Slot>> {
+        let index = self.0.index.read();
+        let mut slots: Vec<_> = keys.iter().map(|&key| index.touch_kept(key)).collect();
+        drop(index);
+        if slots.contains(&None) {
+            let mut index = self.0.index.write();
+            for (slot, &key) in slots.iter_mut().zip(keys) {
+                *slot = slot.or_else(|| index.touch(key));
+            }
+        }
+        slots
     }
 
     /// Fills each page with the chunk of that hash. Returns the indexes of those that it could
     /// not, whose pages then hold anything.
     pub(crate) fn read(&self, hashes: &[Hash], pages: &mut [&mut Page]) -> Vec<usize> {
         let (mut found, mut missed) = (Vec::with_capacity(hashes.len()), Vec::new());
-        let mut index = self.0.index.lock();
-        for (at, (hash, page)) in hashes.iter().zip(pages).enumerate() {
-            match index.touch(hash.prefix()) {
+        let slots = self.touch(&Vec::from_iter(hashes.iter().map(Hash::prefix)));
+        for (at, (slot, page)) in slots.into_iter().zip(pages).enumerate() {
+            match slot {
                 Some(slot) => found.push((slot, at, &mut **page)),
                 None => missed.push(at),
             }
         }
-        drop(index);
 
         found.sort_unstable_by_key(|(slot, ..)| *slot);
         for batch in found.chunks_mut(CALL_CHUNKS) {
@@ -121,7 +135,7 @@ impl Cache {
             let actual = hash_pages(batch.iter().map(|(.., page)| &**page));
             for (&(slot, at, _), actual) in batch.iter().zip(actual) {
                 if actual != hashes[at] {
-                    self.0.index.lock().discard(hashes[at].prefix(), slot);
+                    self.0.index.write().discard(hashes[at].prefix(), slot);
                     self.0.damaged.increment(1);
                     missed.push(at);
                 }
@@ -136,7 +150,7 @@ impl Cache {
     pub(crate) fn insert(&self, hashes: &[Hash], pages: &[Page], admission: Admission) {
         self.notice_loss();
         for (hashes, pages) in hashes.chunks(CALL_CHUNKS).zip(pages.chunks(CALL_CHUNKS)) {
-            let mut index = self.0.index.lock();
+            let mut index = self.0.index.write();
             let era = index.era();
             let reserve = |(hash, page): (&Hash, _)| Some((index.reserve(hash.prefix())?, page));
             let mut reserved: Vec<_> = hashes.iter().zip(pages).filter_map(reserve).collect();
@@ -150,7 +164,7 @@ impl Cache {
                 outcomes.extend(run.iter().map(|(slot, _)| (*slot, written)));
             }
 
-            let mut index = self.0.index.lock();
+            let mut index = self.0.index.write();
             if index.era() == era {
                 for (slot, written) in outcomes {
                     if written { index.publish(slot, admission) } else { index.abandon(slot) }
@@ -163,7 +177,7 @@ impl Cache {
     /// A space is about to store these chunks. Any that is here already is another's too.
     pub(crate) fn share(&self, hashes: &[Hash]) {
         for batch in hashes.chunks(CALL_CHUNKS) {
-            let mut index = self.0.index.lock();
+            let mut index = self.0.index.write();
             batch.iter().for_each(|hash| index.share(hash.prefix()));
         }
     }
@@ -171,7 +185,7 @@ impl Cache {
     /// These chunks were overwritten, so their slots go first, unless someone reads them again.
     pub(crate) fn retire(&self, hashes: &[Hash]) {
         for batch in hashes.chunks(CALL_CHUNKS) {
-            let mut index = self.0.index.lock();
+            let mut index = self.0.index.write();
             batch.iter().for_each(|hash| index.retire(hash.prefix()));
         }
     }
