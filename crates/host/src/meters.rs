@@ -9,12 +9,13 @@ use roost_node::Wake;
 
 const WAIT: &str = "roost_request_wait_seconds";
 const WAKES: [Wake; 4] = [Wake::None, Wake::Warm, Wake::Cold, Wake::Boot];
-const RARE_EVENTS: [&str; 6] = [
+const RARE_EVENTS: [&str; 7] = [
     "roost_connections_refused_total",
     "roost_host_stalls_total",
     "roost_lease_lapses_total",
     "roost_leases_ended_total",
     "roost_leases_lost_total",
+    "roost_requests_shed_total",
     "roost_wakes_refused_total",
 ];
 

@@ -31,7 +31,7 @@ use crate::{api, listener, meters};
 /// Handing work to another thread costs more than most requests do, so more would be slower.
 const DEFAULT_THREADS: usize = 2;
 /// More would only take turns on the threads that serve requests, and hold those up.
-const MAX_STARTS_AT_ONCE: usize = 8;
+const MAX_STARTS_AT_ONCE: usize = 4;
 /// Room for a thousand running guests and their clients. It costs the kernel 128 KiB.
 const DESCRIPTOR_TABLE: u64 = 16_384;
 const MAX_CLIENT_CONNECTIONS: u64 = 32_768;

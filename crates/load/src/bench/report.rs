@@ -67,6 +67,8 @@ pub(super) struct Report {
 pub(super) struct Requests {
     pub count: usize,
     pub served_per_s: f64,
+    /// How many of those woke a machine.
+    pub wakes_per_s: f64,
     pub never_served: usize,
     pub refusals: usize,
     /// Of those served, the share that waited for a wake.
@@ -251,6 +253,7 @@ impl Requests {
         Self {
             count: tally.samples.len(),
             served_per_s: tally.answered as f64 / seconds,
+            wakes_per_s: tally.woken as f64 / seconds,
             never_served: tally.samples.len() - served,
             refusals: tally.refusals.values().map(Vec::len).sum(),
             wake_share: count(is_wake) as f64 / served as f64,

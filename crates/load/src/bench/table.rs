@@ -146,7 +146,8 @@ impl Report {
             (requests.served_per_s, requests.never_served, requests.refusals);
         writeln!(
             f,
-            "requests: {served:.0} served a second, {never} never served, {refusals} refusals"
+            "requests: {served:.0} served a second, {:.0} of them wakes; {never} never served, {refusals} refusals",
+            requests.wakes_per_s
         )?;
         let (right, undecided, wrong) = (answers.right, answers.undecided, answers.wrong);
         let (epochs, back) = (answers.new_epochs, answers.went_back);

@@ -1,7 +1,7 @@
 //! Admission control. Only a few guests start at once, and the queue of the rest tells how the host is doing.
 //!
-//! A herd makes a long queue that soon drains. It is served whole, and later wakes go ahead of it.
-//! A queue that never empties means more load than the host can serve. Then a wake that would have
+//! A herd makes a long queue that then shrinks. It is served whole, and later wakes go ahead of it.
+//! A queue that does not shrink means more load than the host can serve. Then a wake that would have
 //! to wait long is refused at once, and so is the same share of the requests to busy machines, which
 //! would otherwise leave no time for any wake. `journal/overload.md` says why.
 
@@ -14,9 +14,11 @@ use tokio::sync::oneshot;
 
 use crate::Allowance;
 
-/// A queue that has lasted this long is not a herd. It may empty for shorter than this, too,
-/// without the host forgetting that it is overloaded.
-const STANDING: Duration = Duration::from_millis(1500);
+/// A queue that has not shrunk at so many looks in a row, this far apart, is not a herd.
+const LOOKS: u8 = 3;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// How long after its last refusal a host still counts as overloaded.
+const OVERLOAD_LASTS: Duration = Duration::from_millis(1500);
 /// How long a wake may wait for its turn on an overloaded host.
 const TOLERABLE_WAIT: Duration = Duration::from_millis(50);
 /// Chance alone does not make a queue longer than this.
@@ -37,11 +39,19 @@ struct State {
     free_turns: usize,
     /// Who is waiting and since when, oldest first.
     queue: VecDeque<(oneshot::Sender<()>, Instant)>,
-    occupied_since: Instant,
+    trend: Trend,
     last_refusal: Option<Instant>,
     admitted_share: f32,
     /// How many more requests that share allows just now.
     requests_due: f32,
+}
+
+/// Which way the queue has gone since it was last empty.
+#[derive(Default)]
+struct Trend {
+    looked: Instant,
+    length: usize,
+    looks_without_shrinking: u8,
 }
 
 /// The right to start a guest, or a place in the queue for it. Either is passed on when dropped.
@@ -56,7 +66,7 @@ impl Turnstile {
         let state = State {
             free_turns: starts_at_once,
             queue: VecDeque::new(),
-            occupied_since: Instant::default(),
+            trend: Trend::default(),
             last_refusal: None,
             admitted_share: 1.0,
             requests_due: 0.0,
@@ -67,10 +77,26 @@ impl Turnstile {
 
     /// Waits for a turn to start a guest, unless the host is overloaded.
     pub async fn turn<'a>(&'a self, env: &'a Env) -> Result<Turn<'a>> {
-        let awaited = self.state.lock().join(env.now())?;
+        let refused = || {
+            metrics::counter!("roost_wakes_refused_total").increment(1);
+            Code::Overloaded.because("this host has too many machines to wake")
+        };
+        let mut awaited = None;
+        {
+            let (mut state, now) = (self.state.lock(), env.now());
+            if state.refuses(now) {
+                return Err(refused());
+            } else if state.free_turns > 0 {
+                state.free_turns -= 1;
+            } else {
+                let (waiter, turn) = oneshot::channel();
+                state.queue.push_back((waiter, now));
+                awaited = Some(turn);
+            }
+        }
         let mut turn = Turn { turnstile: self, env, awaited };
         if let Some(awaited) = &mut turn.awaited {
-            awaited.await.expect("a waiter leaves the queue only by being given a turn");
+            awaited.await.map_err(|_| refused())?;
             turn.awaited = None;
         }
         Ok(turn)
@@ -80,7 +106,7 @@ impl Turnstile {
     /// may, so it is the busy ones that pay.
     pub fn check_request(&self, now: Instant, is_quiet: impl FnOnce() -> bool) -> Result<()> {
         let mut state = self.state.lock();
-        if !state.has_refused_lately(now) {
+        if !state.is_overloaded(now) {
             return Ok(());
         }
         let burst = REQUEST_BURST as f32;
@@ -95,28 +121,20 @@ impl Turnstile {
 }
 
 impl State {
-    /// What to wait for, unless a turn is free.
-    fn join(&mut self, now: Instant) -> Result<Option<oneshot::Receiver<()>>> {
+    /// Whether a wake that comes now is to be refused.
+    fn refuses(&mut self, now: Instant) -> bool {
+        let is_overdue = |(_, since): &mut (_, Instant)| now - *since > TOLERABLE_WAIT;
         while self.queue.pop_front_if(|(waiter, _)| waiter.is_closed()).is_some() {}
-        let waited = self.queue.front().map(|(_, since)| now - *since);
+        let stands = self.trend.stands(self.queue.len(), now);
         let is_refused =
-            waited.is_some_and(|waited| waited > TOLERABLE_WAIT) && self.is_overloaded(now);
+            (stands || self.is_overloaded(now)) && self.queue.front_mut().is_some_and(is_overdue);
+        if is_refused && !self.is_overloaded(now) {
+            // What gathered while the host was finding out would shut all others out for seconds.
+            while self.queue.pop_front_if(is_overdue).is_some() {}
+        }
+        self.last_refusal = is_refused.then_some(now).or(self.last_refusal);
         self.admitted_share += (f32::from(!is_refused) - self.admitted_share) / SHARE_OVER_WAKES;
-        if is_refused {
-            self.last_refusal = Some(now);
-            metrics::counter!("roost_wakes_refused_total").increment(1);
-            return Err(Code::Overloaded.because("this host has too many machines to wake"));
-        }
-        if self.free_turns > 0 {
-            self.free_turns -= 1;
-            return Ok(None);
-        }
-        if waited.is_none() {
-            self.occupied_since = now;
-        }
-        let (waiter, awaited) = oneshot::channel();
-        self.queue.push_back((waiter, now));
-        Ok(Some(awaited))
+        is_refused
     }
 
     fn pass_turn_on(&mut self, now: Instant) {
@@ -130,13 +148,20 @@ impl State {
         }
     }
 
-    /// Only for a queue that is not empty.
     fn is_overloaded(&self, now: Instant) -> bool {
-        now - self.occupied_since > STANDING || self.has_refused_lately(now)
+        self.last_refusal.is_some_and(|last| now - last < OVERLOAD_LASTS)
     }
+}
 
-    fn has_refused_lately(&self, now: Instant) -> bool {
-        self.last_refusal.is_some_and(|last| now - last < STANDING)
+impl Trend {
+    fn stands(&mut self, length: usize, now: Instant) -> bool {
+        if length == 0 || now - self.looked >= LOOK_EVERY {
+            // At any slower pace, the last in the queue would be past their deadlines.
+            let has_shrunk = length <= self.length * 15 / 16;
+            let looks = if has_shrunk { 0 } else { self.looks_without_shrinking.saturating_add(1) };
+            *self = Self { looked: now, length, looks_without_shrinking: looks };
+        }
+        self.looks_without_shrinking >= LOOKS
     }
 }
 
@@ -201,10 +226,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_herd_is_served_whole_and_later_wakes_do_not_wait_for_it() {
-        let herd = std::iter::repeat_n(0, 1000);
+        let herd = std::iter::repeat_n(0, 4000);
         let waits = Host::new().wake_at(herd.chain((1..500).map(|n| n * 10))).await;
         assert!(waits.iter().all(Option::is_some));
-        assert!(waits[1000..].iter().flatten().all(|wait| *wait < TOLERABLE_WAIT));
+        assert!(waits[4000..].iter().flatten().all(|wait| *wait < TOLERABLE_WAIT));
     }
 
     #[tokio::test(start_paused = true)]
@@ -213,6 +238,13 @@ mod tests {
         let last_five_seconds: Vec<_> = waits[10_000..].iter().flatten().collect();
         assert!(last_five_seconds.len() > 4500, "{} served", last_five_seconds.len());
         assert!(last_five_seconds.iter().all(|wait| **wait < 3 * TOLERABLE_WAIT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_backlog_from_the_start_of_an_overload_shuts_nobody_out() {
+        let waits = Host::new().wake_at((0..15_000).map(|n| n / 5)).await;
+        let third_second = waits[10_000..].iter().flatten().count();
+        assert!(third_second > 750, "{third_second} served");
     }
 
     #[tokio::test(start_paused = true)]
