@@ -32,7 +32,7 @@ third host that passes a request on translates the deadline once more.
 The bound belongs to a connection, because no connection outlives a reboot. Three details keep it from
 being uselessly low:
 
-- It loses 1% of its age. An idle connection is pinged every 30 s, so it gives up 0.3 s at most. If even
+- It loses 1% of its age. An idle connection is pinged every 90 s, so it gives up 0.9 s at most. If even
   that is over a quarter of the time that a call has, the ping comes first.
 - An answer that we read after being stopped for 20 s carries a reading 20 s old. So the better of the old
   bound and the new one is kept.

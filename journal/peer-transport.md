@@ -8,10 +8,11 @@ yet cost about what a plain proxy hop does. A host has up to 400 peers, and 150 
 live in. And when a hop fails, the sender must know whether the request can have had an effect,
 because a POST may reach its guest only once.
 
-## HTTP/1.1 or HTTP/2
+## Three ways to carry a request
 
-`cargo bench -p roost-wire` runs both over the fleet's TLS, with a 200-byte request and a 120-byte
-answer. Both ends share one thread, so the time is CPU. Three runs each, on a shared 32-core machine:
+The first version measured two, with a 200-byte request and a 120-byte answer over the fleet's TLS. Both
+ends shared one thread, so the time is CPU. Three runs each, on a shared 32-core machine
+(`cargo bench -p roost-wire`, at 56ce428):
 
 | | pooled HTTP/1.1 | one HTTP/2 connection |
 | --- | --- | --- |
@@ -19,37 +20,57 @@ answer. Both ends share one thread, so the time is CPU. Three runs each, on a sh
 | 32 at a time | 10.3 to 10.4 µs | 10.8 to 11.0 µs |
 | memory, both ends of one connection | 52 KiB | 66 KiB |
 
-At the reference load a host sends each peer one request in five seconds, so "one at a time" is the
-case that counts. HTTP/1.1 takes half the CPU there. It has three more things for it. A WebSocket is an
-ordinary upgrade. A slow download or a lost packet holds up nobody else. And giving up on a request
-is closing its socket.
+At the reference load a host sends each peer one request in five seconds, so we took HTTP/1.1. Its price
+is a connection for each request in flight, and a handshake is 0.49 ms of CPU and three round trips. (It was
+2 ms until a profile showed that rustls had agreed on P-384, not on X25519.) We thought that a few
+connections opened ahead would hide that. They did not:
 
-Its price is a connection for each request in flight. Making one first took 2 ms of CPU, both ends and
-deriving the keys included. We had assumed that rustls would agree on X25519, and a profile showed P-384.
-With X25519 alone it is 0.49 ms. That and three round trips is still too much for a warm wake, so:
+- In a herd, every connection to a peer was held by a request that was waiting for its wake. Requests to
+  running machines waited for handshakes, which ran on the threads that serve requests.
+- After a host's death, some thousand held requests went on to cold wakes and did the same.
+- A herd of 3,000 POSTs for one machine made 274 connections between two hosts.
 
-- Connections are opened ahead of need: four to each peer in a small fleet, one in a large one.
-- A request that finds none idle takes the first that is made *or comes free*. At most 16 are being made
-  at once, so a herd mostly shares.
-- `roost_peer_connection_waits_total` counts the requests that had to wait.
+So the third way, in 0a5d134, is **one connection to each peer, with frames of our own**. We call it a *line*.
 
-QUIC and a framing of our own were not tried.
+- A frame is a length and postcard. A small request is one frame, and so is a small answer. The wire does
+  not know that they hold HTTP.
+- One task writes whatever frames have gathered. So under load many requests share a system call and a
+  TLS record. When a line has eight exchanges or more, that task first lets other ready tasks run.
+- A larger body is a flow of pieces, and its sender may be 256 KiB ahead of its reader. So the line's task
+  never waits for a slow client. A WebSocket is two flows.
+- A request's flow starts with no credit. The owner gives some when the guest has the head. Until then the
+  body is untouched, and can still go to another host. A body of up to 128 KiB is kept, to be sent again.
+- Giving up is a frame. The owner then drops its connection to the guest, as it did before.
+
+[Hops](hops.md) and [overload](overload.md) have what it gained. What it costs:
+
+- A lost packet holds up all that is under way to that one peer, and so does a bulk transfer, by up to a
+  window for each flow.
+- One flow carries at most a window in each round trip.
+- A broken connection takes every exchange on it along.
+
+QUIC would cure the first. It was not tried.
 
 ## Never delivered, or unanswered
 
-A request is *never delivered* if no connection could be made, if a kept one was found closed before
-a byte was written, or if the receiver says that it arrived too late. It may then go elsewhere. All
-else is *unanswered*. These keep the second kind rare:
+A request is *never delivered* if no line could be had, if the line ended before the request was written,
+or if the receiver says that it arrived too late. It may then go elsewhere. All else is *unanswered*, and
+for a POST that is a 502. A pool keeps that rare by accident: it runs out of connections to a silent
+peer, and new ones fail. A line would swallow any number of requests. So:
 
-- Only the host that opened a connection closes it when idle. So a close never crosses a request.
-- One unanswered request closes all idle connections to that peer. The next request then fails while
-  connecting, within 500 ms, and is still free to go round by a third host.
-- A request that TCP has not had acknowledged in 2 s ends its connection (`TCP_USER_TIMEOUT`). Left alone,
-  TCP backs off for minutes. Linux applies the same limit when the reader merely has no room, which
-  would cut slow uploads, so streams and WebSockets get 60 s.
+- **A peer that has been silent for 20 ms since it was asked something is sent only a ping.** Further
+  requests wait until it is heard. Behind a slow guest, that costs a request one round trip.
+- When the ping has been out for 100 ms, a new line is tried too, since TCP may be backing off. Whichever
+  speaks first is used. If the attempt fails, those who waited were never delivered, and may go round by a
+  third host. A line that has been replaced lasts until its own exchanges end.
+- Only the host that made a line closes it when idle. So a close never crosses a request.
+- What TCP has not had acknowledged in 2 s ends the line (`TCP_USER_TIMEOUT`). Left alone, TCP backs off for
+  minutes. While a line carries a flow the limit is 60 s, so that WebSockets outlive a short partition.
 - A guest may take an hour over an answer, so a forwarded request has no time limit. From a second
-  before its deadline, the peer must instead answer a ping every few seconds. TCP keepalives that short
-  would cost packets on every idle connection.
+  before its deadline, the peer must instead show life every few seconds. All who wonder share one ping.
+  The pool sent theirs one after another, and so the last of them were refused long after 10 s.
+
+`a_silent_peer_is_sent_nothing_more_and_its_requests_end_together` holds the first and the last.
 
 A failure must also be fresh. At first one timed-out connection attempt failed everyone who was
 waiting, and everyone who came in the next second. Then a trial revoked a healthy host at the moment when
@@ -57,10 +78,7 @@ an even split healed: a roll call had missed that host just before, and found it
 a call fails only for an attempt begun after it was made, and a host is called once more before it is
 revoked. Only forwards, which can go round, still fail at once.
 
-A body of up to 128 KiB is kept, so that it can be sent again. A larger one is held back with
-`Expect: 100-continue` until the owner has admitted the request and begins to read. In the first build
-every body took that slower way, because a wrapper hid its length. Every answer was right, so only a test
-of slow clients showed it.
+`roost_peer_connection_waits_total` counts the requests that waited for a ping or a line.
 
 ## TLS without certificates
 
@@ -80,30 +98,3 @@ the cluster key must be random and not a phrase.
 
 We took the third. A datagram that names the wrong session is answered with the right one, and sent
 again, so gossip does not see a loss. Sealing adds about 58 bytes over IPv4.
-
-## What it costs
-
-All on a shared 32-core machine that was busy with other work, so trust the ratios more than the times.
-
-A GET to a running machine through two hosts, beside two nginx hops without TLS, by `wrk` (as
-`scripts/against-nginx` does, but with nginx's backend on a Unix socket, like a guest). Each figure is a run:
-
-| `--threads` | p50 alone, over nginx's | requests per CPU second, over nginx's |
-| --- | --- | --- |
-| 1 | 2.33, 1.33, 1.27 | 0.47, 0.56, 0.55 |
-| 2 | 1.33, 1.46, 2.06, 1.43, 1.30 | 0.36, 0.35, 0.40, 0.31, 0.34 |
-| 4 | 1.17 | 0.27 |
-
-The targets are 1.25 and 0.8. The first is narrowly missed, and the second by far. With one thread the
-profile is flat: 45% kernel, 39% Roost and its libraries with no function above about 1%, 14% libc. The cipher
-is under 1%. Preloading mimalloc made no difference that showed above the noise. Each further thread costs
-CPU, we think because tokio wakes an idle worker whenever a task wakes itself, as hyper's often do.
-
-The default is still 2, because a wake computes for a millisecond or more, and on one thread everything
-else waits behind it. With 4 hosts at 750 requests a second each, the median wake was 4.5 and 4.5 ms on one
-thread, 6.3 and 3.1 ms on two, and 3.6 and 4.0 ms on four. Other programs had 6 to 26 cores meanwhile, so that
-needs measuring again on a quiet machine. Use `--threads 1` when many hosts share a few cores.
-
-In an idle fleet of 100, with 396 connections each, a host took 0.37% of a core and 26 MB in all. A herd
-of 3,000 POSTs for one sleeping machine, through another host, was served in 0.22 s on three HTTP/2
-connections and made 274 new connections between the two.
