@@ -25,6 +25,7 @@ mod meters;
 mod process;
 mod refusal;
 mod stall;
+mod stir;
 mod tls;
 
 pub use args::Args;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,6 +19,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::front::Front;
 use crate::linger::Lingering;
+use crate::stir::unstirred;
 
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
@@ -135,7 +137,7 @@ async fn converse(
     };
     tokio::select! {
         biased;
-        _ = &mut connection => {}
+        () = unstirred(poll_fn(|context| connection.as_mut().poll(context).map(drop))) => {}
         ever_used = ever_used => if ever_used {
             connection.as_mut().graceful_shutdown();
             // How a client's connection ends is the client's business.

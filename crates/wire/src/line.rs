@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -29,6 +29,8 @@ const PIECE_OVERHEAD_BYTES: usize = 64;
 /// nothing more is sent to a peer that has been silent for this long since it was asked something,
 /// until it has answered a ping.
 const DOUBT_AFTER: Duration = Duration::from_millis(20);
+/// With this many exchanges, tasks that are ready to run get to add their frames to a write.
+const BUSY_EXCHANGES: usize = 8;
 /// A line that has nothing to do keeps buffers of this size.
 const IDLE_BUFFER_BYTES: usize = 2 << 10;
 
@@ -246,29 +248,39 @@ impl Line {
     ) -> io::Result<()> {
         let mut batch = Vec::new();
         loop {
-            let has_flows = poll_fn(|context| {
+            match poll_fn(|context| self.poll_outbox(context, &mut batch)).await {
+                None => return writer.shutdown().await,
+                Some(0..BUSY_EXCHANGES) => {}
+                Some(_) => tokio::task::yield_now().await,
+            }
+            let has_flows = {
                 let mut state = self.state.lock();
-                if !state.outbox.is_empty() {
-                    std::mem::swap(&mut state.outbox, &mut batch);
-                    state.batches += 1;
-                    return Poll::Ready(Some(state.flows > 0));
-                }
-                if state.exchanges.is_empty() {
-                    if state.is_retired {
-                        return Poll::Ready(None);
-                    }
-                    state.outbox.shrink_to(IDLE_BUFFER_BYTES);
-                    batch.shrink_to(IDLE_BUFFER_BYTES);
-                }
-                state.writer = Some(context.waker().clone());
-                Poll::Pending
-            });
-            let Some(has_flows) = has_flows.await else { return writer.shutdown().await };
+                std::mem::swap(&mut state.outbox, &mut batch);
+                state.batches += 1;
+                state.flows > 0
+            };
             patience.iter().for_each(|patience| patience.expect_stream(has_flows));
             writer.write_all(&batch).await?;
             writer.flush().await?;
             batch.clear();
         }
+    }
+
+    /// Waits for something to write, and gives the number of exchanges. None if the line is done.
+    fn poll_outbox(&self, context: &Context<'_>, spare: &mut Vec<u8>) -> Poll<Option<usize>> {
+        let mut state = self.state.lock();
+        if !state.outbox.is_empty() {
+            return Poll::Ready(Some(state.exchanges.len()));
+        }
+        if state.exchanges.is_empty() {
+            if state.is_retired {
+                return Poll::Ready(None);
+            }
+            state.outbox.shrink_to(IDLE_BUFFER_BYTES);
+            spare.shrink_to(IDLE_BUFFER_BYTES);
+        }
+        state.writer = Some(context.waker().clone());
+        Poll::Pending
     }
 
     /// Whether a question that has been waiting since `asked` may be sent now. If not, the peer has

@@ -93,8 +93,10 @@ impl Peer {
     /// A call ends at its deadline. A forwarded request outlasts that while its peer is there.
     async fn give_up(&self, line: &Line, Envelope { purpose, deadline, .. }: Envelope) {
         if purpose == Purpose::Forward {
+            let sent = self.env.now();
             self.env.sleep_until(deadline - DOUBT_AHEAD).await;
-            while Box::pin(line.answers(self.env.now() - DOUBT_AHEAD, DOUBT_AHEAD)).await {
+            let lately = || sent.max(self.env.now() - DOUBT_AHEAD);
+            while Box::pin(line.answers(lately(), DOUBT_AHEAD)).await {
                 self.env.sleep(DOUBT_INTERVAL).await;
             }
         }
