@@ -54,7 +54,8 @@ Instead a host keeps only the winner of each key, and drops a loser at once, who
 version remembers that the entry was seen, so nobody can hand it back. Three rules complete this:
 
 - **Audit.** Two hosts at the same version of an author compare a sum of its surviving entries. What one has
-  seen and dropped, the other drops 3 s later. That cures a host that missed a Gone row's whole life.
+  seen and dropped, the other drops later. That cures a host that missed a Gone row's whole life. But the
+  successor may only be late, so it waits 15 to 60 s, or 3 s if it is itself just back from a long absence.
 - **Gone rows wait for absent hosts.** They last 5 minutes, but not while a dead member is unretired: it may
   hold a row that nobody has seen. Whoever retires a run takes over its Gone rows.
 - **Ties have one fixed order.** If "the live author wins" were judged by each host, two hosts could drop

@@ -85,12 +85,14 @@ impl Protocol {
 
     fn on_digest(&mut self, theirs: &Digest, now: Instant) -> Vec<Message> {
         let (ours, mut answers) = (self.digest(), Vec::new());
-        // A peer that holds just what this host does may be missing the same successors.
         if (ours.authors, ours.versions) == (theirs.authors, theirs.versions)
-            && ours.holdings != theirs.holdings
             && self.hears_everyone()
         {
-            self.replica.note_level(now);
+            self.replica.note_in_touch(now);
+            // A peer that holds just what this host does may be missing the same successors.
+            if ours.holdings != theirs.holdings {
+                self.replica.note_level(now);
+            }
         }
         if ours == *theirs {
             return answers;

@@ -33,9 +33,13 @@ const MAX_GONE: usize = 1 << 18;
 /// How long a key that left with its author waits for another author's row, before it is lost.
 const LOST_AFTER: Duration = Duration::from_secs(5);
 /// How long a row outlives the news that it was superseded: if this host has been level with a peer
-/// since, and if not.
-const GRACE: Duration = Duration::from_secs(3);
+/// since, and if not. That peer may lack the successor too, so the first is no proof.
+const GRACE: Duration = Duration::from_secs(15);
 const LONGEST_GRACE: Duration = Duration::from_secs(60);
+/// A host that was out of touch for this long may have missed a successor's whole life. For as long
+/// again it waits less.
+const LONG_ABSENCE: Duration = Duration::from_secs(60);
+const GRACE_AFTER_ABSENCE: Duration = Duration::from_secs(3);
 const MAX_DROPPED: usize = 1 << 16;
 /// How many rows one step of housekeeping handles, to keep it short.
 const SWEEP_ROWS: usize = 4096;
@@ -60,6 +64,9 @@ pub struct Replica {
     /// Entries that an audit showed to be superseded, and when.
     doomed: BTreeMap<(RunId, Seq), Instant>,
     level_at: Instant,
+    in_touch_at: Option<Instant>,
+    /// Until when it has lately been absent.
+    just_back_until: Instant,
     /// Keys whose rows were dropped with a retired author, and when.
     dropped: VecDeque<(Instant, LogName)>,
     /// Hints, and when each was last thought about.
@@ -347,6 +354,13 @@ impl Replica {
         None
     }
 
+    /// Notes that this host hears everyone, and has seen as much as some peer.
+    pub fn note_in_touch(&mut self, now: Instant) {
+        if self.in_touch_at.replace(now).is_some_and(|last| now - last > LONG_ABSENCE) {
+            self.just_back_until = now + LONG_ABSENCE;
+        }
+    }
+
     /// Notes that a peer has seen no entry that this host has not.
     pub fn note_level(&mut self, now: Instant) {
         self.level_at = now;
@@ -355,8 +369,9 @@ impl Replica {
     /// Drops doomed entries, old hints, and the Gone rows first seen before `horizon`.
     pub fn sweep(&mut self, horizon: Instant, now: Instant) {
         // Whatever superseded an entry should arrive first, so that its key never drops out of view.
+        let grace = if now < self.just_back_until { GRACE_AFTER_ABSENCE } else { GRACE };
         let is_due = |doomed: Instant| {
-            doomed < self.level_at && now - doomed >= GRACE || now - doomed >= LONGEST_GRACE
+            doomed < self.level_at && now - doomed >= grace || now - doomed >= LONGEST_GRACE
         };
         let due = self.doomed.extract_if(.., |_, doomed| is_due(*doomed)).take(SWEEP_ROWS);
         for ((author, seq), _) in due.collect::<Vec<_>>() {

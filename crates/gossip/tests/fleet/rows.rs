@@ -287,6 +287,21 @@ async fn a_machine_stays_listed_while_two_hosts_both_lack_its_next_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_machine_stays_listed_while_its_next_row_is_some_seconds_late() {
+    let world = World::settled(13, 4).await;
+    withhold(&world, &[3], |_, _| false);
+    world.host(0).take([1], 1);
+    world.env.sleep(secs(2)).await;
+    // Host 3 has then seen all that host 2 has, and holds neither row.
+    withhold(&world, &[2, 3], |_, _| false);
+    world.host(1).take([1], 2);
+    world.env.sleep(secs(14)).await;
+    assert_eq!(world.host(2).gossip.get(&key(1)), Some(machine(1, 1, &world.host(0))));
+    world.heal();
+    world.until(secs(5), "agreement", || world.agree_on(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_machine_stays_listed_while_its_next_row_is_behind_a_partition() {
     let world = World::settled(12, 4).await;
     withhold(&world, &[3], |_, _| false);
