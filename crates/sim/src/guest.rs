@@ -87,6 +87,13 @@ impl Driver for SimDriver {
             shortages: Mutex::default(),
             copy_per_page: Mutex::default(),
         });
+        if std::mem::take(&mut *world.next_start_fails.lock()) {
+            let body = &guest.body;
+            let _ = body.write(&*body.launch.disk, moment.disks.root, body.stroke()).await;
+            guest.crash();
+            guest.kill().await;
+            return Err(GuestError::Unavailable("it ran, but never said that it was up".into()));
+        }
         world.guests.lock().insert(id, Arc::downgrade(&guest));
         Ok(guest)
     }

@@ -124,6 +124,8 @@ pub struct Shared {
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
     /// Told of the next process that sends a write other than a lease.
     pub(crate) ambush: Mutex<Option<oneshot::Sender<ProcessId>>>,
+    /// Has the next guest write to its root disk, and then fail to start.
+    pub next_start_fails: Mutex<bool>,
     pub(crate) guests: Mutex<Guests>,
     oracle: Mutex<Oracle>,
     /// Runs clients, faults, and whatever is between hosts.
@@ -173,6 +175,7 @@ impl World {
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),
             ambush: Mutex::default(),
+            next_start_fails: Mutex::default(),
             guests: Mutex::default(),
             oracle: Mutex::new(oracle),
             hosts: Mutex::default(),

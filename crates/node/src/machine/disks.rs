@@ -134,6 +134,11 @@ impl Spaces {
         }
     }
 
+    /// A number that rises with every write to the root disk or the volume.
+    pub fn disk_writes(&self) -> u64 {
+        self.disk.space.writes() + self.volume_writes()
+    }
+
     /// The count that tells the volume's present state from every other.
     pub fn volume_writes(&self) -> u64 {
         self.volume.as_ref().map_or(0, |volume| volume.progress.lock().written)

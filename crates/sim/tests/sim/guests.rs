@@ -84,3 +84,34 @@ fn a_wake_just_after_its_volume_was_lost_is_in_a_new_epoch() {
         assert_eq!(write(Work::Volume).await.map(|reply| reply.epoch), Ok(Epoch(2)));
     });
 }
+
+#[test]
+fn memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to() {
+    scenario(hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Suspend.of(name)).await.expect("all is well");
+        *world.next_start_fails.lock() = true;
+        assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(2)));
+    });
+}
+
+/// In some of these the guest is up while its disk is still being fetched.
+#[test]
+fn a_guest_that_has_started_is_kept_however_long_its_disks_take() {
+    scenario_times(40, hosts(1), async |world| {
+        let (name, host) = (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
+        for ask in [Ask::Request(Work::Bulk), Ask::Flush, Ask::Request(Work::Disk), Ask::Suspend] {
+            world.call(ask.of(name)).await.expect("all is well");
+        }
+        host.medium.wipe();
+        let slow = world.break_bucket(bucket(None, Symptom::Slow(500)));
+        let _ = futures::join!(world.call(Ask::Wake.of(name)), async {
+            assert!(world.until(seconds(5), || !world.guests().is_empty()).await);
+            let _paused = world.pause(&host);
+            drop(slow);
+            world.pass_ms(40_000).await;
+        });
+        world.pass_ms(3000).await;
+        assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}

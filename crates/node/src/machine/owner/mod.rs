@@ -170,9 +170,13 @@ impl<'a> Owner<'a> {
             self.guest = Guest::Gone(None);
         }
         let fetches_before = resume.as_ref().map(|_| self.spaces.fetches());
-        let started = run.env.timeout(START_TIMEOUT, self.start_in_turn(resume.as_ref())).await;
-        let guest = started.unwrap_or_else(|late| Err(Bounce::Later(self.cannot_start(late))))?;
-        let Some(guest) = guest else {
+        let disk_writes = self.spaces.disk_writes();
+        let started = self.start_in_turn(resume.as_ref()).await;
+        // The guest ran before it failed, and its disks no longer go with the saved memory.
+        if started.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
+            let _ = Box::pin(self.recover("unstarted")).await;
+        }
+        let Some(guest) = started? else {
             metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
             self.go_back(Edit::ForgetMemory).await?;
             return Box::pin(self.wake()).await;
@@ -214,8 +218,13 @@ impl<'a> Owner<'a> {
         resume: Option<&Resume>,
     ) -> Result<Option<Arc<dyn roost_guest::Guest>>, Bounce> {
         let run = &self.desk.run;
+        let (env, deadline) = (&run.env, run.env.now() + START_TIMEOUT);
+        let too_late = |late| Bounce::Later(self.cannot_start(late));
         let resume = match resume {
-            Some(resume) => Some(self.spaces.load_devices(&run.env, &resume.devices).await),
+            Some(resume) => {
+                let loading = self.spaces.load_devices(env, &resume.devices);
+                Some(env.timeout_at(deadline, loading).await.map_err(too_late)?)
+            }
             None => None,
         };
         let resume =
@@ -237,9 +246,12 @@ impl<'a> Owner<'a> {
                 .outbound
                 .then(|| Arc::new(BackDoor(self.tenure.clone(), self.spaces.disk.clone())) as _),
         };
-        let (started, ()) =
-            futures::join!(run.host.parts.driver.start(launch), self.spaces.prefetch_disks());
-        let error = match started {
+        // Each has its own limit: a guest that has started is never dropped for the other's sake.
+        let (started, _) = futures::join!(
+            env.timeout_at(deadline, run.host.parts.driver.start(launch)),
+            env.timeout_at(deadline, self.spaces.prefetch_disks())
+        );
+        let error = match started.map_err(too_late)? {
             Ok(guest) => return Ok(Some(guest)),
             Err(error) => error,
         };
