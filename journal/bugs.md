@@ -24,6 +24,7 @@ Each with how it was found, and the test that now holds it.
 - **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.
 - **A guest could make its host look broken to the others.** With 98 headers, and Roost's own added, its answer was more than the next host would read, and that host took it for a failed forward. Found by reading, then reproduced. The owner now refuses such an answer and says why. `hostile_guests::a_head_that_no_other_host_could_read_is_blamed_on_the_guest`. The same reading suspected answers with two lengths; that guess was wrong, and its test passed at once.
 - **An even split of 400 hosts revoked most of them,** because watches, censuses and look-ups swamped the leases' server; and once that was cured, its healing revoked 13. Found on a real fleet: see [scale](scale.md). `a_large_fleet_that_is_split_in_two_reads_few_leases` and `an_even_split_that_heals_for_one_host_a_little_later_takes_nothing`, in `crates/sim`.
+- **Our answer to clients that shut down their sending half had two faults of its own.** The end of what such a client sends is kept from hyper by a timer, and the first write dropped that timer. So a long answer was cut off after 8 kB. And a WebSocket's reader, which is another task, was never woken: if a client sent a message and hung up before the reply, its machine never slept again. Found by reading, then reproduced. Each write now moves the timer on. A client that shuts down only after its answer has begun is still taken to have gone. `odd_clients::a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole`, `streams::a_websocket_whose_client_hangs_up_on_its_last_message_lets_the_machine_sleep`.
 
 ## Found by the simulator
 

@@ -14,12 +14,14 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep};
 
 /// How long a client has to finish sending, and to hang up.
 const LINGER: Duration = Duration::from_secs(5);
-/// How long a client that has said all is taken to be waiting for its answer still.
+/// How long a client that has said all is taken to be waiting for its answer, or for more of it.
 const HALF_CLOSED: Duration = Duration::from_secs(2);
+/// The same while it has no room for more.
+const NOT_READING: Duration = Duration::from_secs(60);
 /// Past this many at once, connections are closed outright.
 static LINGERING: Semaphore = Semaphore::const_new(256);
 
@@ -37,12 +39,19 @@ impl Lingering {
         Self { stream: Some(stream), is_owed_answer: false, half_closed: None }
     }
 
-    fn for_writing(mut self: Pin<&mut Self>, cx: &Context) -> Pin<&mut TcpStream> {
+    /// Each write puts the end off, so that a long answer is not cut short. The timer is moved and
+    /// never dropped: it alone wakes a WebSocket's reader, which is another task than its writer.
+    fn write_with<T>(
+        mut self: Pin<&mut Self>,
+        write: impl FnOnce(Pin<&mut TcpStream>) -> Poll<T>,
+    ) -> Poll<T> {
         self.is_owed_answer = false;
-        if self.half_closed.take().is_some() {
-            cx.waker().wake_by_ref();
+        let written = write(self.as_mut().stream());
+        if let Some(timer) = &mut self.half_closed {
+            let patience = if written.is_ready() { HALF_CLOSED } else { NOT_READING };
+            timer.as_mut().reset(Instant::now() + patience);
         }
-        self.stream()
+        written
     }
 
     fn stream(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
@@ -77,7 +86,7 @@ impl AsyncRead for Lingering {
         ready!(self.as_mut().stream().poll_read(cx, buffer))?;
         if buffer.filled().len() > before {
             self.is_owed_answer = true;
-        } else if self.is_owed_answer {
+        } else if self.is_owed_answer || self.half_closed.is_some() {
             let wait = || Box::pin(tokio::time::sleep(HALF_CLOSED));
             ready!(self.half_closed.get_or_insert_with(wait).as_mut().poll(cx));
         }
@@ -87,7 +96,7 @@ impl AsyncRead for Lingering {
 
 impl AsyncWrite for Lingering {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.for_writing(cx).poll_write(cx, bytes)
+        self.write_with(|stream| stream.poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -95,7 +104,7 @@ impl AsyncWrite for Lingering {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.for_writing(cx).poll_write_vectored(cx, slices)
+        self.write_with(|stream| stream.poll_write_vectored(cx, slices))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -71,6 +71,22 @@ async fn a_long_answer_to_http_1_0_is_not_chunked() {
 }
 
 #[tokio::test]
+async fn a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole() {
+    let lab = two_ways_in().await;
+    for client in lab.clients() {
+        // So the answer cannot begin before the request has ended.
+        let pid = client.status("vole").await.unwrap().0.pid;
+        processes::freeze(pid).await;
+        let request = "GET /memory/16?count=3000 HTTP/1.1\r\nhost: vole.localhost\r\n\r\n";
+        let mut stream = write(&client, request).await;
+        stream.shutdown().await.unwrap();
+        processes::signal(pid, Signal::CONT);
+        assert!(read_head(&mut stream).await.contains(" 200 "));
+        assert_eq!(read_to_end(stream).await.len(), 3000 * PAGE_BYTES);
+    }
+}
+
+#[tokio::test]
 async fn pipelined_requests_are_answered_in_order_and_a_head_has_no_body() {
     let lab = two_ways_in().await;
     let request = |line| format!("{line} HTTP/1.1\r\nhost: vole.localhost\r\n\r\n");

@@ -120,6 +120,22 @@ async fn a_websocket_wakes_a_machine_and_keeps_it_awake_while_silent() {
 }
 
 #[tokio::test]
+async fn a_websocket_whose_client_hangs_up_on_its_last_message_lets_the_machine_sleep() {
+    let (lab, entry) = drowsy_machine().await;
+    for client in lab.clients() {
+        let mut socket = open_echo(&lab, &client).await;
+        // So the host sees the end before the echo.
+        let pid = entry.status("vole").await.unwrap().0.pid;
+        processes::freeze(pid).await;
+        socket.send(Message::text("goodbye")).await.unwrap();
+        drop(socket);
+        client.call(&get("/healthz")).await.unwrap();
+        processes::signal(pid, Signal::CONT);
+        until("it sleeps", async || entry.machine("vole").await.unwrap().state == "asleep").await;
+    }
+}
+
+#[tokio::test]
 async fn a_websocket_ends_when_its_machine_is_suspended_or_its_owner_dies() {
     let (lab, entry) = drowsy_machine().await;
     let socket = open_echo(&lab, &entry).await;
