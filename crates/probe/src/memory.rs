@@ -20,7 +20,6 @@ use crate::channel::{Layout, MAPPED_PAGES, Step};
 use crate::zygote::last_errno;
 
 const MAPPED_BYTES: usize = MAPPED_PAGES as usize * PAGE_BYTES;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Two mappings of one empty file, which last as long as the process.
 pub struct Memory {
@@ -82,11 +81,6 @@ impl Memory {
             // SAFETY: this is inside the image, of which nothing is borrowed.
             unsafe { rustix::mm::mmap(at, bytes, access, flags, &frames, offset)? };
             offset += bytes as u64;
-            if bytes >= HUGE_PAGE_BYTES {
-                // The file may be in huge pages. One that was mapped whole would seem used all over.
-                // SAFETY: the advice changes no contents.
-                let _ = unsafe { rustix::mm::madvise(at, bytes, Advice::LinuxNoHugepage) };
-            }
         }
         // This also keeps the kernel from mapping a touched page's neighbours, which would seem used.
         self.register(self.image, UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP)?;

@@ -6,8 +6,6 @@
 //!
 //! The host needs a file in its own page tables only while it fills it. To enter the pages and to
 //! drop them takes a quarter as long as to fill them, so both are done when no wake is waiting.
-//! A file that is used again is first moved to huge pages, where the kernel allows: then they take no
-//! time to speak of.
 
 #![allow(unsafe_code)]
 
@@ -26,15 +24,14 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use crate::working_set::MAX_PAGES;
 
 const FILE_BYTES: usize = MAX_PAGES * PAGE_BYTES;
-/// The most that is kept for later wakes: 128 MiB, in 32 files.
+/// The most that is kept for later wakes: 128 MiB, in 96 files.
 const IDLE_PAGES: usize = 2 * MAX_PAGES;
-const IDLE_FILES: usize = 32;
+const IDLE_FILES: usize = 96;
 /// This often, idle files are freed down to 8 MiB, unless they have been lent since the last time.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 const SWEPT_DOWN_TO_PAGES: usize = 2048;
 /// A file may be this much larger than twice its set.
 const SURPLUS_PAGES: usize = 64;
-const HUGE_PAGES: usize = 512;
 /// No larger file is made ready ahead of need (8 MiB), since it counts as the host's memory meanwhile.
 const MAX_READY_PAGES: usize = 2048;
 
@@ -48,10 +45,7 @@ pub struct FramePool {
 /// A sparse file, and where this process has it mapped.
 struct Mapping {
     read_only: File,
-    /// A multiple of a huge page's size.
     address: usize,
-    /// The address space around it.
-    reserved: Range<usize>,
 }
 
 impl Mapping {
@@ -59,24 +53,13 @@ impl Mapping {
         let file = rustix::fs::memfd_create(c"frames", MemfdFlags::CLOEXEC)?;
         rustix::fs::ftruncate(&file, FILE_BYTES as u64)?;
         let read_only = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-        let (anywhere, bytes) = (std::ptr::null_mut(), FILE_BYTES + HUGE_PAGES * PAGE_BYTES);
-        let (none, access) = (ProtFlags::empty(), ProtFlags::READ | ProtFlags::WRITE);
+        let (access, anywhere) = (ProtFlags::READ | ProtFlags::WRITE, std::ptr::null_mut());
         // SAFETY: the kernel chooses the address, so nothing is replaced.
-        let start =
-            unsafe { rustix::mm::mmap_anonymous(anywhere, bytes, none, MapFlags::PRIVATE)? };
-        let reserved = start as usize..start as usize + bytes;
-        let address = reserved.start.next_multiple_of(HUGE_PAGES * PAGE_BYTES);
-        let (mapping, flags) =
-            (Self { read_only, address, reserved }, MapFlags::SHARED | MapFlags::FIXED);
-        // SAFETY: it replaces only what has just been reserved.
-        unsafe { rustix::mm::mmap(mapping.at(0).cast(), FILE_BYTES, access, flags, &file, 0)? };
+        let at =
+            unsafe { rustix::mm::mmap(anywhere, FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
+        let mapping = Self { read_only, address: at as usize };
+        mapping.advise(0..MAX_PAGES, Advice::LinuxNoHugepage);
         Ok(mapping)
-    }
-
-    /// Moves the first pages into huge ones, and says whether it could. This takes milliseconds.
-    fn collapse(&self, pages: usize) -> bool {
-        // SAFETY: the pages are within the mapping, and keep their bytes.
-        unsafe { libc::madvise(self.at(0).cast(), pages * PAGE_BYTES, libc::MADV_COLLAPSE) == 0 }
     }
 
     fn at(&self, page: usize) -> *mut u8 {
@@ -96,7 +79,7 @@ impl Mapping {
 impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: nothing borrows it any more.
-        let _ = unsafe { rustix::mm::munmap(self.reserved.start as _, self.reserved.len()) };
+        let _ = unsafe { rustix::mm::munmap(self.at(0).cast(), FILE_BYTES) };
     }
 }
 
@@ -109,22 +92,13 @@ struct Stock {
     used_pages: usize,
     /// Pages before this one were entered in the page tables ahead of need.
     ready_pages: usize,
-    /// Pages before this one are in huge pages, or could not be put there.
-    huge_pages: usize,
     lent_since_sweep: bool,
 }
 
 impl Stock {
     fn new() -> io::Result<Self> {
         let mapping = Arc::new(Mapping::new()?);
-        Ok(Self {
-            mapping,
-            held_pages: 0,
-            used_pages: 0,
-            ready_pages: 0,
-            huge_pages: 0,
-            lent_since_sweep: false,
-        })
+        Ok(Self { mapping, held_pages: 0, used_pages: 0, ready_pages: 0, lent_since_sweep: false })
     }
 
     /// Makes one call in place of a fault for each page.
@@ -145,17 +119,6 @@ impl Stock {
             };
         }
         (self.held_pages, self.used_pages) = (self.held_pages.max(pages), pages);
-    }
-
-    /// Moves the pages that were last used to huge ones, as far as they fill half of one.
-    fn collapse(&mut self) {
-        let pages = (self.used_pages + HUGE_PAGES / 2) / HUGE_PAGES * HUGE_PAGES;
-        if pages > self.huge_pages {
-            self.huge_pages = pages;
-            if self.mapping.collapse(pages) {
-                self.held_pages = self.held_pages.max(pages);
-            }
-        }
     }
 
     /// Roughly what it costs a wake to use it: pages to enter, to clear, and to allocate.
@@ -206,10 +169,13 @@ impl FramePool {
     }
 
     /// The file that is the least work for a set of this size.
-    fn take(&self, pages: usize) -> Option<Stock> {
+    fn take(&self, pages: usize) -> io::Result<Stock> {
         let mut idle = self.idle.lock();
         let fitting = (0..idle.len()).filter(|&at| idle[at].suits(pages));
-        fitting.min_by_key(|&at| idle[at].work_for(pages)).map(|at| idle.swap_remove(at))
+        let found =
+            fitting.min_by_key(|&at| idle[at].work_for(pages)).map(|at| idle.swap_remove(at));
+        drop(idle);
+        found.map_or_else(Stock::new, Ok)
     }
 
     fn put(&self, stock: Stock) {
@@ -226,7 +192,7 @@ impl FramePool {
     /// another machine's pages.
     pub fn lend(self: &Arc<Self>, pages: usize, piece_pages: usize) -> io::Result<Frames> {
         assert!(pages <= MAX_PAGES);
-        let mut stock = self.take(pages).map_or_else(Stock::new, Ok)?;
+        let mut stock = self.take(pages)?;
         stock.fit(pages);
         stock.lent_since_sweep = true;
         let pieces = (0..pages.div_ceil(piece_pages)).map(|_| Mutex::new(false)).collect();
@@ -244,20 +210,14 @@ impl FramePool {
     /// Makes a file ready for a set of about this size, and a new one if none is idle.
     fn make_ready(&self, pages: usize) {
         let is_ready = |stock: &Stock| stock.ready_pages > pages / 2 && stock.suits(pages);
-        if pages == 0 || self.idle.lock().iter().any(is_ready) {
+        if !(1..=MAX_READY_PAGES).contains(&pages) || self.idle.lock().iter().any(is_ready) {
             return;
         }
         // A wake that meets the same trouble will report it.
-        let new = || (pages <= MAX_READY_PAGES).then(Stock::new)?.ok();
-        let Some(mut stock) = self.take(pages).or_else(new) else { return };
-        stock.collapse();
-        if pages <= MAX_READY_PAGES {
-            stock.held_pages = stock.held_pages.max(pages);
-            stock.enter(0..stock.held_pages);
-            (stock.ready_pages, stock.lent_since_sweep) = (stock.held_pages, true);
-        } else {
-            stock.mapping.advise(0..MAX_PAGES, Advice::LinuxDontNeed);
-        }
+        let Ok(mut stock) = self.take(pages) else { return };
+        stock.held_pages = stock.held_pages.max(pages);
+        stock.enter(0..stock.held_pages);
+        (stock.ready_pages, stock.lent_since_sweep) = (stock.held_pages, true);
         self.put(stock);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -17,6 +17,8 @@ use super::nursery::{Blank, Nursery};
 const BATCH_WINDOW: Duration = Duration::from_millis(250);
 /// And then only once the wake that took the last is likely to be over, and not in its way.
 const REPLACE_AFTER: Duration = Duration::from_millis(3);
+/// Unless half went this quickly, for the rest would then be gone too.
+const RUSH: Duration = Duration::from_millis(12);
 /// The pause after a guest could not be made.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -94,7 +96,10 @@ async fn restock(shelf: Arc<Shelf>, nursery: Arc<Nursery>) {
                 shelf.half_gone.notified().await;
             }
         };
+        let first_taken = Instant::now();
         let _ = tokio::time::timeout(BATCH_WINDOW, half_gone).await;
-        tokio::time::sleep(REPLACE_AFTER).await;
+        if first_taken.elapsed() > RUSH {
+            tokio::time::sleep(REPLACE_AFTER).await;
+        }
     }
 }
