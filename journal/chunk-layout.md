@@ -121,4 +121,4 @@ These are estimates.
 - A space with no changes does not compact. A root disk that has stopped changing can keep a few entries alive whose
   memory pages are dead.
 - Duplicates are found only among a commit's own pages, the pages that it overwrites and the working set.
-- Nothing is compressed. The stored manifest is an enum whose one variant says so. See [compression.md](compression.md).
+- Packs are compressed in frames of 64 chunks, where that pays. See [compression.md](compression.md).

@@ -210,6 +210,7 @@ Builds before 07e5af7 have the old clients and faults.
 | ca685da | mixed: guests, caches and moves, 2 rounds | 2918975395 | 83,358 | 171 | held |
 | ca685da | mixed | 4288692285 | 125,637 | 282 | held |
 | ca685da | bucket-outage | 3978099452 | 26,545 | 181 | **bucket-outage** (14) |
+| 539565b, with a later change to cold wakes | linux | 2793056780 | 47,225 | 148 | **failover** (12) |
 | ca685da | linux | 500008687 | 51,607 | 134 | **failover** (12) |
 | ae4c504 | mixed: deaths and stalls, 2 rounds | 2780331533 | 111,766 | 181 | held |
 | ae4c504 | mixed | 3349665140 | 122,442 | 162 | held |
@@ -226,7 +227,8 @@ Builds before 07e5af7 have the old clients and faults.
     evened it out were counted as takeovers; the hosts' logs show that each was a handover. No condition was changed. The four scenarios that count
     new epochs now wait until no owner has changed for 12 s. So the even split no longer begins while a fleet is still evening itself out.
 12. **A miss.** Linux machines that had to boot answered 11.3 to 14.9 s after their host died: three in the first run, two in the second. They
-    were emulated, on an overloaded machine. Every other promise held for them.
+    were emulated, on an overloaded machine. Every other promise held for them. The first seed was run again once boots had been
+    shortened, on a busier machine: three again, after 15.5 to 17.1 s ([linux-guests.md](linux-guests.md#booting)).
 13. **A miss.** Service was back 3.19 s after the bucket, where 3 s is allowed. All requests but one were served within 1.5 s. That one waited for
     an overdue flush of its root disk, which was not tried again until the owner's next look, every 4 s.
 14. **A miss,** at 3.11 s. Hundreds of requests were as late, on every host, so the cause may be the CPUs. That was not shown.
