@@ -68,3 +68,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **The start of an overload shut new wakes out for seconds,** while the host worked off what had queued before it knew. That backlog is now refused. In `crates/node`, `the_backlog_from_the_start_of_an_overload_shuts_nobody_out`.
 - **The load generator could stall for seconds after a fault,** and so report refusals as later than they were. While a request was in doubt, each answer of that machine went through all its remembered writes. Found in the records of a run of 400 hosts; see [scale.md](scale.md). It is a matter of speed, so no test holds it. `a_late_refusal_is_put_down_to_where_the_time_went` holds what would now show it.
 - **A large fleet balanced as fast as it had hosts,** 300 machines a second where 40 were meant. Each host's share of the pace was rounded up to one. `a_large_fleet_balances_no_faster_than_a_small_one`.
+- **A fleet that lost all its caches at peak served next to nothing.** Reads timed out half done and began again. Found with 400 hosts; [mass-recovery.md](mass-recovery.md) tells it. In `crates/chunks`, the tests in `recovery`, and `a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues`.
+- **Many large suspends at once never finished on a narrow bucket,** for the same reason. Found when a benchmark's own set-up failed. In `crates/chunks`, `large_writes_take_turns_and_none_times_out`.
+- **One machine's write made another's wake cold.** An overwritten chunk left the cache early, though other machines held the same bytes. That was 3% of all wakes with 400 hosts. In `crates/chunks`, `a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same`.
+- **Service came back 3.19 s after a bucket outage.** The flush that had been held up was itself a minute old, and the next waited for the owner's next look, up to 4 s. Trial seed 4001932193. `a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back`.

@@ -61,7 +61,7 @@ pub(crate) struct Gleaning {
 
 impl Misses {
     /// So many misses earn the most.
-    pub const MANY: u64 = MOST_CHUNKS / CHUNKS_PER_MISS;
+    pub const MANY: u64 = MOST_CHUNKS.div_ceil(CHUNKS_PER_MISS);
 
     /// Counts misses, and says what to fetch now, if anything.
     pub fn add(

@@ -196,10 +196,7 @@ impl Shared {
         };
         let fetches = memory.fetches();
         let (qemu, prefetched) = tokio::join!(qemu, memory.prefetch());
-        prefetched.map_err(|error| match error.is_retryable() {
-            true => unavailable(error),
-            false => GuestError::Unsupported(error.to_string()),
-        })?;
+        prefetched?;
         if memory.fetches() > fetches {
             // Linux hands out pages that it has not used lately, at every wake.
             memory.expect_misses();

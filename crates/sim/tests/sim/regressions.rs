@@ -405,6 +405,7 @@ fn no_request_goes_round_by_a_host_that_has_left() {
         assert!(outcomes.iter().all(Result::is_ok), "{:?}", outcomes.iter().find(|it| it.is_err()));
     });
 }
+
 /// The flush that was held up is as old as the outage, so a second must follow it before any answer.
 #[test]
 fn a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back() {
