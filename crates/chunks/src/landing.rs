@@ -101,8 +101,14 @@ impl<'a> Source<'a> {
             let mut turn = self.turn_to_wake(wanted.chunks()).await?;
             wanted = self.wanted_for_wake()?;
             turn.lighten(wanted.chunks());
+            let era = self.chunks.0.cache.era();
             // On trial, a wake's first reads could be evicted by other wakes' before its last came.
             self.warm_extents(&wanted.reads, Admission::Likely).await?;
+            // What a wipe took meanwhile comes again in one round. By way of the map it takes several.
+            if self.chunks.0.cache.era() != era {
+                wanted = self.wanted_for_wake()?;
+                self.warm_extents(&wanted.reads, Admission::Likely).await?;
+            }
         }
         for arrival in wanted.shared {
             self.fetches.fetch_add(1, Ordering::Relaxed);

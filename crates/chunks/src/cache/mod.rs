@@ -77,6 +77,11 @@ impl Cache {
         self.0.index.read().find(hash.prefix()).is_some()
     }
 
+    /// Rises each time that it starts afresh.
+    pub(crate) fn era(&self) -> u64 {
+        self.0.index.read().era()
+    }
+
     /// Starts afresh if the file was deleted, replaced or cut short. Costs one `stat`.
     pub(crate) fn notice_loss(&self) {
         if self.0.medium.renew_if_lost() {

@@ -176,6 +176,30 @@ fn a_read_that_breaks_goes_on_from_where_it_was() {
 }
 
 #[test]
+fn a_wipe_in_the_middle_of_a_wake_costs_one_more_round() {
+    run(async {
+        let mut rig = Rig::new();
+        let space = Space::open(&rig.host(), Manifest::default(), 200);
+        space.set_working_set(vec![PageRun { first: 0, count: 200 }]);
+        for pages in [0..200, 0..8] {
+            fill(&space, pages.clone(), pages.end << 16);
+            rig.commit(&rig.host(), "vole", &space).await;
+        }
+        let (store, medium) = (Narrow::new(&rig, usize::MAX), MemoryMedium::default());
+        let cache = Cache::in_memory(medium.clone(), 1 << 32);
+        let host = Chunks::new(rig.env.clone(), store.bucket(), cache);
+        let space = Space::open(&host, space.manifest(), 200);
+        // The small pack has come by then, and the large one has not.
+        let wipe = async {
+            rig.env.sleep(3 * READ_TIME).await;
+            medium.wipe();
+        };
+        futures::join!(space.prefetch(), wipe).0.unwrap();
+        assert_eq!(space.fetches(), 3);
+    });
+}
+
+#[test]
 fn large_writes_take_turns_and_none_times_out() {
     run(async {
         let bucket = Narrow::new(&Rig::new(), usize::MAX).bucket();
