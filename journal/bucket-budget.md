@@ -43,8 +43,8 @@ budgets, real sockets, one run), 25 of 446 renewals failed, or 5.6%. The last wa
 refusal**. We have not found the cause of the difference.
 
 The median wake there took 6.4 s. Queues are first come, first served by call, so all wakes advance
-together and finish late. Ordering by the age of the wake should bring the median nearer half of the
-total. That needs callers to say which wake a call belongs to, and is not done.
+together and finish late. Wakes and takeovers now go in whole and in turn, in front of the
+budget: see [mass-recovery.md](mass-recovery.md).
 
 ## After an outage
 
@@ -58,7 +58,7 @@ Simulated: 60 s of outage under 500 readers, and then the time for 100 new calls
 
 A call in flight for 1 s stops counting against its window, so hung calls hold up new ones for 1 s at
 worst. The hung call itself waits out its timeout: 1.5 s for a read, doubled at each of two retries,
-and 3 s for a write, plus 1 s for each MiB.
+and 3 s for a write, plus 1 s for each MiB. A read of chunks goes on for as long as bytes come.
 
 ## The client
 

@@ -47,7 +47,7 @@ hand, prefetches, and then asks for each run of its *next* working set in turn.
 | reference, 10,000 sleeps | 2.21 | 1.51 (1.82) | 220 B | 7.5 (12) | 1.00 | 2.1 MiB |
 | the same within 256 MiB of data | 2.10 | 1.04 (1.05) | 452 B | 9.1 (13) | 1.00 | 3.4 MiB |
 | 16 pages | 1.49 | 1.61 (1.96) | 110 B | 2.0 (2) | 1.00 | 0.1 MiB |
-| 8,192 pages | 2.52 | 1.66 (1.78) | 909 B | 74 (101) | 1.78 | 77 MiB |
+| 8,192 pages | 2.52 | 1.66 (1.78) | 909 B | 74 (101) | 1.00 | 77 MiB |
 | half of it jumps, within 64 MiB | 3.17 | 1.73 (1.79) | 847 B | 203 (240) | 24.6 | 13.5 MiB |
 
 Every sleep in the first two rows was one write. A volume that commits one random page 10,000 times writes 8 KiB at the
@@ -55,7 +55,7 @@ median and 124 KiB at p99. It had at most 65 packs and 853 bytes of manifest.
 
 The last row is bad, and I know no cure in the layout. Nobody can prefetch pages that are chosen at random, so each
 run that jumped costs a read, and often one more for its leaf of the map. Fetching the rest in the background has since
-brought it to 9.2 rounds, for 111 MiB read: see [cold-wakes.md](cold-wakes.md).
+brought it to 6.5 rounds, for 119 MiB read: see [cold-wakes.md](cold-wakes.md).
 
 ## What was tried
 
@@ -83,8 +83,8 @@ reads, simulated (`cargo test -p roost-chunks hedging -- --nocapture`), in media
 | plain | 2.30 | 5.85 | 1.00 |
 | hedged | 2.27 | 4.10 | 1.13 |
 
-Kept, for reads that a request waits on. A host has at most 8 hedges in flight, so it cannot double the load on a
-bucket that is slow for everyone.
+Kept, for reads that a request waits on. They have since been moved up to one median, which gives 1.90, 3.60
+and 1.50 here: see [cold-wakes.md](cold-wakes.md).
 
 **Rule 3 took three tries.** The figures are KiB written for each one-page commit of a growing volume, and
 written / changed for the 8,192-page set.

@@ -20,9 +20,9 @@ and were removed in `04483b0`. Quiet, three runs of about 2,100 cold wakes, the 
 | whole packs, hedged | 53, 54, 54 | 86, 88, 88 | 182, 181, 186 | 7.0, 7.3, 7.3 |
 | whole packs | 54, 54, 54 | 97, 102, 103 | 200, 214, 210 | 6.6, 6.7, 6.6 |
 
-Hedging takes about a tenth off the tail, for about a tenth more calls. The simulation in
-[chunk-layout.md](chunk-layout.md) promised 30%. A likely cause of the difference is the benchmark: about
-one wake in twenty loses its cache halfway through, and those make the p99.
+Hedging took about a tenth off the tail, for about a tenth more calls. The simulation in
+[chunk-layout.md](chunk-layout.md) promised 30%. The difference was the benchmark: about one wake in
+twenty loses its cache halfway through, and those make its p99. The next section has a cleaner one.
 
 Whole packs are no worse here, because a reference machine holds little but its working set. With 64 MiB
 in each (`--load 1 --fill-mib 64 --parents 8 --volume-share 0`, about 70 wakes a run):
@@ -32,24 +32,54 @@ in each (`--load 1 --fill-mib 64 --parents 8 --volume-share 0`, about 70 wakes a
 | **working set** | 41, 45, 49 | 1.3 | 14 to 15 |
 | whole packs | 111, 123, 100 | 43 to 47 | 113 to 121 |
 
+So a host reads the working set, except where whole packs are nearly free: a space of up to 8 MiB
+is read whole, unless the bucket is swamped or that would add next to nothing.
+
+## When to hedge
+
+A hedge now races to the first byte, and a large loser is cancelled ([mass-recovery.md](mass-recovery.md)). So it can go
+sooner. Quiet, two runs of about 540 cold wakes, the four fleets side by side: `roost bench --hosts 2
+--machines 700 --load 10 --age-wakes 14 --put-ms 2 --volume-share 0 --cold --warm-up-s 0 --seconds 10`. A third ran out of time.
+
+| sent again after | p50 ms | p90 ms | p99 ms | reads for each wake, warm ones too |
+| --- | --- | --- | --- | --- |
+| never | 57, 57 | 89, 90 | 145, 149 | 2.4, 2.3 |
+| 2 medians, as in `54d8830` | 56, 56 | 84, 80 | 112, 105 | 2.4, 2.5 |
+| 1.5 | 55, 56 | 78, 79 | 101, 100 | 2.6, 2.6 |
+| **1** | 52, 52 | 68, 68 | 87, 93 | 3.0, 3.0 |
+
+The last column counts the reads that ended. Half of all reads are now sent twice, for 4 to 8% more bytes than at 2 medians, and
+5% more CPU. A read costs a twelfth of a write. Each cancelled one costs a connection too, which is dearer with TLS; that was not measured.
+
+## A working set of 8,192 pages
+
+An old machine's 74 reads did not fit the 64 that one caller could have in flight, so its wake took 1.78 rounds on average in
+the counting test. With 128 it takes one. In the benchmark the median is 4.0 to 4.4 reads when quiet, and 7.1 in a run that was
+short of CPU. What is left is some 50 MiB to move and hash. An earlier 5.5 is not comparable: that run wiped the cache twice a second.
+
 ## Cliff 1: a working set that jumps
 
 With half of the set moving to random pages, each run that jumped cost a read, and often one more for
 its leaf of the map. That was 28 reads for a 64 MiB machine. And it never got better: the host only
 ever had the pages that had been asked for, so none of 75 wakes was warm.
 
-The table above says when whole packs win: they cost about four rounds. So the host now does both. Each
-miss earns 32 MiB. From the second miss, once the earnings cover the map or all the live data, that is
-fetched in the background (`gleaning.rs`). A guest that misses once costs nothing more.
+The first table says when whole packs win: they cost about four rounds. So the host does both. Each
+miss earns some bytes, and once the earnings cover the map or all the live data, that is fetched in the
+background (`gleaning.rs`). At first a miss earned 32 MiB and the first one nothing. Now the first earns 2 MiB,
+which is the map, and each earns 64 from then on. A space of 4 MiB is simply read whole.
 
-| busy, one run each | before | after |
-| --- | --- | --- |
-| 4 MiB of data: cold p50, p99 in reads | 15.9, 26.3 | 6.0, 10.9 |
-| wakes that were warm | 1% | 58% |
-| 64 MiB of data: cold p50, p99 | 27.8, 42.2 | 11.7, 17.6 |
-| wakes that were warm | 0% | 59% |
+| cold p50, p99 in reads | no gleaning | at first | now |
+| --- | --- | --- | --- |
+| 4 MiB of data | 15.9, 26.3 | 6.0, 10.9 | 2.0 to 2.9, 3.6 to 5.8 |
+| 64 MiB of data | 27.8, 42.2 | 11.7, 17.6 | 7.9 to 8.9, 11.2 to 14.5 |
 
-The price is bytes: the 64 MiB machines read 27 MiB for each wake, not 2.6. It is bounded. Nothing over
+The first two columns are single busy runs, and the last is four quiet ones, of 20 to 30 wakes for 64 MiB.
+
+**The 64 MiB row still misses.** By estimate it is two reads for the working set, two for the first miss, and four to move 64 MiB.
+Only a machine's history could start that sooner, and these machines have none at their first cold wake.
+It also writes 3.1 times what it changes, which I did not reduce.
+
+The price is bytes: the 64 MiB machines read over 40 MiB for each wake, not 2.6. It is bounded. Nothing over
 160 MiB is gleaned, so a larger machine gets only its map, and still pays one read for each jump. The
 reads are of the lowest class. When gleaning has to evict, a host does at most 80 MiB a second of it.
 
@@ -83,7 +113,7 @@ wake's reads came in on trial, and chunks on trial have a tenth of the cache. At
 lasts 150 ms. A wake that took longer lost its first reads and made them again, which slowed the others.
 
 Now a wake's reads are kept like any used chunk, and cold wakes take turns, in the order that they
-came, with at most a quarter of the cache on the way. In a test, a herd of 300 makes 324 reads where it
+came, with at most 32 MiB on the way (at first, a quarter of the cache). In a test, a herd of 300 makes 324 reads where it
 made 694. The price is that dead chunks in those reads stay longer: 64% of wakes are warm in the test,
 and 33% in the benchmark. With the whole fleet held to two cores at 10×, one run each, the median cold
 wake fell from 2.5 s to 1.0 s and its reads from 14.6 to 6.9. That is still overload.
@@ -130,8 +160,8 @@ still copying pages now gets more time.
 To check, the whole fleet was given a ninth of one core. Before the fix, 15 of 24 machines went back.
 After it none was taken for hung, in three runs, but none of those runs finished either. With all that
 data to upload, the host could not renew its lease, and refused the suspends as retryable for two minutes.
-My guess is that uploads time out and are sent again faster than such a bucket can take them. That is
-open, and the fix has no test of its own.
+Uploads timed out and were sent again faster than such a bucket could take them. Large ones now
+take turns ([mass-recovery.md](mass-recovery.md)).
 
 ## What went wrong in measuring
 
@@ -141,9 +171,5 @@ open, and the fix has no test of its own.
 
 ## Still open
 
-- **Cold wakes are not shed under overload.** A wake gives up its turn while it waits for the bucket, so
-  admission control does not see that queue. In one run the hypervisor withheld 352 CPU-seconds while
-  every cache was being wiped each second. Wakes came to outlast their caches, read everything twice
-  over, and took 8 s at the median. No answer was wrong. That was before wakes took turns.
-- Taking turns should also let a stampede's first wakes finish first. That was not measured.
+- With a cache a third of the data, 32% of wakes are warm. Dead chunks that a wake has read could be put on trial once its map is known.
 - The CPU of a commit and of the S3 client was not profiled. A cold wake costs a host 13 ms in all.
