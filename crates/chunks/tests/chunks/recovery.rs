@@ -181,7 +181,7 @@ fn a_wipe_in_the_middle_of_a_wake_costs_one_more_round() {
         let mut rig = Rig::new();
         let space = Space::open(&rig.host(), Manifest::default(), 200);
         space.set_working_set(vec![PageRun { first: 0, count: 200 }]);
-        for pages in [0..200, 0..8] {
+        for pages in [0..200, 0..40] {
             fill(&space, pages.clone(), pages.end << 16);
             rig.commit(&rig.host(), "vole", &space).await;
         }
@@ -191,7 +191,7 @@ fn a_wipe_in_the_middle_of_a_wake_costs_one_more_round() {
         let space = Space::open(&host, space.manifest(), 200);
         // The small pack has come by then, and the large one has not.
         let wipe = async {
-            rig.env.sleep(3 * READ_TIME).await;
+            rig.env.sleep(4 * READ_TIME).await;
             medium.wipe();
         };
         futures::join!(space.prefetch(), wipe).0.unwrap();
