@@ -258,12 +258,6 @@ impl Fleet {
         self.wait_ready(member).await
     }
 
-    /// [`Fleet::restart`] under a new name.
-    pub async fn restart_as(&self, host: usize, name: &str) -> Result<(), FleetError> {
-        self.rename(host, name);
-        self.restart(host).await
-    }
-
     /// Sets the name that a host takes when it next starts.
     pub fn rename(&self, host: usize, name: &str) {
         self.with(host.into(), |slot| slot.name = name.to_owned());
