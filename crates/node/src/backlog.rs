@@ -12,6 +12,9 @@ use roost_model::{Instant, RunId};
 
 /// About what a request costs its new host, if one in ten of them wakes a machine, and time to spare.
 const GAP: Duration = Duration::from_millis(4);
+/// Requests that all came in one instant have no time to spare. They still go this many times
+/// closer together rather than all at once, and within this part of a term.
+const HASTE: u32 = 10;
 
 /// Counts one host's held requests.
 #[derive(Default)]
@@ -33,11 +36,11 @@ impl Backlog {
 }
 
 impl Held {
-    /// How much longer to wait, now that the owner's lease has ended. It never makes a request
-    /// wait for longer than a term in all.
+    /// How much longer to wait, now that the owner's lease has ended. It makes a request wait
+    /// for little more than a term in all.
     pub fn delay(&self, now: Instant) -> Duration {
         let turn = GAP.saturating_mul(u32::try_from(self.ahead).unwrap_or(u32::MAX));
-        turn.min(TERM.saturating_sub(now - self.since) / 2)
+        turn.min(TERM.saturating_sub(now - self.since) / 2).max(turn.min(TERM) / HASTE)
     }
 }
 
@@ -56,6 +59,14 @@ mod tests {
     #[test]
     fn a_few_requests_go_at_once() {
         assert!(delays(5).iter().all(|delay| *delay < Duration::from_millis(20)));
+    }
+
+    #[test]
+    fn those_that_came_in_one_instant_do_not_go_in_one() {
+        let (backlog, start) = (Backlog::default(), Instant::default());
+        let held: Vec<_> = (0..1000).map(|_| backlog.hold(RunId(1), start)).collect();
+        let delays: Vec<_> = held.iter().map(|held| held.delay(start + TERM)).collect();
+        assert!(delays[..500].is_sorted_by(|a, b| a < b) && delays[999] <= TERM / 10);
     }
 
     #[test]
