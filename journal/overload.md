@@ -1,4 +1,4 @@
-# Overload
+# Overload and herds
 
 ## The problem
 
@@ -6,8 +6,8 @@ Every queue in the first version had a bound, and that was not enough. The bound
 herd, so a host with twice the load that it could serve took everything in and served it all late.
 
 `scripts/overload` confines one host and its guests to one core, and offers it more and more of the
-reference load with no retries. It can serve about 150 wakes a second with their other requests. These
-runs were on a shared 32-core machine, so read them for their shape. Quiet figures are in
+reference load with no retries. It can serve about 200 wakes a second with their other requests. These
+first runs were on a shared 32-core machine, so read them for their shape. The latest figures are in
 [docs/performance.md](../docs/performance.md).
 
 | version | offered a second | served | refusals, p50 | running machines, p50 | peak memory |
@@ -15,18 +15,13 @@ runs were on a shared 32-core machine, so read them for their shape. Quiet figur
 | `baseline` | 6,000 | 1,871 | 9.5 s | never served | 471 MiB |
 | 16 starts at once | 3,000 | 2,799 | 104 ms | 192 ms | 119 MiB |
 | | 6,000 | 4,388 | 146 ms | 573 ms | 385 MiB |
-| 2 starts for each core, at most 8 | 1,500 | 1,504 | none | 1.3 ms | 96 MiB |
+| 2 starts for each core | 1,500 | 1,504 | none | 1.3 ms | 96 MiB |
 | | 3,000 | 2,867 | 1.7 ms | 3.1 ms | 98 MiB |
 | | 6,000 | 5,556 | 2.6 ms | 4.7 ms | 123 MiB |
 
-No run lost a lease or gave a wrong answer. The last version also had the first speed-ups of the wake,
-and commits on a thread of their own, so not all of its gain is the queue's.
-
-## What to refuse
-
-A wake and its sleep cost some thirty times what a request to a running machine does. So refusing
-wakes sheds nearly all the cost and only a tenth of the requests. A machine that is awake is never
-refused for its neighbours' sake.
+A few guests start at once, and the rest queue. We had guessed that the number hardly mattered. With 16 on
+one core, the queue moved into the scheduler: every request waited behind sixteen starts at each step, and
+so did every refusal.
 
 ## How to know
 
@@ -35,19 +30,81 @@ refused for its neighbours' sake.
 | the host's CPU use | guests, the bucket or a quota may be the limit instead |
 | how long wakes take | a Linux guest rightly takes a hundred times as long as a probe |
 | how many are waiting | a herd of 1,000 is served in a second or so, and must not be refused |
-| **how long the queue has gone without emptying** | this is CoDel's idea |
+| how long the queue has gone without emptying, as in CoDel | built first. A large herd trips it too, so it could never refuse those already waiting |
+| **whether the queue shrinks** | |
 
-Only the last was built. A few guests start at once and the rest queue. Once the queue has stood for
-1.5 s, a wake that finds the oldest waiter over 50 ms old is refused at once. A start that has to read the
-bucket gives its turn up, or a stampede of cold wakes would look like overload and hold up warm ones.
+The first signal that we built took 1.5 s to trip. At four times the load, 800 wakes had queued by then, and
+all new ones were refused for the 5 s that it took to serve those. We first read that as a fall in
+throughput, because the benchmark files a wake under the time when it was due.
 
-## What we guessed wrong
+Now the queue is looked at every half second. If three times in a row it has not lost a sixteenth, the host
+is overloaded, and refuses the backlog. From then on, a wake that finds the oldest waiter over 50 ms old is
+refused at once. A start that has to read the bucket gives its turn up, or a stampede of cold wakes would
+look like overload. Those have [a queue of their own](cold-wakes.md).
 
-That the number of turns hardly mattered. With 16 on one core, the queue moved into the scheduler:
-every request waited behind sixteen starts at each step, and so did every refusal.
+## What to refuse
 
-## Not done
+A wake and its sleep cost some thirty times what a request to a running machine does. So at first only
+wakes were refused: nearly all the cost, and a tenth of the requests. But then requests filled the core,
+and wakes are the product.
 
-Requests to running machines have only the bounds on how many are held. So when they alone fill the
-core, wakes get no share at all: at three times what one core could carry, none was served. Cold wakes
-give up their turn, and so are not refused early.
+Now an overloaded host refuses the same share of requests as it does of wakes. So it serves the mix that
+it is offered, whatever that is. Two kinds are never refused. One is a request to a machine that has had none
+for 250 ms, so the busy machines pay. The other is the first 400 a second for each turn, since so few cannot
+be what holds the wakes up.
+
+On a quiet 32-core machine, three runs each. The first three rows count only wakes that were both due and
+served in the run, so the backlog described above lowers them.
+
+| offered 4,800 a second, some 2.5 times too much | requests served | wakes served |
+| --- | --- | --- |
+| only wakes are refused | 4,448, 4,386, 4,476 | 16, 19, 25 |
+| requests too, beyond 2,000 a second | 2,195, 2,118, 2,154 | 62, 60, 79 |
+| beyond 800 | 1,201, 1,174, 1,240 | 72, 88, 93 |
+| the same with the backlog refused, at 5,100 (12281ec) | 1,601, 1,580, 1,852 | 163, 159, 178 |
+
+The price is plain: an overloaded host now serves about a third of the requests that it could. A refusal is not
+free either. By our estimate it costs half of what a served request does, mostly in the kernel, and so
+throughput still sags as the load goes up.
+
+`an_overloaded_host_refuses_without_effect_goes_on_waking_and_loses_nothing` needs no clock. Its clients ask
+again as soon as they are answered, so they overload a core of any speed.
+
+## A herd
+
+With 1,000 more wakes in one instant on 8 hosts, other requests had a p99 of 446 ms in an early run. They
+waited in three places.
+
+1. **For a connection to the owner,** since the herd held them all. [One shared connection](peer-transport.md) ended that.
+2. **In the queue of wakes.** A queue of over 32 is now served newest first, unless the host is overloaded.
+   The herd ends hardly later, and a wake that comes after it goes ahead of it.
+3. **On the serving threads,** behind each step of eight starts. Now there are four. With a herd of 500 on one
+   busy host, other requests' p99 went from 16.2 and 16.1 ms to 11.9 and 10.7. The herd's own was 789 and
+   642 ms, and then 728 and 756.
+
+| p99 in ms, in a run of 3 or 4 s | the herd | other wakes (p90) | running machines | the same, inside the hosts |
+| --- | --- | --- | --- | --- |
+| 56ce428, shared machine | 392 | 308 (57) | 112 | 91 |
+| the first two cures, in turn with that | 349 | 116 (7) | 74 | 33 |
+| all three (12281ec), quiet machine | 340, 336, 332 | 120, 87, 109 (21, 6, 23) | 80, 70, 74 | 28, 25, 30 |
+
+So others still notice. The herd takes every core of the machine for a third of a second. The generator's one
+thread opens its 1,000 connections too, and sent the other requests up to 20 ms late at p99. And a wake
+that comes while the herd is still arriving cannot be told from it.
+
+## After a host's death
+
+Other machines' wakes had a p99 of 3.2, 1.1 and 1.3 times what it was before the kill. Held requests are let
+go when the lease ends, and each needed a connection to its rescuer for as long as its cold wake took.
+With one shared connection it was 4.21 and 4.33 ms, 4.12 and 4.31, and 4.51 and 4.51, before and after, on a
+quiet machine. Cold wakes changed in the same build, so the connection may not have all the credit.
+
+**The trial's stampede is still missed.** There all 1,000 machines of a dead host are asked for in one instant,
+and other wakes' p99 may double. On a quiet machine (12281ec, one run) it went from 3.1 to 8.9 ms. On a busy one
+it held, at 7.0 and 6.5 ms, only because the calm was noisy too. That p99 is the fourth slowest of some 340
+wakes, so a few moments decide it. In the busy run the three slowest came at two: when the 1,000 connections
+were opened, and when the lease ended.
+
+The second showed a flaw. Held requests are paced only as far as they have time to spare, and these had all waited
+a whole term, so they went at once. They now go at least 0.4 ms apart, for up to 240 ms. That can remove only some
+of the slow wakes.
