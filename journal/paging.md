@@ -62,7 +62,8 @@ it is found out, and that costs more than watching a live one.
 
 A fault brings in 8 pages, and twice as many each time the guest runs off their end, up or down, to 256.
 With half the set moving at random, a wake took 4383, 5726 and 4466 µs with this, and 10021, 9072 and 8944
-without. Neighbours never make a guest wait for the bucket when the page that it wants is in the cache.
+without. Neighbours never make a guest wait for the bucket when the page that it wants is in the cache,
+unless it is in a sweep of more than 16 pages. Then the host fetches as much again as the sweep has covered, up to 16 MiB, in one round.
 
 Zero pages get no path of their own. Mapping the kernel's shared zero page would save memory, but would hide
 reads, and a first write would pay for the copy anyway. Not measured. A guest that reads a gigabyte of zeros

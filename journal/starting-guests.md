@@ -16,17 +16,26 @@ virtual machine that was very busy (load about 70). In µs:
 | --- | --- | --- |
 | run `roost` again for each guest (start and exit only) | 1495, 1727, 1488 | 1565, 1725, 1594 |
 | run a tiny static program for each guest | 786, 796, 845 | 888, 884, 958 |
-| **fork from a zygote that is `roost` run again** | 249, 155, 131 | 367, 280, 272 |
-| fork from a tiny static zygote | 186, 84, 101 | 264, 191, 181 |
+| fork from a zygote that is `roost` run again | 249, 155, 131 | 367, 280, 272 |
+| **fork from a tiny static zygote** | 186, 84, 101 | 264, 191, 181 |
 
 Forking the host itself was never an option: it has threads, secrets and a large heap.
 
-The guess was that a 9 MB binary would be too dear to fork. It is not: a fork copies page tables only for pages
-that were written, and the zygote has written few. A tiny embedded zygote would save about 90 µs of CPU. It
-would need a second build inside the first, and no standard library, so no JSON or WebSocket library either.
-Not worth it yet. The fork also runs while the host reads the working set, which usually takes longer.
+The first version forked from `roost` itself. By this table a tiny zygote would save only 90 µs, and I thought that it could
+have no standard library. But the table is of one guest after another, with warm caches. In a fleet at 10× the guests' CPU for
+a wake was 2.81, 3.04 and 2.97 ms, and with a static program of 1.3 MB it was 2.34, 2.36 and 2.30. That has 12 mappings and 16 written
+pages, where `roost` has 37 and 250, and a guest takes 55 fewer faults. The wait did not change, since guests are forked ahead of need.
 
-A guest that has answered one request has 44 KiB of its own and 68 KiB of page tables, before its machine's
+So `roost-probe` is a program of its own, with the standard library and the same crates as before. The guest crate's build script runs
+cargo for it, and the host runs it from a sealed file in memory. The price:
+
+- A second build inside the first: about a minute of CPU, once for all profiles. A clean release build on 32 cores took 80 and 86 s with it,
+  and 97 before.
+- It needs a static C library. Without one the build warns, and links it dynamically.
+- A host cannot start where `vm.memfd_noexec` is 2, and says so.
+- Its address is fixed. Probes are no isolation boundary, and forks of one zygote always shared theirs.
+
+In the first version, a guest that had answered one request had 44 KiB of its own and 68 KiB of page tables, before its machine's
 pages. It has one thread. Its host holds four descriptors for it, and one for each further connection.
 
 ## Guests are the host's children

@@ -71,8 +71,9 @@ that spares would save 0.2 ms at most ([starting-guests.md](starting-guests.md))
 that is because the fork no longer hides behind a slow read. A spare also serves one request to itself, on
 memory of its own, so that its code and heap are faulted in before anyone waits. It still runs one machine, once.
 
-A host keeps four. A taken one is replaced 3 ms later, when its wake is over. The price is four processes, 16
-descriptors and 0.15 ms of CPU a wake.
+A host keeps eight. They are replaced together when half have gone, or after 250 ms, because a second fork finds the threads
+awake and the caches warm. That took the zygote's share of a wake from 0.32 ms to 0.23. The price is eight processes and 32
+descriptors.
 
 One bug: the taker asked for a replacement and then took its spare. If it lost the processor for 3 ms between the
 two, the shelf looked full and stayed one short. The test hung in 32 of 40 runs at once on a busy machine. I blamed the
@@ -98,7 +99,7 @@ Both ways are in `cc4e0a4`; `TUNE_MAP=1` chooses mapping. The loser left in `bd7
 
 I had expected the guest's 32 calls of `mmap` to eat the gain. They run beside the host's reads, and cost the wake nothing.
 
-The memory was running guests' pages, counted a second time. The host now drops them from its page tables 3 ms after
+The memory was running guests' pages, counted a second time. The host now drops them from its page tables after
 the wake. Idle files are not counted in its resident size either. They hold 128 MiB at most, and go down to 8 within 10 s
 of their last use.
 
@@ -110,7 +111,7 @@ Mapping does not win everywhere. It pays for each run, and it gains only when a 
 | 8,192 pages in runs of 8 | 22.3 (42.8) | 27.7 (63.9) |
 
 It was kept because the reference load decides, and neither loss is a cliff. To choose between the two at each wake would get
-the best of both, for a second path to keep right. My first pool of files was smaller than one large set, so every such wake
+the best of both, for a second path to keep right. Both rows have [improved since](#the-rows-nearest-a-cliff). My first pool of files was smaller than one large set, so every such wake
 allocated and freed 42 MiB.
 
 The userfaultfd stays for pages outside the working set, and for tracking writes.
@@ -135,28 +136,123 @@ changes a herd of 1,000 went from 422 ms at p50 and 839 at p99 to 206 and 396, o
 
 ## CPU: missed
 
-The target is 3 floors, about 4.2 ms, for a wake, its sleep and nine other requests. It is 10.8, and the first version's was 10.4 to 11.2 in
-the same hour. On another such machine `cc4e0a4` with mapping had cost 9.2 and 9.6; I did not find out whether the machine or the later
-changes made that difference. What mapping and the allocator saved, helpers and spares seem to have spent. A profile of two hosts and their
-guests, taken before the working set was mapped, in percent of 9.0 ms:
+The target is 3 floors, about 4.5 ms, for a wake, its sleep and nine other requests. After the steps above it was no lower than the
+first version's: what mapping and the allocator saved, helpers and spares had spent. A second effort took off a seventh. It is still
+near 6 floors.
 
-| | |
-| --- | --- |
-| HTTP in the hosts, for ten requests | 23 |
-| the working set: reading 7, hashing 4, installing 10 | 22 |
-| guests and the zygote, without their exits | 16 |
-| the commit and its upload | 9 |
-| sleeping and waking threads, in `epoll_wait` | 7 |
-| capturing and killing | 5 |
+These runs were on the quiet machine, with `--hosts 4 --machines 900 --load 20 --seconds 5`, which is 10× for each host. The first two rows
+ran in turn, and the last on another such machine. The floors were 1.45 to 1.9. The [new path for requests](hops.md) is in the last two as well.
 
-Mapping has since removed most of the 10. Of the guests' own 2.8 ms, a fifth is the exit, an eighth the fork, an eighth getting
-ready, and a ninth mapping the runs. With a working set of only 16 pages, on one host, the total was still 5.2 ms. So no work on
-paging can reach the target. It is ten requests that each wake three or four idle cores of a virtual machine, and a process's
-birth and death. At 60× the cores are awake more often, and one host spends 7.6 ms.
+| | p50 | p99 | starting the guest, p50 | CPU, hosts | CPU, guests |
+| --- | --- | --- | --- | --- | --- |
+| before, `56ce428` | 2.63, 2.48, 2.41 | 4.70, 4.18, 4.16 | 1.10, 1.07, 1.03 | 7.3, 7.4, 7.1 | 3.3, 3.0, 3.0 |
+| with frames in huge pages, `d85ec3f` | 2.09, 2.15, 2.06 | 3.93, 3.87, 3.75 | 0.71, 0.71, 0.69 | 6.3, 6.1, 5.8 | 2.4, 2.4, 2.3 |
+| **without, `9fc11ba`** | 2.32, 2.29, 2.24 | 4.35, 4.15, 3.94 | 0.75, 0.73, 0.74 | 6.3, 6.3, 6.2 | 2.6, 2.5, 2.4 |
 
-Not tried: fat LTO, a static link, and a small zygote of its own. By the profile the last is worth 0.5 ms at most.
+So the median fell, and p99 is within the noise of where it was. The floor's own p99 is 2.0 to 2.8.
+
+### The profile
+
+`perf record -a -g -e cpu-clock` on the shared machine, with two hosts at 10×, in µs for each wake. Two profiles of one build differed
+by 7%. The second has huge pages, which take some 200 from its second row.
+
+| | `56ce428` | `b0f0ac5` |
+| --- | --- | --- |
+| the hosts' serving threads and helpers | 5,450 | 4,280 |
+| … of which system calls on the frames' page tables | 420 | 180 |
+| … reading the cache | 530 | 520 |
+| … hashing | 240 | 250 |
+| the commit and its upload | 740 | 560 |
+| guests, from birth to exit | 2,230 | 1,570 |
+| the zygote | 320 | 130 |
+| all samples | 8,740 | 6,550 |
+| what the kernel charged them | 10,430 | 7,960 |
+
+Nothing is large. The two hottest places in both are where the kernel wakes another core and where it switches threads: 1,360 µs in the first.
+The serving threads go to sleep some 41 times for each wake, and a request through two hosts wakes five threads whatever we do. I take the gap
+between the last two rows to be those wake-ups too, but did not prove it. Leases, gossip and other standing tasks were about 40 µs.
+
+To see what sleeping costs, I held each host and its guests to one core. CPU fell from 9.5 ms to 6.8, and p50 rose from 1.8 to 7.7. Likewise one busy host,
+whose cores seldom sleep, spends 5.9 to 6.1 ms at 120×, though with no second hop. Neither reaches the target.
+
+### What was kept
+
+**A small program for guests.** It saves 0.5 ms, and no wait: see [starting-guests.md](starting-guests.md).
+
+**Page tables, while nobody waits.** To enter a file of frames in the host's page tables took 0.3 ms of the wake, a third of it spinning on
+one lock. Now a helper that has run out of pieces enters the *next* wake's file, and drops those of earlier wakes. It is awake anyway,
+so a timer went too. To read into a small buffer and `pwrite` the frames would need no mapping at all. In a small C program that cost 960 µs
+a set, against 880 to 1,050, and so it was not built.
+
+**The cache's index under a shared lock.** The four threads of one wake put each other to sleep on it. The profile showed that only as 30 µs of
+wake-ups; the cost was the sleeper's time. This went in together with the small program, and the start fell from about 0.95 ms to 0.71.
+The small program alone had not changed it.
+
+**Fewer searches in a commit.** It looked up each hot page in two maps, five times over, and sorted all their hashes twice. Preparing one fell
+from 0.47 ms to 0.30.
+
+### What was not
+
+Three runs each on the quiet machine, in turn, before the small program and the shared lock:
+
+| | p50 | p99 | CPU, hosts | CPU, guests |
+| --- | --- | --- | --- | --- |
+| **two serving threads** | 2.17, 2.31, 2.28 | 3.95, 4.19, 4.03 | 5.9, 6.1, 6.2 | 2.8, 2.8, 2.9 |
+| one, and a thread for commits | 2.21, 2.57, 2.37 | 4.47, 5.35, 4.50 | 5.1, 5.6, 5.4 | 2.8, 3.0, 3.0 |
+| one, and asking for the host's code in huge pages | 2.23, 2.44, 2.35 | 4.72, 5.64, 5.31 | 5.1, 5.5, 5.3 | 2.8, 3.0, 2.9 |
+| one, with two helpers and not three | 2.44, 2.35, 2.34 | 5.06, 4.87, 4.61 | 5.4, 5.2, 5.2 | 3.0, 2.9, 2.8 |
+| one, with the small program | 2.31, 2.32, 2.29 | 4.53, 4.59, 4.78 | 5.3, 5.3, 5.2 | 2.3, 2.4, 2.3 |
+
+**One serving thread** sleeps 24 times a wake and not 41, and saves 0.7 ms. It adds at least 0.5 ms to p99, and p99 decides.
+
+**Fat LTO with one code generation unit** gave 8.16, 8.26 and 7.93 ms on the shared machine, against 8.16, 8.01 and 8.22. It took 14 minutes
+of CPU to build, most of that on one core.
+
+**Frames in huge pages** came in `f09e297` and left in `9fc11ba`. `MADV_COLLAPSE` works on a file in memory whatever the system's settings. It made
+entering and dropping a file nearly free, and gave the best figures above. But one host had a p99 of 70 ms at 80×, and 229 at 160× with four threads.
+Samples of blocked threads showed why it could: the call waits for work on every core while it holds the process's lock on its mappings, and the serving
+threads' `mmap` and `madvise` wait behind it. Without it those two loads gave 3.8 and 11.3, one run each. To do it from another process would avoid that, and was
+not tried.
+
+The S3 client costs 0.1 ms a sleep, and does not hash the payload. Pages were already hashed sixteen at a time. Neither was touched, except that up to
+eight pages now take half a row.
+
+## The rows nearest a cliff
+
+One run each on the quiet machine, p50 (p99). "Before" is from earlier builds, with two hosts for the first two rows; "now" has one.
+
+| | before | now | CPU, before and now |
+| --- | --- | --- | --- |
+| 256 pages, no two of them neighbours (`d85ec3f`) | 5.16 (10.39) | 3.48 (6.17) | 13.4, 11.8 |
+| half the set jumps at random | 6.77 (12.17) | 4.48 (8.62) | 14.1, 10.1 |
+| 8,192 pages | 27.7 (63.9) | 25.2 (52.7) | 126, 88 |
+
+I had blamed mapping for the single pages. Much of it was the policy. Neighbours were brought in if one in 16 got used, and here one in 40 does, so each
+wake paid for a dozen faults. But a fault costs about 190 µs and a staged page 3.5, so the rule is now one in 64.
+
+Pages chosen at random must fault, 16 times a wake here. Once two faults have come within 200 µs, the host's thread polls for the next and does not sleep.
+It serves other requests meanwhile.
+
+With 8,192 pages, eight threads worked side by side in one page table, and spent 22 ms of 107 spinning on its lock. They now take pieces from different
+tables. Half of the remaining wait is the guest's own reading.
+
+## The load that one host holds
+
+One host with 1,000 machines, for 4 s, at `9fc11ba`; p50 and p99. No request was refused.
+
+| load | wakes a second | two serving threads | four |
+| --- | --- | --- | --- |
+| 80× | 600 | 1.75, 3.82 | |
+| 100× | 750 | 1.99, 24.70 | |
+| 120× | 900 | 1.83, 4.89; 2.08, 8.91 | |
+| 140× | 1,050 | 7.83, 631 | |
+| 160× | 1,200 | | 1.99, 11.30 |
+| 200× | 1,275, for want of sleeping machines | | 1.72, 63.15 |
+
+So the knee is between 120× and 140×, where 120× used to collapse. More threads move it. While the 100× run and the first runs at 120× and 160× were made, the
+hypervisor withheld 7 CPU-seconds.
 
 ## What Linux guests get
 
 Nothing here looks at what the probe does: the policy sees page numbers only. But spares and mapped files belong to the probe's
-driver. A Linux guest gets the allocator, the thread for commits and the table of descriptors, and its wait is mostly QEMU's.
+driver. A Linux guest gets the allocator, the cheaper commit and its thread, the shared index and the table of descriptors, and its wait is mostly QEMU's.
