@@ -51,6 +51,13 @@ sooner. Quiet, two runs of about 540 cold wakes, the four fleets side by side: `
 The last column counts the reads that ended. Half of all reads are now sent twice, for 4 to 8% more bytes than at 2 medians, and
 5% more CPU. A read costs a twelfth of a write. Each cancelled one costs a connection too, which is dearer with TLS; that was not measured.
 
+## A wipe in the middle of a wake
+
+A wake that lost some of its reads to a wipe found that out by way of the map: the list, then the nodes, then the pages, a round each.
+It now sees that the cache began afresh, and reads what is gone by place, in one round. With a wipe each second the p99 had been
+7.4, 6.8, 8.3 and 12.5 reads. It was then 4.1, in one run of one host (`--hosts 1 --load 10 --wipe-every-s 1 --seconds 12`, a debug
+build at high priority on a busy machine). Without that priority the same build was short of CPU, and gave 37.
+
 ## A working set of 8,192 pages
 
 An old machine's 74 reads did not fit the 64 that one caller could have in flight, so its wake took 1.78 rounds on average in

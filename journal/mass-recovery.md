@@ -22,6 +22,7 @@ that was busy. *Before* is `56ce428`, and *after* is `54d8830` or a build just b
 | `half-killed-few-bytes`, 40 s | the dead hosts' machines, p50 and p99 | 10.2 s, 18.5 s | 1.0 s, 3.9 s |
 | `half-killed-few-calls`, 40 s: 500 calls a second | the same | 2.8 s, 18.1 s | 2.4 s, 15.1 s |
 
+At `77c8e30`, in a debug build, the first row served 1,833 of 1,856 wakes, and the second all 2,355 with a p99 of 3.0 s.
 No run lost a lease or gave a wrong answer. The first and the last row ask more than the bucket has.
 So the lost leases of the large run were not reproduced here: this bucket lets small calls pass its cap.
 
