@@ -234,7 +234,7 @@ Pages chosen at random must fault, 16 times a wake here. Once two faults have co
 It serves other requests meanwhile.
 
 With 8,192 pages, eight threads worked side by side in one page table, and spent 22 ms of 107 spinning on its lock. They now take pieces from different
-tables. Half of the remaining wait is the guest's own reading.
+tables. Half of the remaining wait is inside the guest.
 
 ## The load that one host holds
 
@@ -247,7 +247,7 @@ One host with 1,000 machines, for 4 s, at `9fc11ba`; p50 and p99. No request was
 | 120× | 900 | 1.83, 4.89; 2.08, 8.91 | |
 | 140× | 1,050 | 7.83, 631 | |
 | 160× | 1,200 | | 1.99, 11.30 |
-| 200× | 1,275, for want of sleeping machines | | 1.72, 63.15 |
+| 200× | 1,275, of 1,500 asked for | | 1.72, 63.15 |
 
 So the knee is between 120× and 140×, where 120× used to collapse. More threads move it. While the 100× run and the first runs at 120× and 160× were made, the
 hypervisor withheld 7 CPU-seconds.
