@@ -48,7 +48,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`; in `crates/fence`, `pins_that_lost_do_not_count_however_many_pages_they_fill`.
 - **A stray copy of a create could still bring a machine back if its name had had another life meanwhile.** Only the last grave was looked at. Found by reading, then reproduced. The graves since the call began are now read, up to 32 lives. `slow_bucket::a_stray_create_brings_nothing_back_when_the_name_has_had_other_lives_meanwhile`.
 - **A call that was held by an owner whose lease had lapsed got 502, though it had no effect.** When the lease was ended, the host that had forwarded it could not know that. Found when a scripted scenario of the simulator began to fail after unrelated changes. Such an owner now turns the call back at once, and the first host holds it and takes it to the rescuer. `regressions::a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
-- **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was later repeated 14 times on builds with the fix (`taskset -c 0,1 roost bench --hosts 2 --load 10 --cache-mib 225`, on one to three cores, and with caches down to 16 MiB): about 720,000 answers, none wrong. But ten runs of a build from before the fix (779aba0) gave none wrong either, though requests waited in guests for up to 26 s. So the link is still an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. A Linux guest's own server may still serve one. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
+- **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was later repeated 17 times on builds with the fix (`taskset -c 0,1 roost bench --hosts 2 --load 10 --cache-mib 225`, on one to three cores, and with caches down to 16 MiB): about 880,000 answers, none wrong. But ten runs of a build from before the fix (779aba0) gave none wrong either, though requests waited in guests for up to 26 s. So the link is still an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. A Linux guest's own server may still serve one. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
 - **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was not repeated, so the link is an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
 - **So could one for a Linux guest,** on a kept connection: with QEMU stopped, it was served after 12 s. The host now writes nothing until the guest has just shown life. `linux::trouble::a_request_for_a_stalled_guest_is_refused_in_time_and_never_served`.
 - **Two copies of a Linux guest could draw the same random bytes,** between resuming and being reseeded. Guests are now saved parked. `linux::state::no_process_draws_random_bytes_between_a_resume_and_its_reseeding`.
@@ -62,6 +62,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A SIGTERM cost a request to another host's machine a 502.** Requests were going round by the host that left, and went on doing so until it exited. Seed 7104812. A way round now ends when its host has left. `no_request_goes_round_by_a_host_that_has_left`.
 - **A machine still dropped out of a list, with every host in reach.** A peer can have seen as much as this host, hold neither the row nor its successor, and so pass for proof that no successor is coming. Seeds 7130084 and 7146205. No peer can prove that. But a successor is gone for good only minutes later, so a host that has not been away now waits 15 s where it waited 3. A successor that is later still can leave the same gap. In `crates/gossip`, `a_machine_stays_listed_while_its_next_row_is_some_seconds_late`.
 - **A guest that had started could be dropped, and another resumed in its place.** One limit of 30 s covered both its start and the fetch of its disks. Seed 7142732, with a paused host. No request had reached it. But a Linux guest writes to its disk unasked, and the next would have had the old memory with the new disk. The same went for a start that failed after the guest had run. Now each has its own limit, and a failed start that wrote to a disk goes back to saved state. `a_guest_that_has_started_is_kept_however_long_its_disks_take`, `memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to`.
+- **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling`.
 - **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `baseline` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.
 - **Requests that waited on a silent peer were refused one a second,** and so long after 10 s, because each sent its own ping in turn. Found by reading, after a run of 400 hosts. They now share one. In `crates/wire`, `a_silent_peer_is_sent_nothing_more_and_its_requests_end_together`.
 - **A client that shut down its sending half got no answer** from a machine's address, because it was taken to have gone. Found by an outside client. The end of its bytes now counts only after 2 s, or once the answer has begun. `front_door::a_client_that_shuts_down_its_sending_half_is_answered`.

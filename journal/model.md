@@ -112,7 +112,8 @@ bugs were all where the model does not look.
   and nor does beginning at a position that the log has reached.
   The sweep after a claim uses a fresh listing, where the code uses the one from before the claim.
 - **Most markers, side packs and leaks.** It shows that no needed pack goes. That every other one does, it
-  shows only for a deleted machine's volume. The only markers are those of a volume's delete.
+  shows only for a deleted machine's volume. The only markers are those of a volume's delete, and
+  an audit that reads one is taken to have told everyone. The simulator found a bug behind that assumption.
   A pin is written in one step and never times out.
 - **Size.** At most four hosts, three operations each, one timeout, one checkpoint and one share a
   machine, and one life of one volume. A bug that needs more is not found.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_fence::FenceError;
 use roost_fence::index::{Fate, Marker, Shard};
+use roost_fence::record::{Grave, State};
 use roost_model::{Instant, Kind, LogName, Position, Row, Value};
 use roost_store::Class;
 
@@ -217,6 +218,20 @@ impl<'a> Audit<'a> {
         self.run.paced(self.unexplained(markers), pace, LOOKS_AT_ONCE, look).await;
     }
 
+    /// If `marker` is a delete's, clears the life that it ended, and so that life's marker. Were
+    /// only that one left, it would vouch for the row of any host that this one fails to tell.
+    async fn clear_what_ended_at(&self, marker: &Marker) -> Result<(), FenceError> {
+        let fence = &self.run.fence;
+        let entry = fence.log(marker.log.clone()).read(marker.position, self.class).await?;
+        if let Some(State::Grave(Grave { birth: Some(birth), .. })) = entry.map(|it| it.state) {
+            let born = Marker { log: marker.log.clone(), position: birth.position };
+            if let Fate::Over(tail) = fence.fate(&born, self.class).await? {
+                fence.clear_grave(&born, &tail).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn look(&self, marker: &Marker) -> Result<(), FenceError> {
         let run = self.run;
         match run.fence.fate(marker, self.class).await? {
@@ -226,6 +241,9 @@ impl<'a> Audit<'a> {
             }
             Fate::Over(tail) => {
                 run.observe(&marker.log, &tail.record);
+                if marker.log.kind != Kind::Machine && run.gossip().is_caught_up() {
+                    self.clear_what_ended_at(marker).await?;
+                }
                 if run.gossip().is_caught_up() && !run.clear_graves(marker.clone(), tail).await? {
                     self.left.lock().insert(marker.clone(), (Left::Pinned, run.env.now()));
                 }

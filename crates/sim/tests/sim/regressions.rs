@@ -423,3 +423,25 @@ fn a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back() {
         assert!(world.now() - back < seconds(1), "{:?}", world.now() - back);
     });
 }
+
+#[test]
+fn a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling() {
+    scenario_times(16, hosts(3), async |world| {
+        let (hosts, volume) = (world.hosts(), name("v"));
+        world.call_at(&hosts[0], Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        world.pass_ms(1000).await;
+        let deaf = world.break_network(NetworkFault::Deaf(ways(&hosts, &hosts)));
+        let blind =
+            BucketFault { spares_leases: true, ..bucket(Some(&hosts[0]), Symptom::Refused) };
+        let blind = world.break_bucket(blind);
+        world.call_at(&hosts[1], Ask::DeleteVolume.of(&volume)).await.expect("it is free");
+        world.kill(&hosts[1]);
+        let markers = || {
+            world.store.contents().into_iter().filter(|(key, _)| key.starts_with("index/")).count()
+        };
+        assert!(world.until(seconds(60), || markers() < 2).await);
+        world.kill(&hosts[2]);
+        drop((deaf, blind));
+        world.settle(false).await;
+    });
+}
