@@ -18,10 +18,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::front::Front;
+use crate::ingress::MAX_HEAD_BYTES;
 use crate::linger::Lingering;
 use crate::stir::unstirred;
 
-const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// How long a new connection may take over the head of its first request.

@@ -53,6 +53,11 @@ pub(crate) struct Attempt {
 pub(crate) type Repeats = Recent<u64, u32, { PATIENCE.as_secs() + 1 }>;
 
 impl Call {
+    /// An order for one run, in whatever epoch, that no [`Courier`] will try again.
+    pub fn order(name: &Name, order: Order) -> Self {
+        Self::Order { name: name.clone(), order, if_epoch: None, attempt: None }
+    }
+
     fn machine(&self) -> Option<&Name> {
         match self {
             Self::Order { name, .. } | Self::Status { name } | Self::Console { name } => Some(name),

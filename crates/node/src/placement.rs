@@ -92,9 +92,7 @@ impl Placement<'_> {
         let mut outcome = Bounce::Full;
         for host in hosts {
             let offer = Offer { create: self.create.clone(), since: self.since };
-            let order = Order::Create(Box::new(offer));
-            let call =
-                Call::Order { name: self.name.clone(), order, if_epoch: None, attempt: None };
+            let call = Call::order(self.name, Order::Create(Box::new(offer)));
             match run.call_on(&host, call, self.deadline).await {
                 Ok(Answer::Report(report)) => {
                     if let (Some(row), Detail::Created { receipt, call }) =

@@ -9,7 +9,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version};
 use roost_model::{Code, Name, Result};
 
-use super::http1::{MAX_HEAD_BYTES, MAX_HEADERS, Parsed, header_room};
+use super::http1::{MAX_HEAD_BYTES, MAX_HEADERS, Parsed, header_room, items_of};
 use super::ticket::Framing;
 
 pub const TOKEN: HeaderName = HeaderName::from_static("roost-token");
@@ -183,8 +183,7 @@ fn is_websocket(headers: &HeaderMap) -> bool {
 }
 
 fn items(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &[u8]> {
-    let values = headers.get_all(name).into_iter().map(HeaderValue::as_bytes);
-    values.flat_map(|value| value.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+    headers.get_all(name).into_iter().flat_map(|value| items_of(value.as_bytes()))
 }
 
 fn lists(headers: &HeaderMap, name: HeaderName, wanted: &str) -> bool {

@@ -25,6 +25,11 @@ pub fn header_room<'a>() -> [MaybeUninit<Header<'a>>; MAX_HEADERS] {
     [const { MaybeUninit::uninit() }; MAX_HEADERS]
 }
 
+/// The items of a header whose value is a list.
+pub fn items_of(value: &[u8]) -> impl Iterator<Item = &[u8]> {
+    value.split(|&byte| byte == b',').map(<[u8]>::trim_ascii)
+}
+
 /// A head, as it lies at the front of some bytes.
 pub struct Parsed<'a> {
     pub bytes: usize,
@@ -57,7 +62,7 @@ impl<'a> Parsed<'a> {
     /// The items of every header called `name`.
     pub fn items(&self, name: &'static str) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let named = self.headers.iter().filter(move |it| it.name.eq_ignore_ascii_case(name));
-        named.flat_map(|header| header.value.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+        named.flat_map(|header| items_of(header.value))
     }
 
     fn lists(&self, name: &'static str, wanted: &str) -> bool {

@@ -29,6 +29,7 @@ use tokio::sync::Semaphore;
 
 pub use self::headers::{TOKEN, machine_addressed};
 use self::holds::Holds;
+pub use self::http1::MAX_HEAD_BYTES;
 use self::release::release;
 use self::ticket::{Answer, Framing, Ticket};
 use self::upload::Upgrade;

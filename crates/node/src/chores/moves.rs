@@ -115,8 +115,7 @@ pub(super) async fn hand_over(
     even_if_awake: bool,
 ) {
     let order = Order::Take { from: Some(run.lease.run().clone()), even_if_awake };
-    let call = Call::Order { name: name.clone(), order, if_epoch: None, attempt: None };
-    match run.call_on(&taker.run, call, run.env.now() + PATIENCE).await {
+    match run.call_on(&taker.run, Call::order(name, order), run.env.now() + PATIENCE).await {
         Ok(Answer::Report(report)) => run.gossip().learn(report.row),
         Err(Bounce::Unreachable | Bounce::Unanswered) => run.suspect(taker.run.id),
         outcome => tracing::debug!(machine = %name, ?outcome, "cannot hand over"),

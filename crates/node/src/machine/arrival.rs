@@ -147,8 +147,7 @@ impl Desk {
         deadline: Instant,
     ) -> Result<Option<Epoch>, Bounce> {
         self.take_slot(true)?;
-        let order = Order::Release { even_if_awake };
-        let call = Call::Order { name: self.name.clone(), order, if_epoch: None, attempt: None };
+        let call = Call::order(&self.name, Order::Release { even_if_awake });
         let Answer::Report(report) = self.run.call_on(from, call, deadline).await? else {
             return Ok(None);
         };
