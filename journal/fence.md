@@ -5,7 +5,7 @@
 After a host dies, survivors hold different views, so two of them will try to rescue one machine.
 The old owner may also not be dead at all. Whatever they believe, only one may commit.
 
-The fence is also on the bill. At the brief's peak 3,000 machines a second go to sleep, and one
+The fence is also on the bill. At the peak that Roost is built for, 3,000 machines a second go to sleep, and one
 bucket write for each is about $39,000 a month on S3. So the number to beat is writes per sleep.
 
 ## Options
