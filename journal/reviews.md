@@ -16,14 +16,16 @@ reviewer who read the tests and the documents, and none of the hosts' code.
 
 ## Changes since
 
-Every later change to an existing test or check was read. Most added cases, or followed a change of interface.
+Later changes to existing tests and checks were read, up to 7df43b4; of the tests that lie inside the hosts' source files, only the assertions that were changed or removed.
+Most added cases, or followed a change of interface.
 
 | change | verdict |
 | --- | --- |
 | The simulator excuses no 507, and overload only for the names concerned. | Stricter. |
 | End-to-end tests destroy a host together with its children. | Needed. Killing the process alone has become the easier case. |
 | A call that was held up past its deadline is judged after a later call on the same connection, which no longer closes. | As strict. The late call is 100 ms ahead. |
-| A distant page has 2,200 others around it, because a small machine is now read whole. | As strict. The test still asserts that the page is not cached. |
+| The test of hedged reads allows 1.55 reads sent for each, not 1.2. | Accepted as the price of a new design: a hedge at the median sends half as many again. The gain that it demands rose too, from a p99 of 0.8 of the plain one to 0.65. |
+| The test of a wipe during a wake overwrites 40 pages, not 8, and wipes one read's time later. | Accepted. It must lose more than one read brings back, and still demands exactly three reads. |
 | The test that a parent is read once gained a case, and its bound went from 500 pages to 700. | **Too loose:** 700 would pass a parent that was read twice. The cases measure 493 and 520, and now have 500 and 540. |
 | The generator's ledger skips its past when only a volume is in doubt. | As strict. Volumes never go back. |
 | Four trials wait until a new fleet has stopped moving machines. | The reviewer's own change, so one of the hosts' authors checked it and agreed. See [trials](trials.md). |
@@ -31,7 +33,7 @@ Every later change to an existing test or check was read. Most added cases, or f
 ## The interface, line by line
 
 A throwaway client went through every sentence of the public interface on real fleets, with input that is odd but lawful.
-What it found is in [bugs.md](bugs.md), and what already worked is held by `e2e/odd_clients.rs`. It found seven faults:
+What already worked is held by `e2e/odd_clients.rs`. It found seven faults, of which six were fixed:
 
 - A client that shut down its sending half got no answer from a machine.
 - A cold guest read 250 MiB of memory in order at 3 MiB/s. It now takes 4 s in all.
@@ -46,4 +48,4 @@ that cannot be parsed gets a bare 400 or 431. A machine may have 256 checkpoints
 be suspended. A request to a stopped guest waits without end.
 
 A second client compared every byte with a model through sleeps, forks, restores, drains, kills and damaged caches of 2 MiB and
-up. Unlike a trial's, its pages were also zeros, duplicates and text, and its machines up to 2 GiB. In 19 runs of 90 s no byte was wrong.
+up. Unlike a trial's, its pages were also zeros, duplicates and text, and its machines up to 2 GiB. In 34 runs of 90 s no byte was wrong.
