@@ -245,6 +245,8 @@ Builds before 07e5af7 have the old clients and faults.
 | 3d57b6b | stale-owner | 510860922 | 12,867 | 79 | held |
 | 68f8921 | mixed | 1098704963 | 139,343 | 119 | held |
 | 3d57b6b | crash-after-ack | 2948901779 | 16,075 | 83 | held |
+| 8aae041 | unflushed | 817640524 | 40,579 | 83 | held |
+| 3d57b6b | mixed | 351449339 |  | 93 | stopped by hand after 104 s, for want of time; not judged |
 
 11. **The trial was wrong.** The new fleet was uneven by chance, from 75 machines on one host to 125 on another. The moves that
     evened it out were counted as takeovers; the hosts' logs show that each was a handover. No condition was changed. The four scenarios that count
