@@ -52,7 +52,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was not repeated, so the link is an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
 - **So could one for a Linux guest,** on a kept connection: with QEMU stopped, it was served after 12 s. The host now writes nothing until the guest has just shown life. `linux::trouble::a_request_for_a_stalled_guest_is_refused_in_time_and_never_served`.
 - **Two copies of a Linux guest could draw the same random bytes,** between resuming and being reseeded. Guests are now saved parked. `linux::state::no_process_draws_random_bytes_between_a_resume_and_its_reseeding`.
-- **A Linux guest's working set grew to seven times what it used,** because the kernel maps neighbours on a fault. `neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are_kept`.
+- **A Linux guest's working set grew to four times what it used,** because the kernel maps neighbours on a fault. `neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are_kept`.
 - **The 503 for a request without a token came back by two other ways:** at a host that was still starting, and at one that read the request after a long stall. Found by the closing trials, seeds 740762298 and 1148122622, and with power cuts. Such a request is now held until the host can tell, and gets 401 if it cannot within 9 s, even for a public machine. `addresses::a_host_that_is_starting_refuses_a_stranger_with_401_unless_the_machine_is_public`.
 - **A machine could drop out of a host's list during a partition.** A superseded row was let go once some peer had seen no more than this host had, but that peer could be on the same side and lack the successor too. Found by a fresh seed in a full run of the tests (112339078443516), and by 3 of some 50,000 more. A peer now counts only if it holds something different, and only while no host is out of reach. Each of the two conditions has a test in `crates/gossip`: `a_machine_stays_listed_while_two_hosts_both_lack_its_next_row` and `a_machine_stays_listed_while_its_next_row_is_behind_a_partition`.
 - **A fork got 503 with no fault, because its names had long histories.** Seed 5096882. Seals are never deleted, and every look at a log listed all of them, twice. With 3 keys to a page one try at a birth took over a second, and tries for one name go in turn. The fork's parent was deleted under it twice, and its third try ran out of time. A listing now begins at a position that the caller knows: the replica's row, the share, the birth, or the seal that it is confirming. After 40 lives of both names a fork took 6.9 s, and now takes under 2. A takeover still lists the whole log once, to sweep it. `a_fork_takes_no_longer_for_the_lives_that_its_names_have_had`.

@@ -33,7 +33,7 @@ file and disks not yet tied to any machine.
 
 We took a page that `pagemap` shows present for one that was used. But on a fault the kernel also maps up
 to 15 neighbours that are in the page cache. So every installed neighbour seemed used, and the probe's
-habit of guessing at neighbours added more. A server that needs some 1,000 pages had a set of 7,500.
+habit of guessing at neighbours added more. A server that needs fewer than 2,000 pages had a set of 7,500.
 Installing that took 45 to 65 ms on one thread, in a race with the guest, and a cold wake read all of it.
 
 Only a page that is left out gives a true sign. So a sixteenth of the set is left out at each wake, and
@@ -46,7 +46,9 @@ So a machine whose wakes are of two very different kinds reads the other kind's 
 
 Even so every cold wake missed one to three pages, one after another: Linux hands out memory that it
 has not used lately. The second miss started a fetch of the whole memory anyway. It now starts with the
-guest, and the median cold wake fell from 426 to 281 ms, beside warm ones of 218 and 207.
+guest. In runs that were not side by side, the benchmark's cold wake fell from 500 ms to 415 and 371.
+That only won back what the smaller set had lost: the old, swollen one missed less. Against it, a cold wake
+is now a tenth faster on a quiet machine and no faster on a busy one, and takes more CPU on both.
 
 ## Where a warm wake goes
 
@@ -62,7 +64,7 @@ answer took 10,400 blocks: 5,500 of Python and its libraries, and the rest the k
 | `arat` in the processor's flags | No faster, but the kernel now stops its tick: an idle guest takes 8 ms of CPU a second, where it took 34 to 39 |
 | Loading a machine into a QEMU that has already translated the kernel | Not built. QEMU drops its code when it loads state, and code kept by a trick could be stale. At best it saves the kernel's half |
 
-So under emulation a wake is not far from its floor. What the host adds would matter under KVM.
+Together these took 4 to 15% off a warm wake. Under emulation it is not far from its floor. What the host adds would matter under KVM.
 
 ## A new machine's first command
 
