@@ -1,9 +1,11 @@
 //! Requests and settings that are rare, and lawful.
 
+use std::time::Duration;
+
 use roost_load::probe::{PAGE_BYTES, page_bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
 
@@ -166,4 +168,33 @@ async fn the_binary_needs_no_file_beside_it() {
     let fleet = Fleet::start(FleetSpec::new(alone, 1)).await.unwrap();
     fleet.client(0).make("vole").await;
     assert_eq!(fleet.client(0).count("vole").await.unwrap().0.counter, 1);
+}
+
+/// The head reaches the guest in time. The end of the body is held up between the hosts.
+#[tokio::test]
+async fn an_upload_that_has_failed_is_not_written_when_its_end_arrives_late() {
+    let (lab, mut relay) = (Lab::start(0).await, Relay::bind().await);
+    let mut spec = HostSpec::default();
+    spec.process.args = vec![format!("--peer-advertise={}", relay.front)];
+    let owner = lab.client(lab.add_host(spec).await.unwrap());
+    relay.lead_to(lab.peer_addr(0));
+    owner.create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    let entry = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
+    lab.acquainted().await;
+
+    let length = format!("content-length: {}", 128 * PAGE_BYTES);
+    let head = format!("PUT /disk/0 HTTP/1.1\r\nhost: vole.localhost\r\n{length}\r\n\r\n");
+    let mut stream = write(&entry, &(head + &"x".repeat(127 * PAGE_BYTES))).await;
+    until("it wakes", async || owner.machine("vole").await.unwrap().state == "running").await;
+    // For all but the last page to get through.
+    sleep(Duration::from_secs(1)).await;
+    let closed = relay.valve.write().await;
+    stream.write_all(&[1; PAGE_BYTES]).await.unwrap();
+    let (answer, ()) = tokio::join!(read_head(&mut stream), sleep(Duration::from_secs(10)));
+    assert!(answer.starts_with("HTTP/1.1 50"), "{answer}");
+
+    owner.fill("vole", Disk, 0..128, 1).await;
+    drop(closed);
+    sleep(Duration::from_secs(1)).await;
+    owner.check("vole", Disk, 0..128, Some(1)).await;
 }

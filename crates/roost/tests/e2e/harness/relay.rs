@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio::sync::Notify;
-use tokio_util::io::InspectReader;
+use tokio::sync::{Notify, RwLock};
 
 /// All that has been passed on to the host.
 #[derive(Clone, Default)]
@@ -20,6 +20,8 @@ pub struct Relay {
     /// What the host should advertise.
     pub front: SocketAddr,
     pub tape: Arc<Mutex<Tape>>,
+    /// While this is locked, what is sent to the host waits, as it does behind a partition.
+    pub valve: Arc<RwLock<()>>,
     broken: Arc<Notify>,
     sockets: Option<(TcpListener, UdpSocket)>,
 }
@@ -30,8 +32,8 @@ impl Relay {
             let streams = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let front = streams.local_addr().unwrap();
             if let Ok(datagrams) = UdpSocket::bind(front).await {
-                let (tape, broken) = Default::default();
-                return Self { front, tape, broken, sockets: Some((streams, datagrams)) };
+                let (tape, valve, broken) = Default::default();
+                return Self { front, tape, valve, broken, sockets: Some((streams, datagrams)) };
             }
         }
     }
@@ -47,19 +49,32 @@ impl Relay {
                 tape.lock().datagrams.push(buffer[..length].to_vec());
             }
         });
-        let (broken, tape) = (self.broken.clone(), self.tape.clone());
+        let (broken, tape, valve) = (self.broken.clone(), self.tape.clone(), self.valve.clone());
         tokio::spawn(async move {
-            while let Ok((near, _)) = streams.accept().await {
+            while let Ok((mut near, _)) = streams.accept().await {
                 let Ok(mut far) = TcpStream::connect(host).await else { continue };
                 let broken = broken.clone().notified_owned();
                 let (tape, track) = (tape.clone(), tape.lock().connections.len());
                 tape.lock().connections.push(Vec::new());
-                let (from_near, to_near) = near.into_split();
-                let record = move |bytes: &[u8]| tape.lock().connections[track].extend(bytes);
-                let mut near = tokio::io::join(InspectReader::new(from_near, record), to_near);
+                let valve = valve.clone();
                 tokio::spawn(async move {
+                    let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+                        (near.split(), far.split());
+                    let there = async {
+                        let mut buffer = vec![0; 1 << 16];
+                        while let length @ 1.. = from_near.read(&mut buffer).await? {
+                            drop(valve.read().await);
+                            tape.lock().connections[track].extend(&buffer[..length]);
+                            to_far.write_all(&buffer[..length]).await?;
+                        }
+                        to_far.shutdown().await
+                    };
+                    let back = async {
+                        tokio::io::copy(&mut from_far, &mut to_near).await?;
+                        to_near.shutdown().await
+                    };
                     tokio::select! {
-                        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                        _ = futures::future::try_join(there, back) => {}
                         () = broken => {}
                     }
                 });
