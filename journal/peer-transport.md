@@ -41,6 +41,9 @@ So the third way, in 0a5d134, is **one connection to each peer, with frames of o
 - A request's flow starts with no credit. The owner gives some when the guest has the head. Until then the
   body is untouched, and can still go to another host. A body of up to 128 KiB is kept, to be sent again.
 - Giving up is a frame. The owner then drops its connection to the guest, as it did before.
+- That frame can be held up with the rest. So once the deadline has passed, the owner passes on more of a body only within
+  a second of having asked the sender, and been told, that it is still waiting. To cut every body off at the deadline
+  would be simpler, but an upload could then take no more than 9 s.
 
 [Hops](hops.md) and [overload](overload.md) have what it gained. What it costs:
 

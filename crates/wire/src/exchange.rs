@@ -179,7 +179,14 @@ impl Exchange {
             Ok((opening, flow)) => (Ok(opening), flow),
             Err(error) => (Err(error), None),
         };
-        line.state.lock().send(&Frame::Answer(*id, line.env.now(), opening));
+        {
+            let mut state = line.state.lock();
+            state.send(&Frame::Answer(*id, line.env.now(), opening));
+            if let Some(slot) = state.exchanges.get_mut(id) {
+                slot.wanted_until = None;
+                slot.wake(Role::Reader);
+            }
+        }
         self.is_complete = match flow {
             None => true,
             Some(flow) => tokio::select! {
@@ -230,13 +237,22 @@ impl Stream for Inflow {
             let credit = Frame::Credit(self.handle.id, std::mem::take(&mut self.owed));
             self.handle.line.state.lock().send(&credit);
         }
-        let mut is_last = false;
+        let (mut is_last, mut must_ask, now) = (false, false, self.handle.line.env.now());
         let next = self.handle.poll(Role::Reader, context, |slot| {
+            let has_more = !slot.pieces.is_empty() || slot.has_all_pieces;
+            if has_more && slot.wanted_until.is_some_and(|until| until <= now) {
+                must_ask = slot.doubted_at.is_none();
+                slot.doubted_at.get_or_insert(now);
+                return None;
+            }
             let piece = slot.pieces.pop_front();
             slot.queued_bytes -= piece.as_ref().map_or(0, cost);
             is_last = slot.has_all_pieces;
             (piece.is_some() || slot.has_all_pieces).then_some(piece)
         });
+        if must_ask {
+            self.handle.line.state.lock().send(&Frame::StillWanted(self.handle.id));
+        }
         if let Poll::Ready(Ok(Some(piece))) = &next {
             self.owed += cost(piece) as u32;
         }

@@ -59,6 +59,10 @@ pub enum Frame {
     Ping,
     /// With the sender's clock.
     Pong(Instant),
+    /// A question's body has outlasted its deadline. Is the asker still waiting?
+    StillWanted(Id),
+    /// It is.
+    Wanted(Id),
 }
 
 /// Bytes that are no frame, or a frame that has no business here. The connection must end.
@@ -98,7 +102,7 @@ pub mod tests {
 
     /// Any frame about the first few exchanges.
     pub fn frame() -> impl Strategy<Value = Frame> {
-        (0..10, 0..4u64, any::<u64>(), vec(any::<u8>(), 0..20), any::<bool>()).prop_map(
+        (0..12, 0..4u64, any::<u64>(), vec(any::<u8>(), 0..20), any::<bool>()).prop_map(
             |(kind, id, number, bytes, flag)| {
                 let (bytes, time) = (Bytes::from(bytes), Instant::from_nanos(number));
                 let opening = Opening { head: bytes.clone(), whole: flag.then(|| bytes.clone()) };
@@ -114,6 +118,8 @@ pub mod tests {
                     6 => Frame::Credit(id, number as u32),
                     7 => Frame::Reset(id),
                     8 => Frame::Ping,
+                    9 => Frame::StillWanted(id),
+                    10 => Frame::Wanted(id),
                     _ => Frame::Pong(time),
                 }
             },

@@ -29,6 +29,8 @@ const PIECE_OVERHEAD_BYTES: usize = 64;
 /// nothing more is sent to a peer that has been silent for this long since it was asked something,
 /// until it has answered a ping.
 const DOUBT_AFTER: Duration = Duration::from_millis(20);
+/// An asker gives up on a request only at its deadline, and after hearing nothing for twice this long.
+const WANTED_FOR: Duration = Duration::from_secs(1);
 /// With this many exchanges, tasks that are ready to run get to add their frames to a write.
 const BUSY_EXCHANGES: usize = 8;
 /// A line that has nothing to do keeps buffers of this size.
@@ -72,6 +74,11 @@ pub struct Slot {
     pub has_all_pieces: bool,
     /// How many more bytes this end may send.
     pub credit: i64,
+    /// Until when the asker cannot have told its client that the request failed. After that no more
+    /// of the body is read without asking. None at the asker's end, and once the answer has begun.
+    pub wanted_until: Option<Instant>,
+    /// When the asker was asked that, unless it has said.
+    pub doubted_at: Option<Instant>,
     /// The other end has given up, or the line has ended.
     pub is_broken: bool,
     /// Its reader, its writer, and whoever wants to know only that it is broken.
@@ -128,7 +135,8 @@ impl State {
                     return Err(Malformed);
                 }
                 self.next_id = id.checked_add(1).ok_or(Malformed)?;
-                self.exchanges.insert(id, Slot { credit: WINDOW_BYTES.into(), ..Slot::default() });
+                let (credit, wanted_until) = (WINDOW_BYTES.into(), Some(envelope.deadline));
+                self.exchanges.insert(id, Slot { credit, wanted_until, ..Slot::default() });
                 return Ok(Some(Question { id, envelope, opening }));
             }
             Frame::Answer(id, reading, answer) => {
@@ -150,6 +158,17 @@ impl State {
                 slot.credit = slot.credit.saturating_add(bytes.into());
             }),
             Frame::Reset(id) => tell(id, Role::Watcher, &mut Slot::break_off),
+            Frame::StillWanted(id) => {
+                if self.exchanges.get(&id).is_some_and(|slot| !slot.is_broken) {
+                    self.send(&Frame::Wanted(id));
+                }
+            }
+            // Counted from the asking, since this too may have been held up.
+            Frame::Wanted(id) => tell(id, Role::Reader, &mut |slot| {
+                if let Some((until, at)) = slot.wanted_until.as_mut().zip(slot.doubted_at.take()) {
+                    *until = at + WANTED_FOR;
+                }
+            }),
             Frame::Ping => self.send(&Frame::Pong(now)),
             Frame::Pong(reading) => self.clock.as_mut().ok_or(Malformed)?.observe(reading, now),
         }

@@ -198,3 +198,21 @@ async fn an_upload_that_has_failed_is_not_written_when_its_end_arrives_late() {
     sleep(Duration::from_secs(1)).await;
     owner.check("vole", Disk, 0..128, Some(1)).await;
 }
+
+#[tokio::test]
+async fn an_upload_through_two_hosts_may_take_longer_than_a_request_is_held() {
+    let lab = Lab::start(2).await;
+    lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    let entry = lab.besides(lab.owner("vole").await);
+    let length = format!("content-length: {}", 128 * PAGE_BYTES);
+    let head = format!("PUT /disk/0 HTTP/1.1\r\nhost: vole.localhost\r\n{length}\r\n\r\n");
+    let mut stream = write(&entry, &head).await;
+    for page in 0..128 {
+        stream.write_all(&page_bytes(1, page)).await.unwrap();
+        if page % 20 == 0 {
+            sleep(Duration::from_millis(1800)).await;
+        }
+    }
+    assert!(read_head(&mut stream).await.starts_with("HTTP/1.1 204"));
+    entry.check("vole", Disk, 0..128, Some(1)).await;
+}
