@@ -65,7 +65,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling`.
 - **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `baseline` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.
 - **Requests that waited on a silent peer were refused one a second,** and so long after 10 s, because each sent its own ping in turn. Found by reading, after a run of 400 hosts. They now share one. In `crates/wire`, `a_silent_peer_is_sent_nothing_more_and_its_requests_end_together`.
-- **A client that shut down its sending half got no answer** from a machine's address, because it was taken to have gone. Found by an outside client. The end of its bytes now counts only after 2 s, or once the answer has begun. `front_door::a_client_that_shuts_down_its_sending_half_is_answered`.
+- **A client that shut down its sending half got no answer** from a machine's address, because it was taken to have gone. Found by an outside client. The end of its bytes is now kept from hyper for a while. `front_door::a_client_that_shuts_down_its_sending_half_is_answered`.
 - **The start of an overload shut new wakes out for seconds,** while the host worked off what had queued before it knew. That backlog is now refused. In `crates/node`, `the_backlog_from_the_start_of_an_overload_shuts_nobody_out`.
 - **The load generator could stall for seconds after a fault,** and so report refusals as later than they were. While a request was in doubt, each answer of that machine went through all its remembered writes. Found in the records of a run of 400 hosts; see [scale.md](scale.md). It is a matter of speed, so no test holds it. `a_late_refusal_is_put_down_to_where_the_time_went` holds what would now show it.
 - **A large fleet balanced as fast as it had hosts,** 300 machines a second where 40 were meant. Each host's share of the pace was rounded up to one. `a_large_fleet_balances_no_faster_than_a_small_one`.

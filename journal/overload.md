@@ -99,12 +99,23 @@ go when the lease ends, and each needed a connection to its rescuer for as long 
 With one shared connection it was 4.21 and 4.33 ms, 4.12 and 4.31, and 4.51 and 4.51, before and after, on a
 quiet machine. Cold wakes changed in the same build, so the connection may not have all the credit.
 
-**The trial's stampede is still missed.** There all 1,000 machines of a dead host are asked for in one instant,
-and other wakes' p99 may double. On a quiet machine (12281ec, one run) it went from 3.1 to 8.9 ms. On a busy one
-it held, at 7.0 and 6.5 ms, only because the calm was noisy too. That p99 is the fourth slowest of some 340
-wakes, so a few moments decide it. In the busy run the three slowest came at two: when the 1,000 connections
-were opened, and when the lease ended.
+## The trial's stampede
 
-The second showed a flaw. Held requests are paced only as far as they have time to spare, and these had all waited
-a whole term, so they went at once. They now go at least 0.4 ms apart, for up to 240 ms. That can remove only some
-of the slow wakes.
+There all 1,000 machines of a dead host are asked for in one instant, and other wakes' p99 may double. On a quiet
+machine (12281ec, one run) it **missed**: 3.1 ms before, and 8.9 during. In a run on a busy one, the three slowest
+wakes came at two moments: when the 1,000 connections were opened, and when the lease ended.
+
+The second showed a flaw. Held requests were paced only as far as they had time to spare, and these had all waited
+a whole term, so they went at once. They now go 0.4 ms apart or more, for up to 240 ms. Three runs on a quiet
+machine then held (c7365eb):
+
+| seed | p99 before, ms | during | the slowest |
+| --- | --- | --- | --- |
+| 1745853172 | 3.95 | 6.18 | 31 |
+| 3416489892 | 4.35 | 6.16 | 57 |
+| 2367626265 | 4.12 | 5.98 | 34 |
+
+The margin is thin. That p99 is the fourth slowest of some 330 wakes, and against the first run's calm of 3.1 ms
+these would barely have held. Other work landed between the two builds, too. In each run, two wakes still waited
+10 to 57 ms while the connections were opened, mostly outside the hosts' own clocks. We have not found out how much
+of that is the trial's own client.
