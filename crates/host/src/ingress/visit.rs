@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_model::{Code, Env, Instant, Task};
-use roost_node::{Admission, Bounce, Node, Pass};
+use roost_node::{Admission, Bounce, Node, Pass, STARVED_AFTER};
 use roost_wire::{Broken, Content, Parcel, Piece};
 use tokio::sync::Semaphore;
 
@@ -170,12 +170,21 @@ fn interrupted(why: impl Display) -> Bounce {
 }
 
 /// A guest may think for as long as it likes, but its client is not kept past the deadline for an
-/// answer that could not be released.
+/// answer that could not be released, or that waits for pages which the bucket is not giving.
 async fn hopeless(env: &Env, pass: &Pass, deadline: Instant) {
-    let overdue = async {
+    let unclear = async {
         env.sleep_until(deadline).await;
         while pass.is_clear() {
             env.sleep(OVERDUE_CHECK).await;
+        }
+    };
+    // Most requests are answered long before, and so pay for one timer only.
+    let overdue = async {
+        env.sleep_until(deadline - STARVED_AFTER).await;
+        tokio::select! {
+            biased;
+            () = unclear => {}
+            () = Box::pin(pass.starved()) => {}
         }
     };
     tokio::select! {

@@ -104,6 +104,11 @@ impl Spaces {
         self.all().map(Space::fetches).sum()
     }
 
+    /// Whether the guest is waiting for a page just now.
+    pub fn is_being_read(&self) -> bool {
+        self.all().any(Space::is_being_read)
+    }
+
     /// How many pages of memory and root disk are not in the bucket yet.
     pub fn unsaved_pages(&self) -> usize {
         self.all().take(3).map(Space::unsaved_pages).sum()
@@ -117,7 +122,7 @@ impl Spaces {
     /// guest may be waiting for it: for a page, a commit of its volume, or room on its root disk.
     pub fn bucket_traffic(&self, is_committing: bool) -> Option<u64> {
         let is_full = self.disk.space.unsaved_pages() >= MAX_UNSAVED_PAGES;
-        if is_full && is_committing || self.all().any(Space::is_being_read) {
+        if is_full && is_committing || self.is_being_read() {
             return None;
         }
         let traffic = self.fetches() + self.disk.exposure.lock().flushes;

@@ -18,6 +18,11 @@ use super::disks::{RootDisk, Spaces};
 use crate::PATIENCE;
 use crate::route::Bounce;
 
+/// How long a guest may wait for pages from the bucket with next to no progress.
+pub const STARVED_AFTER: Duration = Duration::from_secs(3);
+/// A healthy bucket serves thirty times as many in that time, even one after another.
+const FEW_READS: u64 = 4;
+
 /// How often an answer that is held for a late flush looks again.
 const FLUSH_POLL: Duration = Duration::from_millis(50);
 const BUSY_POLL: Duration = Duration::from_secs(1);
@@ -297,6 +302,19 @@ impl Pass {
     /// Whether bytes that the guest has *already* produced may leave the host now.
     pub fn is_clear(&self) -> bool {
         self.door.tenure.is_clear(&self.door.spaces.disk)
+    }
+
+    /// Completes once the guest has spent [`STARVED_AFTER`] waiting for pages, and got hardly any.
+    pub async fn starved(&self) {
+        let Door { tenure, spaces, .. } = &*self.door;
+        let env = &tenure.env;
+        let (mut since, mut fetches) = (env.now(), spaces.fetches());
+        while env.now() - since < STARVED_AFTER {
+            env.sleep(STARVED_AFTER / 8).await;
+            if !spaces.is_being_read() || spaces.fetches() >= fetches + FEW_READS {
+                (since, fetches) = (env.now(), spaces.fetches());
+            }
+        }
     }
 
     /// Waits until [`Pass::is_clear`], through a short lapse of the lease or a late flush.

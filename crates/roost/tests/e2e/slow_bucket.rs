@@ -158,23 +158,41 @@ async fn a_guest_that_is_waiting_for_a_flush_is_not_taken_for_hung() {
     client.check_mark("vole", 1).await;
 }
 
-#[tokio::test]
-async fn a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung() {
+/// Machine `vole` runs, and page 1000 of its root disk is only in the bucket. Gives its epoch too.
+async fn with_a_page_in_the_bucket() -> (Lab, u64) {
     let lab = Lab::start(1).await;
     lab.client(0).make("vole").await;
     lab.client(0).fill("vole", Disk, 1000..1001, 1).await;
     lab.client(0).suspend("vole").await.unwrap();
     lab.replace_every_host().await;
-    let client = lab.client(0).with_timeout(PATIENCE);
-    let (_, before) = retried(async || client.status("vole").await).await;
+    let (_, answer) = retried(async || lab.client(0).status("vole").await).await;
     lab.wipe_cache(0).unwrap();
+    (lab, answer.epoch().unwrap())
+}
 
+#[tokio::test]
+async fn a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again() {
+    let (lab, epoch) = with_a_page_in_the_bucket().await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    let hold = lab.tap.hold_reads("machines/vole/");
+    assert!(matches!(refusal(client.get_pages("vole", Disk, 1000, 1).await), 502 | 503));
+
+    lab.tap.stop_catching();
+    hold.release().await;
+    client.check("vole", Disk, 1000..1001, Some(1)).await;
+    assert_eq!(client.status("vole").await.unwrap().1.epoch(), Some(epoch));
+}
+
+#[tokio::test]
+async fn a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung() {
+    let (lab, epoch) = with_a_page_in_the_bucket().await;
+    let client = lab.client(0).with_timeout(PATIENCE);
     let hold = lab.tap.hold_reads("machines/vole/");
     let suspend = while_held(&lab, &hold, LONGER_THAN_A_HANG, client.suspend("vole"));
     drop(tokio::join!(client.get_pages("vole", Disk, 1000, 1), suspend));
 
     let (_, after) = retried(async || client.status("vole").await).await;
-    assert_eq!(after.epoch(), before.epoch());
+    assert_eq!(after.epoch(), Some(epoch));
 }
 
 #[tokio::test]
