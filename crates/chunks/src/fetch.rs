@@ -108,7 +108,7 @@ impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
         Self(Arc::new(Parts {
-            landing: Sluice::new(env.clone(), WAKE_CHUNKS),
+            landing: bucket.sluice(WAKE_CHUNKS),
             atlas: Mutex::default(),
             env,
             bucket,

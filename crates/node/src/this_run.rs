@@ -55,7 +55,12 @@ impl ThisRun {
         let env = host.parts.env.scoped();
         let run = Self {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
-            machines: Machines::new(&env, &host.config, host.parts.driver.drivers(), on_probation),
+            machines: Machines::new(
+                &host.parts.bucket,
+                &host.config,
+                host.parts.driver.drivers(),
+                on_probation,
+            ),
             lookout: Lookout::default(),
             repeats: Repeats::default(),
             last_survey: Default::default(),

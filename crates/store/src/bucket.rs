@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use crate::budget::{Budget, Slot};
 use crate::meters::{Meters, Operation};
+use crate::sluice::Distance;
 use crate::{
     Backend, Class, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, Sluice,
     StoreError, Widths,
@@ -66,6 +67,7 @@ pub struct Bucket {
     backend: Arc<dyn Backend>,
     budget: Arc<Budget>,
     uploads: Arc<Sluice>,
+    distance: Arc<Distance>,
     meters: Arc<Meters>,
     outage: Arc<Outage>,
 }
@@ -123,8 +125,14 @@ impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
         let (meters, outage) = Default::default();
-        let uploads = Arc::new(Sluice::new(env.clone(), UPLOAD_BYTES));
-        Self { budget: Budget::new(env.clone()), uploads, env, backend, meters, outage }
+        let distance = Arc::<Distance>::default();
+        let uploads = Arc::new(Sluice::new(env.clone(), UPLOAD_BYTES, distance.clone()));
+        Self { budget: Budget::new(env.clone()), uploads, distance, env, backend, meters, outage }
+    }
+
+    /// A queue for one kind of work on this bucket.
+    pub fn sluice(&self, widths: Widths) -> Sluice {
+        Sluice::new(self.env.clone(), widths, self.distance.clone())
     }
 
     /// Reads part of an object.
@@ -273,6 +281,9 @@ impl Bucket {
             let outcome = self.fly(slot, call, failures, attempt()).await;
             if call.class == Class::Lease {
                 self.outage.note(&outcome);
+                if outcome.is_ok() && matches!(call.operation, Operation::Put) {
+                    self.distance.note(self.env.now() - sent);
+                }
             }
             meter.called(outcome.as_ref().err(), self.env.now() - sent);
             let pause = match &outcome {

@@ -6,6 +6,7 @@
 //! turn would come too late. The figures behind this are in `journal/mass-recovery.md`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +22,35 @@ const STANDING: Duration = Duration::from_secs(10);
 const STANDING_WAIT: Duration = Duration::from_secs(2);
 /// What was learnt of the bucket is forgotten after this long without work.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
+
+/// Targets are meant for a bucket whose small writes take this long in its best moments.
+const USUAL_WRITE: Duration = Duration::from_millis(40);
+const MAX_STRETCH: f64 = 8.0;
+
+/// How slow the bucket is at its best. One that is always slow is far away, and not swamped.
+#[derive(Default)]
+pub(crate) struct Distance(Mutex<Option<Writes>>);
+
+#[derive(Clone, Copy)]
+struct Writes {
+    lately: Duration,
+    at_best: Duration,
+}
+
+impl Distance {
+    /// Notes how long a small write took.
+    pub fn note(&self, took: Duration) {
+        let mut writes = self.0.lock();
+        let lately = writes.map_or(took, |writes| (writes.lately * 3 + took) / 4);
+        let at_best = writes.map_or(lately, |writes| writes.at_best.min(lately));
+        *writes = Some(Writes { lately, at_best });
+    }
+
+    fn stretch(&self, target: Duration) -> Duration {
+        let at_best = self.0.lock().map_or(USUAL_WRITE, |writes| writes.at_best);
+        target.mul_f64(at_best.div_duration_f64(USUAL_WRITE).clamp(1.0, MAX_STRETCH))
+    }
+}
 
 /// The sizes of one [`Sluice`], in whatever unit its work is weighed.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +74,7 @@ pub struct Swamped;
 pub struct Sluice {
     env: Env,
     widths: Widths,
+    distance: Arc<Distance>,
     state: Mutex<State>,
 }
 
@@ -117,13 +148,17 @@ impl State {
 
 impl Sluice {
     /// One that knows nothing of the bucket yet.
-    pub fn new(env: Env, widths: Widths) -> Self {
-        Self { env, widths, state: Mutex::default() }
+    pub(crate) fn new(env: Env, widths: Widths, distance: Arc<Distance>) -> Self {
+        Self { env, widths, distance, state: Mutex::default() }
+    }
+
+    fn target(&self) -> Duration {
+        self.distance.stretch(self.widths.target)
     }
 
     /// Waits for a turn at work of that weight, unless that would take too long.
     pub async fn enter(&self, weight: u64) -> Result<Turn<'_>, Swamped> {
-        if self.state.lock().is_too_long(self.env.now(), self.widths.target) {
+        if self.state.lock().is_too_long(self.env.now(), self.target()) {
             return Err(Swamped);
         }
         self.env.timeout(LONGEST_WAIT, self.enter_in_the_end(weight)).await.map_err(|_| Swamped)
@@ -141,7 +176,7 @@ impl Sluice {
     /// Whether the bucket seems to have room to spare, for work that might be wasted.
     pub fn is_calm(&self) -> bool {
         let state = self.state.lock();
-        self.is_stale(&state) || state.queue.is_empty() && state.took < self.widths.target / 2
+        self.is_stale(&state) || state.queue.is_empty() && state.took < self.target() / 2
     }
 
     fn is_stale(&self, state: &State) -> bool {
@@ -178,18 +213,52 @@ impl Turn<'_> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let Sluice { env, widths, state } = self.sluice;
+        let Sluice { env, widths, state, .. } = self.sluice;
         let (mut state, now) = (state.lock(), env.now());
         if state.queue.remove(&self.ticket).is_some() {
             state.queued -= self.weight;
             return;
         }
         if let Some(began) = self.began.filter(|_| self.weight > 0) {
-            state.learn(self.weight, now - began, widths);
+            state.learn(
+                self.weight,
+                now - began,
+                &Widths { target: self.sluice.target(), ..*widths },
+            );
         }
         state.in_flight -= self.weight;
         state.turns -= 1;
         state.last_ended = Some(now);
         state.let_in();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use roost_model::TokioTimeRuntime;
+
+    use super::*;
+
+    /// How long 200 turns of 500 ms take in all, after lease writes that took `writes_ms`.
+    async fn time_for_a_herd(writes_ms: &[u64]) -> Duration {
+        let (env, distance) = (Env::new(TokioTimeRuntime::seeded(1)), Arc::<Distance>::default());
+        writes_ms.iter().for_each(|&ms| distance.note(Duration::from_millis(ms)));
+        let widths =
+            Widths { target: Duration::from_millis(400), narrowest: 1, first: 8, widest: 64 };
+        let (sluice, began) = (Sluice::new(env.clone(), widths, distance), env.now());
+        let work = async |_| {
+            let _turn = sluice.enter_in_the_end(1).await;
+            env.sleep(Duration::from_millis(500)).await;
+        };
+        join_all((0..200).map(work)).await;
+        env.now() - began
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bucket_that_was_always_slow_is_not_taken_for_swamped() {
+        assert!(time_for_a_herd(&[400; 20]).await < Duration::from_secs(4));
+        let once_quick = [[40; 10], [400; 10]].concat();
+        assert!(time_for_a_herd(&once_quick).await > Duration::from_secs(20));
     }
 }

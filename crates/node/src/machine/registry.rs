@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use roost_fence::record::Record;
 use roost_gossip::Summary;
 use roost_guest::Console;
-use roost_model::{Code, Drivers, Env, Epoch, Instant, LogName, Name, Safeguard};
-use roost_store::Sluice;
+use roost_model::{Code, Drivers, Epoch, Instant, LogName, Name, Safeguard};
+use roost_store::{Bucket, Sluice};
 use tokio::sync::{mpsc, oneshot};
 
 use super::arrival;
@@ -147,13 +147,13 @@ impl Drop for Slot {
 }
 
 impl Machines {
-    pub fn new(env: &Env, config: &Config, drivers: Drivers, on_probation: bool) -> Self {
+    pub fn new(bucket: &Bucket, config: &Config, drivers: Drivers, on_probation: bool) -> Self {
         let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
         Self {
             slots: config.slots,
             drivers,
             inner,
-            takeovers: Sluice::new(env.clone(), arrival::TAKEOVERS),
+            takeovers: bucket.sluice(arrival::TAKEOVERS),
             turnstile: Turnstile::new(config.starts_at_once),
         }
     }
