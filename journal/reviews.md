@@ -30,6 +30,14 @@ Most added cases, or followed a change of interface.
 | The generator's ledger skips its past when only a volume is in doubt. | As strict. Volumes never go back. |
 | Four trials wait until a new fleet has stopped moving machines. | The reviewer's own change, so one of the hosts' authors checked it and agreed. See [trials](trials.md). |
 
+A second reviewer, who had not read the hosts' code either, read the changes after 7df43b4.
+
+| change | verdict |
+| --- | --- |
+| The end-to-end tests' relay copies bytes itself, so that it can hold them back. | As strict. It still tapes every byte sent to the host, and passes on a half close. |
+| A new test shows that a failed upload is not written when its end arrives late. | It was written before the fix, by someone else, and the fix left it untouched. It waits 1 s for the late write, so on a very slow computer it could pass wrongly, but not fail wrongly. |
+| New tests of a slow upload through two hosts, and of a deleted volume whose deleter and auditor both die. | Additions. |
+
 ## The interface, line by line
 
 A throwaway client went through every sentence of the public interface on real fleets, with input that is odd but lawful.
