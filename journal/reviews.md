@@ -36,6 +36,7 @@ A second reviewer, who had not read the hosts' code either, read the changes aft
 | --- | --- |
 | The end-to-end tests' relay copies bytes itself, so that it can hold them back. | As strict. It still tapes every byte sent to the host, and passes on a half close. |
 | A new test shows that a failed upload is not written when its end arrives late. | It was written before the fix, by someone else, and the fix left it untouched. It waits 1 s for the late write, so on a very slow computer it could pass wrongly, but not fail wrongly. |
+| The test of a guest that waits for a page shares its set-up with a new test. | As strict: the same steps, hold and assertion. The new one shows that a starved request is refused and costs no epoch, but not that this takes at most 10 s. |
 | New tests of a slow upload through two hosts, and of a deleted volume whose deleter and auditor both die. | Additions. |
 
 ## The interface, line by line
