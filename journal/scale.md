@@ -1,7 +1,7 @@
 # Running 400 hosts
 
-[docs/scale.md](../docs/scale.md) has the results and the hardware. This is how we got there. All figures
-are measured on that hardware, at 30,000 requests a second, once each, unless they say otherwise.
+[docs/scale.md](../docs/scale.md) has the results. This is how we got there. All figures are measured on small virtual
+machines, at 30,000 requests a second, once each, unless they say otherwise. The first runs had 87 of them, and the last 53.
 
 ## What we expected, and what broke
 
@@ -70,20 +70,90 @@ repeats keep it swamped: a minute after a 40/360 split began, and 20 s after it 
 were still failing. Each host now has a window for each server, halved by each slow call. In the next two runs, 400 and 1,800 were
 failing 20 s after the healing. That does not stop 400 hosts from swamping one server together.
 
+## The first runs, and the last
+
+| | first, e472b86 | last, 6bb210e and 00fa7ac |
+| --- | --- | --- |
+| hardware | 50 computers of hosts, 29 bucket servers | 30 and 18 |
+| wake p99 at 400 hosts | 66 ms | 7.6, 6.4 ms |
+| the same at 8 hosts | 13 and 33 ms, on 8 otherwise idle computers | 8.1 ms |
+| wakes that were cold, with no fault | 3% | none |
+| an idle host | 1.3% of a core | 0.69% |
+| memory: at peak, tens lost, all lost | 118, 245, 429 MB | 117, 155, 232 MB |
+| 40 lost: p99, and requests never served | 33 s, 689 | 6.7 and 3.9 s, 99 and 64 |
+| all lost at peak: load served, leases lost | 4% of 45 s, 32 | 47% of 45 s and all after two minutes, 21 |
+| the same with no load: the last of 200 answers | 8.2 s, when most leases had ended already | 15.8 s |
+| digests agree after 40/360 | not in 20 s | 2.1 s |
+| the slowest refusal in the even split | 15 s | under 10 s |
+
+The virtual machines were not the same ones, and the first were plainly noisier. So we cannot say how much of the
+better p99 and idle cost is the code's. The recovery and the cold wakes are told in [cold-wakes.md](cold-wakes.md), and the
+new lines between hosts in [peer-transport.md](peer-transport.md).
+
+At first we compared 400 hosts with 8 on other computers, and so measured the computers: 24 hosts had 46 ms and 100 had 22. Now the same
+400 processes are run as 50 fleets of 8, with the same load. The size of the fleet then makes no difference that shows.
+
+## The refusal that took 15 s
+
+We split the records by generator. Of 4,776 refusals that took about 10 s or more, 4,760 came from one of the eight, and the rest took 10.5 s at most. In the same
+seconds that one sent its own requests 6 s late, and the other seven were within 30 ms. So it had stalled, and read its answers late.
+
+The likely cause is its ledger. While a request of a machine was in doubt, each later answer went through all of that machine's
+remembered writes. With 150,000 of them and 300 doubts, an answer took 1.0 ms to check. It now takes 11 µs. In the next even split
+no generator was more than 27 ms late.
+
+Reading the host for the same thing found a real way past 10 s: requests that waited on a silent peer pinged it one after
+another. They now share one ping.
+
+So that this need not be guessed again, a refusal carries `Server-Timing`, and the generator files each one that is late: connecting,
+in the host, in transit or unread, or unanswered. The third still cannot tell a host's socket from the generator's.
+
+## An idle host
+
+We expected timers, and found mostly work. In a profile of 200 idle hosts with 90,000 machines, on a shared 32-core machine:
+
+| | share | now |
+| --- | --- | --- |
+| building all of its own rows twice a second, to look for orphans | 19% | only rows about other hosts' machines are built |
+| ranking every machine every 3 s, for a host that was short by chance | 8% | not again until something has changed |
+| going through every volume's row every 20 s | 4% | less often in a large replica |
+| going to sleep and waking | 20% | chores wake together, on one 200 ms tick |
+
+With those and the new lines between hosts, 0.52% of a core became 0.37%, and with 8 hosts 0.47% became 0.29%. The tick did
+less than we hoped: threads went to sleep 46 times a second, and now 40. The lease, SWIM's probes and the watch for stalls remain, and each guards a promise.
+
+## Memory under faults
+
+A heap profile of one host, while 20 were restarted at peak, showed three things. Reads from the bucket in flight had no bound in bytes.
+Each idle connection to the bucket kept a buffer of up to 128 KiB, and there could be 128 to each server. And each held request
+had a connection of its own to a peer.
+
+Reads are now bounded at 32 MiB, a buffer at 32 KiB and idle connections at about 128 in all, and a peer has one line. That took 429 MB to 232,
+which is still a miss. The next step would be the replica's 220 bytes a row. We did not take it, and at peak the host is no smaller than it was.
+
+## Whether to balance, and when
+
+A move costs a takeover, and then a cold wake. We weighed three ways, and built the last:
+
+- **Never move.** A host that came back would stay empty, since it gets only its share of new machines.
+- **Move at once.** That is what we had. Each host's share of 40 moves a second was rounded up to one, so 400 hosts moved 300, while
+  the fleet was still recovering.
+- **Move slowly, later, and the cheapest first.** In a large fleet a host now makes one move in many seconds. It waits a second longer for
+  each host that came back at the same time, up to a minute, and moves nothing while any host is missing. Machines that have made
+  no commit since they came go first, since they have nothing in the cache to lose.
+
+With 40 hosts to refill, the fleet wrote 77 rows a second, which at two a move is the 40 that was meant. Gossip was 17 kB/s a host, where it had been near 50, and the p99 of other wakes was 7.9 ms. The price is that refilling
+should take 8 minutes, not 76 s. Digests agree soon after a split because nothing moves yet. They differ again while the moves go on.
+
+## A thousand replicas
+
+We thought of sharing rows between the simulated replicas. But what a host holds of a row is mostly its own indexes. By our estimate only the
+name could be shared, which is a seventh. A replica that kept less would not be the code that ships. So we ran what fitted, 1,000 hosts with 150,000 machines.
+
 ## What is still wrong
 
-- **A rescued fork reads its parent's pack again.** A cold wake reads by place, in one round, before it has
-  the map that would show what is cached. With 16 parents, a mass rescue sends thousands of reads to 16
-  objects. This is why 40 killed hosts missed their 10 s. The cure is for a host to skip an ancestor's pack that another
-  fork has brought. It is not in the code.
-- **A whole fleet restarted at peak takes on more cold wakes than the bucket can feed,** so most time out and
-  few finish. It served 1,100 requests a second and lost 32 leases; before the changes above, 1,400 and 203.
-- **One set-up failed.** In a fourth run a fork's first wake was refused for two minutes, while all the hosts
-  were reading the same 16 parents. That run had a first version of the cure above, which it so never measured.
-- **Balancing has no pace for the fleet.** It is meant to move 40 machines a second, but each host may move
-  one, so 400 move about 300. Gossip is then near its 50 kB/s.
-- **An idle host** refreshed its reading of each peer's clock every 30 s. At 90 s it takes 1.3% of a core. It took
-  2.1% before, but set-up may not have been over then.
+[docs/scale.md](../docs/scale.md#why-the-misses) has the misses and what is known of their causes. The worst is that a fleet which
+restarts at peak ends some of its own new leases.
 
 ## Wrong guesses
 
@@ -91,3 +161,6 @@ failing 20 s after the healing. That does not stop 400 hosts from swamping one s
   median at 0.6 s, and the price is 334 kB/s a host.
 - Set-up first warmed the hosts' caches in the order of their names. All eight generators then worked on the
   same few hosts at once, and the first two faults of that run fell before the load had begun.
+- We put the 3% of cold wakes down to forks reaching new pages of their parent. In fact one fork's overwrite retired a page that all shared.
+- One set-up of the first runs failed, while all the hosts were reading the same 16 parents. It took 177 s when it worked, and now takes about 40.
+- We sized the run on one computer for the steady load. 32 cores do not carry 400 hosts through a restart, and we left it failing rather than shrink it until it passed.

@@ -20,7 +20,7 @@ FIRST_PORT = 22000
 PATIENCE_S = 600
 STILL_S = 5
 MOVES_TIMED = 3
-# What one core can carry at the peak, with the bucket, the generator and room for the faults.
+# What one core can carry at the peak, with the bucket and the generator.
 MACHINES_A_CORE = 1250
 
 
@@ -186,6 +186,5 @@ def run(args):
         print(report.describe(summary))
         (args.dir / f"{size}-hosts.json").write_text(report.as_json(summary) + "\n")
         failures += broken(summary, size)
-    if not failures:
-        plot.draw(args.dir)
+    plot.draw(args.dir)
     return "\n".join(failures) or None

@@ -57,8 +57,11 @@ def draw(directory):
     """From each `N-hosts.json`, and from `beyond.json` for any points that were not measured."""
     fleets = {}
     for path in directory.glob("*-hosts.json"):
-        phases = json.loads(path.read_text())["phases"]
-        fleets[int(path.name.split("-")[0])] = next(phase for phase in phases if phase["event"] == "steady")
+        summary = json.loads(path.read_text())
+        steady = next(phase for phase in summary["phases"] if phase["event"] == "steady")
+        # Several fleets of this size may have run side by side, on the same bucket servers.
+        steady["bucket_per_s"]["calls"] /= summary.get("fleets", 1)
+        fleets[int(path.name.split("-")[0])] = steady
     beyond = directory / "beyond.json"
     beyond = json.loads(beyond.read_text()) if beyond.exists() else {}
     out = [
