@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_model::{Code, Env, Instant, Task};
-use roost_node::{Admission, Bounce, Node, Pass, STARVED_AFTER};
+use roost_node::{Admission, Bounce, Node, Pass, STARVED_AFTER, Wake};
 use roost_wire::{Broken, Content, Parcel, Piece};
 use tokio::sync::Semaphore;
 
@@ -23,6 +23,8 @@ use super::ticket::{Answer, Framing, Receipt, Ticket};
 /// where their deadlines still count.
 const MAX_UNANSWERED: usize = 128;
 const MAX_IDLE_LINKS: usize = 64;
+/// How often a request that woke a guest tries its port.
+const KNOCK_EVERY: Duration = Duration::from_millis(50);
 /// How often a request that is past its deadline checks that an answer could still be released.
 const OVERDUE_CHECK: Duration = Duration::from_millis(500);
 
@@ -80,10 +82,24 @@ pub async fn visit(
     deadline: Instant,
 ) -> Result<Answer, Bounce> {
     let admission = Admission { deadline, public_only: ticket.public_only };
-    let pass = node.admit(&ticket.machine, admission).await?;
-    let admitted = env.now();
-    let links = pass.attachment::<Links>();
-    let (mut link, head) = ask(env, &pass, &links, ticket, parcel, deadline).await?;
+    let mut pass = node.admit(&ticket.machine, admission).await?;
+    let (admitted, wake_time, mut first_wake) = (env.now(), pass.wake_time(), None);
+    let (mut link, head) = loop {
+        let bounce = match ask(env, &pass, &pass.attachment(), ticket, parcel, deadline).await {
+            Ok(asked) => break asked,
+            Err(bounce) => bounce,
+        };
+        // A guest that has just started may not listen yet. If the host that was asked tried again,
+        // the answer would not say what it had waited for.
+        let has_woken = *first_wake.get_or_insert(pass.wake()) != Wake::None;
+        let has_time = env.now() + 2 * KNOCK_EVERY < deadline;
+        if !(matches!(bounce, Bounce::Later(_)) && has_woken && has_time && parcel.is_intact()) {
+            return Err(bounce);
+        }
+        drop(pass);
+        env.sleep(KNOCK_EVERY).await;
+        pass = node.admit(&ticket.machine, admission).await?;
+    };
     match head.switches {
         Some(true) if ticket.framing == Framing::Tunnel => pass.linger(),
         Some(_) => return Err(interrupted("the guest switched protocols unasked")),
@@ -94,13 +110,13 @@ pub async fn visit(
         head: head.bytes,
         host: pass.host().clone(),
         epoch: pass.epoch(),
-        wake: pass.wake(),
-        wake_time: pass.wake_time(),
+        wake: first_wake.unwrap_or_else(|| pass.wake()),
+        wake_time,
         guest_time: env.now() - admitted,
     };
     let content = match link.take_whole() {
         Some(body) => {
-            links.keep(env, &pass, ticket.port, link);
+            pass.attachment::<Links>().keep(env, &pass, ticket.port, link);
             Content::Whole(body)
         }
         None => {

@@ -23,6 +23,7 @@ const DRAIN_AT_ONCE: usize = 64;
 /// How long a host that is leaving tries to hand machines over, and then to save the rest.
 const HAND_OVER_FOR: Duration = Duration::from_secs(30);
 const SAVE_FOR: Duration = Duration::from_secs(50);
+const ARRIVE_FOR: Duration = Duration::from_secs(5);
 const RESIGN_FOR: Duration = Duration::from_secs(3);
 /// Time for the news of its ending to get out.
 const LAST_WORD: Duration = Duration::from_millis(100);
@@ -65,6 +66,13 @@ pub async fn leave(run: &Arc<ThisRun>) -> Result<(), Unsaved> {
     let _ = run.env.timeout(HAND_OVER_FOR, hand_over).await;
 
     run.machines.close();
+    // A slot that holds no machine yet is for one that is being created or taken over.
+    let arrivals = async {
+        while run.machines.summary().machines as usize > run.machines.owned().len() {
+            run.env.sleep(LAST_WORD / 10).await;
+        }
+    };
+    let _ = run.env.timeout(ARRIVE_FOR, arrivals).await;
     let save = async {
         // Every one, so that a wake or a commit that was already under way is waited for.
         let mut unsaved = run.machines.owned();

@@ -158,6 +158,18 @@ async fn a_guest_that_is_waiting_for_a_flush_is_not_taken_for_hung() {
     client.check_mark("vole", 1).await;
 }
 
+#[tokio::test]
+async fn a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand() {
+    let lab = Lab::start(2).await;
+    send_machines_to(&lab, 0).await;
+    let hold = lab.tap.hold_writes("machines/vole/", Stage::Request);
+    let stop = while_held(&lab, &hold, Duration::from_secs(2), lab.terminate(0, PATIENCE));
+    let (client, vole) = (lab.client(0), sleepless("vole"));
+    let (created, status) = tokio::join!(client.create(&vole), stop);
+    created.unwrap();
+    assert!(status.unwrap().success());
+}
+
 /// Machine `vole` runs, and page 1000 of its root disk is only in the bucket. Gives its epoch too.
 async fn with_a_page_in_the_bucket() -> (Lab, u64) {
     let lab = Lab::start(1).await;

@@ -62,6 +62,30 @@ async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epo
 }
 
 #[tokio::test]
+async fn a_request_that_woke_a_guest_says_so_even_if_its_server_listens_only_later() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "python3 -c 'import http.server'").await;
+    let serve = "while ! [ -e /tmp/go ]; do sleep 0.2; done; python3 -m http.server 8080";
+    succeeds(lab.cli("exec vole --detach -- sh -c").arg(serve)).await;
+    let client = lab.client(0);
+    client.suspend("vole").await.unwrap();
+
+    let let_it_listen = async {
+        until("it wakes", async || client.machine("vole").await.unwrap().state == "running").await;
+        lab.sh("vole", "touch /tmp/go").await;
+    };
+    let request = Request::machine("vole", Method::GET, "/");
+    let (answer, ()) = tokio::join!(client.send(&request), let_it_listen);
+    // On a very busy computer the server may take longer to start than a request is held.
+    let answer = answer.unwrap();
+    assert!(
+        answer.is_retryable() || matches!(answer.wake(), Some(Wake::Warm | Wake::Cold)),
+        "{answer}"
+    );
+}
+
+#[tokio::test]
 async fn a_request_for_a_stalled_guest_is_refused_in_time_and_never_served() {
     let lab = Lab::with_linux(1).await;
     let client = lab.client(0);
