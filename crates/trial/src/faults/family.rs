@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::fd::OwnedFd;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 /// Each is held by a descriptor, so that no signal can reach a stranger who has been given its id.
@@ -37,8 +38,12 @@ impl Family {
         }
     }
 
+    /// Asks the descriptors: on a busy computer a dead one's id is given out again within seconds.
     pub fn living(&self) -> Vec<u32> {
-        self.0.iter().map(|(pid, _)| *pid).filter(|pid| parent_of(*pid).is_some()).collect()
+        let has_exited = |held| {
+            poll(&mut [PollFd::new(held, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+        };
+        self.0.iter().filter(|(_, held)| !has_exited(held)).map(|(pid, _)| *pid).collect()
     }
 }
 
@@ -55,4 +60,23 @@ pub fn parent_of(pid: u32) -> Option<u32> {
     let mut fields = stat.rsplit_once(") ")?.1.split(' ');
     fields.next().filter(|state| !matches!(*state, "Z" | "X"))?;
     fields.next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, id};
+
+    use super::*;
+
+    #[test]
+    fn a_stopped_member_lives_and_a_dead_one_does_not_though_its_id_is_in_use() {
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+        let held = pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).unwrap();
+        let family = Family(vec![(id(), held)]);
+        family.signal(Signal::STOP);
+        let while_stopped = family.living();
+        family.signal(Signal::KILL);
+        child.wait().unwrap();
+        assert_eq!((while_stopped, family.living()), (vec![id()], vec![]));
+    }
 }
