@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::join_all;
 use roost_checker::record::{Exchange, Role, seconds};
 use roost_checker::{Promise, SECOND_US};
@@ -99,10 +100,10 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
     let mut hosts = rig.hosts();
     hosts.rotate_left(first);
     // The even split goes first: after the other, machines move back to the hosts that lost them.
-    for (note, few) in [("even split", hosts.len() / 2), ("uneven split", hosts.len() / 3)] {
-        let (left, right) = hosts.split_at(few);
+    for (note, cut) in [("even split", hosts.len() / 2), ("uneven split", hosts.len() / 3)] {
+        let (left, right) = hosts.split_at(cut);
         let even = left.len() == right.len();
-        let weak = rig.names(if even { &hosts } else { left });
+        let few = rig.names(left);
         let before = if even { rig.owners_at_rest().await? } else { rig.owners().await? };
         rig.recorder.say(format_args!("{note}: {left:?} and {right:?}"));
         let lasts = async {
@@ -118,25 +119,43 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
 
         let mut requests = rig.requests(window_us.clone());
         requests.retain(|it| it.done_us < window_us.end);
-        let taken = taken_by(&weak, even, before.clone(), &requests);
+        let taken = taken_by(&few, even, before.clone(), &requests);
         let detail = format!("{note}: answers for machines taken: {}", count_and_first(&taken));
         rig.recorder.measure(Promise::Minority, taken.is_empty(), detail);
         sleep(SETTLE).await;
         if even {
             // Links come back one by one, and for a moment a side may seem to have a majority.
-            let moved = before.changed(&rig.owners().await?);
+            let after = rig.owners().await?;
+            let mut moved = before.changed(&after);
+            // An owner may give a machine to a host that it can reach. That loses it no lease.
+            moved.retain(|name| {
+                let (was, is) = (&before.0[name].0, after.0.get(name).map(|owner| &owner.0));
+                !is.is_some_and(|is| is != was && few.contains(is) == few.contains(was))
+            });
             let detail =
                 format!("{note}: new epochs, with the healing: {}", count_and_first(&moved));
             rig.recorder.measure(Promise::Minority, moved.is_empty(), detail);
+            let lost = leases_lost(rig).await?;
+            let detail = format!("{note}: leases lost, with the healing: {lost}");
+            rig.recorder.measure(Promise::Minority, lost == 0.0, detail);
         }
     }
     Ok(())
 }
 
-/// The answers that show a `weak` host taking a machine from a live one. A majority may revoke the
-/// weak hosts, and a revoked host owns nothing; in an `even` split nobody may be revoked.
+async fn leases_lost(rig: &Rig) -> anyhow::Result<f64> {
+    let mut lost = 0.0;
+    for host in rig.hosts() {
+        let metrics = rig.fleet.client(host).metrics().await?;
+        lost += metrics.sum("roost_leases_lost_total", "").context("no count of lost leases")?;
+    }
+    Ok(lost)
+}
+
+/// The answers that show one of the `few` taking a machine from the other side. A majority may revoke
+/// the few, and a revoked host owns nothing; in an `even` split neither side may take from the other.
 fn taken_by<'r>(
-    weak: &[String],
+    few: &[String],
     even: bool,
     mut owners: Owners,
     requests: &'r [Exchange],
@@ -149,7 +168,7 @@ fn taken_by<'r>(
         let Some(owner) = owners.0.get_mut(machine(exchange)).filter(|it| it.1 < epoch) else {
             continue;
         };
-        if host != owner.0 && weak.contains(&host) && (even || !weak.contains(&owner.0)) {
+        if few.contains(&host) != few.contains(&owner.0) && (even || few.contains(&host)) {
             taken.push(exchange);
         }
         *owner = (host, epoch);
