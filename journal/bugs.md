@@ -78,3 +78,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A cold guest that read a large memory in order got 3 MiB a second.** Each fetch left the next window half cached, the guest was given one page, and the read-ahead began again from nothing. Found by an outside client. The host now keeps count of the whole sweep. In `crates/guest`, `memory::a_cold_sweep_is_fetched_in_few_reads`.
 - **An upload that had got 502 was written 26 s later, over a newer acknowledged write.** Its head had reached the guest, and a partition held the end of its body between the hosts, with the news that it had been given up behind that. Found by a trial, seed 563575555. Past the deadline the owner now asks whether the body is still wanted. What a guest's own socket already holds cannot be called back. `odd_clients::an_upload_that_has_failed_is_not_written_when_its_end_arrives_late`.
 - **Requests waited for 30 s with neither answer nor refusal,** after 400 hosts were wiped at peak. We infer that their guests were waiting for pages from the swamped bucket; a held read does the same on one host. At its deadline such a request now gets 502, unless pages are still coming. The large run was not repeated. `slow_bucket::a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again`.
+- **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](mass-recovery.md). In `crates/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.

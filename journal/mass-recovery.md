@@ -73,6 +73,16 @@ The last is later, probably because a refused client waits a second. Most are se
 **And so have writes over 512 KiB.** I had not planned that. My first two runs of the old build failed in set-up, when 128
 first sleeps timed out together. How far a write has got cannot be seen, so it has to be kept from being slow.
 
+**A distant bucket is not a swamped one.** At first the 400 ms were fixed, and that made a cliff. The targets now stretch, up to
+eightfold, with how slow the host's lease writes have been at their best. Single runs of
+`roost bench --hosts 2 --load 3 --cold --warm-up-s 0 --seconds 12 --get-ms 400 --put-ms 400`:
+
+| | cold wake, p50 | p99 | refusals | never served |
+| --- | --- | --- | --- | --- |
+| `baseline`, which has no sluice | 0.55 s | 1.8 s | | |
+| fixed targets | 12.4 s | 34.5 s | 5,499 | 108 |
+| **stretched** | 0.55 s | 1.5 s | 0 | 0 |
+
 ## The 3% of cold wakes in a healthy fleet
 
 We had guessed that forks reached pages of their parent that the host had not read. A log of the reads showed
@@ -85,6 +95,6 @@ guests with a page in common had this fault. Before, 96 of 3,684 wakes were cold
 
 ## Limits
 
-- The 400 ms are fixed. A bucket whose idle reads take over about 150 ms looks swamped, and gets two cold wakes at a time from each host.
+- A bucket whose reads are always slow, but whose writes are quick, still looks swamped.
 - Page faults of running guests, and small writes, pass no sluice. They are bounded by the wakes that were let in.
 - Nothing has run on Amazon's S3.

@@ -74,12 +74,13 @@ The later runs were release builds on 12 cores, with the stricter checks below. 
 | 0..10000 | 0 | |
 | 7000000..7300000, from a65a69c to 7df43b4 | 5 | a way round by a host that had left; a machine dropped from a list, twice; a started guest was dropped; a deleted volume stayed listed. All fixed |
 | 20,000 with only planned changes; 14,000 with dense faults; 12,000 with crowded hosts and dense calls | 0 | the odds in `nemesis.rs`, `lib.rs` and `workload.rs` were edited for these |
-| **7300000..7408000**, from 4cd0e16 to 00fa7ac, after the last of those fixes | **1** | seed 7405958, at 00fa7ac: a fork got 502 in a SIGTERM. **Not fixed** |
+| **7300000..7408000**, from 4cd0e16 to 00fa7ac, after the last of those fixes | **1** | seed 7405958, at 00fa7ac: a fork got 502 in a SIGTERM |
 | **876dec5: 7408000..7418000** | **0** | two later changes to the system have had only these |
 
 In seed 7405958 a host seems to have left while it was making a new machine: a leaving host waits only for those that it
 already owns. The offer went unanswered and a rival took the name, so the 409 became a 502. Clients may always get that,
-and nothing was lost, but a SIGTERM should refuse nothing. At one seed in 100,000, 1,000 fresh ones fail once in 100 runs.
+and nothing was lost, but a SIGTERM should refuse nothing. Since b151e4b a leaving host waits for such machines.
+An end-to-end test holds that; the seed itself was not replayed with the fix on its own build.
 
 The first 100,000 seeds were 3,185 fleet hours, with 1.7 million faults and changes, 14 million commits, 331,000 rescues and
 291,000 forks. None lost data, gave an outdated answer or left garbage. They took 25 minutes, and 0.096 core-seconds
