@@ -252,6 +252,8 @@ One host with 1,000 machines, for 4 s, at `9fc11ba`; p50 and p99. No request was
 So the knee is between 120× and 140×, where 120× used to collapse. More threads move it. While the 100× run and the first runs at 120× and 160× were made, the
 hypervisor withheld 7 CPU-seconds.
 
+A later build, `876dec5`, did not hold 120× in its one run of 6 s: p50 was 5.15 and p99 685. We have not found out why.
+
 ## What Linux guests get
 
 Nothing here looks at what the probe does: the policy sees page numbers only. But spares and mapped files belong to the probe's
