@@ -38,6 +38,9 @@ A second reviewer, who had not read the hosts' code either, read the changes aft
 | A new test shows that a failed upload is not written when its end arrives late. | It was written before the fix, by someone else, and the fix left it untouched. It waits 1 s for the late write, so on a very slow computer it could pass wrongly, but not fail wrongly. |
 | The test of a guest that waits for a page shares its set-up with a new test. | As strict: the same steps, hold and assertion. The new one shows that a starved request is refused and costs no epoch, but not that this takes at most 10 s. |
 | New tests of a slow upload through two hosts, and of a deleted volume whose deleter and auditor both die. | Additions. |
+| New tests of a create that is in hand at a SIGTERM, and of `Roost-Wake` when a Linux server listens late. | Additions. The second accepts a refusal, so on a very slow computer it shows nothing. |
+| A trial asks a descriptor, not a process id, whether a killed host's descendant lives. | The reviewer's own change, so one of the hosts' authors checked it: as strict, with the same 5 s, and an error counts as living. |
+| In an even split, `minority` allows a machine to move within its side, and now demands that no host loses its lease. | Accepted. The old check called a handover a taking. A live host's machine is taken only by revoking its lease, and that is now counted, even if it had no machine. Lost: the trial no longer notices balancing within a side while hosts are missing. |
 
 ## The interface, line by line
 

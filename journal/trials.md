@@ -268,3 +268,69 @@ passes whatever else is broken, so it was found only by reading the verdict.
 
 One `stampede` was run by one of the hosts' authors, on 12281ec and a quiet machine; its seed was not kept. It was **a miss**: other machines' warm wakes went from
 a p99 of 3.1 ms to 8.9 ms, where twice is allowed. All 1,010 machines were served.
+
+## The closing check, again
+
+By a fourth person, who had not read the hosts' code, and who made the list of promises afresh before comparing it. Release builds and fresh
+seeds, none run twice, up to eight at once on the shared 32-core machine. **b151e4b is the last change to the hosts;** cd9ee55 and 1a29167
+change only the trial. The runs of 1a29167 were built just before it landed, from the same sources. The run of `scripts/trials` was by one of the hosts' authors.
+
+| commit | scenario | seed | scale | requests | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| bd9f8a3 | linux | 1875167663 | 0.2 | 44,051 | 76 | held |
+| bd9f8a3 | mixed | 3223626322 | 0.2 | 126,754 | 76 | held |
+| bd9f8a3 | mixed | 2798715487 | 0.2 | 128,609 | 76 | held |
+| bd9f8a3 | mixed | 3261030218 | 0.2 | 153,935 | 76 | held |
+| 876dec5 | mixed | 3722560236 | 0.2 | 118,493 | 72 | **guests-die** (15) |
+| 876dec5 | mixed | 2621109311 | 0.2 | 127,255 | 69 | held |
+| 876dec5 | mixed | 480109917 | 0.2 | 143,520 | 67 | held |
+| 876dec5 | mixed | 3519505884 | 0.2 | 148,656 | 63 | held |
+| 876dec5 | mixed | 3855164339 | 0.2 | 121,071 | 19 | held |
+| 876dec5 | mixed | 2267711589 | 0.2 | 159,613 | 13 | held |
+| 876dec5 | mixed | 2485961880 | 0.2 | 166,248 | 14 | held |
+| 876dec5 | mixed | 1102975233 | 0.2 | 148,760 | 21 | held |
+| 876dec5 | mixed | 2788379488 | 0.2 | 136,758 | 13 | **guests-die** (16) |
+| 876dec5 | mixed | 2866180306 | 0.2 | 141,686 | 8 | held |
+| 876dec5 | mixed | 2645445056 | 0.2 | 127,457 | 10 | held |
+| 876dec5 | mixed | 2497119537 | 0.2 | 126,014 | 10 | held |
+| 876dec5 | bucket-outage | 1744649411 | 0.2 | 28,002 | 6 | held: back in 0.73 s |
+| 876dec5 | linux | 610863749 | 0.2 | 51,962 | 6 | held |
+| 876dec5 | failover | 2608916147 | 1 | 80,849 | 10 | held: 201 machines, p50 2.81 s, p99 3.05 s |
+| 876dec5 | stampede | 1557725183 | 1 | 14,911 | 10 | held: others' p99 from 2.24 to 2.81 ms |
+| 876dec5 | partition (`scripts/trials`, a debug build) | 3902197336 | 0.2 | 42,170 | | **minority** (17) |
+| 876dec5 | given addresses: six machines, with power cuts | | 0.5 | 251,776 | | held |
+| cd9ee55 | mixed | 1693973401 | 0.2 | 135,135 | 13 | held |
+| cd9ee55 | mixed | 3472316687 | 0.2 | 139,475 | 13 | held |
+| cd9ee55 | mixed | 3140092112 | 0.2 | 149,461 | 13 | held |
+| cd9ee55 | mixed | 2367783780 | 0.2 | 137,562 | 13 | held |
+| cd9ee55 | mixed: kill, kill-and-stop-children; 12 rounds | 647341591 | 0.2 | 183,714 | 36 | held |
+| cd9ee55 | mixed | 4025240068 | 0.2 | 177,798 | 28 | held |
+| cd9ee55 | mixed | 2775127158 | 0.2 | 134,578 | 17 | held |
+| cd9ee55 | mixed | 1282430752 | 0.2 | 136,971 | 17 | held |
+| cd9ee55 | mixed | 1623179834 | 0.2 | 147,769 | 17 | held |
+| cd9ee55 | mixed | 1839898909 | 0.2 | 151,965 | 17 | held |
+| cd9ee55 | mixed | 1932421739 | 0.2 | 165,032 | 13 | held |
+| cd9ee55 | mixed | 2417883329 | 0.2 | 152,191 | 28 | held |
+| cd9ee55 | given addresses: six machines, with power cuts | | 0.5 | 248,568 | | held |
+| 1a29167 | partition | 2150766348 | 0.2 | 35,617 | 29 | held |
+| 1a29167 | partition | 3104019622 | 0.2 | 35,783 | 29 | held |
+| 1a29167 | bucket-outage | 44178395 | 0.2 | 28,508 | 10 | held: back in 2.26 s |
+| 1a29167 | failover | 2113488162 | 1 | 80,599 | 10 | held: 199 machines, p50 2.83 s, p99 3.09 s |
+| 1a29167 | linux | 2582451574 | 0.2 | 37,690 | 8 | held |
+| 1a29167 | stampede | 2207614954 | 1 | 14,750 | 45 | held: others' p99 from 2.72 to 3.09 ms |
+
+15. **The trial was wrong.** It asked whether a killed host's guest lived by its process id, and this machine gave out all 32,768 ids about once a minute.
+    The record shows id 4204 as that guest until the kill at 182.8 s, and as a new guest of another host from 188.1 s. Since cd9ee55 the trial asks a descriptor of the process.
+16. **Probably the same, but not shown.** Two ids were in use 5 s after the same fault, `kill-and-stop-children`. Ids next to both were given out
+    during those 5 s, but no record names who had these two. With the exact check that fault came 23 times, and nothing lived on.
+17. **The trial was wrong.** One second into the even split, an owner handed a machine to a host on its own side, with its memory. No lease was lost in that split.
+    [reviews.md](reviews.md) has the verdict on the check that replaced it.
+
+**The power cuts** were made as [before](#the-closing-check), with the same schedule in both runs. In 315 s of load a single host lost power five times, the bucket twice, and the
+bucket and all hosts together twice. One of the five fell silent to its peers, and one came in the middle of a split. One host was also cut off from the rest and from the bucket
+for 14 s, and the hosts were split two against two for 14 and for 20 s. With the faults unknown, the checker saw nothing broken but gave up on 11 and 20 machines. With them written into the record,
+each widened by 0.1 s for the clocks, it replayed all, and those are the verdicts above. Each run has 129,000 observations of volumes, and `roost fsck` found 1,076 and 1,056 machines sound.
+The hosts' exits were not watched, so `host-survives` and `guests-die` were not put to the test there.
+
+**What this does not show.** These fleets have 4 to 8 hosts. With 400, `answer-in-time` and `failover` were [missed](../docs/scale.md), and those runs were not repeated on this build.
+The three `linux` runs were on a calmer machine than those of (12), and nothing was done about that miss.
