@@ -128,7 +128,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     loop {
         coroner.appoint(node.run_id());
         tokio::select! {
-            () = env.sleep(TENDING) => {}
+            () = env.doze(TENDING) => {}
             () = signals.next() => break,
         }
     }

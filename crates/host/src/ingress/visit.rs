@@ -85,7 +85,7 @@ pub async fn visit(
     let mut pass = node.admit(&ticket.machine, admission).await?;
     let (admitted, wake_time, mut first_wake) = (env.now(), pass.wake_time(), None);
     let (mut link, head) = loop {
-        let bounce = match ask(env, &pass, &pass.attachment(), ticket, parcel, deadline).await {
+        let bounce = match ask(env, &pass, ticket, parcel, deadline).await {
             Ok(asked) => break asked,
             Err(bounce) => bounce,
         };
@@ -131,11 +131,11 @@ pub async fn visit(
 async fn ask(
     env: &Env,
     pass: &Pass,
-    links: &Links,
     ticket: &Ticket,
     parcel: &Parcel,
     deadline: Instant,
 ) -> Result<(Link, Head), Bounce> {
+    let links = pass.attachment::<Links>();
     let _turn = env.timeout_at(deadline, links.turns.acquire()).await.map_err(|_| {
         Bounce::Failed(Code::Overloaded.because("the guest is busy with other requests"))
     })?;
