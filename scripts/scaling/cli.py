@@ -26,8 +26,11 @@ def run_watch(args):
 
 
 def run_report(args):
-    summary = report.Run(args.dir).summary()
-    print(report.as_json(summary) if args.json else report.describe(summary))
+    run = report.Run(args.dir)
+    if args.stories:
+        print(*run.tell(args.stories), sep="\n")
+    else:
+        print((report.as_json if args.json else report.describe)(run.summary()))
 
 
 def main():
@@ -61,6 +64,7 @@ def main():
     flag = command("report", run_report, "join a run's files, and give each phase's figures")
     flag("dir", type=Path, help="the run's directory")
     flag("--json", action="store_true")
+    flag("--stories", metavar="PHASE", help="instead, tell each attempt of that phase's slow and unserved requests")
 
     flag = command("plot", lambda args: plot.draw(args.dir), "draw plots.svg from the N-hosts.json in a directory")
     flag("dir", type=Path)

@@ -12,6 +12,9 @@ BUCKET_CALLS = ("gets", "puts", "lists", "deletes")
 PRICE = {"puts": 5e-6, "lists": 5e-6, "gets": 4e-7}
 # A host that sends this much more gossip than most is being copied from.
 COPY_BYTES = 500_000
+PROMISE_S = 10
+# An event is written down just before it is carried out, and not all hosts die in one instant.
+KILLING_S = 1
 MONTH_S = 730 * 3600
 
 
@@ -38,6 +41,14 @@ class Run:
         self.watch = lines(directory / "watch.jsonl")
         self.events = sorted(lines(directory / "events.jsonl"), key=lambda event: event["at"])
         self.loads = [lines(path) for path in sorted(directory.glob("load-*.jsonl"))]
+        self.stories = [
+            story | {"trouble": trouble}
+            for load in self.loads
+            for line in load[1:]
+            for trouble, stories in line["stories"].items()
+            for story in stories
+        ]
+        self.names = {address: f"host-{n}" for it in self.watch for n, address in enumerate(it.get("addresses", ()))}
         self.seconds = collections.defaultdict(lambda: collections.defaultdict(collections.Counter))
         for line in (line for load in self.loads for line in load[1:]):
             for second, series in line["seconds"].items():
@@ -179,6 +190,38 @@ class Run:
 
         return {"sources": {"copying": waits(copies), "otherwise": waits(others)}} if copies else {}
 
+    def was_killed(self, attempt):
+        """Whether the host that an attempt entered at was killed while it had it."""
+        sent, host = attempt["sent"], self.names.get(attempt["entry"])
+        return any(
+            event["event"].startswith(("kill", "crash"))
+            and host in event["hosts"]
+            and sent - KILLING_S < event["at"] < sent + min(attempt["took_ms"] / 1e3, PROMISE_S)
+            for event in self.events
+        )
+
+    def overdue(self, start, end):
+        """The attempts that had neither an answer nor a refusal in time, by where they entered."""
+        counts = collections.Counter(
+            f"{attempt['overdue']}, at a host that {'was being killed' if self.was_killed(attempt) else 'lived'}"
+            for story in self.stories
+            for attempt in story["attempts"]
+            if attempt["overdue"] and int(start) <= story["due"] < int(end)
+        )
+        return {"overdue": dict(sorted(counts.items()))} if counts else {}
+
+    def tell(self, event):
+        """The stories of a phase's troubled requests, in seconds from its beginning."""
+        start = next(it["at"] for it in self.events if it["event"] == event)
+        end = min((it["at"] for it in self.events if it["at"] > start), default=math.inf)
+        for story in sorted(self.stories, key=lambda story: story["due"]):
+            if int(start) <= story["due"] < int(end):
+                yield f"{story['due'] - start:7.2f} {story['trouble']}: {story['machine']}, last on {story['owner']}"
+                for attempt in story["attempts"]:
+                    entry = self.names.get(attempt["entry"], attempt["entry"]) + " (killed)" * self.was_killed(attempt)
+                    times = f"{attempt['took_ms']} ms, {attempt['connecting_ms']} connecting"
+                    yield f"    {attempt['sent'] - start:7.2f} at {entry}, {times}: {attempt['label']}: {attempt['words']}"
+
     def phase(self, event, end):
         start = event["at"]
         went_back = self.verdicts(end)["went_back"] - self.verdicts(start)["went_back"]
@@ -191,7 +234,7 @@ class Run:
             figures["bucket_calls_per_s_30_s_before_and_after"] = [
                 self.bucket(at, at + 30).get("bucket_per_s", {}).get("calls") for at in (start - 30, start)
             ]
-        for part in (self.load, self.hosts, self.leases, self.bucket, self.replicas, self.lags, self.sources):
+        for part in (self.load, self.hosts, self.leases, self.bucket, self.replicas, self.lags, self.sources, self.overdue):
             figures |= part(start, end)
         return figures
 

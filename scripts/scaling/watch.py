@@ -75,12 +75,12 @@ class Server:
 
 
 async def read_bucket(servers):
-    total = collections.Counter()
+    """The first server has the leases, and is also given apart."""
+    each = []
     for server, stats in zip(servers, await asyncio.gather(*(it.json("/_stats") for it in servers))):
-        if stats:
-            total.update({name: stats.pop(name) for name in ("objects", "stored_bytes")})
-            total.update(server.rises(stats))
-    return {"bucket": total}
+        held = {name: stats.pop(name) for name in ("objects", "stored_bytes") if stats}
+        each.append(collections.Counter(held | server.rises(stats) if stats else {}))
+    return {"bucket": sum(each, collections.Counter()), "first_server": each[:1]}
 
 
 async def read_replicas(hosts):
@@ -190,6 +190,7 @@ async def watch(addresses, bucket_addresses, path):
     hosts = [Server(address) for address in addresses]
     bucket = [Server(address) for address in bucket_addresses]
     with open(path, "a", buffering=1) as out:
+        print(json.dumps({"at": time.time(), "addresses": addresses}), file=out)
 
         async def every(period_s, offset_s, read, servers):
             while True:

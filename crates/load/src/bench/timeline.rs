@@ -1,6 +1,7 @@
 //! `roost bench --timeline`: the load on a fleet that someone else watches and harms.
 //!
-//! It writes a line of JSON each second, with the requests that have ended since the line before.
+//! It writes a line of JSON each second, with the requests that have ended since the line before,
+//! and the stories of those that had trouble.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -91,7 +92,8 @@ impl Writer {
         found.setbacks.iter().for_each(|back| *went_back.entry(&back.host).or_default() += 1);
         let line = json!({ "at": unix_s(SystemTime::now()), "seconds": self.timeline.take(),
             "right": found.right, "undecided": found.undecided, "wrong": found.wrong,
-            "examples": found.examples, "went_back": went_back, "read_back": read_back });
+            "examples": found.examples, "went_back": went_back, "read_back": read_back,
+            "stories": self.timeline.take_stories() });
         (&self.file).write_all(format!("{line}\n").as_bytes())
     }
 }

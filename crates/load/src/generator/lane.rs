@@ -90,6 +90,7 @@ impl Lane {
     fn launch(self: &Arc<Self>, intent: Intent, due: Instant) {
         if self.tasks.len() * self.shared.load.threads >= MAX_IN_FLIGHT {
             let exchange = Exchange { first_sent: due, refusals: Vec::new(), served: None };
+            self.shared.timeline.get().inspect(|it| it.note(due, "generator:full", Duration::ZERO));
             return self.record(intent, due, None, &exchange);
         }
         let machine = {
@@ -117,6 +118,9 @@ impl Lane {
         }
         let owner = machine.state.lock().owner.clone();
         let exchange = machine.exchange(work, &self.entries, due, load.patience).await;
+        if let Some(timeline) = self.shared.timeline.get() {
+            timeline.tell(&machine.name, owner.as_deref(), due, &exchange);
+        }
         let awake = picker.lock().finished(index, exchange.served.is_some(), Instant::now());
         if let Some(success) = &exchange.served
             && (self.schedule.measured_from()..self.schedule.end()).contains(&success.done)

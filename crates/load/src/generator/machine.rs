@@ -1,6 +1,7 @@
 //! One machine of the load, and one request to it through all its retries.
 
 use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -46,7 +47,11 @@ pub(super) struct Exchange {
 
 /// An attempt that was not served.
 pub(super) struct Refusal {
+    pub entry: SocketAddr,
+    pub sent: Instant,
     pub label: String,
+    /// The host's reason and the request's id, or how the connection failed.
+    pub words: String,
     pub took: Duration,
     /// How much of that passed before it was sent.
     pub connecting: Duration,
@@ -68,6 +73,7 @@ impl Refusal {
 }
 
 pub(super) struct Success {
+    pub sent: Instant,
     pub done: Instant,
     pub entry: Client,
     pub answer: Answer,
@@ -147,6 +153,7 @@ impl Machine {
                         (answer.wake().unwrap_or(Wake::None), state.note(reply, &work));
                     state.ledger.finish(ticket, work, outcome, done, &mut state.findings);
                     let served = result.ok().map(|answer| Success {
+                        sent,
                         done,
                         entry,
                         answer,
@@ -156,8 +163,15 @@ impl Machine {
                     return Exchange { served, ..exchange };
                 }
                 state.ledger.finish(ticket, work.clone(), outcome, done, &mut state.findings);
-                let (label, held) = (label(&result), result.as_ref().ok().and_then(held));
-                exchange.refusals.push(Refusal { label, took: done - sent, connecting, held });
+                exchange.refusals.push(Refusal {
+                    entry: entry.addr(),
+                    sent,
+                    label: label(&result),
+                    words: result.as_ref().map_or_else(Failure::to_string, words),
+                    took: done - sent,
+                    connecting,
+                    held: result.as_ref().ok().and_then(held),
+                });
                 match &result {
                     Ok(answer) if !answer.is_retryable() => return exchange,
                     Ok(answer) => {
@@ -227,6 +241,19 @@ fn held(answer: &Answer) -> Option<Duration> {
     Duration::try_from_secs_f64(ms / 1e3).ok()
 }
 
+/// What an answer says of itself, under the id that finds it in the hosts' logs.
+pub(super) fn words(answer: &Answer) -> String {
+    let id = answer.header("roost-request-id").unwrap_or("no id");
+    let header = |name| answer.header(name).unwrap_or_default();
+    match answer.error() {
+        Some(error) => format!("{id}: {}", error.message),
+        None => {
+            let [host, wake, timing] = ["roost-host", "roost-wake", "server-timing"].map(header);
+            format!("{id}: {host}, {wake}: {timing}")
+        }
+    }
+}
+
 fn label(result: &Result<Answer, Failure>) -> String {
     match result {
         Ok(answer) => format!(
@@ -248,7 +275,9 @@ mod tests {
         let overdue = |took, connecting, held: Option<u64>| {
             let [took, connecting] = [took, connecting].map(Duration::from_millis);
             let held = held.map(Duration::from_millis);
-            Refusal { label: String::new(), took, connecting, held }.overdue()
+            let (entry, sent) = (([127, 0, 0, 1], 0).into(), Instant::now());
+            let (label, words) = Default::default();
+            Refusal { entry, sent, label, words, took, connecting, held }.overdue()
         };
         assert_eq!(overdue(9_900, 0, Some(9_000)), None);
         assert_eq!(overdue(10_050, 1_020, Some(9_000)), Some("connecting"));

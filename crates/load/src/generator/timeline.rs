@@ -6,6 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::machine::Exchange;
+use super::story::{Story, Trouble};
+
 /// A time is rounded up to this many binary digits, and so by 3% at most.
 const SIGNIFICANT_BITS: u32 = 6;
 
@@ -16,24 +19,25 @@ const SIGNIFICANT_BITS: u32 = 6;
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Seconds(BTreeMap<u64, BTreeMap<String, BTreeMap<u64, u32>>>);
 
-/// Gathers [`Seconds`] until they are taken.
+/// Gathers [`Seconds`] and [`Story`]s until they are taken.
 #[derive(Debug)]
 pub struct Timeline {
     began: (Instant, SystemTime),
     seconds: Mutex<Seconds>,
+    stories: Mutex<BTreeMap<Trouble, Vec<Story>>>,
 }
 
 impl Default for Timeline {
     fn default() -> Self {
-        Self { began: (Instant::now(), SystemTime::now()), seconds: Mutex::default() }
+        let (seconds, stories) = Default::default();
+        Self { began: (Instant::now(), SystemTime::now()), seconds, stories }
     }
 }
 
 impl Timeline {
     /// Notes a time that belongs to the request that was `due` then.
     pub fn note(&self, due: Instant, series: &str, time: Duration) {
-        let wall = self.began.1 + due.saturating_duration_since(self.began.0);
-        let second = wall.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let second = self.unix(due).as_secs();
         let mut seconds = self.seconds.lock();
         let times = seconds.0.entry(second).or_default().entry(series.to_owned()).or_default();
         *times.entry(round_up(time.as_micros() as u64)).or_default() += 1;
@@ -42,6 +46,32 @@ impl Timeline {
     /// All that was noted since the last time.
     pub fn take(&self) -> Seconds {
         std::mem::take(&mut self.seconds.lock())
+    }
+
+    /// Keeps the story of a request that has just ended, if it had trouble and there is room.
+    pub(super) fn tell(
+        &self,
+        machine: &str,
+        owner: Option<&str>,
+        due: Instant,
+        exchange: &Exchange,
+    ) {
+        let Some(trouble) = Trouble::of(due, exchange) else { return };
+        let mut stories = self.stories.lock();
+        let alike = stories.entry(trouble).or_default();
+        if alike.len() < trouble.room() {
+            alike.push(Story::new(machine, owner, |at| self.unix(at), due, exchange));
+        }
+    }
+
+    /// The stories that were kept since the last time.
+    pub fn take_stories(&self) -> BTreeMap<Trouble, Vec<Story>> {
+        std::mem::take(&mut self.stories.lock())
+    }
+
+    fn unix(&self, at: Instant) -> Duration {
+        let wall = self.began.1 + at.saturating_duration_since(self.began.0);
+        wall.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
     }
 }
 
