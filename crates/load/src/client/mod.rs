@@ -52,6 +52,13 @@ pub enum Failure {
     NoAnswer(String),
 }
 
+impl Failure {
+    /// Whether it is the client's own: it has as many connections as it may.
+    pub fn is_for_want_of_descriptors(&self) -> bool {
+        *self == Self::NeverSent(describe(&std::io::Error::from(rustix::io::Errno::MFILE)))
+    }
+}
+
 /// One request sent once, and what came of it.
 #[derive(Clone, Copy, Debug)]
 pub struct Attempt<'a> {
@@ -148,6 +155,13 @@ impl Client {
     pub fn with_connections_of(&self, other: &Self) -> Self {
         debug_assert_eq!(self.addr, other.addr);
         Self { idle: other.idle.clone(), ..self.clone() }
+    }
+
+    /// Closes the kept connections, but for the one that was used last.
+    pub fn close_spares(&self) {
+        let mut idle = self.idle.lock();
+        let spares = idle.len().saturating_sub(1);
+        idle.drain(..spares);
     }
 
     /// Where it connects.

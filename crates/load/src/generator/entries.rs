@@ -62,6 +62,11 @@ impl OwnEntries {
         }
         choose(&copy.1, failed)
     }
+
+    /// Makes room for new connections. Each host's have stayed as many as they were at their most.
+    pub fn close_spares(&self) {
+        self.copy.lock().1.iter().for_each(Client::close_spares);
+    }
 }
 
 fn choose(clients: &[Client], failed: Option<SocketAddr>) -> Client {

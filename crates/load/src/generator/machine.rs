@@ -142,6 +142,9 @@ impl Machine {
             if failed.is_none() {
                 exchange.first_sent = sent;
             }
+            if result.as_ref().is_err_and(Failure::is_for_want_of_descriptors) {
+                entries.close_spares();
+            }
             let pause = {
                 let state = &mut *self.state.lock();
                 let outcome = judge(&result).unwrap_or_else(|problem| {
