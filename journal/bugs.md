@@ -79,3 +79,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **An upload that had got 502 was written 26 s later, over a newer acknowledged write.** Its head had reached the guest, and a partition held the end of its body between the hosts, with the news that it had been given up behind that. Found by a trial, seed 563575555. Past the deadline the owner now asks whether the body is still wanted. What a guest's own socket already holds cannot be called back. `odd_clients::an_upload_that_has_failed_is_not_written_when_its_end_arrives_late`.
 - **Requests waited for 30 s with neither answer nor refusal,** after 400 hosts were wiped at peak. We infer that their guests were waiting for pages from the swamped bucket; a held read does the same on one host. At its deadline such a request now gets 502, unless pages are still coming. The large run was not repeated. `slow_bucket::a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again`.
 - **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](mass-recovery.md). In `crates/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.
+- **Root in a Linux guest could abort its host with a handful of packets,** in three ways, all panics in the TCP library: by filling the handshake's window, which was twice the buffer; by resetting a handshake and beginning another; and by a sequence number half-way round, after closing a full window. Found by reading the library, and by a throwaway fuzzer that played both ends of a handshake; the property tests played one, and seldom filled a window. The buffer now matches that window, and such packets no longer reach the library. The fuzzer then ran 1.7 million connections with no panic. In `crates/qemu`, `a_guest_cannot_send_past_the_buffer_in_a_handshakes_window`, `a_handshake_that_was_reset_cannot_be_begun_again` and `a_segment_from_the_far_side_of_the_numbers_is_dropped`.

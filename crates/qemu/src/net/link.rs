@@ -66,24 +66,29 @@ pub fn take_frame(bytes: &mut BytesMut) -> io::Result<Option<BytesMut>> {
 pub fn parse(frame: &[u8]) -> Option<Packet<'_>> {
     let packet = frame.get(ETHERNET_BYTES - 2..)?.strip_prefix(&IPV4)?;
     let ip = Ipv4Packet::new_checked(packet).ok()?;
-    let ends =
-        |from, to| (SocketAddrV4::new(ip.src_addr(), from), SocketAddrV4::new(ip.dst_addr(), to));
-    match ip.next_header() {
-        IpProtocol::Udp => {
-            let udp = UdpPacket::new_checked(ip.payload()).ok()?;
-            let (from, to) = ends(udp.src_port(), udp.dst_port());
-            Some(Packet::Udp { from, to, payload: udp.payload() })
-        }
-        IpProtocol::Tcp => {
-            let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
-            let (guest, far) = ends(tcp.src_port(), tcp.dst_port());
-            if far == HOSTS_END && tcp.rst() {
-                return Some(Packet::Present { number: tcp.seq_number().0.cast_unsigned() });
-            }
-            Some(Packet::Tcp { flow: Flow { guest, far }, opens: tcp.syn() && !tcp.ack(), packet })
-        }
-        _ => None,
+    if ip.next_header() == IpProtocol::Udp {
+        let udp = UdpPacket::new_checked(ip.payload()).ok()?;
+        let (from, to) = ends(&ip, udp.src_port(), udp.dst_port());
+        return Some(Packet::Udp { from, to, payload: udp.payload() });
     }
+    let (flow, tcp) = segment(packet)?;
+    if flow.far == HOSTS_END && tcp.rst() {
+        return Some(Packet::Present { number: tcp.seq_number().0.cast_unsigned() });
+    }
+    Some(Packet::Tcp { flow, opens: tcp.syn() && !tcp.ack(), packet })
+}
+
+/// The TCP segment in an IP packet, if that is what it holds.
+pub fn segment(packet: &[u8]) -> Option<(Flow, TcpPacket<&[u8]>)> {
+    let ip =
+        Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.next_header() == IpProtocol::Tcp)?;
+    let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
+    let (guest, far) = ends(&ip, tcp.src_port(), tcp.dst_port());
+    Some((Flow { guest, far }, tcp))
+}
+
+fn ends(ip: &Ipv4Packet<&[u8]>, from: u16, to: u16) -> (SocketAddrV4, SocketAddrV4) {
+    (SocketAddrV4::new(ip.src_addr(), from), SocketAddrV4::new(ip.dst_addr(), to))
 }
 
 /// What is waiting to go to the guest.

@@ -9,13 +9,16 @@ use serde::{Deserialize, Serialize};
 use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
 use smoltcp::socket::tcp::{Socket, SocketBuffer, State};
 use smoltcp::time::Instant;
-use smoltcp::wire::{HardwareAddress, IpCidr};
+use smoltcp::wire::{HardwareAddress, IpCidr, TcpSeqNumber};
 
 use super::delivery::{Delivery, Step};
-use super::link::{Device, Flow, Link};
+use super::link::{self, Device, Flow, Link};
 
-/// Each way, for each connection.
-const BUFFER_BYTES: usize = 128 << 10;
+/// Each way, for each connection. smoltcp takes a handshake's window of 65,535 bytes for a scaled one,
+/// and panics if more comes than there is room for. This is that window, at this size's scale.
+const BUFFER_BYTES: usize = 65_535 << 1;
+/// A segment further than this from its place is dropped. Half-way round, numbers have no order.
+const MAX_STRAY_BYTES: u32 = 1 << 30;
 const MAX_CONNECTIONS: usize = 1024;
 const FIRST_PORT: u16 = 1024;
 /// How long a guest has to close its side, after the host has let go of a connection.
@@ -43,6 +46,8 @@ pub struct Stack {
 struct Entry {
     handle: SocketHandle,
     flow: Flow,
+    /// How far the guest's bytes have come without a gap.
+    received_to: TcpSeqNumber,
     /// When its user let go of it.
     released: Option<Instant>,
     delivery: Option<Delivery>,
@@ -80,9 +85,30 @@ impl Stack {
         self.sockets.get_mut(handle)
     }
 
+    /// Takes a TCP packet of the guest's, unless it is one of those that make smoltcp panic.
     pub fn receive(&mut self, packet: &[u8]) {
+        let Some((flow, tcp)) = link::segment(packet) else { return };
         let (now, mut device) = (self.now(), Device(&mut self.link, Some(packet)));
-        self.interface.poll_ingress_single(now, &mut device, &mut self.sockets);
+        let mut deliver = |sockets: &mut _| {
+            self.interface.poll_ingress_single(now, &mut device, sockets);
+        };
+        let Some(entry) = self.entries.iter_mut().find(|entry| entry.flow == flow) else {
+            return deliver(&mut self.sockets);
+        };
+        let socket = self.sockets.get::<Socket>(entry.handle);
+        let (number, queued_bytes) = (tcp.seq_number(), socket.recv_queue());
+        if matches!(socket.state(), State::Listen | State::SynSent) {
+            entry.received_to = number;
+        } else if number.0.wrapping_sub(entry.received_to.0).unsigned_abs() > MAX_STRAY_BYTES {
+            return;
+        }
+        deliver(&mut self.sockets);
+        let socket = self.sockets.get_mut::<Socket>(entry.handle);
+        entry.received_to += socket.recv_queue().saturating_sub(queued_bytes);
+        // After a reset it would listen again, with the window of the last handshake.
+        if socket.is_listening() {
+            socket.abort();
+        }
     }
 
     /// Sends what is due, and says when more will be.
@@ -186,7 +212,8 @@ impl Stack {
         Some(self.add(socket, flow))
     }
 
-    /// Makes ready for a connection that the guest is opening, and holds its answer back.
+    /// Makes ready for a connection that the guest is opening, and holds its answer back. The
+    /// next packet received must be the one that opens it.
     pub fn listen(&mut self, flow: Flow) -> Option<SocketHandle> {
         let mut socket = self.new_socket().filter(|_| !self.has(flow))?;
         socket.listen(flow.far).ok()?;
@@ -210,7 +237,8 @@ impl Stack {
 
     fn add(&mut self, socket: Socket<'static>, flow: Flow) -> SocketHandle {
         let handle = self.sockets.add(socket);
-        self.entries.push(Entry { handle, flow, released: None, delivery: None, writer: None });
+        let (received_to, released, delivery, writer) = Default::default();
+        self.entries.push(Entry { handle, flow, received_to, released, delivery, writer });
         handle
     }
 

@@ -77,6 +77,63 @@ fn follow(stack: &mut Stack, expected: &mut (u32, u32)) {
     }
 }
 
+const FIN: u8 = 0x01;
+const SYN: u8 = 0x02;
+const RESET: u8 = 0x04;
+const ACK: u8 = 0x10;
+
+/// The guest sends `bytes` from its port 80, with this sequence number and acknowledgement.
+fn hand_in(stack: &mut Stack, numbers: [u32; 2], flags: u8, bytes: usize) {
+    let scaled_window = [6 << 4, flags, 0xff, 0xff, 0, 0, 0, 0, 1, 3, 3, 0];
+    let numbers = numbers.map(u32::to_be_bytes);
+    let segment =
+        [&[0, 80, 4, 0], numbers.as_flattened(), &scaled_window, &vec![7; bytes]].concat();
+    stack.receive(&frame([127, 0, 0, 1], HOST.octets(), &segment)[14..]);
+}
+
+/// A connection that the guest has begun to open, and the number that it is to acknowledge.
+fn half_open() -> (Stack, SocketHandle, u32) {
+    let (mut stack, mut expected) = (Stack::default(), (0, 0));
+    let guest = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 80);
+    let handle = stack.listen(Flow { guest, far: SocketAddrV4::new(HOST, 1024) }).unwrap();
+    stack.socket(handle).pause_synack(false);
+    hand_in(&mut stack, [0, 0], SYN, 0);
+    stack.poll();
+    follow(&mut stack, &mut expected);
+    (stack, handle, expected.1)
+}
+
+#[test]
+fn a_guest_cannot_send_past_the_buffer_in_a_handshakes_window() {
+    let (mut stack, handle, ours) = half_open();
+    for first in [120_001, 60_001, 1] {
+        hand_in(&mut stack, [first, ours], ACK, 60_000);
+    }
+    assert!((120_000..=BUFFER_BYTES).contains(&stack.socket(handle).recv_queue()));
+}
+
+#[test]
+fn a_handshake_that_was_reset_cannot_be_begun_again() {
+    let (mut stack, handle, _) = half_open();
+    hand_in(&mut stack, [1, 0], RESET, 0);
+    hand_in(&mut stack, [1 << 20, 0], SYN, 0);
+    hand_in(&mut stack, [(1 << 20) + (1 << 31) + 1, 0], RESET, 0);
+    assert_eq!(stack.socket(handle).state(), State::Closed);
+}
+
+#[test]
+fn a_segment_from_the_far_side_of_the_numbers_is_dropped() {
+    let (mut stack, handle, ours) = half_open();
+    let full = 1 + BUFFER_BYTES as u32;
+    for first in [1, 60_001, 120_001] {
+        hand_in(&mut stack, [first, ours], ACK, 60_000);
+    }
+    // Now the window ends before it begins.
+    hand_in(&mut stack, [full, ours], FIN | ACK, 0);
+    hand_in(&mut stack, [full + (1 << 31), ours], ACK, 0);
+    assert_eq!(stack.socket(handle).state(), State::CloseWait);
+}
+
 /// A connection whose handshake is done, and a way to acknowledge all that has been sent on it.
 fn connected() -> (Stack, SocketHandle, impl Fn(&mut Stack)) {
     let answer = |stack: &mut Stack, flags| {
