@@ -59,10 +59,10 @@ impl Replica {
 
     fn encode(&self, author: RunId, stream: &Stream, seq: Seq, item: Item) -> Option<Bytes> {
         let entry = match item {
-            Item::Row(index) | Item::Gone(index) => self
-                .table
-                .at(index)
-                .map(|held| Entry::Row { row: held.row(), claim: held.claim })?,
+            Item::Row(index) | Item::Gone(index) => {
+                let held = self.table.at(index);
+                Entry::Row { claim: held.claim(), row: held.row() }
+            }
             Item::Pulse => Entry::Pulse(stream.pulse.clone()),
             Item::Unreadable => return stream.unreadable.get(&seq).cloned(),
         };
@@ -88,8 +88,8 @@ impl Replica {
                 Some(Entry::Pulse(pulse)) => stream.set_pulse(seq, pulse),
                 None if stream.unreadable.len() >= MAX_UNREADABLE => return skipped + 1,
                 None => {
-                    stream.unreadable.insert(seq, bytes.clone());
                     stream.insert(seq, Item::Unreadable);
+                    stream.unreadable.insert(seq, bytes.clone());
                     skipped += 1;
                 }
             }

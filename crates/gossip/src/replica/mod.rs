@@ -5,8 +5,11 @@
 //! A host that slept through a Gone row's whole life finds out by an audit: a peer has seen the
 //! entry that it still holds, and no longer holds it.
 
+mod arena;
 mod entry;
 mod exchange;
+mod shapes;
+mod sorted;
 mod stream;
 mod table;
 
@@ -16,6 +19,7 @@ use std::time::Duration;
 
 use roost_model::{Instant, Kind, LogName, Name, Position, Row, RunId, Value};
 
+use self::arena::Index;
 use self::entry::Claim;
 pub use self::entry::Pulse;
 use self::stream::{Item, Stream};
@@ -80,7 +84,7 @@ impl Replica {
     pub fn get(&self, key: &LogName) -> Option<Row> {
         match self.local.get(key) {
             Some(local) => Some(local.row.clone()),
-            None => self.table.get(key).map(Held::row),
+            None => self.table.get(key).map(|held| held.row_at(key.clone())),
         }
     }
 
@@ -99,7 +103,7 @@ impl Replica {
         rows
     }
 
-    /// The `wanted` rows that `author` has sent, and that nothing here supersedes.
+    /// The rows that `author` has sent whose [`Held::outline`] is `wanted`, and that nothing here supersedes.
     pub fn rows_by(
         &self,
         author: RunId,
@@ -107,7 +111,9 @@ impl Replica {
     ) -> impl Iterator<Item = Row> {
         let items = self.streams.get(&author).into_iter().flat_map(Stream::items);
         let rows = items.filter_map(move |item| match item {
-            Item::Row(index) => self.table.at(index).filter(|it| wanted(&it.value)).map(Held::row),
+            Item::Row(index) => {
+                Some(self.table.at(index)).filter(|it| wanted(it.outline())).map(Held::row)
+            }
             _ => None,
         });
         rows.filter(|row| !self.local.contains_key(&row.key))
@@ -117,7 +123,7 @@ impl Replica {
     pub fn stranded_rows(&self, author: RunId) -> Vec<Row> {
         let Some(stream) = self.streams.get(&author) else { return Vec::new() };
         let rows = stream.between(stream.version, Seq::MAX).filter_map(|(_, item)| match item {
-            Item::Row(index) | Item::Gone(index) => self.table.at(index).map(Held::row),
+            Item::Row(index) | Item::Gone(index) => Some(self.table.at(index).row()),
             _ => None,
         });
         rows.collect()
@@ -139,7 +145,7 @@ impl Replica {
     /// The number under which `author` wrote the winning row of a machine.
     pub fn seq_of(&self, author: RunId, name: &Name) -> Option<Seq> {
         let held = self.table.get(&LogName::machine(name))?;
-        (held.author == author).then_some(held.seq)
+        (held.author() == author).then_some(held.seq())
     }
 
     pub fn is_awake(&self, owner: RunId, name: &Name) -> bool {
@@ -174,7 +180,7 @@ impl Replica {
             (Some(local), _) => {
                 row.stamp > local.row.stamp || (row.stamp == local.row.stamp && !queued)
             }
-            (None, Some(held)) if row.stamp == held.stamp() => may_replace(held.author),
+            (None, Some(held)) if row.stamp == held.stamp() => may_replace(held.author()),
             (None, Some(held)) => row.stamp > held.stamp(),
             (None, None) => true,
         };
@@ -218,7 +224,7 @@ impl Replica {
             local.unsent = false;
             let row = local.row.clone();
             let same = self.table.get(&key).filter(|held| held.stamp() == row.stamp);
-            let claim = same.map_or(0, |held| held.claim.saturating_add(1));
+            let claim = same.map_or(0, |held| held.claim().saturating_add(1));
             let seq = self.next_seq(me);
             self.merge(row, claim, me, seq, now);
             released += 1;
@@ -242,7 +248,7 @@ impl Replica {
     fn merge(&mut self, row: Row, claim: Claim, author: RunId, seq: Seq, now: Instant) {
         let (key, stamp, is_gone) = (row.key.clone(), row.stamp, row.value == Value::Gone);
         // Between equals the owner's copy stands, because its pulses name machines by its entries.
-        let order = |it: &Held| (it.stamp(), it.claim, it.is_by_owner(), it.author, it.seq);
+        let order = |it: Held| (it.stamp(), it.claim(), it.is_by_owner(), it.author(), it.seq());
         let by_owner = is_owned_by(&row.value, author);
         if self.table.get(&key).map(order) >= Some((stamp, claim, by_owner, author, seq)) {
             return;
@@ -265,10 +271,10 @@ impl Replica {
     }
 
     fn unlink(&mut self, key: &LogName) {
-        if let Some(held) = self.table.remove(key)
-            && let Some(stream) = self.streams.get_mut(&held.author)
+        if let Some((author, seq)) = self.table.remove(key)
+            && let Some(stream) = self.streams.get_mut(&author)
         {
-            stream.remove(held.seq);
+            stream.remove(seq);
         }
     }
 
@@ -304,18 +310,22 @@ impl Replica {
         for item in self.streams.remove(&author).unwrap_or_default().items() {
             match item {
                 Item::Row(index) => {
-                    let key = self.drop_at(index).filter(|_| self.dropped.len() < MAX_DROPPED);
-                    self.dropped.extend(key.map(|key| (now, key)));
+                    let key = self.drop_at(index);
+                    if self.dropped.len() < MAX_DROPPED {
+                        self.dropped.push_back((now, key));
+                    }
                 }
-                Item::Gone(index) => gone.extend(self.table.at(index).map(Held::row)),
+                Item::Gone(index) => gone.push(self.table.at(index).row()),
                 Item::Pulse | Item::Unreadable => {}
             }
         }
         gone
     }
 
-    fn drop_at(&mut self, index: table::Index) -> Option<LogName> {
-        self.table.at(index).map(Held::key).inspect(|key| self.drop_row(key))
+    fn drop_at(&mut self, index: Index) -> LogName {
+        let key = self.table.at(index).key();
+        self.drop_row(&key);
+        key
     }
 
     /// Takes the next key that was dropped with its author, and that no row has come for since.

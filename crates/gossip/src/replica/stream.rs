@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use super::arena::Index;
 use super::entry::Pulse;
-use super::table::Index;
+use super::sorted::Sorted;
 use crate::hash;
 use crate::message::Seq;
 
@@ -30,6 +31,11 @@ impl Item {
     }
 }
 
+/// An item and its number, in 13 bytes: there is one for every row.
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+struct Numbered(Seq, Item);
+
 /// One author's entries.
 #[derive(Default)]
 pub struct Stream {
@@ -37,7 +43,7 @@ pub struct Stream {
     pub version: Seq,
     /// Stretches that arrived ahead of their turn, as `after` to `last`.
     ahead: BTreeMap<Seq, Seq>,
-    items: BTreeMap<Seq, Item>,
+    items: Sorted<Numbered>,
     pub unreadable: BTreeMap<Seq, Bytes>,
     pub pulse: Pulse,
     pulse_seq: Seq,
@@ -47,30 +53,31 @@ pub struct Stream {
 
 impl Stream {
     pub fn has_seen(&self, seq: Seq) -> bool {
-        seq <= self.version || self.items.contains_key(&seq)
+        seq <= self.version || self.get(seq).is_some()
     }
 
     pub fn get(&self, seq: Seq) -> Option<Item> {
-        self.items.get(&seq).copied()
+        self.between(seq.checked_sub(1)?, seq).next().map(|(_, item)| item)
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {
-        self.items.values().copied()
+        self.between(0, Seq::MAX).map(|(_, item)| item)
     }
 
     /// The items in `after + 1 ..= last`.
     pub fn between(&self, after: Seq, last: Seq) -> impl Iterator<Item = (Seq, Item)> {
-        let from = self.items.range(after.saturating_add(1)..);
-        from.map(|(&seq, &item)| (seq, item)).take_while(move |&(seq, _)| seq <= last)
+        let from = self.items.from(move |Numbered(seq, _)| seq <= after);
+        from.map(|Numbered(seq, item)| (seq, item)).take_while(move |&(seq, _)| seq <= last)
     }
 
     pub fn insert(&mut self, seq: Seq, item: Item) {
-        self.items.insert(seq, item);
+        self.remove(seq);
+        self.items.insert(Numbered(seq, item), |Numbered(other, _)| other < seq);
         self.toggle(seq, item);
     }
 
     pub fn remove(&mut self, seq: Seq) {
-        if let Some(item) = self.items.remove(&seq) {
+        if let Some(Numbered(_, item)) = self.items.remove(|Numbered(other, _)| other.cmp(&seq)) {
             self.unreadable.remove(&seq);
             self.toggle(seq, item);
         }
