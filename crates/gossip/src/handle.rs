@@ -164,7 +164,7 @@ impl Gossip {
     /// Takes the next key whose row left with a retired author, and that no other row has replaced
     /// for some seconds. Whoever retired the run may never have seen it, say across a partition:
     /// look it up in the bucket, and publish what is there. The same goes for a row that was only
-    /// learned, from an owner that has ended since.
+    /// learned, from an owner that has ended since, and for one whose successor has not come.
     pub fn take_lost(&self) -> Option<LogName> {
         self.0.step(|protocol, now| {
             let has_ended = |run| protocol.fates.get(run).is_some();

@@ -180,8 +180,13 @@ mod tests {
 
         replica.sweep(at(0), at(20));
         assert!(replica.get(&key).is_some());
+        assert_eq!((replica.sizes().0, replica.take_stale_hint(|_| false, at(20))), (1, None));
         replica.note_level(at(21));
         replica.sweep(at(0), at(21));
-        assert!(replica.get(&key).is_none());
+        assert_eq!(replica.sizes().0, 0, "it is passed on no more");
+        assert!(replica.get(&key).is_some());
+        assert_eq!(replica.take_stale_hint(|_| false, at(21)), Some(key.clone()));
+        replica.sweep(at(0), at(621));
+        assert!(replica.get(&key).is_none(), "not for ever, even if the bucket says nothing");
     }
 }

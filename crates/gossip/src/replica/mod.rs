@@ -3,7 +3,8 @@
 //! A row that loses is dropped at once and for good, whoever wrote it. The author's version
 //! remembers that it was seen, so no peer can hand it back, and that is what lets Gone rows expire.
 //! A host that slept through a Gone row's whole life finds out by an audit: a peer has seen the
-//! entry that it still holds, and no longer holds it.
+//! entry that it still holds, and no longer holds it. To any other host that shows only that a
+//! successor is late, so it keeps the row in view and has the bucket asked.
 
 mod arena;
 mod entry;
@@ -40,9 +41,10 @@ const LOST_AFTER: Duration = Duration::from_secs(5);
 /// since, and if not. That peer may lack the successor too, so the first is no proof.
 const GRACE: Duration = Duration::from_secs(15);
 const LONGEST_GRACE: Duration = Duration::from_secs(60);
-/// A host that was out of touch for this long may have missed a successor's whole life. For as long
-/// again it waits less.
-const LONG_ABSENCE: Duration = Duration::from_secs(60);
+/// A host that was out of touch for this long may have missed a Gone row's five minutes, and more of
+/// them than the bucket could be asked about. For a while it believes an audit, and sooner.
+const LONG_ABSENCE: Duration = Duration::from_secs(240);
+const JUST_BACK: Duration = Duration::from_secs(60);
 const GRACE_AFTER_ABSENCE: Duration = Duration::from_secs(3);
 const MAX_DROPPED: usize = 1 << 16;
 /// How many rows one step of housekeeping handles, to keep it short.
@@ -53,6 +55,8 @@ struct Local {
     row: Row,
     /// This host wrote it, and it waits its turn to be sent. Otherwise it is a hint.
     unsent: bool,
+    /// It is a hint that is known to be out of date, and stands in for a successor that is late.
+    superseded: bool,
 }
 
 /// Everything that this host knows of machines and volumes.
@@ -188,7 +192,7 @@ impl Replica {
             if !queued {
                 self.unsent.push_back(row.key.clone());
             }
-            self.set_local(Local { row, unsent: true });
+            self.set_local(Local { row, unsent: true, superseded: false });
         }
         is_news
     }
@@ -196,14 +200,21 @@ impl Replica {
     /// Shows a row here alone, until gossip brings it or a later one.
     pub fn learn(&mut self, row: Row, now: Instant) {
         if self.get(&row.key).is_none_or(|known| known.stamp < row.stamp) {
-            self.hints.push_back((now, row.key.clone(), row.stamp));
-            if self.unconfirmed.len() < MAX_HINTS {
-                self.unconfirmed.push_back((now, row.key.clone(), row.stamp));
-            }
-            self.set_local(Local { row, unsent: false });
-            if self.hints.len() > MAX_HINTS {
-                self.expire_hint(now);
-            }
+            self.set_hint(row, false, now);
+        }
+    }
+
+    fn set_hint(&mut self, row: Row, superseded: bool, now: Instant) {
+        let (key, stamp) = (row.key.clone(), row.stamp);
+        self.hints.push_back((now, key.clone(), stamp));
+        if self.unconfirmed.len() < MAX_HINTS && superseded {
+            self.unconfirmed.push_front((now - DOUBT_HINTS_AFTER, key, stamp));
+        } else if self.unconfirmed.len() < MAX_HINTS {
+            self.unconfirmed.push_back((now, key, stamp));
+        }
+        self.set_local(Local { row, unsent: false, superseded });
+        if self.hints.len() > MAX_HINTS {
+            self.expire_hint(now);
         }
     }
 
@@ -338,8 +349,8 @@ impl Replica {
         None
     }
 
-    /// Takes the next key whose hint gossip has not caught up with, and may never: the machine's
-    /// owner `has_ended`, and what it last did may have died with it.
+    /// Takes the next key whose hint gossip has not caught up with, and may never: it is superseded,
+    /// or the machine's owner `has_ended` and what it last did may have died with it.
     pub fn take_stale_hint(
         &mut self,
         has_ended: impl Fn(RunId) -> bool,
@@ -352,12 +363,11 @@ impl Replica {
             // A deletion matters only while gossip still carries what was deleted.
             let is_carried = self.table.get(&key).is_some_and(|held| !held.is_gone());
             let hint = hint.filter(|it| it.row.value != Value::Gone || is_carried);
-            let Some(owner) = hint.map(|it| it.row.machine().and_then(|it| it.owner)) else {
-                continue;
-            };
+            let Some(hint) = hint else { continue };
+            let owner = hint.row.machine().and_then(|it| it.owner);
             // It stays in doubt until some row has replaced it.
             self.unconfirmed.push_back((now, key.clone(), stamp));
-            if owner.is_none_or(&has_ended) {
+            if hint.superseded || owner.is_none_or(&has_ended) {
                 return Some(key);
             }
         }
@@ -367,7 +377,7 @@ impl Replica {
     /// Notes that this host hears everyone, and has seen as much as some peer.
     pub fn note_in_touch(&mut self, now: Instant) {
         if self.in_touch_at.replace(now).is_some_and(|last| now - last > LONG_ABSENCE) {
-            self.just_back_until = now + LONG_ABSENCE;
+            self.just_back_until = now + JUST_BACK;
         }
     }
 
@@ -378,8 +388,9 @@ impl Replica {
 
     /// Drops doomed entries, old hints, and the Gone rows first seen before `horizon`.
     pub fn sweep(&mut self, horizon: Instant, now: Instant) {
-        // Whatever superseded an entry should arrive first, so that its key never drops out of view.
-        let grace = if now < self.just_back_until { GRACE_AFTER_ABSENCE } else { GRACE };
+        // Whatever superseded an entry should arrive first, which spares the bucket a question.
+        let is_just_back = now < self.just_back_until;
+        let grace = if is_just_back { GRACE_AFTER_ABSENCE } else { GRACE };
         let is_due = |doomed: Instant| {
             doomed < self.level_at && now - doomed >= grace || now - doomed >= LONGEST_GRACE
         };
@@ -387,7 +398,13 @@ impl Replica {
         for ((author, seq), _) in due.collect::<Vec<_>>() {
             let Some(stream) = self.streams.get_mut(&author) else { continue };
             match stream.get(seq) {
-                Some(Item::Row(index)) => drop(self.drop_at(index)),
+                Some(Item::Row(index)) => {
+                    let row = self.table.at(index).row();
+                    self.drop_row(&row.key);
+                    if !is_just_back && !self.local.contains_key(&row.key) {
+                        self.set_hint(row, true, now);
+                    }
+                }
                 Some(Item::Unreadable) => stream.remove(seq),
                 _ => {}
             }

@@ -89,6 +89,10 @@ async fn a_superseded_row_does_not_win_again_when_the_winners_author_is_retired(
     world.env.sleep(secs(1)).await;
     world.heal();
     stays_deleted(&world, 2..5).await;
+    assert!(world.all(|gossip| gossip.stats().rows == 0));
+    // Its author cannot tell what became of the machine, so it has the bucket asked.
+    assert_eq!(first.gossip.take_lost(), Some(key(1)));
+    first.gossip.publish(gone(1, 2));
     assert!(world.agree_on(0));
 }
 

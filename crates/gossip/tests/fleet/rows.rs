@@ -319,3 +319,23 @@ async fn a_machine_stays_listed_while_its_next_row_is_behind_a_partition() {
     world.heal();
     world.until(secs(10), "agreement", || world.agree_on(1)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_late() {
+    let world = World::settled(13, 4).await;
+    withhold(&world, &[3], |_, _| false);
+    world.host(0).take([1], 1);
+    world.env.sleep(secs(2)).await;
+    withhold(&world, &[2, 3], |_, _| false);
+    world.host(1).take([1], 2);
+    let gossip = world.host(2).gossip;
+    for _ in 0..180 {
+        world.env.sleep(secs(1)).await;
+        assert_eq!(gossip.list(Kind::Machine, None, 9), [machine(1, 1, &world.host(0))]);
+    }
+    assert_eq!(gossip.take_lost(), Some(key(1)));
+    world.heal();
+    world.until(secs(5), "agreement", || world.agree_on(1)).await;
+    world.env.sleep(secs(30)).await;
+    assert_eq!((gossip.take_lost(), gossip.stats().hints), (None, 0));
+}
