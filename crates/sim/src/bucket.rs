@@ -96,6 +96,8 @@ impl Remote {
         effect: impl FnOnce(&World) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
         let (world, symptom) = (self.world.clone(), self.symptom(key));
+        let is_lease = key.starts_with("leases/");
+        world.oracle().count(if is_lease { "calls on leases" } else { "other calls" });
         let leg = || world.chance.millis(0..world.setup.bucket_ms);
         let (mut there, mut back) = (leg(), leg());
         let mut lateness = None;
