@@ -119,6 +119,11 @@ impl Chunks {
         }))
     }
 
+    /// Whether the bucket keeps up with this host's cold wakes, with room to spare.
+    pub fn is_calm(&self) -> bool {
+        self.0.landing.is_calm()
+    }
+
     /// Does work on that many pages, on another thread if they are many.
     pub(crate) async fn compute<T: Send + 'static>(
         &self,
@@ -189,7 +194,7 @@ impl Chunks {
             async move { read_slots(&bucket, &pack, &slots, &inflow, class).await }.boxed()
         };
         let bytes = if class == Class::Waiting {
-            let (bytes, may_hedge) = (slots.len() * PAGE_BYTES, || self.0.landing.is_calm());
+            let (bytes, may_hedge) = (slots.len() * PAGE_BYTES, || self.is_calm());
             self.0.hedger.run(&self.0.env, bytes, may_hedge, read).await?
         } else {
             read(Arc::default()).await?

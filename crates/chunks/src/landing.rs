@@ -123,7 +123,7 @@ impl<'a> Source<'a> {
         let whole: u32 = packs.values().map(|pack| pack.slots).sum();
         let hinted: u32 = wake_reads.iter().map(|extent| extent.count).sum();
         let is_worth_it = (hinted + LEAST_REST_CHUNKS..=SMALL_SPACE_CHUNKS).contains(&whole);
-        if is_worth_it && !working_set.is_empty() && self.chunks.0.landing.is_calm() {
+        if is_worth_it && !working_set.is_empty() && self.chunks.is_calm() {
             packs.iter().map(|(&pack, it)| Extent { pack, first: 0, count: it.slots }).collect()
         } else {
             wake_reads.clone()

@@ -4,13 +4,14 @@
 //! from *before* a renewal was sent, and a watcher from *after* it saw that renewal, so the holder
 //! always stops first. That assumes only that their clocks run at nearly the same rate.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use roost_model::codec::DecodeError;
 use roost_model::{Env, HostName, Instant, Run, RunId, Safeguard};
-use roost_store::{Class, Condition, ETag, Part, StoreError};
+use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -57,14 +58,36 @@ pub enum Standing {
 pub struct Sighting {
     /// What it says.
     pub record: LeaseRecord,
-    etag: ETag,
+    pub(crate) etag: ETag,
 }
+
+/// A version of a lease that listings have shown.
+#[derive(Clone, Debug)]
+pub struct Glimpse {
+    pub(crate) etag: Option<ETag>,
+    /// When the first of them had come back.
+    pub since: Instant,
+}
+
+/// The leases in one listing.
+pub type Roll = BTreeMap<RunId, Glimpse>;
 
 impl Fence {
     /// Every run that has a lease in the bucket, whatever its standing.
     pub async fn leases(&self, class: Class) -> Result<Vec<RunId>, FenceError> {
+        Ok(self.roll(&Roll::new(), class).await?.into_keys().collect())
+    }
+
+    /// The same, with how long each has been unchanged, going by this listing and the one `before`.
+    pub async fn roll(&self, before: &Roll, class: Class) -> Result<Roll, FenceError> {
         let listed = self.bucket.list_all(PREFIX, class).await?;
-        Ok(listed.iter().filter_map(|lease| lease.key.strip_prefix(PREFIX)?.parse().ok()).collect())
+        let now = self.env.now();
+        let glimpses = listed.into_iter().filter_map(|Listed { key, etag, .. }| {
+            let run = key.strip_prefix(PREFIX)?.parse().ok()?;
+            let unchanged = before.get(&run).filter(|before| before.etag == etag);
+            Some((run, Glimpse { etag, since: unchanged.map_or(now, |before| before.since) }))
+        });
+        Ok(glimpses.collect())
     }
 
     /// The lease of `run`. None means that it ended and was removed: no run is heard of before its
@@ -158,6 +181,7 @@ struct Held {
     run: Run,
     live_until_nanos: AtomicU64,
     live_since_nanos: AtomicU64,
+    failed_at_nanos: AtomicU64,
     renewed: Notify,
     resigning: CancellationToken,
     over: CancellationToken,
@@ -175,6 +199,7 @@ impl Lease {
             run: first.record.run.clone(),
             live_until_nanos: (sent + HELD_FOR).as_nanos().into(),
             live_since_nanos: sent.as_nanos().into(),
+            failed_at_nanos: 0.into(),
             renewed: Notify::new(),
             resigning: CancellationToken::new(),
             over: CancellationToken::new(),
@@ -197,6 +222,11 @@ impl Lease {
     /// Since when it has been live without a break, if it is live.
     pub fn live_since(&self) -> Option<Instant> {
         self.is_live().then(|| Instant::from_nanos(self.0.live_since_nanos.load(SeqCst)))
+    }
+
+    /// When a renewal last failed.
+    pub(crate) fn failed_at(&self) -> Instant {
+        Instant::from_nanos(self.0.failed_at_nanos.load(SeqCst))
     }
 
     /// Waits out a lapse. False if the lease is over instead.
@@ -258,6 +288,7 @@ impl Lease {
                     Err(error) => tracing::debug!(%error, "cannot read the lease back"),
                 },
                 Err(error) => {
+                    held.failed_at_nanos.store(held.env.now().as_nanos(), SeqCst);
                     metrics::counter!("roost_lease_renewal_failures_total").increment(1);
                     tracing::debug!(%error, "cannot renew the lease");
                 }

@@ -6,6 +6,7 @@
 //! | `leases/<run>` | one run of one host; stops stale *answers* | [`lease`], [`watch`] |
 //! | `<kind>s/<name>/<position>` | an entry of a numbered log; stops stale *writes* | [`log`] |
 //! | `index/<x>/<y>/<kind>.<name>.<position>` | something was, or is being, born there | [`index`] |
+//! | `registers/<xy>` | the rows of one shard of the index, lately | [`register`] |
 //! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
 //!
 //! [`collect`] removes what none of them needs any longer.
@@ -18,6 +19,7 @@ pub mod index;
 pub mod lease;
 pub mod log;
 pub mod record;
+pub mod register;
 pub mod watch;
 
 use std::time::Duration;

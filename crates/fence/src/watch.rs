@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_model::{Instant, RunId};
 use roost_store::{Class, StoreError};
 
-use crate::lease::{Lease, RENEW_EVERY, Sighting, Standing, TERM};
+use crate::lease::{Glimpse, Lease, RENEW_EVERY, Sighting, Standing, TERM};
 use crate::{Fence, FenceError};
 
 /// A little longer than a healthy holder takes to renew.
@@ -34,13 +34,19 @@ pub struct Watch {
     run: RunId,
     /// The latest version, and when this watch first had it in hand.
     seen: Option<(Sighting, Instant)>,
+    glimpse: Option<Glimpse>,
     next_look: Instant,
 }
 
 impl Watch {
     /// A watch on `run`, by the holder of `own`.
     pub fn new(fence: Fence, own: Lease, run: RunId) -> Self {
-        Self { fence, own, run, seen: None, next_look: Instant::default() }
+        Self { fence, own, run, seen: None, glimpse: None, next_look: Instant::default() }
+    }
+
+    /// If the first look finds the version that was glimpsed, the term counts from the glimpse.
+    pub fn after(self, glimpse: Option<Glimpse>) -> Self {
+        Self { glimpse, ..self }
     }
 
     /// Takes the next look when it is due, and ends the lease if it has been silent for a term.
@@ -67,7 +73,7 @@ impl Watch {
             Err(error) => {
                 // If the bucket failed us it may have failed the holder too: count again.
                 if error != FenceError::Store(StoreError::Busy) {
-                    self.seen = None;
+                    (self.seen, self.glimpse) = (None, None);
                 }
                 tracing::debug!(run = %self.run, %error, "cannot look at a lease");
                 self.next_look = now + self.fence.env.jitter(LOOK_AGAIN_AFTER);
@@ -100,8 +106,12 @@ impl Watch {
             Some(_) => Verdict::Renewing,
             None => Verdict::Unknown,
         };
-        self.seen = Some((found, self.fence.env.now()));
-        Ok(verdict)
+        let now = self.fence.env.now();
+        // Between the two, only this host's own renewals can show that the bucket was there.
+        let glimpse = self.glimpse.take().filter(|it| it.etag.as_ref() == Some(&found.etag));
+        let since = glimpse.map_or(now, |glimpse| glimpse.since.max(self.own.failed_at()));
+        self.seen = Some((found, since));
+        Ok(if now - since >= LOOK_EVERY { Verdict::Silent } else { verdict })
     }
 }
 

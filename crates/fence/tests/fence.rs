@@ -11,7 +11,7 @@ use proptest::prelude::*;
 use roost_fence::collect::{Bin, strays};
 use roost_fence::fork::pin_key;
 use roost_fence::index::{Fate, Marker};
-use roost_fence::lease::{Lease, TERM};
+use roost_fence::lease::{Lease, Roll, TERM};
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Origin, Record, RequestId, State, Volume};
 use roost_fence::watch::{Verdict, Watch};
@@ -342,6 +342,41 @@ async fn a_watcher_that_loses_the_race_to_end_a_lease_knows_as_soon_as_the_winne
     };
     let (one, other) = tokio::join!(outlast(), outlast());
     assert_eq!(one, other);
+}
+
+/// How long a watch takes to end a silent lease, if that was listed 2 s before `meanwhile` and the watch.
+async fn outlast_after_a_listing(meanwhile: impl AsyncFnOnce(&Host, &Host)) -> Duration {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    let roll = watcher.fence.roll(&Roll::new(), CLASS).await.expect("a bucket");
+    sleep(Duration::from_secs(2)).await;
+    meanwhile(&holder, &watcher).await;
+    let mut roll = watcher.fence.roll(&roll, CLASS).await.expect("a bucket");
+    let (peer, began) = (held.run().id, Instant::now());
+    let mut watch = Watch::new(watcher.fence.clone(), own, peer).after(roll.remove(&peer));
+    while watch.step().await != Verdict::Ended {}
+    assert!(!held.is_live());
+    began.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_counts_from_a_listing_unless_the_lease_changed_or_the_bucket_failed_since() {
+    let ms = Duration::from_millis;
+    assert!((ms(500)..ms(600)).contains(&outlast_after_a_listing(async |_, _| {}).await));
+    let for_a_moment = async |host: &Host, during, after| {
+        host.suffer(during);
+        sleep(ms(700)).await;
+        host.suffer(after);
+    };
+    let renews = async |holder: &Host, _: &Host| {
+        for_a_moment(holder, Fault::None, Fault::Unreachable).await;
+    };
+    assert!(outlast_after_a_listing(renews).await >= TERM);
+    let fails = async |_: &Host, watcher: &Host| {
+        for_a_moment(watcher, Fault::Unreachable, Fault::None).await;
+    };
+    assert!(outlast_after_a_listing(fails).await >= TERM - ms(100));
 }
 
 #[tokio::test(start_paused = true)]

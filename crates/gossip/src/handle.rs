@@ -91,6 +91,13 @@ impl Gossip {
         doubted.map(|seat| seat.run.id).filter(|&run| protocol.fates.get(run).is_none()).collect()
     }
 
+    /// Those of `runs` that are not members, and are not known to have ended.
+    pub fn strangers(&self, runs: impl Iterator<Item = RunId>) -> Vec<RunId> {
+        let protocol = self.0.read();
+        runs.filter(|&run| protocol.roster.get(run).is_none() && protocol.fates.get(run).is_none())
+            .collect()
+    }
+
     /// How many [`Gossip::members`] there are.
     pub fn member_count(&self) -> usize {
         self.0.read().roster.count()
@@ -123,8 +130,10 @@ impl Gossip {
     /// Whether this host is the first of [`Gossip::rank`].
     pub fn is_first(&self, key: &str) -> bool {
         let (protocol, key) = (self.0.read(), hash::text(key));
-        let first = protocol.roster.live().map(|seat| seat.place(key)).min();
-        first.is_some_and(|(_, run)| run == protocol.me.id)
+        let own = protocol.roster.get(protocol.me.id).filter(|seat| seat.status != Status::Dead);
+        let own = own.map(|seat| seat.place(key));
+        // Most keys are another's, which shows after a few seats.
+        own.is_some_and(|own| protocol.roster.live().all(|seat| seat.place(key) >= own))
     }
 
     /// Says how this host is. A change in whether it takes machines spreads at once, and any other

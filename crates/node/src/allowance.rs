@@ -21,8 +21,13 @@ impl Allowance {
 
     /// Whether one more is allowed `now`. If so, it is counted.
     pub fn spend(&self, now: Instant) -> bool {
+        self.spend_as_one_of(1, now)
+    }
+
+    /// The same, if the allowance is for so many `hosts` together.
+    pub fn spend_as_one_of(&self, hosts: usize, now: Instant) -> bool {
         let mut paid_until = self.paid_until.lock();
-        let after = (*paid_until).max(now) + self.cost;
+        let after = (*paid_until).max(now) + self.cost * self.burst.min(hosts as u32);
         let is_allowed = after - now <= self.cost * self.burst;
         if is_allowed {
             *paid_until = after;

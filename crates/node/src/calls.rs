@@ -38,6 +38,8 @@ pub(crate) enum Call {
     },
     /// Asks a run whether it has a slot to give.
     Vacancy,
+    /// Tells one of a lease's watchers that its holder does not answer.
+    Watch(RunId),
 }
 
 /// Tells one try at a client's call from the others.
@@ -198,6 +200,10 @@ impl ThisRun {
                 Ok(Answer::Done)
             }
             Call::Vacancy => Ok(Answer::Vacancy(self.machines.vacancy())),
+            Call::Watch(peer) => {
+                self.suspect(peer);
+                Ok(Answer::Done)
+            }
             Call::Ping => Ok(Answer::Pong(self.lease.is_live())),
         }
     }

@@ -5,7 +5,8 @@
 //! third host; only if that fails too, and this host reaches a majority, is the lease revoked.
 //!
 //! In a large fleet everyone misses the same peers at the same moment. So only a few hosts watch each
-//! lease, the rest hear of its end by gossip, and a census reads no lease of a host that it knows.
+//! lease, the rest report to those and hear of its end by gossip, and a census reads no lease of a
+//! host that it knows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::FenceError;
-use roost_fence::lease::{Standing, TERM};
+use roost_fence::lease::{Roll, Standing, TERM};
 use roost_fence::watch::{Verdict, Watch};
 use roost_gossip::Status;
 use roost_model::{Instant, Run, RunId};
@@ -30,8 +31,13 @@ use crate::this_run::ThisRun;
 
 /// After a mass failure, hosts hear of most endings by gossip rather than each watching for all.
 const MAX_WATCHES: usize = 64;
-/// A large fleet shares this many between its hosts, down to a quarter of that each.
+/// A large fleet shares this many between its hosts, down to this few each.
 const FLEET_WATCHES: usize = 6400;
+const LEAST_WATCHES: usize = 8;
+/// What a host takes the fleet's size to be until it has listed the leases.
+const FLEET_UNSEEN: usize = 1000;
+/// So many hosts, the first in a peer's ranking, watch its lease whoever it is that misses it.
+const WATCHERS: usize = 3;
 const MAX_CONCERNS: usize = 2048;
 /// About this many of the hosts that miss a peer watch its lease at once. In a fleet no larger, all do.
 const APPOINTED_PER_PEER: u64 = 16;
@@ -62,6 +68,8 @@ const GOSSIP_POLL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(crate) struct Lookout {
     pub backlog: Backlog,
+    /// The last listing of the leases.
+    pub roll: Mutex<Arc<Roll>>,
     concerns: Mutex<BTreeMap<RunId, Concern>>,
     watches: AtomicUsize,
     verdicts: Notify,
@@ -96,6 +104,30 @@ impl Census {
 }
 
 impl ThisRun {
+    /// How many runs there may be, living or lately dead. When a whole fleet starts, gossip knows
+    /// only a few of them, and each host would take a small fleet's share of the bucket.
+    pub fn fleet_size(&self) -> usize {
+        match self.lookout.roll.lock().len() {
+            0 if !self.gossip().is_caught_up() => FLEET_UNSEEN,
+            leases => leases.max(self.gossip().member_count()),
+        }
+    }
+
+    /// Whether `peer` had a lease when they were last listed, and gossip has not heard of it.
+    pub fn is_unmet(&self, peer: RunId) -> bool {
+        self.gossip().member(peer).is_none() && self.lookout.roll.lock().contains_key(&peer)
+    }
+
+    fn watchers_of(&self, peer: RunId) -> impl Iterator<Item = Run> {
+        let ranking = self.gossip().rank_top(&peer.to_string(), 8 * WATCHERS).into_iter();
+        let able = ranking.filter(move |it| it.status == Status::Alive && it.run.id != peer);
+        able.take(WATCHERS).map(|member| member.run)
+    }
+
+    pub fn is_watcher_of(&self, peer: RunId) -> bool {
+        self.watchers_of(peer).any(|watcher| watcher.id == self.id())
+    }
+
     /// Starts or prolongs a watch on the lease of `peer`.
     pub fn suspect(self: &Arc<Self>, peer: RunId) {
         if peer == self.id() || self.gossip().has_ended(peer) {
@@ -184,7 +216,8 @@ impl ThisRun {
         if !self.await_turn_to_watch(peer).await {
             return;
         }
-        let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer);
+        let glimpse = self.lookout.roll.lock().get(&peer).cloned();
+        let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer).after(glimpse);
         loop {
             let verdict = watch.step().await;
             if verdict == Verdict::Ended {
@@ -201,15 +234,16 @@ impl ThisRun {
     }
 
     /// Takes one of this host's watches. False if the concern passes first.
-    async fn await_turn_to_watch(&self, peer: RunId) -> bool {
+    async fn await_turn_to_watch(self: &Arc<Self>, peer: RunId) -> bool {
         let stand_in_at = self.env.now() + STAND_IN_AFTER;
+        let mut has_reported = false;
         loop {
             // Worked out afresh, since a host that has just started knows few of the others.
-            let hosts = self.gossip().member_count().max(1);
+            let hosts = self.fleet_size();
             let lot = (self.id().0 ^ peer.0) % hosts as u64;
             let is_appointed = lot < APPOINTED_PER_PEER || self.is_watcher_of(peer);
             let limit = match self.env.now() >= stand_in_at {
-                _ if is_appointed => (FLEET_WATCHES / hosts).clamp(MAX_WATCHES / 4, MAX_WATCHES),
+                _ if is_appointed => (FLEET_WATCHES / hosts).clamp(LEAST_WATCHES, MAX_WATCHES),
                 true => MAX_WATCHES_TO_STAND_IN,
                 false => 0,
             };
@@ -217,11 +251,27 @@ impl ThisRun {
             if self.lookout.watches.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
                 return true;
             }
+            has_reported = has_reported || self.report(peer);
             self.env.sleep(AWAIT_TURN_POLL).await;
             if self.weigh(peer, Verdict::Unknown).is_none() {
                 return false;
             }
         }
+    }
+
+    /// Has the watchers of `peer` begin, if the allowance lasts. Gossip would take seconds to tell them.
+    fn report(self: &Arc<Self>, peer: RunId) -> bool {
+        // The watchers of one that is unmet have seen the same listing.
+        if self.is_unmet(peer) || !self.reports.spend(self.env.now()) {
+            return false;
+        }
+        for watcher in self.watchers_of(peer).filter(|watcher| watcher.id != self.id()) {
+            let (run, deadline) = (self.clone(), self.env.now() + PING_TIMEOUT);
+            self.env.spawn(async move {
+                drop(run.call(Route::to(&watcher), Call::Watch(peer), deadline).await);
+            });
+        }
+        true
     }
 
     /// Records a verdict. Returns whether `peer` is alive but cut off, or None to end the watch.

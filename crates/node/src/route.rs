@@ -157,6 +157,7 @@ struct Search {
     held: Option<Held>,
     no_slot_since: Option<Instant>,
     doubts_replica: bool,
+    awaits_lookup: bool,
     looked_up_at: Option<Instant>,
     go_round: bool,
     setbacks: u32,
@@ -176,6 +177,7 @@ impl Search {
             held: None,
             no_slot_since: None,
             doubts_replica: false,
+            awaits_lookup: false,
             looked_up_at: None,
             go_round: false,
             setbacks: 0,
@@ -224,6 +226,13 @@ impl Search {
         if known.is_some() && !(self.doubts_replica && self.may_look_up(now)) {
             return Ok(known);
         }
+        if !run.fleet_lookups.spend_as_one_of(run.fleet_size(), now) {
+            // Gossip may bring the row meanwhile. A flood is refused rather than held.
+            if known.is_none() && !std::mem::replace(&mut self.awaits_lookup, true) {
+                run.allow_lookup()?;
+            }
+            return Ok(known);
+        }
         self.looked_up_at = Some(now);
         self.doubts_replica = false;
         match run.look_up(&self.log, self.deadline).await {
@@ -248,8 +257,15 @@ impl Search {
         if owner == run.id() {
             return Some(Hop::Here);
         }
+        let (verdict, detour) = run.concern(owner);
         let (address, seems_dead) = match (run.gossip().member(owner), &self.stranger) {
             (Some(member), _) => (member.run.address, member.status == Status::Dead),
+            // Most likely it died before this host began, and another run has its address.
+            (None, _) if verdict != Verdict::Renewing && run.is_unmet(owner) => {
+                run.suspect(owner);
+                self.hold(run, owner);
+                return None;
+            }
             (None, Some(stranger)) if stranger.id == owner => (stranger.address, false),
             (None, _) => {
                 run.suspect(owner);
@@ -259,7 +275,6 @@ impl Search {
         };
         // A request that is sent to a dead host may have to be refused, where one that is held
         // until its lease has spoken can still be served.
-        let (verdict, detour) = run.concern(owner);
         let is_predecessor = address == run.host.config.address;
         if is_predecessor
             || verdict == Verdict::Silent
@@ -328,6 +343,18 @@ impl Search {
                     || run.concern(*peer).0 == Verdict::Renewing
                         && self.may_look_up(now)
                         && run.second_thoughts.spend(now);
+            }
+            (Bounce::Moved(Some(row)), Hop::There { peer, is_owner: true, .. })
+                if row.machine().is_some_and(|machine| machine.owner == Some(*peer)) =>
+            {
+                // Another run has the owner's address, and reads the bucket each time it is asked.
+                run.suspect(*peer);
+                self.hold(run, *peer);
+                let until = self.deadline.min(run.env.now() + LOOK_UP_EVERY);
+                while run.env.now() < until && !run.gossip().has_ended(*peer) {
+                    run.await_verdict().await;
+                }
+                return;
             }
             (Bounce::Moved(_) | Bounce::Full, hop) => {
                 // Perhaps another run now has the owner's address.
@@ -412,11 +439,14 @@ impl ThisRun {
 
     /// Reads what lives at `log` from the bucket, within this host's budget for that.
     pub async fn look_up(&self, log: &LogName, deadline: Instant) -> Result<Record> {
-        if !self.lookups.spend(self.env.now()) {
-            return Err(Code::Overloaded.because("too many requests for names that are not known"));
-        }
+        self.allow_lookup()?;
         metrics::counter!("roost_lookups_total").increment(1);
         self.read(log, deadline).await
+    }
+
+    fn allow_lookup(&self) -> Result<()> {
+        let flood = || Code::Overloaded.because("too many requests for names that are not known");
+        self.lookups.spend(self.env.now()).then_some(()).ok_or_else(flood)
     }
 
     /// Reads what lives at `log` from the bucket.

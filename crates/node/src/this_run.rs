@@ -20,10 +20,13 @@ use crate::route::Bounce;
 
 const LOOKUPS_PER_S: u32 = 100;
 const LOOKUP_BURST: u32 = 1000;
+const FLEET_LOOKUPS_PER_S: u32 = 16_000;
 const SECOND_THOUGHTS_PER_S: u32 = 2;
 const SECOND_THOUGHT_BURST: u32 = 20;
 const GLANCES_PER_S: u32 = 1;
 const GLANCE_BURST: u32 = 12;
+const REPORTS_PER_S: u32 = 10;
+const REPORT_BURST: u32 = 50;
 const FIRST_CHOICES: usize = 3;
 const DOUBTS_PER_S: u32 = 1;
 const DOUBT_BURST: u32 = 20;
@@ -40,12 +43,16 @@ pub(crate) struct ThisRun {
     pub last_survey: tokio::sync::Mutex<Option<Arc<Survey>>>,
     /// Keeps a flood of unknown names from becoming a flood of bucket calls.
     pub lookups: Allowance,
+    /// Paces requests' lookups when every host lacks every name, after a whole fleet was wiped.
+    pub fleet_lookups: Allowance,
     /// For looking up a machine whose owner is alive but out of reach. In a partition that is half of them.
     pub second_thoughts: Allowance,
     /// Likewise for requests without a token that are held until gossip may have named their machine.
     pub doubts: Allowance,
     /// Likewise for quick looks at the lease of a peer that may have crashed.
     pub glances: Allowance,
+    /// Likewise for asking others to watch a lease.
+    pub reports: Allowance,
 }
 
 impl ThisRun {
@@ -65,9 +72,11 @@ impl ThisRun {
             repeats: Repeats::default(),
             last_survey: Default::default(),
             lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
+            fleet_lookups: Allowance::new(FLEET_LOOKUPS_PER_S, FLEET_LOOKUPS_PER_S),
             second_thoughts: Allowance::new(SECOND_THOUGHTS_PER_S, SECOND_THOUGHT_BURST),
             doubts: Allowance::new(DOUBTS_PER_S, DOUBT_BURST),
             glances: Allowance::new(GLANCES_PER_S, GLANCE_BURST),
+            reports: Allowance::new(REPORTS_PER_S, REPORT_BURST),
             host,
             env,
             lease,

@@ -87,6 +87,8 @@ pub struct Listed {
     pub key: String,
     /// Its size in bytes.
     pub size: u64,
+    /// Its version, if the store says.
+    pub etag: Option<ETag>,
 }
 
 /// Part of a listing.

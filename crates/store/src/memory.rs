@@ -74,7 +74,11 @@ impl Backend for MemoryBackend {
         let mut matching = all
             .range::<str, _>((start, Bound::Unbounded))
             .take_while(|(key, _)| key.starts_with(prefix))
-            .map(|(key, (bytes, _))| Listed { key: key.clone(), size: bytes.len() as u64 });
+            .map(|(key, (bytes, etag))| Listed {
+                key: key.clone(),
+                size: bytes.len() as u64,
+                etag: Some(etag.clone()),
+            });
         let objects = matching.by_ref().take(MAX_PAGE_OBJECTS).collect();
         Ok(Page { objects, more: matching.next().is_some() })
     }

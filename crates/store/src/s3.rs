@@ -189,7 +189,8 @@ impl Backend for S3Backend {
                 self.store.list_paginated(Some(&prefix), options.clone()).await.map_err(sort)?;
             let ours = page.result.objects.iter().filter_map(|object| {
                 let key = object.location.as_ref().strip_prefix(&self.prefix)?;
-                Some(Listed { key: key.to_owned(), size: object.size })
+                let etag = object.e_tag.clone().map(ETag);
+                Some(Listed { key: key.to_owned(), size: object.size, etag })
             });
             let objects: Vec<Listed> = ours.collect();
             if !objects.is_empty() || page.page_token.is_none() {

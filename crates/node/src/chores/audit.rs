@@ -13,6 +13,7 @@ use roost_model::{Instant, Kind, LogName, Position, Row, Value};
 use roost_store::Class;
 
 use super::Pace;
+use super::registers::Registers;
 use crate::this_run::ThisRun;
 
 const AUDIT_EVERY: Duration = Duration::from_secs(20);
@@ -51,11 +52,18 @@ pub async fn keep(run: Arc<ThisRun>) {
     // A large fleet that has lost every replica rebuilds them by this first audit.
     let mut pause = if run.live_hosts() > SMALL_FLEET { FIRST_AUDIT_AFTER } else { AUDIT_EVERY };
     let mut ghosts_due = run.env.now();
+    let mut registers = Registers::default();
     loop {
         run.env.doze(run.env.jitter(std::mem::replace(&mut pause, AUDIT_EVERY))).await;
         if run.lease.is_live() {
-            match audit.markers().await {
+            let shards = audit.shards();
+            match audit.markers(&shards).await {
                 Ok((own, _)) => {
+                    if run.live_hosts() > SMALL_FLEET
+                        && let Err(error) = registers.tend(&run, &shards, &own).await
+                    {
+                        tracing::debug!(%error, "cannot keep a register");
+                    }
                     let began = run.env.now();
                     if began >= ghosts_due {
                         audit.lay_ghosts(Kind::Volume, &own).await;
@@ -65,7 +73,10 @@ pub async fn keep(run: Arc<ThisRun>) {
                     audit.look_at(own).await;
                     audit.collect_tokens().await;
                 }
-                Err(error) => tracing::debug!(%error, "cannot read the index"),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot read the index");
+                    pause = FIRST_AUDIT_AFTER;
+                }
             }
         }
     }
@@ -91,7 +102,7 @@ pub async fn rebuild(run: &Arc<ThisRun>) -> Result<(), FenceError> {
 
 async fn read_everything(run: &Arc<ThisRun>) -> Result<(), FenceError> {
     let audit = Audit::new(run, Class::Suspend);
-    let (own, others) = audit.markers().await?;
+    let (own, others) = audit.markers(&audit.shards()).await?;
     audit.look_at(own).await;
     if !audit.unexplained(others.clone()).is_empty() {
         run.env.sleep(AWAIT_OTHERS_FOR).await;
@@ -124,15 +135,17 @@ impl<'a> Audit<'a> {
         all.filter(|shard| self.run.gossip().is_first(&shard.prefix())).collect()
     }
 
-    /// This host's markers, and any others that were listed along with them.
-    async fn markers(&self) -> Result<(Vec<Marker>, Vec<Marker>), FenceError> {
+    /// The markers of `shards`, and any others that were listed along with them.
+    async fn markers(
+        &self,
+        shards: &BTreeSet<Shard>,
+    ) -> Result<(Vec<Marker>, Vec<Marker>), FenceError> {
         let Self { run, class, .. } = *self;
-        let shards = self.shards();
         let mut markers = Vec::new();
         if run.live_hosts() <= SMALL_FLEET {
             markers = run.fence.markers(None, class).await?;
         } else {
-            for &shard in &shards {
+            for &shard in shards {
                 markers.extend(run.fence.markers(Some(shard), class).await?);
             }
         }

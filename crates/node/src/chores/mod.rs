@@ -4,6 +4,7 @@
 mod audit;
 mod balance;
 mod moves;
+mod registers;
 mod rescue;
 mod roster;
 mod shares;

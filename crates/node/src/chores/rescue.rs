@@ -4,8 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_gossip::Status;
-use roost_model::{Kind, LogName, Row, RunId};
+use roost_model::{Kind, LogName, Row};
 use roost_store::Class;
 
 use super::Pace;
@@ -14,25 +13,27 @@ use crate::machine::Order;
 use crate::this_run::ThisRun;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// How many hosts watch the lease of one that has gone missing.
-const WATCHERS: usize = 3;
+/// How long gossip is given to hear of a lease that was listed. The term counts from the listing anyway.
+const MEET_WITHIN: Duration = Duration::from_millis(1500);
+/// Looking for wards goes through all that the dead have written, so more of that is looked at less often.
+const PAUSE_A_ROW: Duration = Duration::from_micros(100);
 /// A takeover is four or five bucket calls.
 const FLEET_RESCUES_PER_S: usize = 100;
+/// Each host may do so many, until the fleet as a whole does the most.
 const LEAST_RESCUES_PER_S: usize = 5;
+const MOST_FLEET_RESCUES_PER_S: usize = 720;
+/// But a host that has far more than its share, as after a wipe, takes no longer than this.
+const RESCUE_WITHIN_S: usize = 180;
 const RESCUES_AT_ONCE: usize = 32;
 
-impl ThisRun {
-    pub fn is_watcher_of(&self, peer: RunId) -> bool {
-        let ranking = self.gossip().rank_top(&peer.to_string(), 8 * WATCHERS).into_iter();
-        ranking.filter(|m| m.status == Status::Alive).take(WATCHERS).any(|m| m.run.id == self.id())
-    }
-}
-
-/// Looks at the leases of hosts that gossip has doubts about.
+/// Looks at the leases of hosts that gossip has doubts about, or has never heard of.
 pub async fn watch_the_missing(run: Arc<ThisRun>) {
     loop {
         run.env.doze(run.env.jitter(LOOK_EVERY)).await;
-        for peer in run.gossip().missing() {
+        let (gossip, roll) = (run.gossip(), run.lookout.roll.lock().clone());
+        let overdue = roll.iter().filter(|(_, seen)| run.env.now() - seen.since > MEET_WITHIN);
+        let unmet = gossip.strangers(overdue.map(|(&peer, _)| peer));
+        for peer in gossip.missing().into_iter().chain(unmet) {
             if run.is_watcher_of(peer) {
                 run.suspect(peer);
             }
@@ -42,35 +43,43 @@ pub async fn watch_the_missing(run: Arc<ThisRun>) {
 
 /// Finds an owner for each orphan that this host is the steward of.
 pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
+    let mut rows_of_the_dead = 0;
     loop {
-        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
+        run.env.doze(run.env.jitter(LOOK_EVERY + PAUSE_A_ROW * rows_of_the_dead)).await;
         if !run.lease.is_live() || run.machines.is_closing() {
             continue;
         }
         // Rows that went with their author, such as a host that was revoked behind a partition.
         let lost: Vec<_> = std::iter::from_fn(|| run.gossip().take_lost()).collect();
         if !lost.is_empty() {
-            let pace = Pace::new(&run, FLEET_RESCUES_PER_S, LEAST_RESCUES_PER_S);
+            let pace = pace(&run, lost.len());
             run.paced(lost, pace, RESCUES_AT_ONCE, |log| republish(&run, log)).await;
         }
-        let rows = wards(&run);
+        let rows = wards(&run, &mut rows_of_the_dead);
         if !rows.is_empty() {
-            let pace = Pace::new(&run, FLEET_RESCUES_PER_S, LEAST_RESCUES_PER_S);
+            let pace = pace(&run, rows.len());
             run.paced(rows, pace, RESCUES_AT_ONCE, |row| adopt(&node, &run, row)).await;
         }
     }
 }
 
+fn pace(run: &ThisRun, rows: usize) -> Pace {
+    let least_per_s = LEAST_RESCUES_PER_S.min(MOST_FLEET_RESCUES_PER_S / run.live_hosts());
+    Pace::new(run, FLEET_RESCUES_PER_S, least_per_s.max(rows.div_ceil(RESCUE_WITHIN_S)))
+}
+
 /// The rows that need something done and are this host's to see to: a dead author's if this host
 /// ranks first for them, and its own if they are about machines without a live owner.
-fn wards(run: &Arc<ThisRun>) -> Vec<Row> {
+fn wards(run: &Arc<ThisRun>, rows_of_the_dead: &mut u32) -> Vec<Row> {
     let gossip = run.gossip();
     let dead = gossip.ended_authors();
     for row in dead.iter().flat_map(|&author| gossip.stranded_rows(author)) {
         gossip.publish(row);
     }
-    let mut rows: Vec<_> = dead.iter().flat_map(|&author| gossip.rows_by(author)).collect();
-    rows.retain(|row| gossip.is_first(row.name().as_str()));
+    *rows_of_the_dead = 0;
+    let rows = dead.iter().flat_map(|&author| gossip.rows_by(author));
+    let rows = rows.inspect(|_| *rows_of_the_dead += 1);
+    let mut rows: Vec<_> = rows.filter(|row| gossip.is_first(row.name().as_str())).collect();
     let (mut strangers, mut homeless) = (Vec::new(), 0_u32);
     for row in gossip.rows_for_others() {
         match row.machine().map(|machine| machine.owner) {
@@ -101,7 +110,8 @@ pub(super) async fn republish(run: &ThisRun, log: LogName) {
 
 async fn adopt(node: &Node, run: &Arc<ThisRun>, row: Row) {
     let is_current = || run.gossip().get(&row.key).is_some_and(|now| now.stamp == row.stamp);
-    if !is_current() {
+    // While requests are queueing for the bucket, it is left for a later round.
+    if !is_current() || !run.machines.takeovers.is_calm() || !run.host.parts.chunks.is_calm() {
         return;
     }
     if row.key.kind != Kind::Machine {

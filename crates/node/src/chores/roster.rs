@@ -1,6 +1,6 @@
 //! The leases in the bucket are the fleet's roster: there is no seed list and no first host.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,18 +32,12 @@ struct Roster {
     /// Runs that held a lease when it was last read.
     strangers: BTreeMap<RunId, Run>,
     ended_since: BTreeMap<RunId, Instant>,
-    /// How many there were when last listed.
-    leases: usize,
 }
 
 /// Joins the fleet, and then keeps gossip and the bucket's leases in step.
 pub async fn keep(run: Arc<ThisRun>) {
-    let mut roster = Roster {
-        run: run.clone(),
-        strangers: BTreeMap::new(),
-        ended_since: BTreeMap::new(),
-        leases: 0,
-    };
+    let mut roster =
+        Roster { run: run.clone(), strangers: BTreeMap::new(), ended_since: BTreeMap::new() };
     loop {
         let mut outcome = roster.read().await;
         if outcome.is_ok() && !run.gossip().is_caught_up() {
@@ -51,7 +45,7 @@ pub async fn keep(run: Arc<ThisRun>) {
         }
         let is_settled =
             outcome.inspect_err(|error| tracing::debug!(%error, "cannot read the roster"));
-        let crowding = (roster.leases / MANY_LEASES).max(1) as u32;
+        let crowding = (run.lookout.roll.lock().len() / MANY_LEASES).max(1) as u32;
         let pause = match is_settled {
             Ok(true) => READ_EVERY.max(READ_SOON * crowding),
             _ if run.gossip().is_caught_up() => READ_SOON * crowding,
@@ -68,19 +62,19 @@ impl Roster {
         let gossip = run.gossip();
         // Before the listing: a run that is heard of after it may rightly be missing from it.
         let authors = gossip.authors();
-        let leases: BTreeSet<_> = run.fence.leases(self.class()).await?.into_iter().collect();
-        self.leases = leases.len();
-        for gone in authors.into_iter().filter(|author| !leases.contains(author)) {
+        let before = run.lookout.roll.lock().clone();
+        let leases = Arc::new(run.fence.roll(&before, self.class()).await?);
+        *run.lookout.roll.lock() = leases.clone();
+        for gone in authors.into_iter().filter(|author| !leases.contains_key(author)) {
             gossip.announce_ended(gone);
             gossip.retire(gone);
         }
-        self.strangers.retain(|id, _| leases.contains(id) && !gossip.has_ended(*id));
-        self.ended_since.retain(|id, _| leases.contains(id));
+        self.strangers.retain(|id, _| leases.contains_key(id) && !gossip.has_ended(*id));
+        self.ended_since.retain(|id, _| leases.contains_key(id));
 
-        let (ended, held): (Vec<_>, Vec<_>) =
-            leases.into_iter().filter(|&id| id != run.id()).partition(|&id| gossip.has_ended(id));
-        let unknown: Vec<_> = held.into_iter().filter(|&id| gossip.member(id).is_none()).collect();
-        let is_settled = self.meet(&unknown).await?;
+        let others = leases.keys().copied().filter(|&id| id != run.id());
+        let ended: Vec<_> = others.clone().filter(|&id| gossip.has_ended(id)).collect();
+        let is_settled = self.meet(&gossip.strangers(others)).await?;
         for id in ended {
             self.remove_if_spent(id).await?;
         }
@@ -91,7 +85,7 @@ impl Roster {
         if self.run.gossip().is_caught_up() { Class::Background } else { Class::Waiting }
     }
 
-    /// Introduces runs that gossip does not know, and has their leases watched in case they are dead.
+    /// Introduces runs that gossip does not know.
     async fn meet(&mut self, unknown: &[RunId]) -> Result<bool, FenceError> {
         let run = &self.run;
         let mut unread: Vec<_> =
@@ -110,10 +104,6 @@ impl Roster {
         }
         let strangers = unknown.iter().filter_map(|id| self.strangers.get(id).cloned());
         run.gossip().introduce(&strangers.collect::<Vec<_>>());
-        // A host that has met nobody yet ranks first for everything, as do all that started with it.
-        if self.leases <= MANY_LEASES || run.gossip().is_caught_up() {
-            unknown.iter().filter(|&&id| run.is_watcher_of(id)).for_each(|&id| run.suspect(id));
-        }
         Ok(is_settled)
     }
 

@@ -30,7 +30,7 @@ pub(crate) struct Machines {
     drivers: Drivers,
     inner: Mutex<Inner>,
     pub(super) turnstile: Turnstile,
-    pub(super) takeovers: Sluice,
+    pub takeovers: Sluice,
 }
 
 #[derive(Default)]

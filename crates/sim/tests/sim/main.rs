@@ -4,6 +4,7 @@ mod breakages;
 mod guests;
 mod hosts;
 mod itself;
+mod large_fleets;
 mod placement;
 mod regressions;
 mod script;

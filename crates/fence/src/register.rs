@@ -1,0 +1,82 @@
+//! The rows of one shard's machines, saved in one object, so that a large fleet which has lost every
+//! replica can list its machines again without reading each one's log.
+//!
+//! Like any row, these say where to look and prove nothing. So whoever likes may overwrite them.
+
+use roost_model::Row;
+use roost_model::codec::Format;
+use roost_store::{Class, Condition, Part, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::index::Shard;
+use crate::{Fence, FenceError};
+
+/// One shard's rows.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register(pub Vec<Row>);
+
+impl Format for Register {
+    const NAME: &'static str = "a register of rows";
+    const VERSION: u8 = 1;
+}
+
+impl Register {
+    /// Differs if any row does.
+    pub fn digest(&self) -> [u8; blake3::OUT_LEN] {
+        blake3::hash(&self.encode()).into()
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let (body, digest) = bytes.split_last_chunk()?;
+        (blake3::hash(body) == *digest).then(|| Self::decode(body).ok())?
+    }
+}
+
+fn key(shard: Shard) -> String {
+    format!("registers/{:02x}", shard.0)
+}
+
+impl Fence {
+    /// What was last saved for `shard`. One that is missing or cannot be understood is empty.
+    pub async fn register(&self, shard: Shard) -> Result<Register, FenceError> {
+        match self.bucket.get(&key(shard), Part::Whole, Class::Suspend).await {
+            Err(StoreError::NotFound) => Ok(Register::default()),
+            object => Ok(Register::parse(&object?.bytes).unwrap_or_default()),
+        }
+    }
+
+    /// Replaces what is saved for `shard`. An empty register leaves no object.
+    pub async fn save_register(&self, shard: Shard, register: &Register) -> Result<(), FenceError> {
+        if register.0.is_empty() {
+            return Ok(self.bucket.delete(&[key(shard)], Class::Background).await?);
+        }
+        let body = vec![register.encode().into(), register.digest().to_vec().into()];
+        self.bucket.put(&key(shard), body, Condition::None, Class::Background).await?;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use roost_model::{LogName, Position, Value};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn junk_and_damage_are_never_taken_for_rows(
+            junk: Vec<u8>,
+            at: prop::sample::Index,
+            flip in 1..=u8::MAX,
+        ) {
+            let key = LogName::machine(&"vole".parse().unwrap());
+            let register = Register(vec![Row { key, stamp: Position::default(), value: Value::Gone }]);
+            let mut bytes = [&register.encode()[..], &register.digest()].concat();
+            prop_assert_eq!(Register::parse(&bytes), Some(register));
+            *at.get_mut(&mut bytes) ^= flip;
+            prop_assert_eq!(Register::parse(&bytes), None);
+            prop_assert_eq!(Register::parse(&junk), None);
+        }
+    }
+}

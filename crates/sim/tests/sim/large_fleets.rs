@@ -1,0 +1,101 @@
+//! Fleets too large for every host to react to every loss. `examples/mass_failure.rs` has the full size.
+
+use futures::future::join_all;
+use roost_fence::lease::TERM;
+use roost_model::{Kind, Name};
+use roost_sim::{Ask, Setup, Trouble, World, name};
+
+use crate::script::*;
+
+fn steady(count: usize) -> Setup {
+    Setup { hiccup_percent: 0, ..hosts(count) }
+}
+
+/// Machines that have never run, which is quick.
+async fn create_many(world: &World, count: usize) -> Vec<Name> {
+    let names: Vec<_> = (0..count).map(|number| name(format!("m{number}"))).collect();
+    for batch in names.chunks(500) {
+        let made = join_all(batch.iter().map(|name| world.call(create(0).of(name)))).await;
+        assert!(made.iter().all(Result::is_ok));
+    }
+    names
+}
+
+fn restart_all(world: &World) {
+    for host in world.hosts() {
+        world.kill(&host);
+        world.restart(&host);
+    }
+}
+
+/// Most hosts are not appointed to watch a given lease, and gossip is slow to alert those that are.
+#[test]
+fn one_request_at_any_host_starts_the_term_of_a_lost_one() {
+    scenario_times(1, steady(64), async |world| {
+        let names = create_many(world, 128).await;
+        for name in &names[..6] {
+            let (owner, others) = owner_and_others(world, name);
+            world.kill(&owner);
+            let killed = world.now();
+            count_at(world, &others[0], name).await.expect("it is rescued");
+            let waited = world.now() - killed;
+            assert!(waited < TERM + seconds(1) / 2, "{waited:?}");
+        }
+    });
+}
+
+/// Each new run has a dead one's address. When requests were sent there again and again, and every
+/// host took itself for one of a small fleet, the calls kept new leases from being renewed.
+#[test]
+fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls() {
+    const HOSTS: u64 = 64;
+    scenario_times(1, steady(HOSTS as usize), async |world| {
+        let names = create_many(world, 256).await;
+        let (_swamped, before) = (world.trouble(Trouble::Shortage), world.now());
+        let calls_before = world.oracle().counted("calls on leases");
+        restart_all(world);
+        world.pass_ms(100).await;
+        let hosts = world.hosts();
+        let ask = |(number, host)| {
+            traffic(world, std::slice::from_ref(host), &names[number % 4 * 64..][..64], seconds(1))
+        };
+        let watch = async {
+            world.until(seconds(10), || world.oracle().counted("leases ended") == HOSTS).await;
+            (world.now() - before, world.oracle().counted("calls on leases") - calls_before)
+        };
+        let (outcomes, (took, calls)) =
+            futures::join!(join_all(hosts.iter().enumerate().map(ask)), watch);
+        println!("all had ended after {took:?}, and {} calls by each host", calls / HOSTS);
+        assert!(took < TERM + seconds(1) / 2 && calls / HOSTS < 150);
+        assert!(outcomes.iter().flatten().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn a_wiped_fleet_lists_its_machines_from_registers_and_none_that_was_deleted() {
+    scenario_times(1, steady(20), async |world| {
+        let names = create_many(world, 4000).await;
+        world.pass_ms(35_000).await;
+        // Too late for the registers.
+        for name in &names[..20] {
+            world.call(Ask::Delete.of(name)).await.expect("nothing is wrong yet");
+        }
+        world.call(create(0).of(&name("latest"))).await.expect("nothing is wrong yet");
+        world.pass_ms(1000).await;
+        let living = world.living(Kind::Machine);
+        let calls_before = world.oracle().counted("other calls");
+        restart_all(world);
+
+        let lists_all = |node: roost_node::Node| node.replica().0 >= living.len();
+        let hosts = world.hosts();
+        let is_listed = || hosts.iter().all(|host| host.node().is_some_and(lists_all));
+        assert!(world.until(seconds(10), is_listed).await);
+        let calls = world.oracle().counted("other calls") - calls_before;
+        assert!(calls < living.len() as u64, "{calls} calls are more than one a machine");
+        for host in &hosts {
+            let listed = world.list_at(host).expect("it runs").into_iter().map(|it| it.name);
+            assert_eq!(listed.collect::<Vec<_>>(), living);
+        }
+        world.demand_agreement(seconds(120)).await;
+    });
+}
