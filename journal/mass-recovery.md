@@ -74,7 +74,7 @@ The last is later, probably because a refused client waits a second. Most are se
 first sleeps timed out together. How far a write has got cannot be seen, so it has to be kept from being slow.
 
 **A distant bucket is not a swamped one.** At first the 400 ms were fixed, and that made a cliff. The targets now stretch, up to
-eightfold, with how slow the host's lease writes have been at their best. Single runs of
+eightfold, with how slow the host's lease writes, or its reads of leases and log entries, have been at their best. Single runs of
 `roost bench --hosts 2 --load 3 --cold --warm-up-s 0 --seconds 12 --get-ms 400 --put-ms 400`:
 
 | | cold wake, p50 | p99 | refusals | never served |
@@ -95,6 +95,5 @@ guests with a page in common had this fault. Before, 96 of 3,684 wakes were cold
 
 ## Limits
 
-- A bucket whose reads are always slow, but whose writes are quick, still looks swamped.
 - Page faults of running guests, and small writes, pass no sluice. They are bounded by the wakes that were let in.
 - Nothing has run on Amazon's S3.

@@ -181,7 +181,7 @@ impl Bucket {
         let size_bytes = body.iter().map(|piece| piece.len() as u64).sum();
         let call = Call::new(Operation::Put, class, size_bytes);
         let _turn = match size_bytes > SMALL_CALL_BYTES {
-            true => Some(self.uploads.enter_in_the_end(size_bytes).await),
+            true => Some(self.uploads.enter_in_the_end(size_bytes, class).await),
             false => None,
         };
         let etag =
@@ -281,9 +281,16 @@ impl Bucket {
             let outcome = self.fly(slot, call, failures, attempt()).await;
             if call.class == Class::Lease {
                 self.outage.note(&outcome);
-                if outcome.is_ok() && matches!(call.operation, Operation::Put) {
-                    self.distance.note(self.env.now() - sent);
+            }
+            match (call.operation, &outcome) {
+                (Operation::Put, Ok(_)) if call.class == Class::Lease => {
+                    self.distance.writes.note(self.env.now() - sent);
                 }
+                // Reads of pages are what swamps it, and may have done so since this host began.
+                (Operation::Get, Ok(_)) if call.inflow.is_none() => {
+                    self.distance.reads.note(self.env.now() - sent);
+                }
+                _ => {}
             }
             meter.called(outcome.as_ref().err(), self.env.now() - sent);
             let pause = match &outcome {

@@ -1,7 +1,7 @@
 //! Lets work at the bucket only as fast as the bucket finishes it.
 //!
 //! A bucket that is short of bandwidth refuses nothing: every transfer just gets slower, until none
-//! ends in time. So work goes in whole, in the order that it came, and only as much at once as ends
+//! ends in time. So work goes in whole, by class and then in the order that it came, and only as much at once as ends
 //! within a target time. The rest queues here, where it costs nothing, or is refused at once if its
 //! turn would come too late. The figures behind this are in `journal/mass-recovery.md`.
 
@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use roost_model::{Env, Instant};
 use tokio::sync::oneshot;
 
+use crate::Class;
+
 /// This many turns go on whatever they weigh, so that one which is stuck holds up nobody.
 const LEAST_TURNS: usize = 2;
 /// Nothing waits for longer: its request would be out of time.
@@ -23,32 +25,38 @@ const STANDING_WAIT: Duration = Duration::from_secs(2);
 /// What was learnt of the bucket is forgotten after this long without work.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 
-/// Targets are meant for a bucket whose small writes take this long in its best moments.
-const USUAL_WRITE: Duration = Duration::from_millis(40);
+/// Targets are meant for a bucket whose small calls take this long in its best moments.
+const USUAL_CALL: Duration = Duration::from_millis(40);
 const MAX_STRETCH: f64 = 8.0;
 
 /// How slow the bucket is at its best. One that is always slow is far away, and not swamped.
 #[derive(Default)]
-pub(crate) struct Distance(Mutex<Option<Writes>>);
+pub(crate) struct Distance {
+    pub reads: Timings,
+    pub writes: Timings,
+}
 
-#[derive(Clone, Copy)]
-struct Writes {
-    lately: Duration,
-    at_best: Duration,
+/// How long one kind of small call has taken: lately, and at best.
+#[derive(Default)]
+pub(crate) struct Timings(Mutex<Option<(Duration, Duration)>>);
+
+impl Timings {
+    pub fn note(&self, took: Duration) {
+        let mut timings = self.0.lock();
+        let (lately, at_best) = timings.unwrap_or((took, took));
+        let lately = (lately * 3 + took) / 4;
+        *timings = Some((lately, at_best.min(lately)));
+    }
+
+    fn at_best(&self) -> Duration {
+        self.0.lock().map_or(USUAL_CALL, |(_, at_best)| at_best)
+    }
 }
 
 impl Distance {
-    /// Notes how long a small write took.
-    pub fn note(&self, took: Duration) {
-        let mut writes = self.0.lock();
-        let lately = writes.map_or(took, |writes| (writes.lately * 3 + took) / 4);
-        let at_best = writes.map_or(lately, |writes| writes.at_best.min(lately));
-        *writes = Some(Writes { lately, at_best });
-    }
-
     fn stretch(&self, target: Duration) -> Duration {
-        let at_best = self.0.lock().map_or(USUAL_WRITE, |writes| writes.at_best);
-        target.mul_f64(at_best.div_duration_f64(USUAL_WRITE).clamp(1.0, MAX_STRETCH))
+        let at_best = self.reads.at_best().max(self.writes.at_best());
+        target.mul_f64(at_best.div_duration_f64(USUAL_CALL).clamp(1.0, MAX_STRETCH))
     }
 }
 
@@ -86,7 +94,7 @@ struct State {
     in_flight: u64,
     turns: usize,
     last_ended: Option<Instant>,
-    queue: BTreeMap<u64, (u64, oneshot::Sender<()>)>,
+    queue: BTreeMap<(Class, u64), (u64, oneshot::Sender<()>)>,
     queued: u64,
     queued_since: Instant,
     tickets: u64,
@@ -95,7 +103,7 @@ struct State {
 /// A place in the queue and then in the window. Drop it when the work is over, well or badly.
 pub struct Turn<'a> {
     sluice: &'a Sluice,
-    ticket: u64,
+    ticket: (Class, u64),
     weight: u64,
     began: Option<Instant>,
 }
@@ -161,13 +169,14 @@ impl Sluice {
         if self.state.lock().is_too_long(self.env.now(), self.target()) {
             return Err(Swamped);
         }
-        self.env.timeout(LONGEST_WAIT, self.enter_in_the_end(weight)).await.map_err(|_| Swamped)
+        let turn = self.enter_in_the_end(weight, Class::Waiting);
+        self.env.timeout(LONGEST_WAIT, turn).await.map_err(|_| Swamped)
     }
 
     /// The same for work that has to be done however long the queue is. Its callers must be few.
-    pub(crate) async fn enter_in_the_end(&self, weight: u64) -> Turn<'_> {
+    pub(crate) async fn enter_in_the_end(&self, weight: u64, class: Class) -> Turn<'_> {
         let (start, started) = oneshot::channel();
-        let mut turn = self.join(weight, start);
+        let mut turn = self.join(weight, class, start);
         let _ = started.await;
         turn.began = Some(self.env.now());
         turn
@@ -183,7 +192,7 @@ impl Sluice {
         state.turns == 0 && state.last_ended.is_none_or(|at| self.env.now() - at > FORGET_AFTER)
     }
 
-    fn join(&self, weight: u64, start: oneshot::Sender<()>) -> Turn<'_> {
+    fn join(&self, weight: u64, class: Class, start: oneshot::Sender<()>) -> Turn<'_> {
         let (mut state, now) = (self.state.lock(), self.env.now());
         if self.is_stale(&state) {
             (state.window, state.took) = (self.widths.first as f64, Duration::ZERO);
@@ -192,7 +201,7 @@ impl Sluice {
             state.queued_since = now;
         }
         state.tickets += 1;
-        let ticket = state.tickets;
+        let ticket = (class, state.tickets);
         state.queue.insert(ticket, (weight, start));
         state.queued += weight;
         state.let_in();
@@ -243,12 +252,12 @@ mod tests {
     /// How long 200 turns of 500 ms take in all, after lease writes that took `writes_ms`.
     async fn time_for_a_herd(writes_ms: &[u64]) -> Duration {
         let (env, distance) = (Env::new(TokioTimeRuntime::seeded(1)), Arc::<Distance>::default());
-        writes_ms.iter().for_each(|&ms| distance.note(Duration::from_millis(ms)));
+        writes_ms.iter().for_each(|&ms| distance.writes.note(Duration::from_millis(ms)));
         let widths =
             Widths { target: Duration::from_millis(400), narrowest: 1, first: 8, widest: 64 };
         let (sluice, began) = (Sluice::new(env.clone(), widths, distance), env.now());
         let work = async |_| {
-            let _turn = sluice.enter_in_the_end(1).await;
+            let _turn = sluice.enter_in_the_end(1, Class::Waiting).await;
             env.sleep(Duration::from_millis(500)).await;
         };
         join_all((0..200).map(work)).await;

@@ -1,7 +1,7 @@
 //! One host's budget: order, bounds, retries and recovery.
 
 use futures::future::join_all;
-use roost_store::{Bucket, Class, Condition, Part, StoreError};
+use roost_store::{Bucket, Class, Condition, Part, StoreError, Widths};
 
 use crate::distant::{Distant, Fault, ms};
 
@@ -135,5 +135,39 @@ async fn service_is_back_soon_after_a_minute_of_any_outage() {
         println!("{name}: 100 new calls were served {took:?} after the outage");
         assert!(took <= within, "{name}");
         store.env.cancel();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_write_that_someone_waits_for_passes_the_suspends_that_are_queued() {
+    let store = Distant::new(1);
+    let (bucket, body) = (store.bucket(), bytes::Bytes::from(vec![0; 4 << 20]));
+    let put = async |class| {
+        bucket.put(&format!("{class:?}"), vec![body.clone()], Condition::None, class).await.unwrap()
+    };
+    join_all([Class::Suspend; 30].into_iter().chain([Class::Waiting]).map(put)).await;
+    // Four fill the first window.
+    assert_eq!(store.weather().arrivals.iter().position(|key| key == "Waiting"), Some(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped() {
+    for was_once_quick in [false, true] {
+        let store = Distant::new(1);
+        let bucket = store.bucket();
+        let read = async || bucket.get("key", Part::Whole, Class::Waiting).await.unwrap();
+        bucket.put("key", Vec::new(), Condition::None, Class::Lease).await.unwrap();
+        if was_once_quick {
+            read().await;
+        }
+        store.weather().slower_reads = ms(500);
+        let sluice = bucket.sluice(Widths { target: ms(400), narrowest: 1, first: 8, widest: 64 });
+        let wake = async |_| {
+            let Ok(_turn) = sluice.enter(1).await else { return false };
+            read().await;
+            true
+        };
+        let served = join_all((0..200).map(wake)).await;
+        assert_eq!(served.contains(&false), was_once_quick);
     }
 }

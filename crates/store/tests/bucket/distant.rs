@@ -35,6 +35,8 @@ pub struct Weather {
     /// The time that each call uses up, and how much of it can be saved.
     pub limit: Option<(Duration, Duration)>,
     spent_until: Instant,
+    /// What every read takes beyond the usual.
+    pub slower_reads: Duration,
     /// The key of every call that arrived.
     pub arrivals: Vec<String>,
     pub slow_downs: usize,
@@ -122,7 +124,8 @@ impl Distant {
 #[async_trait]
 impl Backend for Distant {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
-        self.call(key, ms(25), self.objects.get(key, part)).await
+        let delay = ms(25) + self.weather().slower_reads;
+        self.call(key, delay, self.objects.get(key, part)).await
     }
 
     async fn put(&self, key: &str, body: Vec<Bytes>, asked: Condition) -> Result<ETag, StoreError> {
