@@ -31,6 +31,9 @@ const PIECE_OVERHEAD_BYTES: usize = 64;
 const DOUBT_AFTER: Duration = Duration::from_millis(20);
 /// An asker gives up on a request only at its deadline, and after hearing nothing for twice this long.
 const WANTED_FOR: Duration = Duration::from_secs(1);
+/// A ping may be queued behind megabytes of questions. So a host that has read this much of them in
+/// silence answers as if it had been pinged.
+const PONG_EVERY_BYTES: usize = 64 << 10;
 /// With this many exchanges, tasks that are ready to run get to add their frames to a write.
 const BUSY_EXCHANGES: usize = 8;
 /// A line that has nothing to do keeps buffers of this size.
@@ -58,6 +61,8 @@ pub struct State {
     /// When the peer was first asked something that it has said nothing since.
     pub owed_since: Option<Instant>,
     pinged: Option<Instant>,
+    /// How much has been read since this end last had something to say.
+    unanswered_bytes: usize,
     /// Known only to the end that dialled.
     pub clock: Option<PeerClock>,
     /// How many exchanges have a flow.
@@ -113,6 +118,7 @@ impl Slot {
 impl State {
     pub fn send(&mut self, frame: &Frame) {
         frame.write(&mut self.outbox);
+        self.unanswered_bytes = 0;
         self.wake_writer();
     }
 
@@ -254,8 +260,13 @@ impl Line {
         if state.pinged.take().is_some() {
             self.news.notify_waiters();
         }
+        let before = input.len();
         while let Some(frame) = Frame::read(input)? {
             questions.extend(state.take_in(frame, now)?);
+        }
+        state.unanswered_bytes += before - input.len();
+        if state.unanswered_bytes >= PONG_EVERY_BYTES && state.clock.is_none() {
+            state.send(&Frame::Pong(now));
         }
         Ok(())
     }

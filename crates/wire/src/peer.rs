@@ -40,6 +40,8 @@ const MAX_OFFERS: usize = 3;
 /// How long before a forwarded request's deadline its silence starts to be looked into. The peer
 /// has as long to answer a ping.
 const DOUBT_AHEAD: Duration = Duration::from_secs(1);
+/// For a request that was sent later than that, it has until the deadline, and at least this long.
+const LEAST_DOUBT: Duration = Duration::from_millis(250);
 /// How often the peer must then show that it is still there.
 const DOUBT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -79,7 +81,7 @@ impl Peer {
             let outcome = tokio::select! {
                 biased;
                 outcome = exchange.answer() => outcome,
-                () = self.give_up(&line, envelope) => Err(Unanswered),
+                () = give_up(&line, envelope) => Err(Unanswered),
             };
             // The line had closed, or the peer's clock is further on than was known. A relay has
             // made its own attempts.
@@ -88,19 +90,6 @@ impl Peer {
             }
         }
         Err(NotDelivered)
-    }
-
-    /// A call ends at its deadline. A forwarded request outlasts that while its peer is there.
-    async fn give_up(&self, line: &Line, Envelope { purpose, deadline, .. }: Envelope) {
-        if purpose == Purpose::Forward {
-            let sent = self.env.now();
-            self.env.sleep_until(deadline - DOUBT_AHEAD).await;
-            let lately = || sent.max(self.env.now() - DOUBT_AHEAD);
-            while Box::pin(line.answers(lately(), DOUBT_AHEAD)).await {
-                self.env.sleep(DOUBT_INTERVAL).await;
-            }
-        }
-        self.env.sleep_until(deadline).await;
     }
 
     /// A line whose other end seems to be there, with a clock that is known well enough.
@@ -235,5 +224,79 @@ impl Peer {
 impl Drop for Peer {
     fn drop(&mut self) {
         self.state.get_mut().line.take().inspect(|line| line.retire());
+    }
+}
+
+/// A call ends at its deadline. A forwarded request outlasts that while its peer is there.
+async fn give_up(line: &Line, Envelope { purpose, deadline, .. }: Envelope) {
+    let env = &line.env;
+    if purpose == Purpose::Forward {
+        let sent = env.now();
+        env.sleep_until(deadline - DOUBT_AHEAD).await;
+        let lately = || sent.max(env.now() - DOUBT_AHEAD);
+        let mut limit = (deadline - env.now()).max(LEAST_DOUBT);
+        while Box::pin(line.answers(lately(), limit)).await {
+            env.sleep(DOUBT_INTERVAL).await;
+            limit = DOUBT_AHEAD;
+        }
+    }
+    env.sleep_until(deadline).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_model::TokioTimeRuntime;
+    use tokio::io::{AsyncWriteExt, duplex, split};
+
+    use super::*;
+    use crate::{Content, MAX_WHOLE_BYTES};
+
+    fn dialled(env: &Env) -> Arc<Line> {
+        Line::new(env.clone(), Some(PeerClock::new(env.now(), env.now())))
+    }
+
+    fn forward(deadline: Instant) -> Envelope {
+        Envelope { purpose: Purpose::Forward, deadline, onward: None }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_is_sent_into_silence_ends_near_its_deadline_however_late_it_left() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        for left_ms in [9000, 1000, 500, 10] {
+            let (line, left) = (dialled(&env), Duration::from_millis(left_ms));
+            env.sleep(Duration::from_secs(1)).await;
+            let deadline = env.now() + left;
+            give_up(&line, forward(deadline)).await;
+            let (now, latest) = (env.now(), deadline + Duration::from_millis(250));
+            assert!(deadline <= now && now <= latest, "{:?} late", now - deadline);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_not_given_up_while_its_ping_waits_behind_large_requests() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        let (asker, owner) = (dialled(&env), Line::new(env.clone(), None));
+        let ((near, link_in), (link_out, far)) = (duplex(1000), duplex(1000));
+        let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+            (split(link_in), split(link_out));
+        let a_megabyte_a_second = async {
+            let mut bytes = [0; 1000];
+            while let Ok(count @ 1..) = from_near.read(&mut bytes).await {
+                to_far.write_all(&bytes[..count]).await.unwrap();
+                env.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        // They take 26 s to send, and their guests are in no hurry.
+        let (envelope, body) = (forward(env.now() + 9 * DOUBT_AHEAD), vec![0; MAX_WHOLE_BYTES]);
+        let question =
+            || Message { head: Bytes::new(), content: Content::Whole(body.clone().into()) };
+        let _asked = [(); 200].map(|()| Exchange::ask(&asker, envelope, question()).unwrap());
+        tokio::select! {
+            () = asker.run(near, None, drop) => panic!("the line ended"),
+            () = owner.run(far, None, drop) => panic!("the line ended"),
+            _ = async { tokio::join!(a_megabyte_a_second, tokio::io::copy(&mut from_far, &mut to_near)) } => {}
+            () = give_up(&asker, envelope) => panic!("it was given up"),
+            () = env.sleep(Duration::from_secs(15)) => {}
+        }
     }
 }
