@@ -27,6 +27,7 @@ mod refusal;
 mod stall;
 mod stir;
 mod tls;
+mod unread;
 
 pub use args::Args;
 pub use coroner::main_if_coroner;

@@ -7,6 +7,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep};
+
+use crate::unread::Tab;
 
 /// How long a client has to finish sending, and to hang up.
 const LINGER: Duration = Duration::from_secs(5);
@@ -28,15 +31,24 @@ static LINGERING: Semaphore = Semaphore::const_new(256);
 /// A connection that, once dropped, goes on discarding what its client sends for a while.
 pub struct Lingering {
     stream: Option<TcpStream>,
+    tab: Arc<Tab>,
     /// Whether the client was the last to say something.
     is_owed_answer: bool,
+    /// Whether the last write found no room.
+    is_backed_up: bool,
     /// When the end of what the client sends is to be reported.
     half_closed: Option<Pin<Box<Sleep>>>,
 }
 
 impl Lingering {
-    pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), is_owed_answer: false, half_closed: None }
+    pub fn new(stream: TcpStream, tab: Arc<Tab>) -> Self {
+        Self {
+            stream: Some(stream),
+            tab,
+            is_owed_answer: false,
+            is_backed_up: false,
+            half_closed: None,
+        }
     }
 
     /// Each write puts the end off, so that a long answer is not cut short. The timer is moved and
@@ -47,11 +59,16 @@ impl Lingering {
     ) -> Poll<T> {
         self.is_owed_answer = false;
         let written = write(self.as_mut().stream());
+        self.is_backed_up = written.is_pending();
+        let patience = self.patience();
         if let Some(timer) = &mut self.half_closed {
-            let patience = if written.is_ready() { HALF_CLOSED } else { NOT_READING };
             timer.as_mut().reset(Instant::now() + patience);
         }
         written
+    }
+
+    fn patience(&self) -> Duration {
+        if self.is_backed_up { NOT_READING } else { HALF_CLOSED }
     }
 
     fn stream(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
@@ -86,8 +103,9 @@ impl AsyncRead for Lingering {
         ready!(self.as_mut().stream().poll_read(cx, buffer))?;
         if buffer.filled().len() > before {
             self.is_owed_answer = true;
-        } else if self.is_owed_answer || self.half_closed.is_some() {
-            let wait = || Box::pin(tokio::time::sleep(HALF_CLOSED));
+        } else if self.is_owed_answer || self.half_closed.is_some() || self.tab.is_answering() {
+            let patience = self.patience();
+            let wait = || Box::pin(tokio::time::sleep(patience));
             ready!(self.half_closed.get_or_insert_with(wait).as_mut().poll(cx));
         }
         Poll::Ready(Ok(()))

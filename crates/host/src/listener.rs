@@ -21,6 +21,7 @@ use crate::front::Front;
 use crate::ingress::MAX_HEAD_BYTES;
 use crate::linger::Lingering;
 use crate::stir::unstirred;
+use crate::unread::{Tab, UNREAD};
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
 const HANDSHAKE: Duration = Duration::from_secs(10);
@@ -53,15 +54,16 @@ pub async fn serve(
             metrics::counter!("roost_connections_refused_total").increment(1);
             continue;
         }
-        let (stream, http) = (Lingering::new(stream), http.clone());
+        let tab = UNREAD.open_tab();
+        let (stream, http) = (Lingering::new(stream, tab.clone()), http.clone());
         let (front, place) = (front.clone(), line.join(&stop, connections.len()));
         match &tls {
-            None => connections.spawn(converse(stream, http, front, place)),
+            None => connections.spawn(converse(stream, http, front, place, tab)),
             Some(tls) => {
                 let handshake = tokio::time::timeout(HANDSHAKE, tls.accept(stream));
                 connections.spawn(async move {
                     match place.token().run_until_cancelled(handshake).await {
-                        Some(Ok(Ok(stream))) => converse(stream, http, front, place).await,
+                        Some(Ok(Ok(stream))) => converse(stream, http, front, place, tab).await,
                         _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
                     }
                 })
@@ -117,14 +119,15 @@ async fn converse(
     http: Arc<Builder<TokioExecutor>>,
     front: Arc<Front>,
     place: DropGuard,
+    tab: Arc<Tab>,
 ) {
     let stop = place.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
     let service = service_fn(|request| {
         used.store(true, Relaxed);
-        let front = front.clone();
-        async move { Ok::<_, Infallible>(front.answer(request).await) }
+        let (front, tab) = (front.clone(), tab.clone());
+        async move { Ok::<_, Infallible>(front.answer(request).await.map(|body| tab.meter(body))) }
     });
     let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
     let ever_used = async {
@@ -137,11 +140,11 @@ async fn converse(
     };
     tokio::select! {
         biased;
-        () = unstirred(poll_fn(|context| connection.as_mut().poll(context).map(drop))) => {}
+        _ = tab.unless_cut(unstirred(poll_fn(|context| connection.as_mut().poll(context).map(drop)))) => {}
         ever_used = ever_used => if ever_used {
             connection.as_mut().graceful_shutdown();
             // How a client's connection ends is the client's business.
-            drop(connection.await);
+            drop(tab.unless_cut(connection).await);
         },
     }
 }

@@ -17,6 +17,7 @@ use super::holds::Hold;
 use super::ticket::{Answer, Receipt};
 use super::upload::Upgrade;
 use crate::body::{Body, boxed, whole};
+use crate::unread::{BEHIND_BYTES, UNREAD};
 
 /// Replaces whatever the guest said in Roost's name with the truth. The request keeps its `hold`
 /// until the answer has ended.
@@ -57,9 +58,14 @@ fn frame(piece: Piece) -> Result<Frame<Bytes>, Broken> {
 
 async fn tunnel(content: Content, upgrade: Upgrade) -> io::Result<()> {
     let (mut flow, mut client) = (content.into_flow(), upgrade.complete().await?);
+    let tab = UNREAD.open_tab();
     while let Ok(Some(Piece::Data(bytes))) = flow.try_next().await {
-        client.write_all(&bytes).await?;
-        client.flush().await?;
+        let _charge = tab.charge(bytes.len() + BEHIND_BYTES);
+        let write = async {
+            client.write_all(&bytes).await?;
+            client.flush().await
+        };
+        tab.unless_cut(write).await.ok_or(io::ErrorKind::OutOfMemory)??;
     }
     client.shutdown().await
 }

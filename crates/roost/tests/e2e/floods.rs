@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use http_body_util::Empty;
+use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -123,4 +123,28 @@ async fn strangers_cannot_lock_a_host_by_taking_every_connection() {
         squatters.push(stream);
     }
     Client::new(client.addr()).with_token(&lab.spec().token).count("vole").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_client_that_leaves_too_much_unread_is_cut_off_and_one_that_pauses_is_not() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    let entry = lab.besides(lab.owner("vole").await);
+    let pages = |count: u32| {
+        let request = http::Request::get(format!("http://vole.localhost/disk/0?count={count}"));
+        request.header("roost-token", &lab.spec().token).body(Empty::new()).unwrap()
+    };
+    let paused = multiplexed(&entry).await.send_request(pages(1000)).await.unwrap();
+
+    // Each of these can keep 100 kB of the host's for as long as it likes: 400 MB in all.
+    let (mut unread, mut hoarders) = (Vec::new(), Vec::new());
+    for _ in 0..4 {
+        let mut hoarder = multiplexed(&entry).await;
+        for _ in 0..20 {
+            unread.extend(join_all((0..50).map(|_| hoarder.send_request(pages(25)))).await);
+        }
+        hoarders.push(hoarder);
+    }
+    until("one is cut off", async || hoarders.iter().any(SendRequest::is_closed)).await;
+    assert_eq!(paused.collect().await.unwrap().to_bytes().len(), 1000 * 4096);
 }

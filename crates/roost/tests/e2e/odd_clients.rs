@@ -89,6 +89,19 @@ async fn a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole(
 }
 
 #[tokio::test]
+async fn a_client_that_shuts_down_its_sending_half_during_the_answer_gets_all_of_it() {
+    let lab = two_ways_in().await;
+    for client in lab.clients() {
+        // More than the sockets hold, so the answer cannot have ended.
+        let request = "GET /memory/16?count=8000 HTTP/1.1\r\nhost: vole.localhost\r\n\r\n";
+        let mut stream = write(&client, request).await;
+        assert!(read_head(&mut stream).await.contains(" 200 "));
+        stream.shutdown().await.unwrap();
+        assert_eq!(read_to_end(stream).await.len(), 8000 * PAGE_BYTES);
+    }
+}
+
+#[tokio::test]
 async fn pipelined_requests_are_answered_in_order_and_a_head_has_no_body() {
     let lab = two_ways_in().await;
     let request = |line| format!("{line} HTTP/1.1\r\nhost: vole.localhost\r\n\r\n");
@@ -185,17 +198,18 @@ async fn an_upload_that_has_failed_is_not_written_when_its_end_arrives_late() {
     let length = format!("content-length: {}", 128 * PAGE_BYTES);
     let head = format!("PUT /disk/0 HTTP/1.1\r\nhost: vole.localhost\r\n{length}\r\n\r\n");
     let mut stream = write(&entry, &(head + &"x".repeat(127 * PAGE_BYTES))).await;
-    until("it wakes", async || owner.machine("vole").await.unwrap().state == "running").await;
-    // For all but the last page to get through.
-    sleep(Duration::from_secs(1)).await;
+    let relayed = || relay.tape.lock().connections.iter().map(Vec::len).max().unwrap_or(0);
+    until("all but the last page are through", async || relayed() > 127 * PAGE_BYTES).await;
     let closed = relay.valve.write().await;
     stream.write_all(&[1; PAGE_BYTES]).await.unwrap();
     let (answer, ()) = tokio::join!(read_head(&mut stream), sleep(Duration::from_secs(10)));
     assert!(answer.starts_with("HTTP/1.1 50"), "{answer}");
 
     owner.fill("vole", Disk, 0..128, 1).await;
+    let held = async || owner.metrics().await.unwrap().sum("roost_requests_held", "");
+    until("the owner has only that upload in hand", async || held().await == Some(1.0)).await;
     drop(closed);
-    sleep(Duration::from_secs(1)).await;
+    until("the owner is done with it", async || held().await == Some(0.0)).await;
     owner.check("vole", Disk, 0..128, Some(1)).await;
 }
 
