@@ -31,7 +31,7 @@ pub struct Record {
 
 impl Format for Record {
     const NAME: &'static str = "a log entry";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 /// What a log holds as of one entry.
@@ -139,6 +139,8 @@ pub struct Checkpoint {
     pub id: String,
     /// When it was made, by the owner's wall clock.
     pub created_unix_ms: u64,
+    /// The epoch that it was made in, which a repeat of its call is told again.
+    pub epoch: Epoch,
     /// What it holds.
     pub snapshot: Snapshot,
 }

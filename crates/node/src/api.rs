@@ -72,6 +72,8 @@ pub struct CheckpointInfo {
     pub id: String,
     /// When it was made, by its host's wall clock.
     pub created_unix_ms: u64,
+    /// The epoch that it was made in.
+    pub epoch: Epoch,
 }
 
 /// A host, as this one sees it.
@@ -105,30 +107,8 @@ pub enum HostStatus {
 impl Node {
     /// A machine, from its owner if that can be reached. This is not activity, and moves nothing.
     pub async fn machine(&self, target: Target<'_>) -> Result<MachineInfo> {
-        let (run, log) = (self.this_run(), LogName::machine(target.name));
-        let deadline = run.env.now() + PATIENCE - STATUS_TIMEOUT;
-        let known = run.gossip().get(&log).filter(|row| row.machine().is_some());
-        let mut info = run.ask_owner(known.as_ref()).await;
-        if info.is_none() {
-            let mut profile = None;
-            let row = match (run.look_up(&log, deadline).await, known.clone()) {
-                (Ok(record), _) => {
-                    profile = record.machine().map(|machine| machine.profile.clone());
-                    record.row(&log)
-                }
-                (Err(error), Some(known)) if error.code != Code::NotFound => known,
-                (Err(error), _) => return Err(error),
-            };
-            let is_news = known.is_none_or(|known| known.stamp != row.stamp);
-            info = run.ask_owner(is_news.then_some(&row)).await;
-            if info.is_none() {
-                let is_orphaned = run.has_lost_its_owner(&row, deadline).await;
-                info = run.describe(&row).map(|info| {
-                    let state = if is_orphaned { MachineState::Orphaned } else { info.state };
-                    MachineInfo { profile, state, ..info }
-                });
-            }
-        }
+        let log = LogName::machine(target.name);
+        let info = self.this_run().status(&log).await?;
         let info = info.ok_or_else(|| crate::route::not_found(&log))?;
         if target.if_epoch.is_some_and(|expected| expected != info.epoch) {
             return Err(Code::EpochMismatch.because(format!("{log} is in epoch {}", info.epoch)));
@@ -194,11 +174,11 @@ impl Node {
         &self,
         target: Target<'_>,
         idempotency_key: Option<&str>,
-    ) -> Result<(CheckpointInfo, Epoch)> {
+    ) -> Result<CheckpointInfo> {
         let request = self.request_id(idempotency_key, &("checkpoint", target.name));
         let id = hex::encode(&request.0[..8]);
-        let (mut made, epoch) = self.order_checkpoints(target, Order::Checkpoint { id }).await?;
-        Ok((made.pop().ok_or_else(strange_answer)?, epoch))
+        let (mut made, _) = self.order_checkpoints(target, Order::Checkpoint { id }).await?;
+        made.pop().ok_or_else(strange_answer)
     }
 
     /// A machine's checkpoints, oldest first.
@@ -312,18 +292,45 @@ fn from_report(report: Report) -> Option<MachineInfo> {
 }
 
 impl ThisRun {
-    async fn ask_owner(self: &Arc<Self>, row: Option<&Row>) -> Option<MachineInfo> {
+    /// A machine by its owner's word, or else by the bucket's.
+    async fn status(self: &Arc<Self>, log: &LogName) -> Result<Option<MachineInfo>> {
+        let deadline = self.env.now() + PATIENCE - STATUS_TIMEOUT;
+        let known = self.gossip().get(log).filter(|row| row.machine().is_some());
+        let mut answer = self.ask_owner(known.as_ref()).await;
+        if let Some(Answer::Report(report)) = answer {
+            return Ok(from_report(*report));
+        }
+        let (row, profile) = match (self.look_up(log, deadline).await, known.clone()) {
+            (Ok(record), _) => (record.row(log), record.machine().map(|it| it.profile.clone())),
+            (Err(error), Some(known)) if error.code != Code::NotFound => (known, None),
+            (Err(error), _) => return Err(error),
+        };
+        if known.is_none_or(|known| known.stamp != row.stamp) {
+            answer = self.ask_owner(Some(&row)).await;
+        }
+        let is_orphaned = match answer {
+            Some(Answer::Report(report)) => return Ok(from_report(*report)),
+            // Its lease is live, so the machine is just leaving it or just arriving.
+            Some(_) => false,
+            None => self.has_lost_its_owner(&row, deadline).await,
+        };
+        Ok(self.describe(&row).map(|info| {
+            let state = if is_orphaned { MachineState::Orphaned } else { info.state };
+            MachineInfo { profile, state, ..info }
+        }))
+    }
+
+    async fn ask_owner(self: &Arc<Self>, row: Option<&Row>) -> Option<Answer> {
         let (name, owner) = (row?.name().clone(), row?.machine()?.owner?);
         let owner = self.gossip().member(owner).filter(|member| member.status != Status::Dead)?;
         let deadline = self.env.now() + STATUS_TIMEOUT;
-        let Ok(Answer::Report(report)) =
-            self.call_on(&owner.run, Call::Status { name }, deadline).await
-        else {
-            self.suspect(owner.run.id);
-            return None;
-        };
-        self.gossip().learn(report.row.clone());
-        from_report(*report)
+        let answer = self.call_on(&owner.run, Call::Status { name }, deadline).await;
+        match &answer {
+            Ok(Answer::Report(report)) => self.gossip().learn(report.row.clone()),
+            Ok(_) => {}
+            Err(_) => self.suspect(owner.run.id),
+        }
+        answer.ok()
     }
 
     /// Whether the owner in `row`, which has not answered, has stopped renewing its lease too.

@@ -79,6 +79,8 @@ pub(crate) enum Answer {
     Console(Vec<u8>),
     /// What it can run, if it has a slot to give.
     Vacancy(Option<Drivers>),
+    /// Its lease is live, and it does not hold the machine.
+    NotHere,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,7 +104,7 @@ impl Format for Request {
 
 impl Format for Response {
     const NAME: &'static str = "an answer between hosts";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// Answers a call from another host.
@@ -187,8 +189,9 @@ impl ThisRun {
                 self.order(&name, order, if_epoch, deadline).await
             }
             Call::Status { name } => {
-                let report = self.machines.report(&name).filter(|_| self.lease.is_live());
-                report.map(|report| Answer::Report(Box::new(report))).ok_or(Bounce::Moved(None))
+                let report = self.machines.report(&name);
+                let answer = report.map_or(Answer::NotHere, |it| Answer::Report(Box::new(it)));
+                self.lease.is_live().then_some(answer).ok_or(Bounce::Moved(None))
             }
             Call::Console { name } => {
                 let console = self.machines.console(&name).filter(|_| self.lease.is_live());

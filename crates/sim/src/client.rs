@@ -138,9 +138,9 @@ async fn serve(host: Arc<Host>, node: &Node, id: CallId, call: Call) -> Result<R
         Ask::Flush => node.flush(target).await?.epoch,
         Ask::Delete => node.delete(target).await?,
         Ask::Checkpoint => {
-            let (made, epoch) = node.checkpoint(target, key).await?;
+            let made = node.checkpoint(target, key).await?;
             reply.checkpoint = Some(made.id);
-            epoch
+            made.epoch
         }
         Ask::DropCheckpoint(id) => node.delete_checkpoint(target, id).await?,
         Ask::Restore(id) => node.restore(target, id).await?.epoch,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use roost_model::{CallError, Code, Epoch, Instant, Name, Result};
-use roost_node::{Admission, Bounce, Errand, Node, PATIENCE, Pass, Route};
+use roost_node::{Admission, Bounce, Errand, Node, PATIENCE, Route};
 
 use crate::guest::{SimGuest, Work};
 use crate::oracle::CallId;
@@ -118,23 +118,9 @@ async fn visit(
     let done = tokio::select! {
         biased;
         done = answered => done,
-        () = hopeless(host, &pass, deadline) => None,
+        () = pass.hopeless() => None,
     };
     let done = done.ok_or(Bounce::Unanswered)?;
     host.port.world.oracle().answer_released(done, pass.epoch());
     Ok(pass.epoch())
-}
-
-async fn hopeless(host: &Host, pass: &Pass, deadline: Instant) {
-    let overdue = async {
-        host.env.sleep_until(deadline).await;
-        while pass.is_clear() {
-            host.env.sleep(OVERDUE_CHECK).await;
-        }
-    };
-    tokio::select! {
-        biased;
-        () = pass.closed() => {}
-        () = overdue => {}
-    }
 }

@@ -69,8 +69,8 @@ pub struct Fork {
         links(("restore" = (operation_id = "restore", parameters(("name" = "$request.path.name")),
             request_body = json!({"checkpoint": "$response.body#/id"})))))))]
 pub async fn create(call: MachineCall, IdempotencyKey(key): IdempotencyKey) -> Reply<Response> {
-    let (checkpoint, epoch) = call.node.checkpoint(call.target(), key.as_deref()).await?;
-    Ok(at_epoch(epoch, (StatusCode::CREATED, Json(Checkpoint::from(checkpoint)))))
+    let checkpoint = call.node.checkpoint(call.target(), key.as_deref()).await?;
+    Ok(at_epoch(checkpoint.epoch, (StatusCode::CREATED, Json(Checkpoint::from(checkpoint)))))
 }
 
 /// List a machine's checkpoints

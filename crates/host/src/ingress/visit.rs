@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_model::{Code, Env, Instant, Task};
-use roost_node::{Admission, Bounce, Node, Pass, STARVED_AFTER, Wake};
+use roost_node::{Admission, Bounce, Node, Pass, Wake};
 use roost_wire::{Broken, Content, Parcel, Piece};
 use tokio::sync::Semaphore;
 
@@ -23,10 +23,9 @@ use super::ticket::{Answer, Framing, Receipt, Ticket};
 /// where their deadlines still count.
 const MAX_UNANSWERED: usize = 128;
 const MAX_IDLE_LINKS: usize = 64;
-/// How often a request that woke a guest tries its port.
+/// The first and the longest pause before a port that took no connection is tried again.
+const KNOCK_AFTER: Duration = Duration::from_millis(2);
 const KNOCK_EVERY: Duration = Duration::from_millis(50);
-/// How often a request that is past its deadline checks that an answer could still be released.
-const OVERDUE_CHECK: Duration = Duration::from_millis(500);
 
 /// The kept connections to one guest. They go when it does.
 struct Links {
@@ -83,22 +82,26 @@ pub async fn visit(
 ) -> Result<Answer, Bounce> {
     let admission = Admission { deadline, public_only: ticket.public_only };
     let mut pass = node.admit(&ticket.machine, admission).await?;
-    let (admitted, wake_time, mut first_wake) = (env.now(), pass.wake_time(), None);
+    let (mut admitted, mut wake_time, mut first_wake) = (env.now(), pass.wake_time(), None);
+    let mut pause = KNOCK_AFTER;
     let (mut link, head) = loop {
-        let bounce = match ask(env, &pass, ticket, parcel, deadline).await {
+        let why = match ask(env, &pass, ticket, parcel, deadline).await? {
             Ok(asked) => break asked,
-            Err(bounce) => bounce,
+            Err(NotListening(why)) => why,
         };
-        // A guest that has just started may not listen yet. If the host that was asked tried again,
-        // the answer would not say what it had waited for.
-        let has_woken = *first_wake.get_or_insert(pass.wake()) != Wake::None;
-        let has_time = env.now() + 2 * KNOCK_EVERY < deadline;
-        if !(matches!(bounce, Bounce::Later(_)) && has_woken && has_time && parcel.is_intact()) {
-            return Err(bounce);
+        // Only this loop tries again, since only here is it known what the request has waited for.
+        if env.now() + 2 * pause >= deadline || !parcel.is_intact() {
+            let why = format!("the guest takes no connection: {why}");
+            return Err(Bounce::Failed(Code::Unavailable.because(why)));
         }
+        first_wake = first_wake.or(Some(pass.wake()).filter(|wake| *wake != Wake::None));
+        // The guest may have crashed, and then the next pass is for another.
         drop(pass);
-        env.sleep(KNOCK_EVERY).await;
+        env.sleep(pause).await;
+        pause = KNOCK_EVERY.min(2 * pause);
         pass = node.admit(&ticket.machine, admission).await?;
+        wake_time += pass.wake_time();
+        admitted = admitted + pass.wake_time();
     };
     match head.switches {
         Some(true) if ticket.framing == Framing::Tunnel => pass.linger(),
@@ -127,6 +130,9 @@ pub async fn visit(
     Ok(Answer { receipt, content })
 }
 
+/// Why a guest took no connection. The request has not reached it.
+struct NotListening(String);
+
 /// The head of the answer, and the link that it came on. All that the link has read is cleared.
 async fn ask(
     env: &Env,
@@ -134,7 +140,7 @@ async fn ask(
     ticket: &Ticket,
     parcel: &Parcel,
     deadline: Instant,
-) -> Result<(Link, Head), Bounce> {
+) -> Result<Result<(Link, Head), NotListening>, Bounce> {
     let links = pass.attachment::<Links>();
     let _turn = env.timeout_at(deadline, links.turns.acquire()).await.map_err(|_| {
         Bounce::Failed(Code::Overloaded.because("the guest is busy with other requests"))
@@ -146,7 +152,10 @@ async fn ask(
             Some(link) => link,
             None => {
                 let stream = env.timeout_at(deadline, pass.guest().connect(ticket.port)).await;
-                Link::new(stream.map_err(|_| too_late())?.map_err(not_listening)?)
+                match stream.map_err(|_| too_late())? {
+                    Ok(stream) => Link::new(stream),
+                    Err(error) => return Ok(Err(NotListening(error.to_string()))),
+                }
             }
         };
         let head = agent::with_environment(ticket, pass.environment());
@@ -161,12 +170,12 @@ async fn ask(
         let outcome = tokio::select! {
             biased;
             outcome = answered => outcome,
-            () = hopeless(env, pass, deadline) => Err(Failure::Unanswered),
+            () = pass.hopeless() => Err(Failure::Unanswered),
         };
         match outcome {
-            Ok(head) => return Ok((link, head)),
+            Ok(head) => return Ok(Ok((link, head))),
             Err(Failure::NotDelivered) if !is_new => {}
-            Err(Failure::NotDelivered) => return Err(not_listening("it hung up")),
+            Err(Failure::NotDelivered) => return Ok(Err(NotListening("it hung up".into()))),
             Err(Failure::Unanswered) => return Err(Bounce::Unanswered),
             Err(Failure::Unreadable(why)) => return Err(interrupted(why)),
         }
@@ -177,37 +186,8 @@ fn too_late() -> Bounce {
     Bounce::Failed(Code::Unavailable.because("the guest could not be reached in time"))
 }
 
-fn not_listening(why: impl Display) -> Bounce {
-    Bounce::Later(Code::Unavailable.because(format!("the guest takes no connection: {why}")))
-}
-
 fn interrupted(why: impl Display) -> Bounce {
     Bounce::Failed(Code::Interrupted.because(why))
-}
-
-/// A guest may think for as long as it likes, but its client is not kept past the deadline for an
-/// answer that could not be released, or that waits for pages which the bucket is not giving.
-async fn hopeless(env: &Env, pass: &Pass, deadline: Instant) {
-    let unclear = async {
-        env.sleep_until(deadline).await;
-        while pass.is_clear() {
-            env.sleep(OVERDUE_CHECK).await;
-        }
-    };
-    // Most requests are answered long before, and so pay for one timer only.
-    let overdue = async {
-        env.sleep_until(deadline - STARVED_AFTER).await;
-        tokio::select! {
-            biased;
-            () = unclear => {}
-            () = Box::pin(pass.starved()) => {}
-        }
-    };
-    tokio::select! {
-        biased;
-        () = pass.closed() => {}
-        () = overdue => {}
-    }
 }
 
 /// The rest of an answer. While it lives, the machine stays awake.

@@ -19,12 +19,14 @@ use crate::PATIENCE;
 use crate::route::Bounce;
 
 /// How long a guest may wait for pages from the bucket with next to no progress.
-pub const STARVED_AFTER: Duration = Duration::from_secs(3);
+const STARVED_AFTER: Duration = Duration::from_secs(3);
 /// A healthy bucket serves thirty times as many in that time, even one after another.
 const FEW_READS: u64 = 4;
 
 /// How often an answer that is held for a late flush looks again.
 const FLUSH_POLL: Duration = Duration::from_millis(50);
+/// How often a request that is past its deadline checks that an answer could still be released.
+const OVERDUE_CHECK: Duration = Duration::from_millis(500);
 const BUSY_POLL: Duration = Duration::from_secs(1);
 /// An overloaded host refuses nothing to a machine whose requests are this far apart.
 const QUIET_AFTER: Duration = Duration::from_millis(250);
@@ -300,12 +302,40 @@ impl Pass {
     }
 
     /// Whether bytes that the guest has *already* produced may leave the host now.
-    pub fn is_clear(&self) -> bool {
+    fn is_clear(&self) -> bool {
         self.door.tenure.is_clear(&self.door.spaces.disk)
     }
 
+    /// Completes when the guest's answer is no longer worth waiting for.
+    ///
+    /// A guest may think for as long as it likes, but its client is not kept past the deadline for an
+    /// answer that could not be released, or that waits for pages which the bucket is not giving.
+    pub async fn hopeless(&self) {
+        let env = &self.door.tenure.env;
+        let unclear = async {
+            env.sleep_until(self.deadline).await;
+            while self.is_clear() {
+                env.sleep(OVERDUE_CHECK).await;
+            }
+        };
+        // Most requests are answered long before, and so pay for one timer only.
+        let overdue = async {
+            env.sleep_until(self.deadline - STARVED_AFTER).await;
+            tokio::select! {
+                biased;
+                () = unclear => {}
+                () = Box::pin(self.starved()) => {}
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.closed() => {}
+            () = overdue => {}
+        }
+    }
+
     /// Completes once the guest has spent [`STARVED_AFTER`] waiting for pages, and got hardly any.
-    pub async fn starved(&self) {
+    async fn starved(&self) {
         let Door { tenure, spaces, .. } = &*self.door;
         let env = &tenure.env;
         let (mut since, mut fetches) = (env.now(), spaces.fetches());

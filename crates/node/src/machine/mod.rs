@@ -16,6 +16,6 @@ mod registry;
 mod scribe;
 mod turnstile;
 
-pub use door::{Admission, Pass, STARVED_AFTER, Wake};
+pub use door::{Admission, Pass, Wake};
 pub(crate) use orders::{Create, Detail, Forked, Offer, Order, Report, Tidy};
 pub(crate) use registry::Machines;

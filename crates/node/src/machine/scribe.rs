@@ -277,6 +277,7 @@ impl Desk {
                     machine.checkpoints.push(Checkpoint {
                         id: id.clone(),
                         created_unix_ms,
+                        epoch: writer.last().epoch,
                         snapshot,
                     });
                 }
@@ -393,7 +394,8 @@ pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, 
 }
 
 fn describe(checkpoint: &Checkpoint) -> CheckpointInfo {
-    CheckpointInfo { id: checkpoint.id.clone(), created_unix_ms: checkpoint.created_unix_ms }
+    let Checkpoint { id, created_unix_ms, epoch, .. } = checkpoint;
+    CheckpointInfo { id: id.clone(), created_unix_ms: *created_unix_ms, epoch: *epoch }
 }
 
 impl Contents {

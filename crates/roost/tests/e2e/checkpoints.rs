@@ -161,5 +161,6 @@ async fn a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answe
     client.restore("vole", first["id"].as_str().unwrap()).await.unwrap();
 
     assert_eq!(client.call_json::<Value>(&call).await.unwrap(), first);
+    assert_eq!(client.call(&call).await.unwrap().epoch(), Some(epoch));
     assert_eq!(refusal(client.call(&in_that_epoch.header("Idempotency-Key", "new")).await), 409);
 }

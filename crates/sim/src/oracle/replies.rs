@@ -68,9 +68,9 @@ impl Oracle {
             Ask::Status => return,
             _ => {}
         }
-        // A repeated fork tells of the first time.
-        let is_fork = matches!(call.ask, Ask::Fork { .. });
-        let attempt = if is_fork { &self.ledger.attempts[attempt.first.0] } else { attempt };
+        // A repeated fork or checkpoint tells of the first time.
+        let is_retold = matches!(call.ask, Ask::Fork { .. } | Ask::Checkpoint);
+        let attempt = if is_retold { &self.ledger.attempts[attempt.first.0] } else { attempt };
         let floor = attempt.answered;
         demand!(self, epoch >= floor, "epoch-order", "{id:?} got epoch {epoch} after {floor}");
         let was = |epoch| self.ever(attempt, &log, |it| it.is_some_and(|it| it.epoch == epoch));
@@ -99,8 +99,9 @@ impl Oracle {
                 owed.is_none_or(|owed| saved.iter().any(|it| it.root >= owed.disks.root)),
             ),
             Ask::Checkpoint => {
-                let is_recent =
-                    |epoch, kept: Saved| made(first, epoch).is_none_or(|it| kept.covers(it));
+                let is_recent = |epoch, kept: Saved| {
+                    epoch == reply.epoch && made(first, epoch).is_none_or(|it| kept.covers(it))
+                };
                 let id = reply.checkpoint.as_deref().unwrap_or_default();
                 ("restore", self.ledger.kept(name, id, is_recent))
             }

@@ -1,6 +1,6 @@
 //! Guests that hang, cannot be captured, or cannot be flushed.
 
-use roost_model::{Epoch, Settings};
+use roost_model::{Code, Epoch, Settings};
 use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, Work, name};
 
 use crate::script::*;
@@ -113,5 +113,27 @@ fn a_guest_that_has_started_is_kept_however_long_its_disks_take() {
         });
         world.pass_ms(3000).await;
         assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+#[test]
+fn a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        for entry in world.hosts() {
+            for ask in [Ask::Request(Work::Disk), Ask::Suspend, Ask::Wake] {
+                world.call(ask.of(name)).await.expect("all is well");
+            }
+            owner.medium.wipe();
+            let held = bucket(Some(&owner), Symptom::Swallowed);
+            let held = world.break_bucket(BucketFault { spares_leases: true, ..held });
+            let asked = world.now();
+            let outcome = world.call_at(&entry, Ask::Request(Work::ReadAll).of(name)).await;
+            assert_eq!(code(&outcome), Some(Code::Interrupted));
+            assert!((seconds(8)..seconds(10)).contains(&(world.now() - asked)));
+            drop(held);
+            world.pass_ms(20_000).await;
+        }
     });
 }

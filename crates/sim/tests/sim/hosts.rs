@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use roost_model::{Epoch, Kind};
-use roost_sim::{Ask, NetworkFault, Setup, name, ways};
+use roost_sim::{Ask, BucketFault, NetworkFault, Setup, Symptom, name, ways};
 
 use crate::script::*;
 
@@ -131,5 +131,24 @@ fn a_large_fleet_balances_no_faster_than_a_small_one() {
         let before = moved();
         world.executor.sleep(seconds(3)).await;
         assert!(moved() - before <= 3 * 40, "{} moved in 3 s", moved() - before);
+    });
+}
+
+#[test]
+fn a_machines_status_does_not_wait_while_it_moves() {
+    scenario_times(30, Setup { bucket_ms: 2, ..hosts(3) }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        // So that some calls find the release on its way to the bucket.
+        let slow = BucketFault { spares_leases: true, ..bucket(Some(&owner), Symptom::Slow(500)) };
+        let _slow = world.break_bucket(slow);
+        world.drain(&owner, true).await;
+        while !others.iter().any(|host| is_on(world, name, host)) {
+            let asked = world.now();
+            world.call_at(&others[0], Ask::Status.of(name)).await.expect("it exists");
+            // A verdict on a lease takes 800 ms.
+            assert!((world.now() - asked).as_millis() < 700, "{:?}", world.now() - asked);
+            world.pass_ms(10).await;
+        }
     });
 }

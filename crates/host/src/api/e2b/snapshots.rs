@@ -41,7 +41,7 @@ pub async fn fork(
     // Several forks are all of one moment, which a checkpoint holds still meanwhile.
     let moment = match count {
         1 => None,
-        _ => Some(call.node.checkpoint(call.target(), None).await?.0.id),
+        _ => Some(call.node.checkpoint(call.target(), None).await?.id),
     };
     let one = async |_| match call
         .node

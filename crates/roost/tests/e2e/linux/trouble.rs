@@ -65,24 +65,31 @@ async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epo
 async fn a_request_that_woke_a_guest_says_so_even_if_its_server_listens_only_later() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;
-    lab.sh("vole", "python3 -c 'import http.server'").await;
-    let serve = "while ! [ -e /tmp/go ]; do sleep 0.2; done; python3 -m http.server 8080";
-    succeeds(lab.cli("exec vole --detach -- sh -c").arg(serve)).await;
     let client = lab.client(0);
-    client.suspend("vole").await.unwrap();
+    // On a very busy computer a round may take longer than a request is held, and so show nothing.
+    for port in 8081..8086 {
+        let serve = format!(
+            "import http.server as h, os, time\nopen('/tmp/{port}', 'w')\n\
+             while os.path.exists('/tmp/{port}'): time.sleep(0.1)\n\
+             h.test(h.SimpleHTTPRequestHandler, port={port})"
+        );
+        succeeds(lab.cli("exec vole --detach -- python3 -c").arg(serve)).await;
+        lab.sh("vole", &format!("while ! [ -e /tmp/{port} ]; do sleep 0.2; done")).await;
+        client.suspend("vole").await.unwrap();
 
-    let let_it_listen = async {
-        until("it wakes", async || client.machine("vole").await.unwrap().state == "running").await;
-        lab.sh("vole", "touch /tmp/go").await;
-    };
-    let request = Request::machine("vole", Method::GET, "/");
-    let (answer, ()) = tokio::join!(client.send(&request), let_it_listen);
-    // On a very busy computer the server may take longer to start than a request is held.
-    let answer = answer.unwrap();
-    assert!(
-        answer.is_retryable() || matches!(answer.wake(), Some(Wake::Warm | Wake::Cold)),
-        "{answer}"
-    );
+        let let_it_listen = async {
+            until("it wakes", async || client.machine("vole").await.unwrap().state == "running")
+                .await;
+            lab.sh("vole", &format!("rm /tmp/{port}")).await;
+        };
+        let request = Request::machine(&format!("{port}-vole"), Method::GET, "/");
+        let (answer, ()) = tokio::join!(client.send(&request), let_it_listen);
+        let answer = answer.unwrap();
+        if !answer.is_retryable() {
+            return assert!(matches!(answer.wake(), Some(Wake::Warm | Wake::Cold)), "{answer}");
+        }
+    }
+    panic!("it was refused every time");
 }
 
 #[tokio::test]
