@@ -24,7 +24,15 @@ Each with how it was found, and the test that now holds it.
 - **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.
 - **A guest could make its host look broken to the others.** With 98 headers, and Roost's own added, its answer was more than the next host would read, and that host took it for a failed forward. Found by reading, then reproduced. The owner now refuses such an answer and says why. `hostile_guests::a_head_that_no_other_host_could_read_is_blamed_on_the_guest`. The same reading suspected answers with two lengths; that guess was wrong, and its test passed at once.
 - **An even split of 400 hosts revoked most of them,** because watches, censuses and look-ups swamped the leases' server; and once that was cured, its healing revoked 13. Found on a real fleet: see [scale](scale.md). `a_large_fleet_that_is_split_in_two_reads_few_leases` and `an_even_split_that_heals_for_one_host_a_little_later_takes_nothing`, in `crates/sim`.
-- **Our answer to clients that shut down their sending half had two faults of its own.** The end of what such a client sends is kept from hyper by a timer, and the first write dropped that timer. So a long answer was cut off after 8 kB. And a WebSocket's reader, which is another task, was never woken: if a client sent a message and hung up before the reply, its machine never slept again. Found by reading, then reproduced. Each write now moves the timer on. A client that shuts down only after its answer has begun is still taken to have gone. `odd_clients::a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole`, `streams::a_websocket_whose_client_hangs_up_on_its_last_message_lets_the_machine_sleep`.
+- **Our answer to clients that shut down their sending half had two faults of its own.** The end of what such a client sends is kept from hyper by a timer, and the first write dropped that timer. So a long answer was cut off after 8 kB. And a WebSocket's reader, which is another task, was never woken: if a client sent a message and hung up before the reply, its machine never slept again. Found by reading, then reproduced. Each write now moves the timer on. `odd_clients::a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole`, `streams::a_websocket_whose_client_hangs_up_on_its_last_message_lets_the_machine_sleep`.
+- **A client that shut down its sending half during an answer lost the rest,** after 285 kB of 32 MB. A connection now knows whether an answer is under way. What remains cannot be helped: such a client looks just like one that has gone, so it is given up when its guest has been silent for 2 s. `odd_clients::a_client_that_shuts_down_its_sending_half_during_the_answer_gets_all_of_it`.
+- **A repeated checkpoint told the present epoch, and not the first answer's.** The simulator had demanded just that. A checkpoint now keeps its epoch, which changed the format of log entries. `checkpoints::a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answer`.
+- **A machine's status took 2 s during a drain,** in 4 of 8 tries with 400 hosts. An owner that had sent its release said "not mine", the bucket still named it, and the asker took that for silence and waited for a verdict on its lease. In a small fleet that comes in 0.8 s. In a large one most hosts watch no lease, so they waited the whole 2 s, and then called the machine orphaned. The owner's answer now shows that its lease is live. In `crates/sim`, `a_machines_status_does_not_wait_while_it_moves`.
+- **In a split, a refusal could come a second after its deadline.** A request that cannot reach its owner tries one third host after another. One that left on a dead line in its last second still gave the peer a whole second to answer a ping. It now has until the deadline, and 250 ms at the least. This was found by reading, and fits the longest hold with 400 hosts, of just under 10 s. In `crates/wire`, `a_request_that_is_sent_into_silence_ends_near_its_deadline_however_late_it_left`.
+- **A live peer was given up when its ping was queued behind large requests.** Suspected in a review, and shown with 26 MB on a link of 1 MB/s whose guests were slow to answer. A queue of its own for pings would not pass what the kernel holds. So a host that has read 64 KiB in silence now answers unasked. In `crates/wire`, `a_peer_is_not_given_up_while_its_ping_waits_behind_large_requests`.
+- **What a host kept for clients that did not read had no useful bound.** Suspected in a review. Four HTTP/2 connections kept 4,000 answers of 100 kB waiting for the 90 s that we watched, and a public machine needs no token. A time limit would not bound it, and refusing new requests would let the hoarder lock the host. Now each connection runs a tab, and past 256 MiB in all, the one that has left the most for the longest is cut. `floods::a_client_that_leaves_too_much_unread_is_cut_off_and_one_that_pauses_is_not`.
+- **A large volume commit waited behind every large sleep that was queued.** Suspected in a review. It went 31st of 31, and now goes 5th: uploads queue by class, as other calls do. It still waits for those in flight, and for a suspend that a client asked for. In `crates/store`, `a_large_write_that_someone_waits_for_passes_the_suspends_that_are_queued`.
+- **A bucket whose reads alone were slow was still taken for swamped,** because only lease writes measured its distance. Reads of leases and log entries now do too. Our first try counted reads of pages as well, and two tests in `crates/chunks` showed that a host which starts in a stampede then takes the bucket for distant. In `crates/store`, `a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped`.
 
 ## Found by the simulator
 
@@ -49,7 +57,6 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A stray copy of a create could still bring a machine back if its name had had another life meanwhile.** Only the last grave was looked at. Found by reading, then reproduced. The graves since the call began are now read, up to 32 lives. `slow_bucket::a_stray_create_brings_nothing_back_when_the_name_has_had_other_lives_meanwhile`.
 - **A call that was held by an owner whose lease had lapsed got 502, though it had no effect.** When the lease was ended, the host that had forwarded it could not know that. Found when a scripted scenario of the simulator began to fail after unrelated changes. Such an owner now turns the call back at once, and the first host holds it and takes it to the rescuer. `regressions::a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
 - **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was later repeated 17 times on builds with the fix (`taskset -c 0,1 roost bench --hosts 2 --load 10 --cache-mib 225`, on one to three cores, and with caches down to 16 MiB): about 880,000 answers, none wrong. But ten runs of a build from before the fix (779aba0) gave none wrong either, though requests waited in guests for up to 26 s. So the link is still an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. A Linux guest's own server may still serve one. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
-- **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was not repeated, so the link is an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
 - **So could one for a Linux guest,** on a kept connection: with QEMU stopped, it was served after 12 s. The host now writes nothing until the guest has just shown life. `linux::trouble::a_request_for_a_stalled_guest_is_refused_in_time_and_never_served`.
 - **Two copies of a Linux guest could draw the same random bytes,** between resuming and being reseeded. Guests are now saved parked. `linux::state::no_process_draws_random_bytes_between_a_resume_and_its_reseeding`.
 - **A Linux guest's working set grew to four times what it used,** because the kernel maps neighbours on a fault. `neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are_kept`.
