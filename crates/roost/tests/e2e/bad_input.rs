@@ -177,7 +177,7 @@ async fn a_host_that_cannot_work_says_why_and_exits() {
             ("ROOST_NAME", "host"),
             ("ROOST_LISTEN", "127.0.0.1:0"),
             ("ROOST_PEER_LISTEN", "127.0.0.1:0"),
-            ("ROOST_CACHE", "cache"),
+            ("ROOST_CACHE", &format!("cache-{name}")),
             ("ROOST_BUCKET", &url),
             ("ROOST_BUCKET_ENDPOINT", &endpoint),
             ("ROOST_TOKEN", &spec.token),
