@@ -87,3 +87,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **Requests waited for 30 s with neither answer nor refusal,** after 400 hosts were wiped at peak. We infer that their guests were waiting for pages from the swamped bucket; a held read does the same on one host. At its deadline such a request now gets 502, unless pages are still coming. The large run was not repeated. `slow_bucket::a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again`.
 - **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](mass-recovery.md). In `crates/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.
 - **Root in a Linux guest could abort its host with a handful of packets,** in three ways, all panics in the TCP library: by filling the handshake's window, which was twice the buffer; by resetting a handshake and beginning another; and by a sequence number half-way round, after closing a full window. Found by reading the library, and by a throwaway fuzzer that played both ends of a handshake; the property tests played one, and seldom filled a window. The buffer now matches that window, and such packets no longer reach the library. The fuzzer then ran 1.7 million connections with no panic. In `crates/qemu`, `a_guest_cannot_send_past_the_buffer_in_a_handshakes_window`, `a_handshake_that_was_reset_cannot_be_begun_again` and `a_segment_from_the_far_side_of_the_numbers_is_dropped`.
+- **A large fleet that restarted under load ended its own new leases.** Requests went round and round to the new runs at their owners' old addresses, each time reading the old lease, and every host took a small fleet's share of watches. Found with 400 hosts, and explained by the simulator; see [losing-many.md](losing-many.md). `a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls`.
+- **In a large fleet, a lost host's term began up to 2 s late.** `one_request_at_any_host_starts_the_term_of_a_lost_one`.

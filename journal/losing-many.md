@@ -1,0 +1,96 @@
+# When a large fleet loses hosts
+
+## The problem
+
+400 real hosts carried their load, but not their faults ([scale.md](scale.md)). With 40 lost, a few requests took 10.5 s and we
+did not know why. When all were wiped at peak, the leases' server was swamped and 21 healthy leases ran out, and the machines were
+not all listed for 175 s. Such a run costs some 200 core-hours, and tells little of causes.
+
+So we gave the simulator 400 whole hosts. It takes 2 to 7 minutes on one core:
+
+    cargo run --release -p roost-sim --example mass_failure -- all --requests-per-s 5000
+
+Its bucket never runs short, so it shows what the hosts *would* ask of one. All figures here are **simulated**, with 18,000 machines,
+one seed, and requests for the lost hosts' machines only. *Before* is `68cc300` and *after* is `130f202`.
+[docs/scale.md](../docs/scale.md) has what real hosts then did.
+
+| lost | requests a second | | before | after |
+| --- | --- | --- | --- | --- |
+| one | 30 | p99, slowest | 4.4, 4.5 s | 2.6, 2.7 s |
+| a tenth | 600 | p99, slowest | 4.2, 5.4 s | 2.7, 2.9 s |
+| all | 20 | p99, slowest | 7.0, 7.1 s | 2.4, 2.6 s |
+| | | the last old lease ended, in second | 14 | 3 |
+| | | all listed on every host, in second | 16 | 9 |
+| | | other calls until then | 72,000 | 4,700 |
+| all | 5,000 | p99, slowest | 3.5, 6.8 s | 2.6, 2.9 s |
+| | | calls on leases, in the worst second | 47,700 | 6,900 |
+| | | other calls, in the worst second | 126,000 | 50,500 |
+
+A term is 2.5 s, so there is little left to gain. There were four causes.
+
+## The right hosts did not know
+
+To keep a split from swamping the leases, only 16 hosts in 400, chosen by lot, would watch a given lease for a request of their own.
+So the term began only when a request happened to enter at one of those, or when gossip got round to suspecting the host.
+A fleet of 400 was up to 2 s slower than a fleet of 8.
+
+| | |
+| --- | --- |
+| appoint more by lot | the herd again, in proportion |
+| let any host watch one or two leases | a busy machine's host would have 400 watchers, and they would all write at once |
+| probe faster | costs every idle host, always |
+| **tell the three hosts that rank first for that lease** | three small calls, and no bucket call |
+
+We built only the last. A host reports ten peers a second at most. The lot remains, since in a split those three may be on the far side.
+
+## A listing is a look at every lease
+
+After a wipe there are 400 old leases to outwait, and each needed a watch of its own: four reads and a term. They queued for watches.
+And a host looked for unknown leases only when it listed them, which in a large fleet is every 8 s.
+
+But a listing gives each object's ETag, and every host lists the leases as it starts. A lease that still has that ETag has been unchanged
+since. So a term now counts from the first listing that showed the version, and one read and one conditional write end it. The argument
+for safety is the same as before: the write succeeds only on the very version that was seen a term ago. A failed renewal of
+the watcher's own starts the count again. A store that gives no ETags in listings only loses the head start.
+
+We thought of having a restarted host end its predecessor's lease. With its disk wiped it does not know which that is, and it may have a new name.
+
+## Every newcomer thought that the fleet was small
+
+Watches were shared out by the number of members. In its first second a host knows a dozen, so each of 400 took a small fleet's share. The
+share now goes by the leases that it has listed. So does a new limit on looking names up, and a request waits for its turn at that,
+because gossip often brings the row meanwhile.
+
+Worse was a loop that we had not seen. A request went to its machine's last owner, whose address a new run now had. That run read the log
+and the old lease, and answered that the old run still owned the machine. The request came back a tenth of a second later, for a whole term. Now it is held.
+
+## 180,000 logs were read to make one list
+
+The index names every machine, but a row needs the log's tail: two or three calls for each. Those competed with the cold wakes.
+
+| | |
+| --- | --- |
+| read faster | the bucket was already swamped |
+| put the row in the marker's key | a write for every change of owner, and a key too small for the settings |
+| each host saves its own rows | finding the latest of each is a search, and nobody removes a dead host's |
+| **a register for each of the index's 256 shards** | at most 13 writes a second for the fleet, and none while nothing changes |
+
+We built only the last. The host that audits a shard already lists its markers and looks each up in its replica. If the rows differ from what it
+last saved, it saves them. If it finds most of them missing, it publishes the saved ones. What is newer is found by its log, as before.
+Fleets of 16 hosts or fewer keep none.
+
+A register is up to half a minute old, and like any row it proves nothing. A deleted machine has lost its marker, and is left out.
+**But a machine whose forks still need it keeps its marker.** If it was deleted just before the whole fleet was lost, it is listed as an orphan
+until the rescuers get to it, in about three minutes. A call on it gets 404 throughout. Tokens and volumes are never taken from a register.
+
+## Rescues that nobody waits for
+
+These went at five a second on each host, meant as a floor for small fleets. With 400 that is 2,000 a second, or 8,000 calls, just when
+requests need the bucket. The fleet now does about 720, or 1,000 after a wipe, and a host does none while its own cold wakes or takeovers are queueing.
+The price is that 40 hosts' machines should all have owners after 25 s rather than 10. One that is asked for never waits for this.
+
+## Wrong guesses
+
+- We blamed the 10.5 s on the cap of 16 watches, or on requests sent to a dead taker. The simulator showed neither, and never took over 5.4 s.
+- We thought that the listings themselves swamped the leases' server. There are few of them. It was the reads.
+- We used the simulator for small fleets only, supposing that 400 hosts would be too slow for it. It would have found all this before the first large run.
