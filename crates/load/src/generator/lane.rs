@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand_distr::Exp1;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -23,7 +24,7 @@ use super::{Schedule, Shared};
 use crate::client::Wake;
 use crate::probe::Space;
 
-/// Each request in flight holds a socket. Past this a request counts as never served.
+/// Each request in flight holds a socket. Past this a request waits for one, and that is part of its wait.
 const MAX_IN_FLIGHT: usize = 16_384;
 
 pub(super) struct Lane {
@@ -32,6 +33,7 @@ pub(super) struct Lane {
     schedule: Schedule,
     tally: Mutex<Tally>,
     tasks: TaskTracker,
+    sockets: Semaphore,
 }
 
 impl Lane {
@@ -43,6 +45,7 @@ impl Lane {
     ) -> io::Result<Tally> {
         let entries = OwnEntries::new(&shared.entries);
         let lane = Arc::new(Self {
+            sockets: Semaphore::new(MAX_IN_FLIGHT / shared.load.threads),
             shared,
             entries,
             schedule,
@@ -88,11 +91,6 @@ impl Lane {
     }
 
     fn launch(self: &Arc<Self>, intent: Intent, due: Instant) {
-        if self.tasks.len() * self.shared.load.threads >= MAX_IN_FLIGHT {
-            let exchange = Exchange { first_sent: due, refusals: Vec::new(), served: None };
-            self.shared.timeline.get().inspect(|it| it.note(due, "generator:full", Duration::ZERO));
-            return self.record(intent, due, None, &exchange);
-        }
         let machine = {
             let (mut picker, now, rng) =
                 (self.shared.picker.lock(), Instant::now(), &mut rand::rng());
@@ -110,6 +108,12 @@ impl Lane {
 
     async fn request(self: Arc<Self>, index: usize, mut intent: Intent, due: Instant) {
         let Shared { load, machines, picker, .. } = &*self.shared;
+        let Some(_socket) = self.socket(due).await else {
+            picker.lock().finished(index, false, Instant::now());
+            self.shared.timeline.get().inspect(|it| it.note(due, "generator:full", due.elapsed()));
+            let unsent = Exchange { first_sent: due, refusals: Vec::new(), served: None };
+            return self.record(intent, due, None, &unsent);
+        };
         let machine = &machines[index];
         let waking = intent != Intent::Touch;
         let work = machine.plan(load, waking);
@@ -133,6 +137,15 @@ impl Lane {
             tally.awake_s += awake.as_secs_f64();
         }
         self.record(intent, due, owner, &exchange);
+    }
+
+    /// None if the request's patience runs out first.
+    async fn socket(&self, due: Instant) -> Option<SemaphorePermit<'_>> {
+        if let Ok(socket) = self.sockets.try_acquire() {
+            return Some(socket);
+        }
+        let give_up_at = due + self.shared.load.patience;
+        tokio::time::timeout_at(give_up_at.into(), self.sockets.acquire()).await.ok()?.ok()
     }
 
     fn record(&self, intent: Intent, due: Instant, owner: Option<String>, exchange: &Exchange) {
