@@ -11,6 +11,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use rustix::process::{Resource, getrlimit};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpError};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -22,6 +23,9 @@ use crate::stats::Report;
 /// A whole fleet may connect at once.
 const BACKLOG: u32 = 4096;
 const MAX_CONNECTIONS: usize = 65_536;
+/// Hosts hold on to the connections of a burst. Past this many, or half of the descriptors, a new
+/// one is closed after its answer, so that those which lie idle never keep a caller out.
+const MAX_KEPT_CONNECTIONS: u64 = 8192;
 /// Per connection, and a fleet keeps thousands.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 const SLOW_DOWN: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>SlowDown</Code>\
@@ -56,13 +60,15 @@ impl Server {
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
         let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let kept = Arc::new(Semaphore::new(MAX_KEPT_CONNECTIONS.min(descriptors / 2) as usize));
         while let Ok(place) = places.clone().acquire_owned().await {
             match listener.accept().await {
                 Ok((stream, _)) => {
-                    let server = self.clone();
+                    let (server, keep) = (self.clone(), kept.clone().try_acquire_owned());
                     tokio::spawn(async move {
-                        server.converse(stream).await;
-                        drop(place);
+                        server.converse(stream, keep.is_ok()).await;
+                        drop((place, keep));
                     });
                 }
                 Err(error) => {
@@ -73,10 +79,10 @@ impl Server {
         }
     }
 
-    async fn converse(&self, stream: TcpStream) {
+    async fn converse(&self, stream: TcpStream, is_kept: bool) {
         let service = service_fn(|request| self.handle(request));
         let mut builder = http1::Builder::new();
-        builder.max_buf_size(MAX_BUFFER_BYTES);
+        builder.max_buf_size(MAX_BUFFER_BYTES).keep_alive(is_kept);
         if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).await {
             tracing::debug!(%error, "a connection ended badly");
         }

@@ -1,5 +1,7 @@
 //! Signatures, limits, counters, and another client than ours.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -117,4 +119,27 @@ async fn delays_and_the_cap_on_bandwidth_apply_to_reads_and_writes() {
         }
         assert!(start.elapsed() >= Duration::from_millis(least_ms[1]), "reads of {size}");
     }
+}
+
+#[test]
+fn connections_that_lie_idle_keep_nobody_out() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::with_descriptors(dir.path(), 256);
+    let ask = |mut stream: &TcpStream| {
+        stream.write_all(b"GET /_stats HTTP/1.1\r\nHost: bucket\r\n\r\n").unwrap();
+        let mut answer = Vec::new();
+        while !answer.ends_with(b"}") {
+            let mut byte = [0];
+            stream.read_exact(&mut byte).unwrap();
+            answer.extend(byte);
+        }
+    };
+    let call = |_| {
+        let stream = TcpStream::connect(server.endpoint.trim_start_matches("http://")).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        ask(&stream);
+        stream
+    };
+    let hoard: Vec<_> = (0..400).map(call).collect();
+    ask(&hoard[0]);
 }

@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use roost_store::S3Backend;
 
+const BINARY: &str = env!("CARGO_BIN_EXE_roost-bucket");
 pub const KEY_ID: &str = "test-key";
 pub const SECRET: &str = "test-secret";
 
@@ -18,7 +19,17 @@ pub struct Server {
 
 impl Server {
     pub fn start(dir: &Path, flags: &[&str]) -> Self {
-        let mut child = Command::new(env!("CARGO_BIN_EXE_roost-bucket"))
+        Self::start_as(Command::new(BINARY), dir, flags)
+    }
+
+    pub fn with_descriptors(dir: &Path, descriptors: usize) -> Self {
+        let mut command = Command::new("prlimit");
+        command.arg(format!("--nofile={descriptors}")).arg(BINARY);
+        Self::start_as(command, dir, &[])
+    }
+
+    fn start_as(mut command: Command, dir: &Path, flags: &[&str]) -> Self {
+        let mut child = command
             .args(["--listen", "127.0.0.1:0", "--dir"])
             .arg(dir)
             .args(flags)
