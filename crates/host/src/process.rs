@@ -150,8 +150,8 @@ async fn assemble(
     network: Arc<Wire>,
     policy: Arc<Policy>,
 ) -> anyhow::Result<Parts> {
-    let backend = roost_store::connect(env, &args.bucket, args.bucket_endpoint.as_deref())?;
-    let bucket = Bucket::new(env.clone(), backend);
+    let connect = || roost_store::connect(env, &args.bucket, args.bucket_endpoint.as_deref());
+    let bucket = Bucket::new(env.clone(), connect()?).with_leases_through(connect()?);
     let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)
         .with_context(|| format!("cannot keep a cache in {}", args.cache.display()))?;
     let chunks = Chunks::new(env.clone(), bucket.clone(), cache);

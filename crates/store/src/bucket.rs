@@ -65,6 +65,7 @@ fn patience(class: Class) -> Duration {
 pub struct Bucket {
     pub(crate) env: Env,
     backend: Arc<dyn Backend>,
+    for_leases: Arc<dyn Backend>,
     budget: Arc<Budget>,
     uploads: Arc<Sluice>,
     distance: Arc<Distance>,
@@ -127,7 +128,18 @@ impl Bucket {
         let (meters, outage) = Default::default();
         let distance = Arc::<Distance>::default();
         let uploads = Arc::new(Sluice::new(env.clone(), UPLOAD_BYTES, distance.clone()));
-        Self { budget: Budget::new(env.clone()), uploads, distance, env, backend, meters, outage }
+        let (budget, for_leases) = (Budget::new(env.clone()), backend.clone());
+        Self { budget, uploads, distance, env, backend, for_leases, meters, outage }
+    }
+
+    /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep a
+    /// connection of their own, and need no new one just when a burst of other calls has taken all.
+    pub fn with_leases_through(self, for_leases: Arc<dyn Backend>) -> Self {
+        Self { for_leases, ..self }
+    }
+
+    fn backend(&self, class: Class) -> &dyn Backend {
+        if class == Class::Lease { &*self.for_leases } else { &*self.backend }
     }
 
     /// A queue for one kind of work on this bucket.
@@ -143,7 +155,7 @@ impl Bucket {
             Part::Suffix(length) => *length,
         };
         let call = Call::new(Operation::Get, class, size_bytes);
-        let object = self.persist(call, || self.backend.get(key, part.clone())).await?;
+        let object = self.persist(call, || self.backend(class).get(key, part.clone())).await?;
         self.meters.of(Operation::Get, class).bytes.increment(object.bytes.len() as u64);
         Ok(object)
     }
@@ -184,8 +196,9 @@ impl Bucket {
             true => Some(self.uploads.enter_in_the_end(size_bytes, class).await),
             false => None,
         };
-        let etag =
-            self.persist(call, || self.backend.put(key, body.clone(), condition.clone())).await?;
+        let etag = self
+            .persist(call, || self.backend(class).put(key, body.clone(), condition.clone()))
+            .await?;
         self.meters.of(Operation::Put, class).bytes.increment(size_bytes);
         Ok(etag)
     }

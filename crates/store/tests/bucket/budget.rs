@@ -1,7 +1,9 @@
 //! One host's budget: order, bounds, retries and recovery.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
-use roost_store::{Bucket, Class, Condition, Part, StoreError, Widths};
+use roost_store::{Bucket, Class, Condition, MemoryBackend, Part, StoreError, Widths};
 
 use crate::distant::{Distant, Fault, ms};
 
@@ -170,4 +172,14 @@ async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped() 
         let served = join_all((0..200).map(wake)).await;
         assert_eq!(served.contains(&false), was_once_quick);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_is_renewed_though_the_other_calls_connections_hang() {
+    let crowded = Distant::new(1);
+    crowded.weather().fault = Fault::Hangs;
+    let bucket = crowded.bucket().with_leases_through(Arc::new(MemoryBackend::default()));
+    bucket.put("lease", Vec::new(), Condition::Absent, Class::Lease).await.unwrap();
+    bucket.get("lease", Part::Whole, Class::Lease).await.unwrap();
+    bucket.get("lease", Part::Whole, Class::Waiting).await.unwrap_err();
 }
