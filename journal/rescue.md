@@ -59,7 +59,9 @@ A watch on a lease looks every 0.8 s, which would have wasted most of the gain. 
 glances at its lease six times in half a second, within an allowance of one a second, so that a partition makes no herd.
 Having the coroner tell the peers would save about 50 ms more, but it would need the cluster's key and the list of members.
 
-Under systemd the unit needs `KillMode=process`, or the coroner is killed with the host. That has not been run.
+Under systemd the unit needs `KillMode=process`, or the coroner is killed with the host. We ran the guide's unit
+under systemd 252, as a user manager in namespaces of its own, and killed the host once in each mode. With `process` the lease
+had ended 0.7 s later, and nothing of the host was left. With `mixed` it was still held, and the next request waited 2.5 s for it.
 
 ## A request that was sent to the dead
 
