@@ -38,8 +38,10 @@ enum Format {
 pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>> {
     let filter = EnvFilter::try_new(&args.filter)
         .with_context(|| format!("`{}` is not a log filter", args.filter))?;
-    // It warns of every file operation that a guest's QEMU tries and has no need of.
+    // It warns of every file operation that a guest's QEMU tries and has no need of, and calls it
+    // an error to answer a QEMU that has just been killed.
     let filter = filter.add_directive("fuser=error".parse()?);
+    let filter = filter.add_directive("fuser::reply=off".parse()?);
     let is_file = std::fs::metadata("/proc/self/fd/2").is_ok_and(|it| it.is_file());
     let (writer, flusher) = if is_server && !is_file {
         let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES);
