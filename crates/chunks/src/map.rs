@@ -44,7 +44,7 @@ pub(crate) struct Found {
 }
 
 impl Found {
-    pub const NOWHERE: usize = usize::MAX;
+    const NOWHERE: usize = usize::MAX;
 }
 
 /// One search of the map, for pages in any order.

@@ -12,7 +12,7 @@ pub struct Console(Arc<Mutex<VecDeque<u8>>>);
 
 impl Console {
     /// How much is kept. It is room for a kernel's panic, and for what led to it.
-    pub const MAX_BYTES: usize = 32 << 10;
+    const MAX_BYTES: usize = 32 << 10;
 
     /// Adds what the guest has printed, at the cost of the oldest.
     pub fn write(&self, bytes: &[u8]) {

@@ -107,11 +107,6 @@ pub fn page_sum(seed: u64, page: u64) -> u64 {
     words(seed, page).fold(0, u64::wrapping_add)
 }
 
-/// The sum of the words of one page of any content.
-pub fn sum_of_bytes(page: &[u8]) -> u64 {
-    page.as_chunks::<8>().0.iter().map(|word| u64::from_le_bytes(*word)).fold(0, u64::wrapping_add)
-}
-
 /// The digest of pages with these sums, read in this order.
 pub fn digest(sums: impl IntoIterator<Item = u64>) -> u64 {
     sums.into_iter().fold(0, |digest: u64, sum| mix(digest.wrapping_add(1).wrapping_add(sum)))
@@ -125,6 +120,11 @@ pub fn digest_hex(sums: impl IntoIterator<Item = u64>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn sum_of_bytes(page: &[u8]) -> u64 {
+        let words = page.as_chunks::<8>().0.iter().map(|word| u64::from_le_bytes(*word));
+        words.fold(0, u64::wrapping_add)
+    }
 
     /// The expected values come from the published formulas, evaluated in Python.
     #[test]

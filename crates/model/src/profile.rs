@@ -51,7 +51,7 @@ pub enum OnTimeout {
 
 impl Profile {
     /// The most that labels may hold, and the most that an environment may.
-    pub const MAX_PAIRS_BYTES: usize = 16 << 10;
+    const MAX_PAIRS_BYTES: usize = 16 << 10;
 
     /// Refuses what is too large to be written at every sleep, or could not be given to a command.
     pub fn validate(&self) -> Result<()> {

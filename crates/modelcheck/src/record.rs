@@ -135,7 +135,7 @@ impl Record {
     }
 
     /// Where the life that this record belongs to began.
-    pub fn born_at(&self) -> Key {
+    fn born_at(&self) -> Key {
         match self.state {
             State::Machine(machine) | State::Grave(Some(machine)) => machine.birth.key,
             State::Volume(_) | State::Grave(None) => Key::first(self.key.log),

@@ -35,7 +35,7 @@ impl World {
     }
 
     /// How some replica differs from the bucket, or why a machine has no live owner.
-    pub fn disagreement(&self) -> Option<String> {
+    fn disagreement(&self) -> Option<String> {
         let hosts = self.hosts();
         let oracle = self.oracle();
         let truth: Vec<_> =
@@ -72,7 +72,7 @@ impl World {
     }
 
     /// Demands that every host soon lists the volumes that the bucket has, and no others.
-    pub async fn demand_volumes_listed(&self) {
+    async fn demand_volumes_listed(&self) {
         let give_up = self.now() + 2 * AGREE_WITHIN;
         for node in self.hosts().iter().filter_map(|host| host.node()) {
             loop {

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::this_run::ThisRun;
 
 /// How old a write to the root disk may get before a flush begins.
-pub const FLUSH_AFTER: Duration = Duration::from_secs(20);
+const FLUSH_AFTER: Duration = Duration::from_secs(20);
 /// How old it may get before the machine stops answering. Clients are promised 60 s.
 const OVERDUE_AFTER: Duration = Duration::from_secs(55);
 /// A commit begins early once this many pages of a disk are held in memory.
