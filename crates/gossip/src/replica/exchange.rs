@@ -168,16 +168,32 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing() {
-        let (author, at) = (RunId(1), |s| Instant::default() + Duration::from_secs(s));
-        let key = LogName::volume(&"data".parse().unwrap());
-        let value = Value::Volume { size_mib: 1 };
-        let mut replica = Replica::default();
+    fn at(seconds: u64) -> Instant {
+        Instant::default() + Duration::from_secs(seconds)
+    }
+
+    /// A replica of one row, which an audit has shown to be superseded.
+    fn with_doomed(key: &LogName, value: Value) -> Replica {
+        let (author, mut replica) = (RunId(1), Replica::default());
         replica.write(Row { key: key.clone(), stamp: Position::default(), value }, |_| true);
         replica.release(author, 1, at(0));
         replica.doom(&Survivors { author: author.into(), after: 0, span: 1, gaps: vec![] }, at(1));
+        replica
+    }
 
+    #[test]
+    fn a_superseded_token_leaves_the_view() {
+        let key = LogName::token(&"id".parse().unwrap());
+        let mut replica = with_doomed(&key, Value::Token { expires_unix_ms: u64::MAX });
+        replica.note_level(at(21));
+        replica.sweep(at(0), at(21));
+        assert_eq!(replica.get(&key), None);
+    }
+
+    #[test]
+    fn a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing() {
+        let key = LogName::volume(&"data".parse().unwrap());
+        let mut replica = with_doomed(&key, Value::Volume { size_mib: 1 });
         replica.sweep(at(0), at(20));
         assert!(replica.get(&key).is_some());
         assert_eq!((replica.sizes().0, replica.take_stale_hint(|_| false, at(20))), (1, None));

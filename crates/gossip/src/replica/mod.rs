@@ -401,7 +401,9 @@ impl Replica {
                 Some(Item::Row(index)) => {
                     let row = self.table.at(index).row();
                     self.drop_row(&row.key);
-                    if !is_just_back && !self.local.contains_key(&row.key) {
+                    // A token that stayed in view would be accepted, though most likely revoked.
+                    let may_stay = !is_just_back && row.key.kind != Kind::Token;
+                    if may_stay && !self.local.contains_key(&row.key) {
                         self.set_hint(row, true, now);
                     }
                 }
