@@ -42,6 +42,17 @@ A second reviewer, who had not read the hosts' code either, read the changes aft
 | A trial asks a descriptor, not a process id, whether a killed host's descendant lives. | The reviewer's own change, so one of the hosts' authors checked it: as strict, with the same 5 s, and an error counts as living. |
 | In an even split, `minority` allows a machine to move within its side, and now demands that no host loses its lease. | Accepted. The old check called a handover a taking. A live host's machine is taken only by revoking its lease, and that is now counted, even if it had no machine. Lost: the trial no longer notices balancing within a side while hosts are missing. |
 
+A third reviewer, who had read the hosts' code but wrote none of these changes, read those after 68cc300.
+
+| change | verdict |
+| --- | --- |
+| Two gossip tests demanded that a superseded row vanish. They now demand that it is passed on no more, that the bucket is asked about it, and that it goes in the end. | Accepted: they asserted the very drop that was the bug. The deleted machine must still never come back on any other host. Lost: on the one host that knows only the old row, it stays listed until the bucket has answered. The change itself would have kept a revoked token good for that long; tokens are now left out of it. |
+| The simulator's ingress gives a request up by the hosts' own rule, not by a copy, and a new scenario times the refusal of a starved one. | Stricter. It closes the gap noted above. |
+| The test of a Linux server that listens late tries up to five times, and then fails. | Stricter. A refusal used to pass it, and the first answer still decides. |
+| The test of a late upload waits for the relay's tape, and for the owner to let go of the request, not for 1 s each. | Stricter. It can no longer pass before the late end has been dealt with. |
+| The simulator judges a repeated checkpoint by its first attempt, and demands the epoch that it was made in. | Right. The old check demanded the present epoch, against `idempotency`. The new one allows exactly one. |
+| Each host of the test of bad settings has its own cache. | As strict. The hosts raced for one file, and the loser made another complaint than the one under test. |
+
 ## The interface, line by line
 
 A throwaway client went through every sentence of the public interface on real fleets, with input that is odd but lawful.
