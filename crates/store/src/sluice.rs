@@ -1,9 +1,9 @@
 //! Lets work at the bucket only as fast as the bucket finishes it.
 //!
 //! A bucket that is short of bandwidth refuses nothing: every transfer just gets slower, until none
-//! ends in time. So work goes in whole, by class and then in the order that it came, and only as much at once as ends
-//! within a target time. The rest queues here, where it costs nothing, or is refused at once if its
-//! turn would come too late. The figures behind this are in `journal/mass-recovery.md`.
+//! ends in time. So work goes in whole, by class and then in the order that it came, and only as much
+//! at once as ends within a target time. The rest queues here, where it costs nothing, or is refused
+//! at once if its turn would come too late. `journal/mass-recovery.md` has the figures behind this.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -16,7 +16,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 /// How long a request to a peer may go unacknowledged: time for three retransmissions. Without a
 /// limit, TCP would back off for minutes in a partition, and be as slow to notice its end.
 const BRISK_MS: u32 = 2000;
-/// The same while a stream shares the connection, and for clients. Linux also counts time in which the reader merely has no room.
+/// The same while a stream shares the connection, and for clients. Linux also counts time in
+/// which the reader merely has no room.
 const PATIENT_MS: u32 = 60_000;
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(45);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
