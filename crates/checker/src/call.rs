@@ -71,6 +71,8 @@ pub(crate) enum Call {
     Wake,
     Flush,
     Checkpoint,
+    ListCheckpoints,
+    DeleteCheckpoint(String),
     Restore {
         checkpoint: String,
     },
@@ -241,6 +243,8 @@ fn api_call(request: &Request) -> (Option<String>, Call) {
                 ("POST", ["wake"], ..) => Call::Wake,
                 ("POST", ["flush"], ..) => Call::Flush,
                 ("POST", ["checkpoints"], ..) => Call::Checkpoint,
+                ("GET", ["checkpoints"], ..) => Call::ListCheckpoints,
+                ("DELETE", ["checkpoints", id], ..) => Call::DeleteCheckpoint((*id).to_owned()),
                 ("POST", ["restore"], _, Some(checkpoint)) => Call::Restore { checkpoint },
                 ("POST", ["fork"], Some(child), checkpoint) => Call::Fork { child, checkpoint },
                 _ => Call::Other,

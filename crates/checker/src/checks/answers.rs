@@ -11,6 +11,7 @@ use crate::{Promise, Report, Violation};
 pub(super) fn check(history: &History<'_>, report: &mut Report) {
     let mut addresses = BTreeMap::new();
     let mut first_answers = BTreeMap::new();
+    let mut boots = BTreeMap::new();
     for op in &history.ops {
         check_time(op, &history.faults, report);
         let Some(answer) = op.exchange.answer() else { continue };
@@ -32,6 +33,12 @@ pub(super) fn check(history: &History<'_>, report: &mut Report) {
             report.judge(Promise::Address, Some(&reply.name) == op.machine.as_ref(), || {
                 Violation::shown_by("another machine answered", &[op])
             });
+            let first: &Op<'_> = boots.entry(&reply.boot_id).or_insert(op);
+            if answer.wake.as_deref() == Some("boot") {
+                report.judge(Promise::WakeHeader, first.done_us() >= op.sent_us(), || {
+                    Violation::shown_by("that boot was over before it was sent", &[first, op])
+                });
+            }
         }
         if op.is_done() && matches!(op.call, Call::Create { .. } | Call::Status) {
             let first: &Op<'_> = addresses.entry(&op.machine).or_insert(op);

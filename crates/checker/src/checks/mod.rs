@@ -1,6 +1,7 @@
 //! The checks, one module for each way of looking at a history.
 
 mod answers;
+mod checkpoints;
 mod counters;
 mod digests;
 mod epochs;
@@ -31,6 +32,7 @@ pub(crate) fn run_all(history: &History<'_>, report: &mut Report) {
         epochs::check(name, echoes.get(name.name).map_or(&[], Vec::as_slice), report);
     }
     for life in &lives {
+        checkpoints::check(life, &history.faults, report);
         counters::check(life, &history.faults, report);
         digests::check(life, &history.faults, report);
         puts::check(life, &history.faults, report);

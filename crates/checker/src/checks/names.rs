@@ -66,7 +66,10 @@ fn check_existence(
     };
     let (from_us, to_us) = (op.sent_us(), op.done_us());
     // A call that names a checkpoint may get 404 for the checkpoint's sake.
-    let names_more = matches!(op.call, Call::Other | Call::Restore { .. } | Call::Fork { .. });
+    let names_more = matches!(
+        op.call,
+        Call::Other | Call::DeleteCheckpoint(_) | Call::Restore { .. } | Call::Fork { .. }
+    );
     let unknown = answer.status == 404 && answer.error.is_some() && !names_more;
     if let Some(claim) = existence.surely_made(from_us, to_us).next() {
         report.judge(Promise::Never404, !unknown, || {

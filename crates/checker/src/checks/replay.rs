@@ -136,6 +136,7 @@ impl<'a, 'h> Replay<'a, 'h> {
             Call::Look | Call::Work(_) | Call::Read(..) if acted => return self.look(op, report),
             Call::Flush if acted => self.worlds.iter_mut().for_each(|w| self.moments.flush(w)),
             Call::Suspend if acted => self.save(op),
+            Call::Status if self.fell_asleep(op) => self.save(op),
             Call::Checkpoint => {
                 let capture = self.capture(op, rest);
                 if let Some(id) = op.json()["id"].as_str() {
@@ -164,6 +165,16 @@ impl<'a, 'h> Replay<'a, 'h> {
         let can_go_on = !is_swamped && (1..MAX_WORLDS).contains(&self.worlds.len());
         report.unreplayed.extend((!can_go_on).then(|| self.life.name.to_owned()));
         can_go_on
+    }
+
+    /// Whether a status says that all that the guest has answered is in the bucket. A guest that
+    /// has crashed is gone as well, and a host that cannot reach the owner does not know.
+    fn fell_asleep(&self, status: &Op<'_>) -> bool {
+        let (machine, last) = (status.json(), self.last_answer);
+        machine["state"] == "asleep"
+            && machine["epoch"].as_u64().is_some_and(|epoch| last.epoch() == Some(epoch))
+            && last.epoch() == self.epoch
+            && !self.faults.may_lose(self.life.name, last.host(), 0, [last, status])
     }
 
     fn save(&mut self, op: &Op<'_>) {

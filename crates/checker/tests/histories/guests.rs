@@ -225,3 +225,14 @@ fn an_address_reaches_its_own_machine() {
         s
     });
 }
+
+#[test]
+fn an_answer_says_boot_only_if_it_waited_for_one() {
+    tells_apart(Promise::WakeHeader, |bad| {
+        let mut s = Script::new(Role::Other, false);
+        s.crashes(if bad { s.guest.clone() } else { s.booted(&s.guest) });
+        s.wake = "boot";
+        s.work(&[]);
+        s
+    });
+}

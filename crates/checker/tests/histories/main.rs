@@ -2,6 +2,7 @@
 //! the lawful history that looks most like it.
 
 mod api;
+mod checkpoints;
 mod guests;
 mod puts;
 mod script;

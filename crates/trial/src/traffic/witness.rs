@@ -212,6 +212,7 @@ impl Witness {
 
     async fn checkpoint(&mut self, which: usize) -> Option<()> {
         let subject = &mut self.subjects[which];
+        self.caller.send(&on_machine(Method::GET, &subject.name, "/checkpoints")).await;
         if subject.checkpoints.len() >= MAX_CHECKPOINTS && !self.caller.in_doubt() {
             let oldest = format!("/checkpoints/{}", subject.checkpoints.remove(0));
             self.caller.send(&on_machine(Method::DELETE, &subject.name, &oldest)).await;
