@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub struct Host {
     pub run: Run,
     pub gossip: Gossip,
-    env: Env,
+    pub env: Env,
 }
 
 /// What has been sent.
@@ -47,12 +47,20 @@ struct Wires {
 /// The hosts and their network. It needs tokio's clock to be paused.
 pub struct World {
     pub env: Env,
+    /// What the hosts run on, in turn.
+    lanes: Vec<Env>,
     wires: Mutex<Wires>,
 }
 
 impl World {
     /// `count` hosts that have all started at once, and have had time to find each other.
     pub async fn settled(seed: u64, count: usize) -> Arc<Self> {
+        let env = Env::new(TokioTimeRuntime::seeded(seed));
+        Self::settled_on(env.clone(), vec![env], count).await
+    }
+
+    /// The same, on `lanes` whose clocks keep up with that of `env`.
+    pub async fn settled_on(env: Env, lanes: Vec<Env>, count: usize) -> Arc<Self> {
         let wires = Wires {
             hosts: BTreeMap::new(),
             loss_percent: 0,
@@ -60,8 +68,7 @@ impl World {
             traffic: Traffic::default(),
             tap: None,
         };
-        let env = Env::new(TokioTimeRuntime::seeded(seed));
-        let world = Arc::new(Self { env, wires: Mutex::new(wires) });
+        let world = Arc::new(Self { env, lanes, wires: Mutex::new(wires) });
         let runs: Vec<Run> = (0..count).map(|number| world.start(number).run).collect();
         for host in world.hosts() {
             host.gossip.introduce(&runs);
@@ -79,8 +86,9 @@ impl World {
             host: format!("host-{number}").parse().expect("a valid name"),
             address: SocketAddr::from(([10, 0, 0, 1], 10_000 + number as u16)),
         };
-        let env = self.env.scoped();
-        let port = Arc::new(Port { world: Arc::downgrade(self), number });
+        let lane = self.lanes[number % self.lanes.len()].clone();
+        let env = lane.scoped();
+        let port = Arc::new(Port { world: Arc::downgrade(self), number, lane });
         let host = Host { gossip: Gossip::start(env.clone(), port, run.clone()), run, env };
         host.gossip.set_summary(Summary { slots: 1000, ..Summary::default() });
         self.wires.lock().hosts.insert(number, host.clone());
@@ -162,11 +170,6 @@ impl World {
         self.env.now() - start
     }
 
-    /// From 1 to 3 ms: tokio's clock has nothing finer.
-    fn latency(&self) -> Duration {
-        Duration::from_millis(1 + self.env.random() % 3)
-    }
-
     /// Counts what is sent, and says whether it can get through.
     fn carry(&self, from: usize, to: usize, bytes: &Bytes) -> bool {
         let mut wires = self.wires.lock();
@@ -188,6 +191,14 @@ impl Drop for World {
 struct Port {
     world: Weak<World>,
     number: usize,
+    lane: Env,
+}
+
+impl Port {
+    /// From 1 to 3 ms: tokio's clock has nothing finer.
+    fn latency(&self) -> Duration {
+        Duration::from_millis(1 + self.lane.random() % 3)
+    }
 }
 
 fn number_of(address: SocketAddr) -> usize {
@@ -199,17 +210,18 @@ impl Network for Port {
     fn send(&self, to: SocketAddr, datagram: Bytes) {
         assert!(datagram.len() <= MAX_DATAGRAM_BYTES);
         let (Some(world), to) = (self.world.upgrade(), number_of(to)) else { return };
+        let now = self.lane.now();
         let is_lost = {
             let mut wires = world.wires.lock();
-            let seed = wires.traffic.trace ^ world.env.now().as_nanos() ^ to as u64;
+            let seed = wires.traffic.trace ^ now.as_nanos() ^ to as u64;
             wires.traffic.trace = xxh3_64_with_seed(&datagram, seed);
             wires.traffic.datagrams += 1;
             wires.tap.iter_mut().for_each(|tap| tap(&datagram));
-            world.env.random() % 100 < wires.loss_percent
+            self.lane.random() % 100 < wires.loss_percent
         };
         if world.carry(self.number, to, &datagram) && !is_lost {
-            let (delay, later) = (world.env.sleep(world.latency()), self.world.clone());
-            world.env.spawn(async move {
+            let (delay, later) = (self.lane.sleep(self.latency()), self.world.clone());
+            self.lane.spawn(async move {
                 delay.await;
                 if let Some(receiver) = later.upgrade().and_then(|world| world.find(to)) {
                     receiver.on_datagram(&datagram);
@@ -232,14 +244,14 @@ impl Network for Port {
             wires.tap.iter_mut().for_each(|tap| tap(&request));
         }
         if world.carry(self.number, to, &request) {
-            world.env.sleep(world.latency()).await;
+            self.lane.sleep(self.latency()).await;
             let reply = world.find(to).ok_or(CallError::NotDelivered)?.on_call(request).await;
             if world.carry(to, self.number, &reply) {
-                world.env.sleep(world.latency()).await;
+                self.lane.sleep(self.latency()).await;
                 return Ok(reply);
             }
         }
-        world.env.sleep_until(deadline).await;
+        self.lane.sleep_until(deadline).await;
         Err(CallError::Unanswered)
     }
 }

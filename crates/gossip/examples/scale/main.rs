@@ -2,11 +2,12 @@
 //!
 //!     cargo run --release -p roost-gossip --example scale -- --hosts 400 --machines 180000
 //!
-//! Every host holds a full replica, so that needs about 16 GB. Bytes are gossip's own, before the
+//! Every host holds a full replica, so that needs about 5 GB. Bytes are gossip's own, before the
 //! network seals them. Times marked "real" are of one core; all others are virtual.
 
+mod lanes;
 #[allow(dead_code, reason = "the tests use the rest")]
-#[path = "../tests/fleet/world.rs"]
+#[path = "../../tests/fleet/world.rs"]
 mod world;
 
 use std::hint::black_box;
@@ -14,12 +15,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
+use lanes::STEP;
 use parking_lot::Mutex;
 use roost_gossip::Summary;
-use roost_model::{Row, Runtime, SystemRuntime};
+use roost_model::{Env, Row, Runtime, SystemRuntime, TokioTimeRuntime};
 use world::{Host, World, key, machine, secs};
 
-const STEP: Duration = Duration::from_millis(10);
+const AWAKE_PERCENT: usize = 10;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs a fleet's gossip on a simulated network.
 #[derive(Parser)]
@@ -30,22 +35,21 @@ struct Args {
     /// How many machines to create, at 2,000 a second.
     #[arg(long, default_value_t = 180_000)]
     machines: usize,
-    /// The share that is awake. More of fewer machines gives a larger fleet's traffic in less memory.
-    #[arg(long, default_value_t = 10)]
-    awake_percent: usize,
     /// The share of datagrams that is lost.
     #[arg(long, default_value_t = 1)]
     loss_percent: u64,
     /// What every random choice follows from.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// How many cores to use.
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
 }
 
 struct Fleet {
     world: Arc<World>,
     /// Each machine's owner, by the host's number.
     owners: Vec<usize>,
-    awake_percent: usize,
     generation: u32,
     lags: Arc<Mutex<Vec<Duration>>>,
 }
@@ -54,23 +58,18 @@ struct Fleet {
 async fn main() {
     let args = Args::parse();
     let (resident, began) = (resident_bytes(), tokio::time::Instant::now());
-    let world = World::settled(args.seed, args.hosts).await;
+    let env = Env::new(TokioTimeRuntime::seeded(args.seed));
+    let world = World::settled_on(env.clone(), lanes::start(&env, args.threads), args.hosts).await;
     println!("{} hosts that started at once all met in {:.1?}", args.hosts, began.elapsed());
     world.set_loss(args.loss_percent);
-    let mut fleet = Fleet {
-        world,
-        owners: Vec::new(),
-        awake_percent: args.awake_percent,
-        generation: 1,
-        lags: Arc::default(),
-    };
+    let mut fleet = Fleet { world, owners: Vec::new(), generation: 1, lags: Arc::default() };
 
     fleet.world.env.sleep(secs(15)).await;
     fleet.measure("idle", async |fleet| fleet.world.env.sleep(secs(10)).await).await;
     fleet.measure("creating 2,000/s", async |fleet| fleet.create(args.machines).await).await;
     fleet.agree("the last was created").await;
-    let megabytes = (resident_bytes() - resident) as f64 / args.hosts as f64 / 1e6;
-    println!("memory: {megabytes:.1} MB a host");
+    let megabytes = || (resident_bytes() - resident) as f64 / args.hosts as f64 / 1e6;
+    println!("memory: {:.1} MB a host", megabytes());
     fleet.peak(secs(6), 0).await;
     fleet.measure("peak, 1 row/s", async |fleet| fleet.peak(secs(20), 1).await).await;
     fleet.time_reads();
@@ -80,12 +79,13 @@ async fn main() {
     }
     fleet.measure("a tenth killed", async |fleet| fleet.rescue(args.hosts / 10).await).await;
     fleet.agree("the last was rescued").await;
+    println!("memory at the end: {:.1} MB a host", megabytes());
 }
 
 impl Fleet {
     async fn measure(&mut self, what: &str, phase: impl AsyncFnOnce(&mut Self)) {
         self.world.take_traffic();
-        let (start, real_start) = (self.world.env.now(), real_time());
+        let (start, real_start) = (self.world.env.now(), processor_time());
         phase(self).await;
         let seconds = (self.world.env.now() - start).as_secs_f64();
         let traffic = self.world.take_traffic();
@@ -96,7 +96,7 @@ impl Fleet {
             traffic.bytes.values().max().map_or(0.0, |&most| most as f64 / seconds / 1e3),
             traffic.datagrams as f64 / host_seconds,
             traffic.calls,
-            (real_time() - real_start).as_secs_f64() / host_seconds * 100.0,
+            (processor_time() - real_start).as_secs_f64() / host_seconds * 100.0,
         );
         // Every sampled row has spread before its lag is reported.
         self.world.until(secs(30), "sampled rows", || Arc::strong_count(&self.lags) == 1).await;
@@ -155,7 +155,7 @@ impl Fleet {
         let hosts = self.world.hosts();
         for second in 0..duration.as_secs() as usize {
             let mut awake = vec![Vec::new(); hosts.len()];
-            let is_awake = |number: &usize| (number + 10 * second) % 100 < self.awake_percent;
+            let is_awake = |number: &usize| (number + 10 * second) % 100 < AWAKE_PERCENT;
             for number in (0..self.owners.len()).filter(is_awake) {
                 awake[self.owners[number]].push(key(number).name);
             }
@@ -178,13 +178,17 @@ impl Fleet {
         let (leases, old) = (self.world.runs(), self.world.host(0));
         self.time_page(&old).await;
         let host = self.world.start(leases.len());
-        let (start, real_start) = (self.world.env.now(), real_time());
+        let (start, real_start) = (self.world.env.now(), processor_time());
         self.world.take_traffic();
-        assert!(host.gossip.catch_up(&leases).await);
-        let (took, real) = (self.world.env.now() - start, real_time() - real_start);
+        let (gossip, peers) = (host.gossip.clone(), leases.clone());
+        host.env.spawn(async move { assert!(gossip.catch_up(&peers).await) });
+        self.world.until(secs(10), "caught up", || host.gossip.is_caught_up()).await;
+        let (took, real) = (self.world.env.now() - start, processor_time() - real_start);
         let traffic = self.world.take_traffic();
         let (calls, most) = (traffic.calls, traffic.bytes.values().max().unwrap_or(&0) / 1000);
-        println!("a newcomer copied {most} kB in {calls} calls: {took:.2?}, and {real:.2?} real");
+        println!(
+            "a newcomer copied {most} kB in {calls} calls: {took:.2?}, {real:.2?} real for all"
+        );
         let took = self.world.until(secs(30), "known", || self.world.all_are_live()).await;
         println!("all hosts knew it {took:.1?} later");
         self.world.kill(leases.len());
@@ -266,6 +270,13 @@ impl Fleet {
 
 fn real_time() -> roost_model::Instant {
     SystemRuntime::current().now()
+}
+
+/// Of all threads, in and out of the kernel.
+fn processor_time() -> Duration {
+    let status = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let ticks = status.split(' ').skip(13).take(2).filter_map(|ticks| ticks.parse::<u64>().ok());
+    Duration::from_millis(10 * ticks.sum::<u64>())
 }
 
 fn resident_bytes() -> usize {
