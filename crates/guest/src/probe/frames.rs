@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use roost_model::PAGE_BYTES;
 use rustix::fs::MemfdFlags;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::working_set::MAX_PAGES;
 
@@ -34,9 +35,13 @@ const SWEPT_DOWN_TO_PAGES: usize = 2048;
 const SURPLUS_PAGES: usize = 64;
 /// No larger file is made ready ahead of need (8 MiB), since it counts as the host's memory meanwhile.
 const MAX_READY_PAGES: usize = 2048;
+/// A herd of cold wakes may get its reads in one moment. Were all to fill side by side, none would
+/// be done sooner, and all their files would be the host's memory at once.
+const FILLS_AT_ONCE: usize = 8;
 
 /// One pool for all of a host's guests.
 pub struct FramePool {
+    fills: Semaphore,
     idle: Mutex<Vec<Stock>>,
     /// Files that have been filled, and are still in this process's page tables.
     filled: Mutex<Vec<Weak<Mapping>>>,
@@ -152,7 +157,11 @@ fn free(files: Vec<Stock>) {
 
 impl FramePool {
     pub fn new() -> Arc<Self> {
-        let pool = Arc::new(Self { idle: Mutex::default(), filled: Mutex::default() });
+        let pool = Arc::new(Self {
+            fills: Semaphore::new(FILLS_AT_ONCE),
+            idle: Mutex::default(),
+            filled: Mutex::default(),
+        });
         tokio::spawn(keep_sweeping(Arc::downgrade(&pool)));
         pool
     }
@@ -251,6 +260,11 @@ impl Frames {
         (0..self.pieces.len()).filter(|&piece| !*self.pieces[piece].lock()).collect()
     }
 
+    /// Waits for a turn to fill. It must not be held while waiting for the bucket.
+    pub async fn turn(&self) -> Option<SemaphorePermit<'_>> {
+        self.home.fills.acquire().await.ok()
+    }
+
     /// Has `writer` fill a piece, and say whether it could, unless the piece is filled already.
     pub fn fill(&self, piece: usize, writer: impl FnOnce(&mut [u8]) -> bool) {
         let (mut is_filled, pages) = (self.pieces[piece].lock(), self.pages_of(piece));
@@ -263,7 +277,7 @@ impl Frames {
         *is_filled = writer(unsafe { std::slice::from_raw_parts_mut(at, bytes) });
     }
 
-    /// Says that this process is done with the pages. They leave its page tables within seconds.
+    /// Says that this process is done with the pages for now. They leave its page tables within seconds.
     pub fn release(&self) {
         self.home.filled.lock().push(Arc::downgrade(&self.stock().mapping));
     }

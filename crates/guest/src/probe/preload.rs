@@ -74,6 +74,7 @@ impl Preload {
         if self.fill_from_cache().await.is_empty() {
             return Ok(());
         }
+        self.frames.release();
         self.space.prefetch().await?;
         // What is missing still was damaged, or the cache is too small to have kept it.
         for pieces in self.fill_from_cache().await.chunks(BATCH_PAGES / PIECE_PAGES) {
@@ -94,6 +95,7 @@ impl Preload {
 
     /// Returns the pieces that it could not fill.
     async fn fill_from_cache(self: &Arc<Self>) -> Vec<usize> {
+        let _turn = self.frames.turn().await;
         let (this, mut wanted) = (self.clone(), self.frames.unfilled());
         // Threads that worked side by side in one page table would spin on its lock.
         wanted.sort_by_key(|piece| (piece / (8 * PIECES_PER_TABLE), piece % PIECES_PER_TABLE));

@@ -110,11 +110,14 @@ impl Ingress {
                 (upgrade, content) = Upgrade::new(it);
                 upgrade
             });
+        let is_safe = matches!(request.method, Method::GET | Method::HEAD);
+        // Its headers keep the 8 KiB buffer that they were read into, and it may be held for long.
+        drop(request);
         let mut journey = Journey {
             ingress: self,
             ticket: Ticket { id, machine: machine.clone(), port, public_only, head, framing },
             parcel: content.into(),
-            is_safe: matches!(request.method, Method::GET | Method::HEAD),
+            is_safe,
             deadline,
         };
         let answer = self.node.dispatch(machine, deadline, &mut journey).await?;

@@ -20,6 +20,8 @@ use super::headers::write_trailers;
 /// then it keeps its machine awake.
 const MAX_SILENCE: Duration = Duration::from_secs(60);
 const TUNNEL_READ_BYTES: usize = 16 << 10;
+/// A body this short is copied, or it would keep all 8 KiB of the buffer that it was read into.
+const COPIED_BYTES: usize = 4 << 10;
 
 /// Room for all the bodies that this process keeps. When it runs out, small bodies stream too.
 static KEPT_BYTES: Semaphore = Semaphore::const_new(32 << 20);
@@ -44,7 +46,9 @@ where
     if room.is_none() {
         return Ok((Content::Flow(flow(body)), None));
     }
-    Ok((Content::Whole(body.collect().await.map_err(|_| Broken)?.to_bytes()), room))
+    let whole = body.collect().await.map_err(|_| Broken)?.to_bytes();
+    let whole = if whole.len() <= COPIED_BYTES { Bytes::copy_from_slice(&whole) } else { whole };
+    Ok((Content::Whole(whole), room))
 }
 
 /// A body that has none of Roost's headers in its trailers, and that cannot stall for ever.
