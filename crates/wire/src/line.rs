@@ -356,11 +356,13 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use futures::{FutureExt, StreamExt};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
-    use crate::frame::tests::frame;
+    use crate::exchange::Exchange;
+    use crate::frame::{Purpose, tests::frame};
 
     fn with_two_exchanges(has_dialled: bool) -> State {
         let clock = has_dialled.then(|| PeerClock::new(Instant::default(), Instant::default()));
@@ -374,6 +376,32 @@ mod tests {
         let mut send = || state.take_in(Frame::Piece(0, Piece::Data(Bytes::new())), state.heard);
         let taken = (0..1 << 20).take_while(|_| send().is_ok()).count();
         assert!((4096..10_000).contains(&taken), "{taken}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_piece_that_comes_after_the_deadline_is_read_only_on_the_askers_fresh_word() {
+        let env = Env::new(roost_model::TokioTimeRuntime::seeded(1));
+        let line = Line::new(env.clone(), None);
+        let arrive = |frame| line.state.lock().take_in(frame, env.now()).unwrap();
+        let deadline = env.now() + Duration::from_secs(9);
+        let envelope = Envelope { purpose: Purpose::Forward, deadline, onward: None };
+        let opening = Opening { head: Bytes::new(), whole: None };
+        let question = arrive(Frame::Ask(0, envelope, opening)).unwrap();
+        let (_exchange, request) = Exchange::take_up(line.clone(), 0, question.opening);
+        let mut body = request.content.into_flow();
+        let mut is_read = || matches!(body.next().now_or_never(), Some(Some(Ok(_))));
+        let piece = || Frame::Piece(0, Piece::Data("page".into()));
+
+        arrive(piece());
+        assert!(is_read());
+        env.sleep_until(deadline).await;
+        arrive(piece());
+        assert!(!is_read());
+        env.sleep(WANTED_FOR).await;
+        arrive(Frame::Wanted(0));
+        assert!(!is_read(), "that word was held up too");
+        arrive(Frame::Wanted(0));
+        assert!(is_read());
     }
 
     proptest! {
