@@ -279,6 +279,6 @@ impl World {
         let Some(node) = host.node() else { return };
         self.oracle().set_unwilling(host.process.id(), true);
         host.process.run(async move { drop(node.drain(node.name(), draining).await) }).await;
-        self.oracle().set_unwilling(host.process.id(), draining || host.leaving.is_cancelled());
+        self.oracle().set_unwilling(host.process.id(), draining);
     }
 }

@@ -320,7 +320,6 @@ impl World {
     pub async fn terminate(&self, host: &Arc<Host>) -> bool {
         tracing::info!(name = %host.name, "SIGTERM");
         host.leaving.cancel();
-        self.oracle().set_unwilling(host.process.id(), true);
         let Some(node) = host.node() else { return self.kill(host) };
         let env = host.env.clone();
         let leave = host.process.run(async move {

@@ -54,7 +54,7 @@ pub enum Unsaved {
 pub async fn leave(run: &Arc<ThisRun>) -> Result<(), Unsaved> {
     let awake = || run.machines.owned().iter().filter(|(_, _, is_awake)| *is_awake).count();
     let had_guests = awake() > 0;
-    run.machines.set_draining(true);
+    run.machines.begin_leaving();
     run.advertise();
     let hand_over = async {
         let mut left = usize::MAX;

@@ -40,6 +40,8 @@ struct Inner {
     running: u32,
     on_probation: bool,
     draining: bool,
+    /// It is draining so as to exit, and its slots will probably be back soon.
+    leaving: bool,
     /// The process is about to exit: nothing may be woken.
     closing: bool,
 }
@@ -169,10 +171,12 @@ impl Machines {
         }
     }
 
-    /// What this host can run, if it has a slot to give. One that an arrival holds may yet be free.
+    /// What this host can run, if it has a slot to give. One that an arrival holds may yet be free,
+    /// and a host that is being restarted does not make the fleet full.
     pub fn vacancy(&self) -> Option<Drivers> {
-        (!self.summary().draining && self.owned().len() < self.slots as usize)
-            .then_some(self.drivers)
+        let has_room = self.owned().len() < self.slots as usize;
+        let inner = self.inner.lock();
+        (has_room && (inner.leaving || !inner.draining)).then_some(self.drivers)
     }
 
     pub fn is_on_probation(&self) -> bool {
@@ -185,12 +189,16 @@ impl Machines {
 
     pub fn set_draining(&self, draining: bool) {
         let mut inner = self.inner.lock();
-        inner.draining = draining || inner.closing;
+        inner.draining = draining || inner.leaving;
+    }
+
+    pub fn begin_leaving(&self) {
+        let mut inner = self.inner.lock();
+        (inner.draining, inner.leaving) = (true, true);
     }
 
     pub fn close(&self) {
-        let mut inner = self.inner.lock();
-        (inner.draining, inner.closing) = (true, true);
+        self.inner.lock().closing = true;
     }
 
     pub fn is_closing(&self) -> bool {

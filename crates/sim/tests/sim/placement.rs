@@ -63,3 +63,16 @@ fn a_conditional_delete_of_an_orphan_leaves_no_host_over_its_slots() {
         assert_eq!(world.living(Kind::Machine).len(), 1);
     });
 }
+
+#[test]
+fn a_fleet_whose_hosts_are_all_leaving_is_not_called_full() {
+    scenario(hosts(2), async |world| {
+        let (_, hosts) = (populate(world, "m", 4, 0).await, world.hosts());
+        let leave = futures::future::join_all(hosts.iter().map(|host| world.terminate(host)));
+        let (_, refused) = futures::join!(leave, async {
+            world.pass_ms(1).await;
+            world.call_at(&hosts[0], create(0).of(&name("more"))).await
+        });
+        assert!(refused.is_err() && code(&refused) != Some(Code::FleetFull), "{refused:?}");
+    });
+}
