@@ -33,6 +33,9 @@ Each with how it was found, and the test that now holds it.
 - **What a host kept for clients that did not read had no useful bound.** Suspected in a review. Four HTTP/2 connections kept 4,000 answers of 100 kB waiting for the 90 s that we watched, and a public machine needs no token. A time limit would not bound it, and refusing new requests would let the hoarder lock the host. Now each connection runs a tab, and past 256 MiB in all, the one that has left the most for the longest is cut. `floods::a_client_that_leaves_too_much_unread_is_cut_off_and_one_that_pauses_is_not`.
 - **A large volume commit waited behind every large sleep that was queued.** Suspected in a review. It went 31st of 31, and now goes 5th: uploads queue by class, as other calls do. It still waits for those in flight, and for a suspend that a client asked for. In `crates/store`, `a_large_write_that_someone_waits_for_passes_the_suspends_that_are_queued`.
 - **A bucket whose reads alone were slow was still taken for swamped,** because only lease writes measured its distance. Reads of leases and log entries now do too. Our first try counted reads of pages as well, and two tests in `crates/chunks` showed that a host which starts in a stampede then takes the bucket for distant. In `crates/store`, `a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped`.
+- **A fleet that was being restarted called itself full.** With every host leaving, a create got 507, which is final, with thousands of slots free. Found by an outside client; the simulator had excused it. It is now a 503. A host that an operator has drained still counts as having no slot. In `crates/sim`, `a_fleet_whose_hosts_are_all_leaving_is_not_called_full`.
+- **A request for a stopped probe waited without end, and was served 14 s late** when the probe went on. Found by the same client. At the deadline the host now asks the kernel whether the request is still unread, and if so hangs up and answers 502. `guests::a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_and_has_no_effect`.
+- **A request whose guest got no page could be refused after 12.1 s.** A guest counted as starved after 3 s, however late the request had reached it. So did a GET that was given up just before its deadline and sent again. Found once the test of that refusal was made to time it. A guest that has had next to no pages now gets only half a second across the deadline. In `crates/sim`, `a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds`.
 
 ## Found by the simulator
 
@@ -83,7 +86,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **One machine's write made another's wake cold.** An overwritten chunk left the cache early, though other machines held the same bytes. That was 3% of all wakes with 400 hosts. In `crates/chunks`, `a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same`.
 - **Service came back 3.19 s after a bucket outage.** The flush that had been held up was itself a minute old, and the next waited for the owner's next look, up to 4 s. Trial seed 4001932193. `a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back`.
 - **A cold guest that read a large memory in order got 3 MiB a second.** Each fetch left the next window half cached, the guest was given one page, and the read-ahead began again from nothing. Found by an outside client. The host now keeps count of the whole sweep. In `crates/guest`, `memory::a_cold_sweep_is_fetched_in_few_reads`.
-- **An upload that had got 502 was written 26 s later, over a newer acknowledged write.** Its head had reached the guest, and a partition held the end of its body between the hosts, with the news that it had been given up behind that. Found by a trial, seed 563575555. Past the deadline the owner now asks whether the body is still wanted. What a guest's own socket already holds cannot be called back. `odd_clients::an_upload_that_has_failed_is_not_written_when_its_end_arrives_late`.
+- **An upload that had got 502 was written 26 s later, over a newer acknowledged write.** Its head had reached the guest, and a partition held the end of its body between the hosts, with the news that it had been given up behind that. Found by a trial, seed 563575555. Past the deadline the owner now asks whether the body is still wanted. What a guest's own socket already holds cannot be called back. `odd_clients::an_upload_that_has_failed_is_not_written_when_its_end_arrives_late`. Without the fix that test still passed 3 times of 12, probably when the news overtook the body inside the owner. So `crates/wire` has one in virtual time too, `a_piece_that_comes_after_the_deadline_is_read_only_on_the_askers_fresh_word`.
 - **Requests waited for 30 s with neither answer nor refusal,** after 400 hosts were wiped at peak. We infer that their guests were waiting for pages from the swamped bucket; a held read does the same on one host. At its deadline such a request now gets 502, unless pages are still coming. The large run was not repeated. `slow_bucket::a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again`.
 - **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](mass-recovery.md). In `crates/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.
 - **Root in a Linux guest could abort its host with a handful of packets,** in three ways, all panics in the TCP library: by filling the handshake's window, which was twice the buffer; by resetting a handshake and beginning another; and by a sequence number half-way round, after closing a full window. Found by reading the library, and by a throwaway fuzzer that played both ends of a handshake; the property tests played one, and seldom filled a window. The buffer now matches that window, and such packets no longer reach the library. The fuzzer then ran 1.7 million connections with no panic. In `crates/qemu`, `a_guest_cannot_send_past_the_buffer_in_a_handshakes_window`, `a_handshake_that_was_reset_cannot_be_begun_again` and `a_segment_from_the_far_side_of_the_numbers_is_dropped`.

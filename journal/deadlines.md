@@ -63,4 +63,5 @@ answers; the rest wait in the host, where their deadlines still count.
 - A host that is stopped in the microseconds between that last check and the write delivers late.
 - For a streamed body, the promise is about the request's head. The client sets the pace of the rest,
   and may pause for up to 60 s.
-- A request that has been written to a guest has reached it. When the guest reads it is up to the guest.
+- A request that a probe has not read by its deadline is taken back, and gets 502. One that a Linux guest's kernel has
+  accepted has reached it, and when its server reads it is up to the guest.

@@ -68,7 +68,7 @@ What already worked is held by `e2e/odd_clients.rs`. It found seven faults, of w
 
 These were seen and left, as the documents allow or do not decide them. A method that a path does not take gets 405. A head
 that cannot be parsed gets a bare 400 or 431. A machine may have 256 checkpoints. An orphan that no host has a slot for cannot
-be suspended. A request to a stopped guest waits without end.
+be suspended. A request to a stopped guest waited without end, which has [since been fixed](bugs.md).
 
 A second client compared every byte with a model through sleeps, forks, restores, drains, kills and damaged caches of 2 MiB and
 up. Unlike a trial's, its pages were also zeros, duplicates and text, and its machines up to 2 GiB. In 34 runs of 90 s no byte was wrong.

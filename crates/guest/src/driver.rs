@@ -83,6 +83,11 @@ pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
     /// What is written next begins a request, which must reach the guest in this time or never. A
     /// stream on which bytes could wait holds them back, and breaks when the time is up.
     fn deliver_within(&mut self, _: Duration) {}
+
+    /// Whether that request seems to lie untouched, on a stream that would drop it if closed.
+    fn is_unread(&self) -> bool {
+        false
+    }
 }
 
 impl Io for tokio::net::UnixStream {}

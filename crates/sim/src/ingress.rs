@@ -118,7 +118,7 @@ async fn visit(
     let done = tokio::select! {
         biased;
         done = answered => done,
-        () = pass.hopeless() => None,
+        () = pass.hopeless(|| false) => None,
     };
     let done = done.ok_or(Bounce::Unanswered)?;
     host.port.world.oracle().answer_released(done, pass.epoch());

@@ -7,29 +7,40 @@ use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, Shutdown};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
-use super::kernel::{read_into, watch};
+use super::kernel::{queued_bytes, read_into, watch};
 
 /// A Unix stream socket that does not block.
 pub struct Connection {
     socket: AsyncFd<OwnedFd>,
     /// A second descriptor of the socket, while a write waits for room.
     room: Option<AsyncFd<OwnedFd>>,
+    /// How much of the request in hand has been written.
+    written_bytes: usize,
 }
 
 impl Connection {
     pub fn new(socket: OwnedFd) -> io::Result<Self> {
-        Ok(Self { socket: watch(socket, Interest::READABLE)?, room: None })
+        Ok(Self { socket: watch(socket, Interest::READABLE)?, room: None, written_bytes: 0 })
     }
 }
 
 /// The probe itself drops a request whose connection has been closed.
-impl crate::Io for Connection {}
+impl crate::Io for Connection {
+    fn deliver_within(&mut self, _: Duration) {
+        self.written_bytes = 0;
+    }
+
+    fn is_unread(&self) -> bool {
+        queued_bytes(self.socket.get_ref()).is_ok_and(|queued| queued >= self.written_bytes.max(1))
+    }
+}
 
 impl AsyncRead for Connection {
     fn poll_read(
@@ -74,6 +85,7 @@ impl AsyncWrite for Connection {
                 Err(Errno::AGAIN) => {}
                 sent => {
                     self.room = None;
+                    self.written_bytes += sent.unwrap_or(0);
                     return Poll::Ready(sent.map_err(Into::into));
                 }
             }

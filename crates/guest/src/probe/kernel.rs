@@ -13,7 +13,7 @@ use linux_raw_sys::general::{
     UFFD_EVENT_PAGEFAULT, UFFD_PAGEFAULT_FLAG_WRITE, UFFDIO_COPY_MODE_DONTWAKE,
     UFFDIO_COPY_MODE_WP, page_region, pm_scan_arg, uffdio_copy, uffdio_range, uffdio_writeprotect,
 };
-use linux_raw_sys::ioctl::{UFFDIO_COPY, UFFDIO_WAKE, UFFDIO_WRITEPROTECT};
+use linux_raw_sys::ioctl::{TIOCOUTQ, UFFDIO_COPY, UFFDIO_WAKE, UFFDIO_WRITEPROTECT};
 use roost_chunks::PageRun;
 use roost_model::PAGE_BYTES;
 use roost_probe::channel::Birth;
@@ -216,4 +216,12 @@ unsafe fn ioctl<T>(file: &impl AsRawFd, request: u32, argument: &mut T) -> io::R
     let result =
         unsafe { libc::ioctl(file.as_raw_fd(), request as _, std::ptr::from_mut(argument)) };
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+/// What the other end of a Unix socket has not read yet, counted with the kernel's overhead.
+pub fn queued_bytes(socket: &OwnedFd) -> io::Result<usize> {
+    let mut bytes: i32 = 0;
+    // SAFETY: this request writes one integer.
+    unsafe { ioctl(socket, TIOCOUTQ, &mut bytes) }?;
+    Ok(bytes as usize)
 }

@@ -48,6 +48,12 @@ impl Link {
         Self { socket, input: BytesMut::new(), rest: Rest::NOTHING, may_keep: true, upload: None }
     }
 
+    /// Tells, whenever it is called, whether the guest has yet to read any of the request in hand.
+    pub fn is_unread(&self) -> impl Fn() -> bool + use<> {
+        let socket = self.socket.clone();
+        move || socket.0.lock().is_unread()
+    }
+
     /// Writes a request, to reach the guest `within` that time, and reads the head of its answer.
     pub async fn send(
         &mut self,

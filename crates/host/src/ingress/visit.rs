@@ -163,6 +163,7 @@ async fn ask(
         if within.is_zero() {
             return Err(too_late());
         }
+        let is_unread = link.is_unread();
         let answered = async {
             let head = link.send(head, ticket.framing, parcel.offer(), within).await?;
             pass.cleared().await.map(|()| head).map_err(|_| Failure::Unanswered)
@@ -170,7 +171,7 @@ async fn ask(
         let outcome = tokio::select! {
             biased;
             outcome = answered => outcome,
-            () = pass.hopeless() => Err(Failure::Unanswered),
+            () = pass.hopeless(is_unread) => Err(Failure::Unanswered),
         };
         match outcome {
             Ok(head) => return Ok(Ok((link, head))),

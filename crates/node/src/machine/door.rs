@@ -20,6 +20,8 @@ use crate::route::Bounce;
 
 /// How long a guest may wait for pages from the bucket with next to no progress.
 const STARVED_AFTER: Duration = Duration::from_secs(3);
+/// The same for one that has had none to speak of when its request's deadline comes.
+const STARVED_AT_DEADLINE_AFTER: Duration = Duration::from_millis(500);
 /// A healthy bucket serves thirty times as many in that time, even one after another.
 const FEW_READS: u64 = 4;
 
@@ -310,10 +312,18 @@ impl Pass {
     ///
     /// A guest may think for as long as it likes, but its client is not kept past the deadline for an
     /// answer that could not be released, or that waits for pages which the bucket is not giving.
-    pub async fn hopeless(&self) {
+    /// Nor may a request that `is_unread` by then be left for the guest to find later.
+    pub async fn hopeless(&self, is_unread: impl Fn() -> bool) {
         let env = &self.door.tenure.env;
         let unclear = async {
             env.sleep_until(self.deadline).await;
+            // A look may catch an upload between two of the guest's reads.
+            if is_unread() {
+                env.sleep(OVERDUE_CHECK / 2).await;
+                if is_unread() {
+                    return;
+                }
+            }
             while self.is_clear() {
                 env.sleep(OVERDUE_CHECK).await;
             }
@@ -334,15 +344,21 @@ impl Pass {
         }
     }
 
-    /// Completes once the guest has spent [`STARVED_AFTER`] waiting for pages, and got hardly any.
+    /// Completes once the guest has spent too long waiting for pages, and got hardly any.
     async fn starved(&self) {
         let Door { tenure, spaces, .. } = &*self.door;
         let env = &tenure.env;
-        let (mut since, mut fetches) = (env.now(), spaces.fetches());
-        while env.now() - since < STARVED_AFTER {
-            env.sleep(STARVED_AFTER / 8).await;
-            if !spaces.is_being_read() || spaces.fetches() >= fetches + FEW_READS {
-                (since, fetches) = (env.now(), spaces.fetches());
+        let (mut since, mut fetches, mut was_fed) = (env.now(), spaces.fetches(), false);
+        loop {
+            env.sleep(STARVED_AT_DEADLINE_AFTER / 4).await;
+            let (now, is_fed) = (env.now(), spaces.fetches() >= fetches + FEW_READS);
+            was_fed |= is_fed;
+            if is_fed || !spaces.is_being_read() {
+                (since, fetches) = (now, spaces.fetches());
+            }
+            let is_due = !was_fed && (since..=now).contains(&self.deadline);
+            if now - since >= if is_due { STARVED_AT_DEADLINE_AFTER } else { STARVED_AFTER } {
+                return;
             }
         }
     }

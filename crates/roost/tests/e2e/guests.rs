@@ -190,6 +190,24 @@ async fn a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effec
     }
 }
 
+#[tokio::test]
+async fn a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_and_has_no_effect()
+{
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    let (before, _) = lab.client(0).count("vole").await.unwrap();
+    processes::freeze(before.pid).await;
+    let count = async |host: Client| refusal(host.with_timeout(PATIENCE).count("vole").await);
+    for status in futures::future::join_all(lab.clients().into_iter().map(count)).await {
+        assert!(matches!(status, 502 | 503));
+    }
+    processes::signal(before.pid, Signal::CONT);
+    for _ in 0..2 {
+        let (after, _) = lab.client(0).status("vole").await.unwrap();
+        assert_eq!((after.pid, after.counter), (before.pid, before.counter));
+    }
+}
+
 /// A wake takes a spare and has another made, so the blow finds processes at every stage of their making.
 #[tokio::test]
 async fn children_that_are_killed_in_the_middle_of_a_wake_cost_no_saved_state() {

@@ -118,7 +118,7 @@ fn a_guest_that_has_started_is_kept_however_long_its_disks_take() {
 
 #[test]
 fn a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds() {
-    scenario(hosts(2), async |world| {
+    scenario_times(40, hosts(2), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, _) = owner_and_others(world, name);
         for entry in world.hosts() {
