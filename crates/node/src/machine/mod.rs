@@ -14,6 +14,7 @@ mod orders;
 mod owner;
 mod registry;
 mod scribe;
+mod sleeps;
 mod turnstile;
 
 pub use door::{Admission, Pass, Wake};

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::arrival;
 use super::door::{Admission, Door, Pass};
 use super::orders::{Detail, Order, Report};
+use super::sleeps::Sleeps;
 use super::turnstile::Turnstile;
 use crate::Config;
 use crate::calls::Answer;
@@ -30,6 +31,7 @@ pub(crate) struct Machines {
     drivers: Drivers,
     inner: Mutex<Inner>,
     pub(super) turnstile: Turnstile,
+    pub(super) sleeps: Sleeps,
     pub takeovers: Sluice,
 }
 
@@ -156,6 +158,7 @@ impl Machines {
             drivers,
             inner,
             takeovers: bucket.sluice(arrival::TAKEOVERS),
+            sleeps: Sleeps::default(),
             turnstile: Turnstile::new(config.starts_at_once),
         }
     }

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::disks::{self, CommitError, FrozenDisk, Spaces};
 use super::orders::{Detail, Forked, Report, Tidy};
 use super::registry::{Notice, Reply};
+use super::sleeps::Sleep;
 use crate::CheckpointInfo;
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
@@ -45,8 +46,8 @@ pub struct Capture {
     spaces: Spaces,
     /// Whether it is the first since the guest booted.
     is_first: bool,
-    /// Set if the guest has gone to sleep on it.
-    sleep: Option<Arc<Notice>>,
+    /// Set if the guest has gone to sleep on it. Until this is committed, it does not count as asleep.
+    pub sleep: Option<Sleep>,
 }
 
 impl Capture {
@@ -62,12 +63,6 @@ impl Capture {
             is_first,
             sleep: None,
         })
-    }
-
-    /// Until this is committed, the machine does not count as asleep.
-    pub fn mark_as_sleep(&mut self, notice: &Arc<Notice>) {
-        notice.sleeps_in_flight.fetch_add(1, SeqCst);
-        self.sleep = Some(notice.clone());
     }
 }
 
@@ -447,14 +442,6 @@ impl Contents {
                     capture.spaces.rest();
                 }
             }
-        }
-    }
-}
-
-impl Drop for Capture {
-    fn drop(&mut self) {
-        if let Some(notice) = &self.sleep {
-            notice.sleeps_in_flight.fetch_sub(1, SeqCst);
         }
     }
 }

@@ -137,3 +137,22 @@ fn a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds() {
         }
     });
 }
+
+#[test]
+fn idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps() {
+    scenario(hosts(1), async |world| {
+        let names = populate(world, "m", 80, 500).await;
+        world.pass_ms(3000).await;
+        let fault = world
+            .break_bucket(BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) });
+        for name in &names {
+            count(world, name).await.expect("a warm wake needs no bucket");
+            world.pass_ms(100).await;
+        }
+        world.pass_ms(2000).await;
+        assert!(world.guests().len() >= 40, "only {} are running", world.guests().len());
+        drop(fault);
+        assert!(world.until(seconds(20), || world.guests().is_empty()).await);
+        world.settle(false).await;
+    });
+}

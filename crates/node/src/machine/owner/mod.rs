@@ -296,6 +296,7 @@ impl<'a> Owner<'a> {
         *look_at = self.alarm.no_later(now, LONGEST_NAP);
         // With the bucket away, a sleep would only move the guest's pages into this process.
         let can_sleep = run.lease.is_live()
+            && !run.machines.sleeps.is_behind(now)
             && self.desk.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
         match self.alarm.idle_timeout(self.settings.idle_timeout(), door.opened, now) {
             Some(timeout) if can_sleep => match door.shut_if_idle(timeout).await {
@@ -373,7 +374,8 @@ impl<'a> Owner<'a> {
         door.shut(GRACE).await;
         door.guest.hang_up();
         let Some(mut capture) = self.capture().await else { return self.recover("hung").await };
-        capture.mark_as_sleep(&self.desk.notice);
+        let run = &self.desk.run;
+        capture.sleep = Some(run.machines.sleeps.begin(&self.desk.notice, run.env.now()));
         self.guest = Guest::Gone(Some(capture.resume.clone()));
         door.slam().await;
         self.desk.run.machines.set_door(&self.desk.notice, None);
