@@ -36,6 +36,7 @@ Each with how it was found, and the test that now holds it.
 - **A fleet that was being restarted called itself full.** With every host leaving, a create got 507, which is final, with thousands of slots free. Found by an outside client; the simulator had excused it. It is now a 503. A host that an operator has drained still counts as having no slot. In `crates/sim`, `a_fleet_whose_hosts_are_all_leaving_is_not_called_full`.
 - **A request for a stopped probe waited without end, and was served 14 s late** when the probe went on. Found by the same client. At the deadline the host now asks the kernel whether the request is still unread, and if so hangs up and answers 502. `guests::a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_and_has_no_effect`.
 - **A request whose guest got no page could be refused after 12.1 s.** A guest counted as starved after 3 s, however late the request had reached it. So did a GET that was given up just before its deadline and sent again. Found once the test of that refusal was made to time it. A guest that has had next to no pages now gets only half a second across the deadline. In `crates/sim`, `a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds`.
+- **A request whose volume write the bucket would not take waited without end,** while the lease was still being renewed. Suspected when five requests got no answer in 30 s, with 400 hosts and a swamped bucket, and then reproduced. Waiting for a small commit now counts as being starved. So does a trickle of pages, at the deadline, if the bucket is swamped; that part has no test. In `crates/sim`, `a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds`.
 
 ## Found by the simulator
 

@@ -109,6 +109,15 @@ impl Spaces {
         self.all().any(Space::is_being_read)
     }
 
+    /// What the volume has committed so far, if the guest is waiting for more. A large commit may
+    /// rightly be slow, and does not count.
+    pub fn awaited_volume_commit(&self) -> Option<u64> {
+        let volume = self.volume.as_ref()?;
+        let Progress { wanted, durable, .. } = *volume.progress.lock();
+        let is_small = || volume.space.unsaved_pages() as u64 <= PAGES_PER_MIB;
+        (durable < wanted && is_small()).then_some(durable)
+    }
+
     /// How many pages of memory and root disk are not in the bucket yet.
     pub fn unsaved_pages(&self) -> usize {
         self.all().take(3).map(Space::unsaved_pages).sum()

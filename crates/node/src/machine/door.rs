@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use roost_chunks::Chunks;
 use roost_fence::lease::Lease;
 use roost_guest::{Gate, Guest};
 use roost_model::{Code, Env, Epoch, HostName, Instant, Pairs, Profile, Result};
@@ -18,10 +19,11 @@ use super::disks::{RootDisk, Spaces};
 use crate::PATIENCE;
 use crate::route::Bounce;
 
-/// How long a guest may wait for pages from the bucket with next to no progress.
+/// How long a guest may wait for the bucket with next to no progress.
 const STARVED_AFTER: Duration = Duration::from_secs(3);
-/// The same for one that has had none to speak of when its request's deadline comes.
-const STARVED_AT_DEADLINE_AFTER: Duration = Duration::from_millis(500);
+/// The same just after a request's deadline, while a refusal would still be in time.
+const STARVED_WHEN_DUE_AFTER: Duration = Duration::from_millis(500);
+const DUE_FOR: Duration = Duration::from_millis(750);
 /// A healthy bucket serves thirty times as many in that time, even one after another.
 const FEW_READS: u64 = 4;
 
@@ -82,6 +84,7 @@ impl Wake {
 pub(super) struct Tenure {
     pub env: Env,
     pub lease: Lease,
+    pub chunks: Chunks,
     pub epoch: Epoch,
     pub is_public: bool,
     /// As the epoch began: only what never changes may be read from it.
@@ -311,7 +314,7 @@ impl Pass {
     /// Completes when the guest's answer is no longer worth waiting for.
     ///
     /// A guest may think for as long as it likes, but its client is not kept past the deadline for an
-    /// answer that could not be released, or that waits for pages which the bucket is not giving.
+    /// answer that could not be released, or that waits for a bucket which is not keeping up.
     /// Nor may a request that `is_unread` by then be left for the guest to find later.
     pub async fn hopeless(&self, is_unread: impl Fn() -> bool) {
         let env = &self.door.tenure.env;
@@ -344,20 +347,23 @@ impl Pass {
         }
     }
 
-    /// Completes once the guest has spent too long waiting for pages, and got hardly any.
+    /// Completes once the guest has spent too long waiting for the bucket, and got hardly anything.
     async fn starved(&self) {
         let Door { tenure, spaces, .. } = &*self.door;
-        let env = &tenure.env;
-        let (mut since, mut fetches, mut was_fed) = (env.now(), spaces.fetches(), false);
+        let (env, due) = (&tenure.env, self.deadline..self.deadline + DUE_FOR);
+        let (mut since, mut was_fed) = (env.now(), false);
+        let (mut fetches, mut commit) = (spaces.fetches(), spaces.awaited_volume_commit());
         loop {
-            env.sleep(STARVED_AT_DEADLINE_AFTER / 4).await;
+            env.sleep(STARVED_WHEN_DUE_AFTER / 4).await;
             let (now, is_fed) = (env.now(), spaces.fetches() >= fetches + FEW_READS);
-            was_fed |= is_fed;
-            if is_fed || !spaces.is_being_read() {
+            let before = std::mem::replace(&mut commit, spaces.awaited_volume_commit());
+            if is_fed || !(spaces.is_being_read() || commit.is_some() && commit == before) {
                 (since, fetches) = (now, spaces.fetches());
             }
-            let is_due = !was_fed && (since..=now).contains(&self.deadline);
-            if now - since >= if is_due { STARVED_AT_DEADLINE_AFTER } else { STARVED_AFTER } {
+            was_fed |= is_fed;
+            // A long read from a healthy bucket may pause between its large fetches.
+            let is_due = due.contains(&now) && !(was_fed && tenure.chunks.is_calm());
+            if now - since >= if is_due { STARVED_WHEN_DUE_AFTER } else { STARVED_AFTER } {
                 return;
             }
         }

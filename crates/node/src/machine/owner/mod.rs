@@ -434,6 +434,7 @@ fn tenure(desk: &Desk, record: &Record) -> Arc<Tenure> {
     Arc::new(Tenure {
         env: desk.run.env.clone(),
         lease: desk.run.lease.clone(),
+        chunks: desk.run.host.parts.chunks.clone(),
         epoch: record.epoch,
         is_public: machine_of(record).settings.public,
         profile: machine_of(record).profile.clone(),
