@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::index::Shard;
 use crate::{Fence, FenceError};
 
+/// Tells one [`Register`] from another.
+pub type Digest = [u8; blake3::OUT_LEN];
+
 /// One shard's rows.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Register(pub Vec<Row>);
@@ -22,7 +25,7 @@ impl Format for Register {
 
 impl Register {
     /// Differs if any row does.
-    pub fn digest(&self) -> [u8; blake3::OUT_LEN] {
+    pub fn digest(&self) -> Digest {
         blake3::hash(&self.encode()).into()
     }
 

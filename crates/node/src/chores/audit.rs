@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roost_fence::FenceError;
 use roost_fence::index::{Fate, Marker, Shard};
@@ -59,10 +60,8 @@ pub async fn keep(run: Arc<ThisRun>) {
             let shards = audit.shards();
             match audit.markers(&shards).await {
                 Ok((own, _)) => {
-                    if run.live_hosts() > SMALL_FLEET
-                        && let Err(error) = registers.tend(&run, &shards, &own).await
-                    {
-                        tracing::debug!(%error, "cannot keep a register");
+                    if run.live_hosts() > SMALL_FLEET {
+                        registers.tend(&run, &shards, &own).await;
                     }
                     let began = run.env.now();
                     if began >= ghosts_due {
@@ -141,14 +140,12 @@ impl<'a> Audit<'a> {
         shards: &BTreeSet<Shard>,
     ) -> Result<(Vec<Marker>, Vec<Marker>), FenceError> {
         let Self { run, class, .. } = *self;
-        let mut markers = Vec::new();
-        if run.live_hosts() <= SMALL_FLEET {
-            markers = run.fence.markers(None, class).await?;
+        let mut markers = if run.live_hosts() <= SMALL_FLEET {
+            run.fence.markers(None, class).await?
         } else {
-            for &shard in shards {
-                markers.extend(run.fence.markers(Some(shard), class).await?);
-            }
-        }
+            let listings = shards.iter().map(|&shard| run.fence.markers(Some(shard), class));
+            try_join_all(listings).await?.concat()
+        };
         markers.sort();
         self.left.lock().retain(|marker, _| markers.binary_search(marker).is_ok());
         Ok(markers.into_iter().partition(|marker| shards.contains(&marker.shard())))
@@ -280,7 +277,12 @@ impl ThisRun {
         let (run, marker) = (self.clone(), Marker { log, position: birth });
         self.env.spawn(async move {
             if let Ok(Fate::Over(tail)) = run.fence.fate(&marker, Class::Background).await {
-                let _ = run.clear_graves(marker, tail).await;
+                let grave = tail.record.birth().is_none().then_some(tail.record.position);
+                let log = marker.log.clone();
+                // Forks keep its marker, which would vouch for a row from before the delete.
+                if let (Ok(false), Some(position)) = (run.clear_graves(marker, tail).await, grave) {
+                    let _ = run.fence.mark(&Marker { log, position }, Class::Background).await;
+                }
             }
         });
     }

@@ -24,6 +24,7 @@ pub(crate) fn start(node: &Node, run: &Arc<ThisRun>) {
     run.env.spawn(roster::keep(run.clone()));
     run.env.spawn(roster::serve_probation(run.clone()));
     run.env.spawn(rescue::watch_the_missing(run.clone()));
+    run.env.spawn(rescue::find_the_lost(run.clone()));
     run.env.spawn(rescue::adopt_orphans(node.clone(), run.clone()));
     run.env.spawn(moves::drain_when_told(run.clone()));
     run.env.spawn(balance::keep(run.clone()));

@@ -1,61 +1,84 @@
 //! Keeping the registers of this host's shards, and filling the replica from them after a wipe.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use futures::future::join_all;
 use roost_fence::FenceError;
 use roost_fence::index::{Marker, Shard};
-use roost_fence::register::Register;
+use roost_fence::register::{Digest, Register};
 use roost_model::{Kind, LogName, Position, Row};
 
 use crate::this_run::ThisRun;
 
 /// Fewer machines than this are found as quickly by their logs.
 const WORTH_KEEPING: usize = 8;
+const READ_FOR: Duration = Duration::from_secs(30);
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-/// Where each name of one shard was last born.
-type Births<'a> = BTreeMap<&'a LogName, Position>;
+/// The last marker of each name in one shard.
+type Lives<'a> = BTreeMap<&'a LogName, Position>;
 
 /// The digests of the registers that this host has saved.
 #[derive(Default)]
-pub struct Registers(BTreeMap<Shard, [u8; 32]>);
+pub struct Registers(BTreeMap<Shard, Digest>);
 
 impl Registers {
     /// `markers` are all those of `shards`, in order.
-    pub async fn tend(
-        &mut self,
-        run: &ThisRun,
-        shards: &BTreeSet<Shard>,
-        markers: &[Marker],
-    ) -> Result<(), FenceError> {
-        self.0.retain(|shard, _| shards.contains(shard));
-        let mut births: BTreeMap<_, _> = shards.iter().map(|&it| (it, Births::new())).collect();
+    pub async fn tend(&mut self, run: &ThisRun, shards: &BTreeSet<Shard>, markers: &[Marker]) {
+        let mut lives: BTreeMap<_, _> = shards.iter().map(|&it| (it, Lives::new())).collect();
         for marker in markers.iter().filter(|marker| marker.log.kind == Kind::Machine) {
-            births.entry(marker.shard()).or_default().insert(&marker.log, marker.position);
+            lives.entry(marker.shard()).or_default().insert(&marker.log, marker.position);
         }
-        for (shard, births) in births {
-            let mut register = known(run, &births);
-            if births.len() >= WORTH_KEEPING && register.0.len() * 2 < births.len() {
-                // A machine that has been deleted since has lost its marker, and is left out.
-                let saved = run.fence.register(shard).await?.0.into_iter();
-                saved.filter(|row| is_of(&births, row)).for_each(|row| run.gossip().publish(row));
-                register = known(run, &births);
-            }
-            let digest = register.digest();
-            if self.0.get(&shard) != Some(&digest) {
-                run.fence.save_register(shard, &register).await?;
-                self.0.insert(shard, digest);
-            }
-        }
-        Ok(())
+        let tend = async |(&shard, lives)| {
+            let outcome = tend(run, shard, lives, self.0.get(&shard)).await;
+            let note = |error: &_| tracing::debug!(?shard, %error, "cannot keep a register");
+            Some((shard, outcome.inspect_err(note).ok()?))
+        };
+        self.0 = join_all(lives.iter().map(tend)).await.into_iter().flatten().collect();
     }
 }
 
-fn is_of(births: &Births, row: &Row) -> bool {
-    row.machine().is_some() && births.get(&row.key).is_some_and(|&birth| birth <= row.stamp)
+/// Returns the digest of what is saved now.
+async fn tend(
+    run: &ThisRun,
+    shard: Shard,
+    lives: &Lives<'_>,
+    saved: Option<&Digest>,
+) -> Result<Digest, FenceError> {
+    let mut register = known(run, lives);
+    if lives.len() >= WORTH_KEEPING && register.0.len() * 2 < lives.len() {
+        let rows = read(run, shard).await?.0.into_iter();
+        rows.filter(|row| is_of(lives, row)).for_each(|row| run.gossip().publish(row));
+        register = known(run, lives);
+    }
+    let digest = register.digest();
+    if saved != Some(&digest) {
+        run.fence.save_register(shard, &register).await?;
+    }
+    Ok(digest)
 }
 
-fn known(run: &ThisRun, births: &Births) -> Register {
-    let rows = births.keys().filter_map(|log| run.gossip().get(log));
-    let rows: Vec<_> = rows.filter(|row| is_of(births, row)).collect();
+/// The bucket is at its busiest just when this is needed, and the other way takes a minute.
+async fn read(run: &ThisRun, shard: Shard) -> Result<Register, FenceError> {
+    let give_up = run.env.now() + READ_FOR;
+    loop {
+        match run.fence.register(shard).await {
+            Err(_) if run.env.now() < give_up => {
+                run.env.sleep(run.env.jitter(READ_AGAIN_AFTER)).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Not so if it was deleted since. Its marker has then gone, or a later one has joined it.
+fn is_of(lives: &Lives, row: &Row) -> bool {
+    row.machine().is_some() && lives.get(&row.key).is_some_and(|&marked| marked <= row.stamp)
+}
+
+fn known(run: &ThisRun, lives: &Lives) -> Register {
+    let rows = lives.keys().filter_map(|log| run.gossip().get(log));
+    let rows: Vec<_> = rows.filter(|row| is_of(lives, row)).collect();
     Register(if rows.len() < WORTH_KEEPING { Vec::new() } else { rows })
 }

@@ -41,6 +41,21 @@ pub async fn watch_the_missing(run: Arc<ThisRun>) {
     }
 }
 
+/// Looks up the rows that went with their author, such as a host that was revoked behind a partition.
+pub async fn find_the_lost(run: Arc<ThisRun>) {
+    loop {
+        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
+        if !run.lease.is_live() || run.machines.is_closing() {
+            continue;
+        }
+        let lost: Vec<_> = std::iter::from_fn(|| run.gossip().take_lost()).collect();
+        if !lost.is_empty() {
+            let pace = pace(&run, lost.len());
+            run.paced(lost, pace, RESCUES_AT_ONCE, |log| republish(&run, log)).await;
+        }
+    }
+}
+
 /// Finds an owner for each orphan that this host is the steward of.
 pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
     let mut rows_of_the_dead = 0;
@@ -48,12 +63,6 @@ pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
         run.env.doze(run.env.jitter(LOOK_EVERY + PAUSE_A_ROW * rows_of_the_dead)).await;
         if !run.lease.is_live() || run.machines.is_closing() {
             continue;
-        }
-        // Rows that went with their author, such as a host that was revoked behind a partition.
-        let lost: Vec<_> = std::iter::from_fn(|| run.gossip().take_lost()).collect();
-        if !lost.is_empty() {
-            let pace = pace(&run, lost.len());
-            run.paced(lost, pace, RESCUES_AT_ONCE, |log| republish(&run, log)).await;
         }
         let rows = wards(&run, &mut rows_of_the_dead);
         if !rows.is_empty() {

@@ -75,8 +75,11 @@ fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls
 fn a_wiped_fleet_lists_its_machines_from_registers_and_none_that_was_deleted() {
     scenario_times(1, steady(20), async |world| {
         let names = create_many(world, 4000).await;
+        let fork = Ask::Fork { child: name("child"), checkpoint: None };
+        count(world, &names[0]).await.expect("nothing is wrong yet");
+        world.call(fork.of(&names[0])).await.expect("nothing is wrong yet");
         world.pass_ms(35_000).await;
-        // Too late for the registers.
+        // Too late for the registers. The first has a fork, which keeps its marker.
         for name in &names[..20] {
             world.call(Ask::Delete.of(name)).await.expect("nothing is wrong yet");
         }
