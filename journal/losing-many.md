@@ -79,9 +79,12 @@ We built only the last. The host that audits a shard already lists its markers a
 last saved, it saves them. If it finds most of them missing, it publishes the saved ones. What is newer is found by its log, as before.
 Fleets of 16 hosts or fewer keep none.
 
-A register is up to half a minute old, and like any row it proves nothing. A deleted machine has lost its marker, and is left out.
-**But a machine whose forks still need it keeps its marker.** If it was deleted just before the whole fleet was lost, it is listed as an orphan
-until the rescuers get to it, in about three minutes. A call on it gets 404 throughout. Tokens and volumes are never taken from a register.
+A register is up to half a minute old, and like any row it proves nothing. A deleted machine has lost its marker, and is left out. One whose
+forks keep its marker is given a second, which does the same. Both happen a few calls *after* the delete is answered. **So a machine that was deleted in
+the fleet's last moment can be listed as an orphan,** until a rescuer gets to it or someone asks for it and gets 404. Tokens and volumes are never taken from a register.
+
+On real hosts, 147,000 rows were back in 12 s, and the rest took over a minute. Three of the 17 data servers were swamped, which is that very share, and
+a register that could not be read was given up at once. It is now tried for 30 s.
 
 ## Rescues that nobody waits for
 
