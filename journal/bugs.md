@@ -70,6 +70,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A create got 507 while a slot was free, in three ways.** The slot had come free on a host that gossip still called full, and only four of those were asked. Or gossip had not heard of the host. Or the slot was held for another create, which then failed. Found by scripts, once the simulator stopped excusing a 507. Before it says 507, a host now lists the leases and asks every holder. Creates that wait together share one such survey. The first three tests in `placement`.
 - **A checkpoint was made a second time, after its call had been answered.** The first copy was held up in a partition, its host's lease was revoked, and the call went to the rescuer. Then the copy reached the next run at the old address, and in seed 6008810 made a checkpoint of another machine of that name. Only creates had named the run that they were for. Now every call does. `a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back`.
 - **And again, by the same run.** We then saw that the simulator never broke a connection whose request could still be read. Once it did, 4 of 5,000 seeds made a dropped checkpoint again. A late suspend or wake could have done the like. Each try now says how many before it went unanswered, and a host turns down a try that a later one has overtaken. `a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing`.
+- **And a third time, by another host.** The first try went to the host that should have rescued the machine, and lay unread. The second made its own host the rescuer. Then the first host came to own the name, and obeyed. Seed 75830224770388, the one failure in some 43,000. A try now names the last epoch in which it may act, the next after the one that its sender knows. `a_try_at_a_checkpoint_does_nothing_at_a_host_that_gets_the_machine_later`.
 - **A SIGTERM cost a request to another host's machine a 502.** Requests were going round by the host that left, and went on doing so until it exited. Seed 7104812. A way round now ends when its host has left. `no_request_goes_round_by_a_host_that_has_left`.
 - **A machine still dropped out of a list, with every host in reach.** A peer can have seen as much as this host, hold neither the row nor its successor, and so pass for proof that no successor is coming. Seeds 7130084 and 7146205. No peer can prove that. But a successor is gone for good only minutes later, so a host that has not been away now waits 15 s where it waited 3. A successor that is later still can leave the same gap. In `crates/gossip`, `a_machine_stays_listed_while_its_next_row_is_some_seconds_late`.
 - **A guest that had started could be dropped, and another resumed in its place.** One limit of 30 s covered both its start and the fetch of its disks. Seed 7142732, with a paused host. No request had reached it. But a Linux guest writes to its disk unasked, and the next would have had the old memory with the new disk. The same went for a start that failed after the guest had run. Now each has its own limit, and a failed start that wrote to a disk goes back to saved state. `a_guest_that_has_started_is_kept_however_long_its_disks_take`, `memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to`.

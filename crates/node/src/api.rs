@@ -228,7 +228,7 @@ impl Node {
         let Target { name, if_epoch } = target;
         let began = self.env().now();
         let mut is_under_way = false;
-        let attempt = Attempt { call: self.env().random(), unanswered: 0 };
+        let attempt = Attempt { call: self.env().random(), unanswered: 0, last_epoch: None };
         let mut courier = Courier { node: self, name, order: &order, if_epoch, deadline, attempt };
         while self.env().now() - began < LONGEST_UPLOAD {
             match self.dispatch(name, courier.deadline, &mut courier).await {

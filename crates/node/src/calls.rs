@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_model::codec::Format;
-use roost_model::{CallError, Code, Drivers, Epoch, Instant, Name, RunId, Service, TraceId};
+use roost_model::{
+    CallError, Code, Drivers, Epoch, Instant, LogName, Name, RunId, Service, TraceId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::PATIENCE;
-use crate::machine::{Order, Report};
+use crate::machine::{Epochs, Order, Report};
 use crate::recent::Recent;
 use crate::route::{Bounce, Errand, Route};
 use crate::this_run::ThisRun;
@@ -48,6 +50,9 @@ pub(crate) struct Attempt {
     pub call: u64,
     /// How many tries before this one got no answer, and may yet arrive.
     pub unanswered: u32,
+    /// The last epoch in which it may act: the next after the one that its sender knows. A host that
+    /// gets the machine any later may do so after another has answered the call.
+    pub last_epoch: Option<Epoch>,
 }
 
 /// For calls that have been tried again, [`Attempt::unanswered`] of the latest try. It is kept until
@@ -99,7 +104,7 @@ struct Response(Result<Answer, Bounce>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 impl Format for Response {
@@ -170,7 +175,7 @@ impl ThisRun {
     }
 
     /// Whether a later try has come first. The client may have its answer, and have moved on.
-    fn is_overtaken(&self, Attempt { call, unanswered }: Attempt) -> bool {
+    fn is_overtaken(&self, Attempt { call, unanswered, .. }: Attempt) -> bool {
         let now = self.env.now();
         let latest = self.repeats.get(&call, now).unwrap_or(0);
         if unanswered > latest {
@@ -185,8 +190,10 @@ impl ThisRun {
             Call::Order { attempt: Some(attempt), .. } if self.is_overtaken(attempt) => {
                 Err(Bounce::Moved(None))
             }
-            Call::Order { name, order, if_epoch, .. } => {
-                self.order(&name, order, if_epoch, deadline).await
+            Call::Order { name, order, if_epoch, attempt } => {
+                let last_epoch = attempt.and_then(|attempt| attempt.last_epoch);
+                self.order(&name, order, Epochs { only: if_epoch, last: last_epoch }, deadline)
+                    .await
             }
             Call::Status { name } => {
                 let report = self.machines.report(&name);
@@ -223,9 +230,14 @@ pub(crate) struct Courier<'a> {
 }
 
 impl Courier<'_> {
-    fn call(&self) -> Call {
+    fn call(&self, last_epoch: Option<Epoch>) -> Call {
         let (name, order) = (self.name.clone(), self.order.clone());
-        Call::Order { name, order, if_epoch: self.if_epoch, attempt: Some(self.attempt) }
+        Call::Order {
+            name,
+            order,
+            if_epoch: self.if_epoch,
+            attempt: Some(Attempt { last_epoch, ..self.attempt }),
+        }
     }
 }
 
@@ -233,11 +245,14 @@ impl Errand for Courier<'_> {
     type Output = Answer;
 
     async fn here(&mut self) -> Result<Answer, Bounce> {
-        self.node.this_run().obey(self.call(), self.deadline).await
+        self.node.this_run().obey(self.call(None), self.deadline).await
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, Bounce> {
-        let outcome = self.node.this_run().call(route, self.call(), self.deadline).await;
+        let run = self.node.this_run();
+        let row = run.gossip().get(&LogName::machine(self.name));
+        let last_epoch = row.and_then(|row| Some(row.machine()?.epoch.next()));
+        let outcome = run.call(route, self.call(last_epoch), self.deadline).await;
         self.attempt.unanswered += u32::from(matches!(outcome, Err(Bounce::Unanswered)));
         outcome
     }
@@ -256,7 +271,7 @@ impl Errand for Courier<'_> {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
-    use roost_model::{LogName, MachineRow, Position, Row, Settings, Value};
+    use roost_model::{MachineRow, Position, Row, Settings, Value};
 
     use super::*;
     use crate::machine::{Create, Detail, Offer};
@@ -271,7 +286,7 @@ mod tests {
         let report = Report { row, epoch, host: "host".parse().ok(), is_awake: true, detail };
         let request = roost_fence::record::RequestId([1; 16]);
         let create = Create { request, call: 1, settings, profile: Arc::default(), forked: None };
-        let attempt = Some(Attempt { call: 1, unanswered: 2 });
+        let attempt = Some(Attempt { call: 1, unanswered: 2, last_epoch: Some(epoch) });
         let offer = Offer { create, since: Position::default() };
         let call = Call::Order {
             name,

@@ -13,7 +13,7 @@ use roost_model::Name;
 use super::Pace;
 use crate::PATIENCE;
 use crate::calls::{Answer, Call};
-use crate::machine::Order;
+use crate::machine::{Epochs, Order};
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
 
@@ -78,8 +78,9 @@ pub async fn leave(run: &Arc<ThisRun>) -> Result<(), Unsaved> {
         let mut unsaved = run.machines.owned();
         while !unsaved.is_empty() {
             let deadline = run.env.now() + PATIENCE;
-            let suspends =
-                unsaved.iter().map(|(name, ..)| run.order(name, Order::Suspend, None, deadline));
+            let suspends = unsaved
+                .iter()
+                .map(|(name, ..)| run.order(name, Order::Suspend, Epochs::default(), deadline));
             futures::future::join_all(suspends).await;
             unsaved = run.machines.owned();
             unsaved.retain(|(_, _, is_awake)| *is_awake);

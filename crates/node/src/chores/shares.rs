@@ -8,7 +8,7 @@ use roost_fence::record::Machine;
 use roost_model::{LogName, Name};
 
 use crate::PATIENCE;
-use crate::machine::{Order, Tidy};
+use crate::machine::{Epochs, Order, Tidy};
 use crate::this_run::ThisRun;
 
 /// A host with many shares looks at each less often, but within the 5 minutes promised for space.
@@ -35,7 +35,8 @@ pub async fn let_go(run: Arc<ThisRun>) {
 /// `machine` is a committed record. It may be out of date: all that is concluded from it stays true.
 async fn tidy(run: &Arc<ThisRun>, name: &Name, machine: &Machine) -> Result<(), FenceError> {
     let commit = async |step| {
-        let outcome = run.order(name, Order::Tidy(step), None, run.env.now() + PATIENCE).await;
+        let outcome =
+            run.order(name, Order::Tidy(step), Epochs::default(), run.env.now() + PATIENCE).await;
         matches!(outcome, Ok(crate::calls::Answer::Report(_)))
     };
     let log = LogName::machine(name);

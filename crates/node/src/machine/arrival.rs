@@ -118,7 +118,7 @@ impl Desk {
                 wake_in = self.invite(from, *even_if_awake, terms.deadline).await?;
                 true
             }
-            Mail::Order { order, terms, .. } => order.needs_slot(terms.if_epoch),
+            Mail::Order { order, terms, .. } => order.needs_slot(terms.epochs.only),
             Mail::Request { .. } => true,
         };
         for _ in 0..CLAIM_ATTEMPTS {

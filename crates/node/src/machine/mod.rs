@@ -19,4 +19,4 @@ mod turnstile;
 
 pub use door::{Admission, Pass, Wake};
 pub(crate) use orders::{Create, Detail, Forked, Offer, Order, Report, Tidy};
-pub(crate) use registry::Machines;
+pub(crate) use registry::{Epochs, Machines};

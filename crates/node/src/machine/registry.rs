@@ -73,9 +73,18 @@ pub(super) enum Mail {
     Order { order: Order, terms: Terms, reply: Reply<Report> },
 }
 
+/// The epochs in which an order may be carried out.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Epochs {
+    /// The client's condition. In any other it is refused.
+    pub only: Option<Epoch>,
+    /// In a later one it is sent back, to be given again if it is still wanted.
+    pub last: Option<Epoch>,
+}
+
 /// The conditions that come with an order.
 pub(super) struct Terms {
-    pub if_epoch: Option<Epoch>,
+    pub epochs: Epochs,
     pub deadline: Instant,
     /// Set once, by whoever is first: to true by the actor as it begins to have effect, or to false
     /// by the caller as it gives up.
@@ -314,13 +323,13 @@ impl ThisRun {
         self: &Arc<Self>,
         name: &Name,
         order: Order,
-        if_epoch: Option<Epoch>,
+        epochs: Epochs,
         deadline: Instant,
     ) -> Result<Answer, Bounce> {
         self.check_lease()?;
         let may_repeat = order.may_repeat();
         let decided = Arc::new(OnceLock::new());
-        let terms = Terms { if_epoch, deadline, has_begun: decided.clone() };
+        let terms = Terms { epochs, deadline, has_begun: decided.clone() };
         let (reply, replied) = oneshot::channel();
         self.post(name, Mail::Order { order, terms, reply })?;
 

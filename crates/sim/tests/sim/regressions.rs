@@ -388,6 +388,32 @@ fn a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing() {
     });
 }
 
+/// The first try goes to the host that should rescue the machine, which gets it only by a later move.
+#[test]
+fn a_try_at_a_checkpoint_does_nothing_at_a_host_that_gets_the_machine_later() {
+    scenario_times(20, hosts(3), async |world| {
+        let (names, hosts) = (populate(world, "m", 60, 0).await, world.hosts());
+        let (entry, orphans) = (&hosts[1], owned_by(world, &names, &hosts[0]));
+        world.kill(&hosts[0]);
+        let lossy = world.break_network(NetworkFault::Lossy { percent: 40, delay_ms: 0 });
+        let make_and_drop = async |name| {
+            let made = world.call_at(entry, Ask::Checkpoint.of(name)).await;
+            if let Some(id) = made.ok().and_then(|made| made.checkpoint) {
+                let _ = world.call_at(entry, Ask::DropCheckpoint(id).of(name)).await;
+            }
+        };
+        futures::join!(futures::future::join_all(orphans.iter().map(make_and_drop)), async {
+            assert!(
+                world.until(seconds(9), || orphans.iter().any(|it| is_on(world, it, entry))).await
+            );
+            world.pass_ms(200).await;
+            drop(lossy);
+            world.drain(entry, true).await;
+            world.pass_ms(5000).await;
+        });
+    });
+}
+
 #[test]
 fn no_request_goes_round_by_a_host_that_has_left() {
     scenario(hosts(3), async |world| {

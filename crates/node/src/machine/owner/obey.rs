@@ -69,9 +69,12 @@ impl Owner<'_> {
     async fn vet(&mut self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
         let refuse = |code: Code, why: String| Err(Bounce::Failed(code.because(why)));
         let (name, epoch) = (&self.desk.name, self.tenure.epoch);
+        if terms.epochs.last.is_some_and(|last| epoch > last) {
+            return Err(Bounce::Moved(Some(self.report().row)));
+        }
         // A repeat gets the first answer again, whatever has become of the epoch since.
         let is_repeat = matches!(order, Order::Checkpoint { id } if self.has_checkpoint(id));
-        if !is_repeat && terms.if_epoch.is_some_and(|expected| expected != epoch) {
+        if !is_repeat && terms.epochs.only.is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }
         if self.scribe.is_swamped() {
