@@ -136,6 +136,16 @@ impl Gossip {
         own.is_some_and(|own| protocol.roster.live().all(|seat| seat.place(key) >= own))
     }
 
+    /// Whether this host is among the first `count` of [`Gossip::rank`] that are alive, `but` aside.
+    pub fn is_among_first(&self, key: &str, count: usize, but: RunId) -> bool {
+        let (protocol, key) = (self.0.read(), hash::text(key));
+        let Some(own) = protocol.roster.get(protocol.me.id) else { return false };
+        let own = own.place(key);
+        let rivals =
+            protocol.roster.live().filter(|it| it.status == Status::Alive && it.run.id != but);
+        rivals.filter(|seat| seat.place(key) < own).take(count).count() < count
+    }
+
     /// Says how this host is. A change in whether it takes machines spreads at once, and any other
     /// at a slow, fixed rate.
     pub fn set_summary(&self, summary: Summary) {

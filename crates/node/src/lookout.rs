@@ -125,7 +125,7 @@ impl ThisRun {
     }
 
     pub fn is_watcher_of(&self, peer: RunId) -> bool {
-        self.watchers_of(peer).any(|watcher| watcher.id == self.id())
+        peer != self.id() && self.gossip().is_among_first(&peer.to_string(), WATCHERS, peer)
     }
 
     /// Starts or prolongs a watch on the lease of `peer`.
