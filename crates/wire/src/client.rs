@@ -21,6 +21,8 @@ use crate::{Keys, Message, Parcel};
 pub(crate) const MAX_CALL_BYTES: usize = 64 << 20;
 /// Paces warming, so that a fleet that starts all at once does not spend itself on handshakes.
 const MAX_DIALS_PER_TENDING: usize = 16;
+/// A large fleet shares this many. Requests make the lines that they need meanwhile.
+const FLEET_DIALS_PER_TENDING: usize = 1600;
 
 /// A host's way to the others. It is made by [`PeerPort::bind`](crate::PeerPort::bind).
 pub struct Wire {
@@ -78,9 +80,10 @@ impl Wire {
     pub fn tend(&self, live: &[SocketAddr]) {
         // The set's order is random, so peers that cannot be reached do not use up every turn.
         let live: HashSet<SocketAddr> = live.iter().copied().collect();
+        let most = (FLEET_DIALS_PER_TENDING / live.len().max(1)).clamp(1, MAX_DIALS_PER_TENDING);
         let mut dials = 0;
         for address in &live {
-            dials += usize::from(self.peer(*address).tend(dials < MAX_DIALS_PER_TENDING));
+            dials += usize::from(self.peer(*address).tend(dials < most));
         }
         self.peers.lock().retain(|address, peer| live.contains(address) || !peer.is_unused());
     }
