@@ -37,6 +37,7 @@ Each with how it was found, and the test that now holds it.
 - **A request for a stopped probe waited without end, and was served 14 s late** when the probe went on. Found by the same client. At the deadline the host now asks the kernel whether the request is still unread, and if so hangs up and answers 502. `guests::a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_and_has_no_effect`.
 - **A request whose guest got no page could be refused after 12.1 s.** A guest counted as starved after 3 s, however late the request had reached it. So did a GET that was given up just before its deadline and sent again. Found once the test of that refusal was made to time it. A guest that has had next to no pages now gets only half a second across the deadline. In `crates/sim`, `a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds`.
 - **A request whose volume write the bucket would not take waited without end,** while the lease was still being renewed. Suspected when five requests got no answer in 30 s, with 400 hosts and a swamped bucket, and then reproduced. Waiting for a small commit now counts as being starved. So does a trickle of pages, at the deadline, if the bucket is swamped; that part has no test. In `crates/sim`, `a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds`.
+- **A Linux machine's boot took 14 to 20 s among busy guests,** which is too late for a failover. They now give way; [linux-guests.md](linux-guests.md#booting) has the figures, and what is left. In `crates/qemu`, `a_busy_process_gives_way_and_an_idle_one_does_not`.
 
 ## Found by the simulator
 

@@ -96,6 +96,20 @@ A rescue after a crash usually boots. The guest's thread needs about 1 s to unpa
 were taken over within 3 s and answered after 15.5 to 17.1 s. Their first requests were refused after 9 s, as
 promised. A snapshot of the kernel from before it touches a disk would save about 2 s. It was not built.
 
+**Priority helps when the load is the host's own guests.** We held a host to two cores of a shared 32-core machine, kept six guests
+spinning, and timed a boot and the start of Python:
+
+| the six | seconds |
+| --- | --- |
+| absent | 4.6 to 6.3 |
+| at the same priority | 14.4, 20.0 |
+| **nicer by 5** | 7.5, 8.9 by hand; 8.6 to 9.8 as built |
+| nicer by 10 | 5.2, 5.9 |
+
+So a QEMU that has used 10 s of CPU becomes nicer by 5, until its machine next sleeps. We did not take 10: such a guest must still
+pause within seconds when it is told to, or it is taken for hung and loses its memory. Raising the booting guest instead needs a privilege,
+and would put it ahead of the lease. None of this helps against other programs on the computer, which is what the trial had, nor when many boot at once.
+
 ## Network
 
 | option | why not |

@@ -17,6 +17,7 @@ mod nearby;
 mod net;
 mod parking;
 mod platform;
+mod priority;
 mod process;
 mod qmp;
 mod saved;

@@ -20,6 +20,7 @@ use crate::memory::{Files, Mapping, Source};
 use crate::nbd::Export;
 use crate::net::Network;
 use crate::platform::Installed;
+use crate::priority;
 use crate::qmp::Monitor;
 use crate::shape::Shape;
 
@@ -165,11 +166,17 @@ async fn supervise(
     };
     let watch = async {
         let mut servers = servers.await.unwrap_or_default();
+        let pid = child.id().expect("it has not been waited for");
+        let give_way = async {
+            priority::lower_after(pid, priority::ALLOWANCE).await;
+            std::future::pending().await
+        };
         tokio::select! {
             biased;
             () = life.stop.cancelled() => {}
             status = child.wait() => tracing::debug!(?status, "QEMU has exited"),
             Some(ended) = servers.join_next() => tracing::debug!(?ended, "QEMU cannot be served"),
+            () = give_way => {}
         }
         life.stop.cancel();
         // An error means that it has gone already.
