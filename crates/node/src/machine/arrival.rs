@@ -6,11 +6,12 @@ use std::time::Duration;
 use roost_fence::collect::strays;
 use roost_fence::index::Marker;
 use roost_fence::log::{Fenced, Log, Writer};
-use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
-use roost_model::{Code, Epoch, Instant, LogName, Name, Run};
+use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, Snapshot, State};
+use roost_model::{Code, Epoch, Instant, LogName, Name, Run, Settings};
 use roost_store::{Class, Widths};
 use tokio::sync::mpsc;
 
+use super::disks::Spaces;
 use super::orders::{Create, Detail, Offer, Order, Report};
 use super::owner::Owner;
 use super::registry::{Mail, Notice, Slot, Terms};
@@ -35,6 +36,8 @@ pub(super) struct Desk {
     pub notice: Arc<Notice>,
     pub mailbox: mpsc::Receiver<Box<Mail>>,
     pub slot: Option<Slot>,
+    /// The spaces of the machine just claimed, if they have been read ahead for its first wake.
+    pub read_ahead: Option<Spaces>,
 }
 
 /// How an attempt to get the machine ended, short of a bounce.
@@ -205,15 +208,30 @@ impl Desk {
         }
 
         let (owner, saved) = (Some(run.lease.run().clone()), machine.saved.usable());
+        let read_ahead = self.read_ahead_for(mail, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
         let claimed = log.claim(Some(last), last.epoch.next(), state, self.class_for(mail)).await;
         if let Ok(writer) = &claimed {
+            self.read_ahead = read_ahead;
             run.host.bin.discard(strays(log.name(), writer.last(), &tail.objects));
             let how = if machine.owner.is_some() { "rescue" } else { "move" };
             metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
         }
         Ok(claimed)
+    }
+
+    /// Begins to read what a waiting request's wake will need, beside the claim and not after it.
+    /// This only fills the cache, so it needs no right to the machine. But the claim may be refused,
+    /// and so it is not done when the bucket is short of room.
+    fn read_ahead_for(&self, mail: &Mail, settings: &Settings, saved: &Snapshot) -> Option<Spaces> {
+        let run = &self.run;
+        let wakes = matches!(mail, Mail::Request { admission, .. } if admission.check(settings.public).is_ok());
+        (wakes && run.machines.takeovers.is_calm() && run.host.parts.chunks.is_calm()).then(|| {
+            let spaces = Spaces::open(run, settings, saved);
+            run.env.spawn(spaces.clone().prefetch());
+            spaces
+        })
     }
 
     async fn create(

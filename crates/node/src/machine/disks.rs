@@ -67,6 +67,11 @@ impl Spaces {
         [&self.memory, &self.devices, &self.disk.space].into_iter().chain(volume)
     }
 
+    /// Brings in all that a wake reads ahead, in one round.
+    pub async fn prefetch(self) {
+        futures::future::join_all(self.all().map(Space::prefetch)).await;
+    }
+
     /// Brings in the disks' maps, in one round. What this misses is fetched when it is read.
     pub async fn prefetch_disks(&self) {
         futures::future::join_all(self.all().skip(2).map(Space::prefetch)).await;

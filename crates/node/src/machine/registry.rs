@@ -372,8 +372,14 @@ impl ThisRun {
         let notice = Arc::new(Notice::default());
         inner.actors.insert(name.clone(), Handle { mailbox: sender, notice: notice.clone() });
         drop(inner);
-        let desk =
-            arrival::Desk { run: self.clone(), name: name.clone(), notice, mailbox, slot: None };
+        let desk = arrival::Desk {
+            run: self.clone(),
+            name: name.clone(),
+            notice,
+            mailbox,
+            slot: None,
+            read_ahead: None,
+        };
         self.env.spawn(desk.act(Box::new(mail)));
         Ok(())
     }

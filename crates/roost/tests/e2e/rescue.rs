@@ -167,6 +167,29 @@ async fn a_lone_host_comes_back_under_its_old_name() {
 }
 
 #[tokio::test]
+async fn a_rescued_machines_pages_are_read_beside_its_claim_and_its_wake_is_still_cold() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    lab.client(0).mark("vole", 1).await;
+    lab.client(0).suspend("vole").await.unwrap();
+    let owner = lab.owner("vole").await;
+    let survivor = lab.besides(owner);
+    let cached = async || survivor.metrics().await.unwrap().sum("roost_cache_bytes", "");
+    let (before, claim) = (cached().await, lab.tap.hold_writes("machines/vole/", Stage::Request));
+
+    lab.signal(owner, Signal::KILL);
+    let release = async {
+        claim.caught_one().await;
+        until("pages have come", async || cached().await > before).await;
+        lab.tap.stop_catching();
+        claim.release().await;
+    };
+    let ((_, answer), ()) = tokio::join!(retried(async || survivor.status("vole").await), release);
+    assert_eq!(answer.wake(), Some(Wake::Cold));
+    survivor.check_mark("vole", 1).await;
+}
+
+#[tokio::test]
 async fn a_dead_hosts_machines_are_rescued_unasked_and_stay_asleep() {
     let lab = Lab::start(3).await;
     for index in 0..30 {

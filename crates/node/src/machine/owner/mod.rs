@@ -46,6 +46,8 @@ pub(super) struct Owner<'a> {
     scribe: Scribe,
     tenure: Arc<Tenure>,
     spaces: Spaces,
+    /// Whether the reads made so far were for the coming wake, which they make a cold one.
+    has_read_ahead: bool,
     volume_task: Option<Task>,
     guest: Guest,
 }
@@ -75,7 +77,9 @@ impl<'a> Owner<'a> {
         let settings = machine.settings.clone();
         let mut owner = Self {
             tenure: tenure(desk, writer.last()),
-            spaces: Spaces::open(&desk.run, &settings, &machine.saved),
+            has_read_ahead: desk.read_ahead.is_some(),
+            spaces: (desk.read_ahead.take())
+                .unwrap_or_else(|| Spaces::open(&desk.run, &settings, &machine.saved)),
             alarm: Alarm::new(&desk.run.env, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
             scribe: Scribe::start(&desk.run, desk.notice.clone(), writer),
@@ -169,7 +173,9 @@ impl<'a> Owner<'a> {
             (self.spaces.memory, self.spaces.devices) = (fresh.memory, fresh.devices);
             self.guest = Guest::Gone(None);
         }
-        let fetches_before = resume.as_ref().map(|_| self.spaces.fetches());
+        let fetches =
+            if std::mem::take(&mut self.has_read_ahead) { 0 } else { self.spaces.fetches() };
+        let fetches_before = resume.as_ref().map(|_| fetches);
         let disk_writes = self.spaces.disk_writes();
         let started = self.start_in_turn(resume.as_ref()).await;
         // The guest ran before it failed, and its disks no longer go with the saved memory.
