@@ -55,7 +55,7 @@ impl<Work> Drop for Foreman<Work> {
     }
 }
 
-/// Calls `work` once with each number below `pieces`. A piece should take about 100 µs. If this is
+/// Calls `work` once with each number below `pieces`. A piece should take about 70 µs. If this is
 /// dropped, pieces that have begun are finished, and no others.
 ///
 /// A helper does `chores` afterwards, since it is awake anyway. If there is none, the caller does.
@@ -76,6 +76,7 @@ pub async fn share(
         tokio::task::spawn_blocking(move || {
             while job.advance() {}
             drop(job);
+            stop_jumping_queues();
             chores.into_iter().for_each(|chores| chores());
         });
     }
@@ -84,6 +85,20 @@ pub async fn share(
     }
     chores.into_iter().for_each(|chores| chores());
     expect_within(LAST_PIECES, foreman.0.finished.notified()).await;
+}
+
+/// From now on this thread, when it is woken, leaves a core to whoever has it. The kernel often wakes a
+/// helper on its caller's core, and the caller would lose that before it had woken the others.
+///
+/// Only helpers can afford this: on a computer with no idle core, they now start late.
+#[allow(unsafe_code)]
+fn stop_jumping_queues() {
+    // SAFETY: the one pointer is to the structure that the call takes. If it is refused, nothing changes.
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        }
+    }
 }
 
 /// Waits for `event`, and for the first `limit` keeps the thread from sleeping, since to wake it

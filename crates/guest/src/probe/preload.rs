@@ -13,8 +13,9 @@ use crate::crew;
 use crate::pages::{PageSet, runs_of};
 use crate::working_set::{History, Placement, WorkingSet};
 
-/// Pages read and checked in one go: they stay in the core's cache between the two.
-const PIECE_PAGES: usize = 32;
+/// Pages read and checked in one go: they stay in the core's cache between the two. Fewer
+/// would leave the hash's lanes empty, and more would give work to fewer threads.
+const PIECE_PAGES: usize = 16;
 const PIECES_PER_TABLE: usize = 512 / PIECE_PAGES;
 
 static AHEAD: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_ahead_total"));
