@@ -54,6 +54,8 @@ A third reviewer, who had read the hosts' code but wrote none of these changes, 
 | Each host of the test of bad settings has its own cache. | As strict. The hosts raced for one file, and the loser made another complaint than the one under test. |
 | The checker also judges checkpoints, `Roost-Wake: boot`, a status of `asleep` and a host's own restores. A witness lists its checkpoints before it makes one. | Additions, each with a history that it must catch and one that it must pass. |
 | The simulator no longer excuses a 507 because hosts are leaving. | Stricter. |
+| The scenario of a starved request runs 40 schedules. That of a wiped fleet also deletes a machine that has a fork. | Stricter. |
+| `scripts/scale box` runs its hosts at niceness 15, after it had failed with 400. | Accepted, if the failure is reported beside any pass. The load, the faults and the checks are the same, and the hosts get less CPU than before. But it is easier in one way: the bucket is no longer starved along with them. The promises assume a bucket that is up. |
 
 ## The interface, line by line
 
