@@ -83,6 +83,8 @@ eightfold, with how slow the host's lease writes, or its reads of leases and log
 | fixed targets | 12.4 s | 34.5 s | 5,499 | 108 |
 | **stretched** | 0.55 s | 1.5 s | 0 | 0 |
 
+With `--get-ms 400 --put-ms 50`, one run of `cfc56d5` had a p50 of 0.50 s, a p99 of 0.99 s and no refusal.
+
 ## The 3% of cold wakes in a healthy fleet
 
 We had guessed that forks reached pages of their parent that the host had not read. A log of the reads showed
