@@ -61,5 +61,5 @@ need_qemu() {
 
 need_compilers() {
     have cargo || fail "Roost needs Rust 1.95 or later: see https://rustup.rs"
-    need cc:build-essential
+    need cc:build-essential make:make
 }

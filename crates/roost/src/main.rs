@@ -1,5 +1,6 @@
 //! The `roost` command: every program of the system, and a client for its API, in one binary.
 
+mod allocator;
 mod client;
 mod dev;
 mod logs;
@@ -8,9 +9,6 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A fleet manager for suspendable microVMs, with no central control service.
 ///

@@ -24,7 +24,7 @@ use world::{Host, World, key, machine, secs};
 const AWAKE_PERCENT: usize = 10;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Runs a fleet's gossip on a simulated network.
 #[derive(Parser)]
