@@ -26,6 +26,7 @@ Each with how it was found, and the test that now holds it.
 - **An even split of 400 hosts revoked most of them,** because watches, censuses and look-ups swamped the leases' server; and once that was cured, its healing revoked 13. Found on a real fleet: see [scale](scale.md). `a_large_fleet_that_is_split_in_two_reads_few_leases` and `an_even_split_that_heals_for_one_host_a_little_later_takes_nothing`, in `crates/sim`.
 - **Our answer to clients that shut down their sending half had two faults of its own.** The end of what such a client sends is kept from hyper by a timer, and the first write dropped that timer. So a long answer was cut off after 8 kB. And a WebSocket's reader, which is another task, was never woken: if a client sent a message and hung up before the reply, its machine never slept again. Found by reading, then reproduced. Each write now moves the timer on. `odd_clients::a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole`, `streams::a_websocket_whose_client_hangs_up_on_its_last_message_lets_the_machine_sleep`.
 - **A client that shut down its sending half during an answer lost the rest,** after 285 kB of 32 MB. A connection now knows whether an answer is under way. What remains cannot be helped: such a client looks just like one that has gone, so it is given up when its guest has been silent for 2 s. `odd_clients::a_client_that_shuts_down_its_sending_half_during_the_answer_gets_all_of_it`.
+- **That cure made a guest hear 2 s late that a stream's client had hung up.** A command that ended meanwhile told its end to nobody, and could not be attached to again. Only an answer of a stated length is now finished for such a client. `linux::e2b::python_makes_lists_pauses_and_forks_sandboxes`.
 - **A repeated checkpoint told the present epoch, and not the first answer's.** The simulator had demanded just that. A checkpoint now keeps its epoch, which changed the format of log entries. `checkpoints::a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answer`.
 - **A machine's status took 2 s during a drain,** in 4 of 8 tries with 400 hosts. An owner that had sent its release said "not mine", the bucket still named it, and the asker took that for silence and waited for a verdict on its lease. In a small fleet that comes in 0.8 s. In a large one most hosts watch no lease, so they waited the whole 2 s, and then called the machine orphaned. The owner's answer now shows that its lease is live. In `crates/sim`, `a_machines_status_does_not_wait_while_it_moves`.
 - **In a split, a refusal could come a second after its deadline.** A request that cannot reach its owner tries one third host after another. One that left on a dead line in its last second still gave the peer a whole second to answer a ping. It now has until the deadline, and 250 ms at the least. This was found by reading, and fits the longest hold with 400 hosts, of just under 10 s. In `crates/wire`, `a_request_that_is_sent_into_silence_ends_near_its_deadline_however_late_it_left`.

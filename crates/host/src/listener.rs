@@ -127,7 +127,7 @@ async fn converse(
     let service = service_fn(|request| {
         used.store(true, Relaxed);
         let (front, tab) = (front.clone(), tab.clone());
-        async move { Ok::<_, Infallible>(front.answer(request).await.map(|body| tab.meter(body))) }
+        async move { Ok::<_, Infallible>(tab.meter(front.answer(request).await)) }
     });
     let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
     let ever_used = async {

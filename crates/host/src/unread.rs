@@ -9,6 +9,8 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use http::Response;
+use http::header::CONTENT_LENGTH;
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -39,6 +41,8 @@ pub struct Tab {
 
 struct Owed {
     charges: usize,
+    /// Whether the latest answer has no stated length.
+    is_stream: bool,
     /// None once it has been cut: what it holds is about to be freed.
     bytes: Option<usize>,
     /// When the client last took something, or had nothing to take.
@@ -57,7 +61,12 @@ impl Unread {
     }
 
     pub fn open_tab(&'static self) -> Arc<Tab> {
-        let owed = Mutex::new(Owed { charges: 0, bytes: Some(0), since: Instant::now() });
+        let owed = Mutex::new(Owed {
+            charges: 0,
+            is_stream: false,
+            bytes: Some(0),
+            since: Instant::now(),
+        });
         let tab = Arc::new(Tab { all: self, owed, cut: CancellationToken::new() });
         let mut tabs = self.tabs.lock();
         if tabs.len() == tabs.capacity() {
@@ -104,9 +113,11 @@ impl Tab {
         Charge { tab: self.clone(), bytes }
     }
 
-    /// Whether some answer has begun, and is not all written yet.
+    /// Whether some answer has begun, and is not all written yet. A stream does not count: hanging
+    /// up is how its client ends it, and its guest must hear of that at once.
     pub fn is_answering(&self) -> bool {
-        self.owed.lock().charges > 0
+        let owed = self.owed.lock();
+        owed.charges > 0 && !owed.is_stream
     }
 
     /// Does `work`, which must own the connection, unless that is cut first.
@@ -114,9 +125,11 @@ impl Tab {
         self.cut.run_until_cancelled(work).await
     }
 
-    /// A body each of whose pieces is on this tab until it has been written.
-    pub fn meter(self: &Arc<Self>, body: Body) -> Metered {
-        Metered { body, behind: self.charge(0) }
+    /// An answer each of whose pieces is on this tab until it has been written.
+    pub fn meter(self: &Arc<Self>, answer: Response<Body>) -> Response<Metered> {
+        self.owed.lock().is_stream = http_body::Body::size_hint(answer.body()).exact().is_none()
+            && !answer.headers().contains_key(CONTENT_LENGTH);
+        answer.map(|body| Metered { body, behind: self.charge(0) })
     }
 }
 
@@ -196,7 +209,7 @@ mod tests {
         let answer = |tab: &Arc<Tab>, pieces| {
             let piece = || Ok::<_, BoxError>(Frame::data(Bytes::from("piece")));
             let pieces = stream::repeat_with(piece).take(pieces).chain(stream::pending());
-            tab.meter(crate::body::boxed(StreamBody::new(pieces)))
+            tab.meter(Response::new(crate::body::boxed(StreamBody::new(pieces)))).into_body()
         };
         let [mut waiting, mut slow, mut stopped, mut newcomer] =
             [0, 1, 2, 3].map(|nth| answer(&tabs[nth], if nth == 0 { 1 } else { 9 }));
@@ -210,6 +223,6 @@ mod tests {
         assert_eq!(tabs.each_ref().map(|tab| tab.cut.is_cancelled()), [false, false, true, false]);
         drop((waiting, slow, stopped, newcomer, unread.1, more));
         assert_eq!(ROOM_FOR_TWO.bytes.load(Relaxed), 0);
-        assert!(!tabs.iter().any(|tab| tab.is_answering()));
+        assert!(tabs.iter().all(|tab| tab.owed.lock().charges == 0));
     }
 }
