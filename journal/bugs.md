@@ -74,7 +74,9 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **And again, by the same run.** We then saw that the simulator never broke a connection whose request could still be read. Once it did, 4 of 5,000 seeds made a dropped checkpoint again. A late suspend or wake could have done the like. Each try now says how many before it went unanswered, and a host turns down a try that a later one has overtaken. `a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing`.
 - **And a third time, by another host.** The first try went to the host that should have rescued the machine, and lay unread. The second made its own host the rescuer. Then the first host came to own the name, and obeyed. Seed 75830224770388, the one failure in some 43,000. A try now names the last epoch in which it may act, the next after the one that its sender knows. `a_try_at_a_checkpoint_does_nothing_at_a_host_that_gets_the_machine_later`.
 - **A SIGTERM cost a request to another host's machine a 502.** Requests were going round by the host that left, and went on doing so until it exited. Seed 7104812. A way round now ends when its host has left. `no_request_goes_round_by_a_host_that_has_left`.
-- **A machine still dropped out of a list, with every host in reach.** A peer can have seen as much as this host, hold neither the row nor its successor, and so pass for proof that no successor is coming. Seeds 7130084 and 7146205. No peer can prove that. But a successor is gone for good only minutes later, so a host that has not been away now waits 15 s where it waited 3. A successor that is later still can leave the same gap. In `crates/gossip`, `a_machine_stays_listed_while_its_next_row_is_some_seconds_late`.
+- **A machine still dropped out of a list, with every host in reach.** A peer can have seen as much as this host, hold neither the row nor its successor, and so pass for proof that no successor is coming. Seeds 7130084 and 7146205. No peer can prove that. But a successor is gone for good only minutes later, so a host that has not been away now waits 15 s where it waited 3. In `crates/gossip`, `a_machine_stays_listed_while_its_next_row_is_some_seconds_late`.
+- **And a successor that was later than that left the same gap.** No wait is long enough. The row now stays in view until its successor comes or the bucket has answered, for ten minutes at most. A host that is just back from four minutes away still drops it. In `crates/gossip`, `a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_late`.
+- **Sleeps filled a host's memory while the bucket was slow.** Each machine's were bounded, but not the host's. Found by a heap profile: see [memory.md](memory.md). `guests::idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps`, in `crates/sim`.
 - **A guest that had started could be dropped, and another resumed in its place.** One limit of 30 s covered both its start and the fetch of its disks. Seed 7142732, with a paused host. No request had reached it. But a Linux guest writes to its disk unasked, and the next would have had the old memory with the new disk. The same went for a start that failed after the guest had run. Now each has its own limit, and a failed start that wrote to a disk goes back to saved state. `a_guest_that_has_started_is_kept_however_long_its_disks_take`, `memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to`.
 - **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling`.
 - **A SIGTERM could cost a create or a fork a 502,** if the leaving host had the offer in hand. Seed 7405958, at 00fa7ac; one in 118,000. It now waits up to 5 s for machines that are arriving. `slow_bucket::a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand`.

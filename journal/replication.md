@@ -55,7 +55,8 @@ version remembers that the entry was seen, so nobody can hand it back. Three rul
 
 - **Audit.** Two hosts at the same version of an author compare a sum of its surviving entries. What one has
   seen and dropped, the other drops later. That cures a host that missed a Gone row's whole life. But the
-  successor may only be late, so it waits 15 to 60 s, or 3 s if it is itself just back from a long absence.
+  successor may only be late, and no peer can prove otherwise. So after 15 to 60 s the row is passed on no more, but stays in view, and the
+  bucket is asked. Only a host that is just back from four minutes away drops it unasked, after 3 s: it may have thousands. A token's row is always dropped.
 - **Gone rows wait for absent hosts.** They last 5 minutes, but not while a dead member is unretired: it may
   hold a row that nobody has seen. Whoever retires a run takes over its Gone rows.
 - **Ties have one fixed order.** If "the live author wins" were judged by each host, two hosts could drop
@@ -67,7 +68,7 @@ audit, the wait, the claim or this rule each makes a test fail.
 ## Measured
 
 On a simulated network with 1 to 3 ms of delay and 1% loss, on a busy shared 32-core machine, one run each.
-Bytes are before sealing. The first column takes 13 minutes and 16 GB:
+Bytes are before sealing. The first column is from:
 
     cargo run --release -p roost-gossip --example scale -- --hosts 400 --machines 180000
 
@@ -83,19 +84,18 @@ Bytes are before sealing. The first column takes 13 minutes and 16 GB:
 | agreement after an even split | 1.8 s | 1.6 s | 2.4 s | 4.2 s |
 | memory a host | 39 MB | 9.9 MB | 2.9 MB | 3.9 MB |
 
-With 180,000 rows a lookup takes 0.5 µs. A newcomer copies 5.4 MB in 83 calls: 0.33 s of network time and
-0.6 s of processor time. 1,000 hosts with 750,000 rows each do not fit one machine; 10 hosts with 750,000
-rows took 164 MB each. Memory is the cost that grows fastest.
+That memory is of the first table. A row now takes [a quarter as much](memory.md), and a lookup among 180,000 takes 0.4 µs. A newcomer copies 5.4 MB in 83 calls: 0.33 s of network time and
+0.6 s of processor time. [docs/scale.md](../docs/scale.md#1000-hosts-and-750000-machines) has 1,000 hosts with 750,000 machines.
 
 ## Misses, and wrong guesses
 
 - Creating 2,000 machines a second, or rescuing 18,000 in 5 s, costs more than 50 kB/s. A row is about 30
   bytes and every host must receive it, so 2,000 a second are 60 kB/s before any overhead.
 - At 10% loss the worst lag passes 2 s. A row has two hops to survive, and repair takes several rounds.
-- A row was guessed at 200 bytes and took 240. Sharing the whole value but its epoch brought it to 217.
+- A row was guessed at 200 bytes and took 240. Sharing the whole value but its epoch brought it to 217, and an arena to 54.
 - A 64 kB page for a newcomer was guessed at 1 ms and took 5 ms, under the lock that requests take. It is now
   built off the request threads, one datagram's worth of rows for each hold of the lock.
 - Repair first asked for everything after a gap. With 10 busy authors that was 119 kB/s and 648 calls;
   asking only for the gaps made it 71 kB/s and none.
 - Retiring a run drops its rows, also those that its retirer never saw across a partition. A host that held
-  such a row reports its key, and the key is looked up in the bucket.
+  such a row reports its key, and the key is looked up in the bucket. Until then, for 5 s or more, that host does not list it.

@@ -129,7 +129,7 @@ Each idle connection to the bucket kept a buffer of up to 128 KiB, and there cou
 had a connection of its own to a peer.
 
 Reads are now bounded at 32 MiB, a buffer at 32 KiB and idle connections at about 128 in all, and a peer has one line. That took 429 MB to 232,
-which is still a miss. The next step would be the replica's 220 bytes a row. We did not take it, and at peak the host is no smaller than it was.
+which is still a miss. [memory.md](memory.md) goes on from there.
 
 ## Whether to balance, and when
 
@@ -147,8 +147,14 @@ should take 8 minutes, not 76 s. Digests agree soon after a split because nothin
 
 ## A thousand replicas
 
-We thought of sharing rows between the simulated replicas. But what a host holds of a row is mostly its own indexes. By our estimate only the
-name could be shared, which is a seventh. A replica that kept less would not be the code that ships. So we ran what fitted, 1,000 hosts with 150,000 machines.
+At 220 bytes a row they needed 164 GB, so at first we ran two parts: 1,000 hosts with 150,000 machines, which took 43 minutes, and 10 hosts with 750,000.
+We thought of sharing rows between the simulated replicas, but that would not be the code that ships. [Making the real rows smaller](memory.md) let it all fit in 45 GB.
+
+That left 750 million rows to merge. Hosts now run in lanes, each with its own virtual clock, on several threads, and the lanes meet every 10 ms. So a hop's time can be off by
+that much, and a seed no longer replays exactly. No phase was shortened. As a check we repeated 100 hosts with 45,000 machines: 6.9 kB/s at peak where one thread gave 7.0, and agreement after
+the two splits in 2.4 and 1.6 s where it gave 2.2 and 1.6.
+
+The two parts had foretold the peak and the splits well: 12.6 kB/s for 12.3, and 3.3 and 2.2 s for 3.4 and 2.4.
 
 ## What is still wrong
 
