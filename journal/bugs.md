@@ -98,3 +98,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **Root in a Linux guest could abort its host with a handful of packets,** in three ways, all panics in the TCP library: by filling the handshake's window, which was twice the buffer; by resetting a handshake and beginning another; and by a sequence number half-way round, after closing a full window. Found by reading the library, and by a throwaway fuzzer that played both ends of a handshake; the property tests played one, and seldom filled a window. The buffer now matches that window, and such packets no longer reach the library. The fuzzer then ran 1.7 million connections with no panic. In `crates/qemu`, `a_guest_cannot_send_past_the_buffer_in_a_handshakes_window`, `a_handshake_that_was_reset_cannot_be_begun_again` and `a_segment_from_the_far_side_of_the_numbers_is_dropped`.
 - **A large fleet that restarted under load ended its own new leases.** Requests went round and round to the new runs at their owners' old addresses, each time reading the old lease, and every host took a small fleet's share of watches. Found with 400 hosts, and explained by the simulator; see [losing-many.md](losing-many.md). `a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls`.
 - **In a large fleet, a lost host's term began up to 2 s late.** `one_request_at_any_host_starts_the_term_of_a_lost_one`.
+- **Idle connections used up the bucket server's descriptors,** when 400 hosts restarted on one computer. It then took no more, and leases could not be renewed; see [scale.md](scale.md). In `crates/bucket`, `connections_that_lie_idle_keep_nobody_out`, and in `crates/store`, `a_lease_is_renewed_though_the_other_calls_connections_hang`.
+- **The load generator ran out of descriptors after a fault,** because it kept every connection that it had needed at the worst moment, and counted its own failures as refusals. Found in the records of a run of 400 hosts. It now closes its spares. No test holds this.
