@@ -76,7 +76,7 @@ The index names every machine, but a row needs the log's tail: two or three call
 | **a register for each of the index's 256 shards** | at most 13 writes a second for the fleet, and none while nothing changes |
 
 We built only the last. The host that audits a shard already lists its markers and looks each up in its replica. If the rows differ from what it
-last saved, it saves them. If it finds most of them missing, it publishes the saved ones. What is newer is found by its log, as before.
+last saved, it saves them. If it finds over a quarter of them missing, it publishes the saved ones. What is newer is found by its log, as before.
 Fleets of 16 hosts or fewer keep none.
 
 A register is up to half a minute old, and like any row it proves nothing. A deleted machine has lost its marker, and is left out. One whose
@@ -84,7 +84,8 @@ forks keep its marker is given a second, which does the same. Both happen a few 
 the fleet's last moment can be listed as an orphan,** until a rescuer gets to it or someone asks for it and gets 404. Tokens and volumes are never taken from a register.
 
 On real hosts, 147,000 rows were back in 12 s, and the rest took over a minute. Three of the 17 data servers were swamped, which is that very share, and
-a register that could not be read was given up at once. It is now tried for 30 s.
+a register that could not be read was given up at once. Trying for 30 s left a tail of some twenty shards in the next run,
+where those servers were swamped for 40 s. It is now tried for a minute. We first blamed gossip's write budget, but no host listed more than the others.
 
 ## Rescues that nobody waits for
 

@@ -13,7 +13,7 @@ use crate::this_run::ThisRun;
 
 /// Fewer machines than this are found as quickly by their logs.
 const WORTH_KEEPING: usize = 8;
-const READ_FOR: Duration = Duration::from_secs(30);
+const READ_FOR: Duration = Duration::from_secs(60);
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// The last marker of each name in one shard.
@@ -47,7 +47,7 @@ async fn tend(
     saved: Option<&Digest>,
 ) -> Result<Digest, FenceError> {
     let mut register = known(run, lives);
-    if lives.len() >= WORTH_KEEPING && register.0.len() * 2 < lives.len() {
+    if lives.len() >= WORTH_KEEPING && register.0.len() < lives.len() * 3 / 4 {
         let rows = read(run, shard).await?.0.into_iter();
         rows.filter(|row| is_of(lives, row)).for_each(|row| run.gossip().publish(row));
         register = known(run, lives);
