@@ -92,6 +92,39 @@ So others still notice. The herd takes every core of the machine for a third of 
 thread opens its 1,000 connections too, and sent the other requests up to 20 ms late at p99. And a wake
 that comes while the herd is still arriving cannot be told from it.
 
+### Why herds varied
+
+Later runs had a p99 of anything from 361 to 1,125 ms. Three in a row on one machine had been 822, 447 and 361, and the order was the clue.
+A herd needs over a gigabyte at once. A new virtual machine gets each page from its hypervisor at the first touch, and the fleet was being timed
+with that. To write 32 GB there took 9.7 s the first time, and 2.1 s the second.
+
+| on one new machine, in this order | p50 | p99 | running machines, p99 |
+| --- | --- | --- | --- |
+| its first herd | 425 | 795 | 228 |
+| the second | 216 | 426 | 99 |
+| after touching 32 GB | 183, 199 | 325, 342 | 73, 86 |
+
+`scripts/touch-memory` now comes before a measurement. A real host on a new virtual machine would pay the same, once.
+
+### What did not help
+
+One fleet was given a herd every 2 s, under a different variant each time. These herds are quicker, since the last one has left its
+connections and frames. Each figure is a p99 in ms: the median over 5 to 7 herds, and for running machines over all of their time.
+
+| | the herd | running machines |
+| --- | --- | --- |
+| plain, in two runs | 283, 239 | 60, 44 |
+| frames filled by `pwrite` | 240 (first run) | 79 |
+| one helper for a start, while others are under way | 267 (first) | 40 |
+| no helpers then | 288 (first) | 12 |
+| no helpers and `pwrite` then, all under `SCHED_BATCH` | 219 (second) | 13 |
+
+The last row looks like the cure. But one host at 120× collapsed under it, with a p99 of 1.4 s: helpers are its capacity, and it
+lost them just when it had a queue. `pwrite` alone costs an ordinary wake 5% at p99. Neither was kept.
+
+The table does suggest why others wait. Without helpers the eight hosts leave some of the 32 cores to the generator and to each other's
+serving threads. So much of that wait should be of the shared computer, but we have not timed a herd on separate ones.
+
 ## After a host's death
 
 Other machines' wakes had a p99 of 3.2, 1.1 and 1.3 times what it was before the kill. Held requests are let

@@ -78,7 +78,21 @@ renewal. Now a peer that owes an answer and has been quiet for 20 ms is pinged, 
 Some 502s came at 3.57 s, half a second after the rest. Every watcher tries to end the lease, and all but one are refused. The losers
 took that for a failure of the bucket and began again, and their waiting requests went back to sleep. They now read the lease at once.
 
-## What is left
+## A round fewer
 
-After the lease, a rescue is a listing, a read, a write, a listing and the cold wake's read, one after another. The last could
-run beside the write, to save about 50 ms. We left it, because in a mass rescue it would fetch pages for machines whose takeover is then refused.
+After the lease, a rescue was a listing, a read, a write, a listing and the cold wake's read, one after another. The last now runs beside
+the write. It only fills the cache, which proves nothing, so it needs no right to the machine. At first we had left this, because in a mass
+rescue it would fetch pages for machines whose takeover is then refused. So it is done only for a request that is waiting, and only while
+neither takeovers nor cold wakes are queueing. The wake still says `cold`.
+
+`crash`, with 8 hosts at 10× on a quiet machine, in turn. These are the dead host's machines, in ms:
+
+| | p50 | p99 |
+| --- | --- | --- |
+| before, `cfc56d5` | 182, 166, 167 | 579, 488, 450 |
+| **after**, `f27af27` | 136, 132, 144 | 495, 502, 475 |
+
+The median gains about 35 ms. The tail does not move. We suppose that it is machines with a volume, which must claim that too, and then read its map.
+
+The other rounds stay. The first listing finds the end of the log, which no row knows, since a sleep costs no row. The last is the fence's own
+check that the claim is that end.

@@ -43,12 +43,12 @@ drift. It was seen by paying for it: 13 faults, at a machine's second wake. Most
 in any run many wakes are second ones, and they made the p99. A new set is now presumed to drift for two wakes.
 The p90 in the guest fell from 3.15 to 1.01. It is a change of five lines.
 
-**The working set on several threads.** It is cut into pieces of 32 pages, and each is read and hashed while it is in
+**The working set on several threads.** It is cut into pieces of 32 pages ([now 16](#what-the-slowest-wakes-wait-for)), and each is read and hashed while it is in
 one core's cache. The serving thread does pieces too, and lets other requests in between them. Helpers only
 make it finish sooner: nobody waits for one to start. This saves 0.7 ms, and costs 0.6 ms of CPU.
 
 **mimalloc.** `malloc` and `free` were about 6% of the profile. Its huge pages are turned off, since each guest is
-a fork. It had no switch, and was not measured alone. It has since given way to jemalloc, for [memory](memory.md#the-allocator).
+a fork. It had no switch, and was not measured alone. jemalloc has [since replaced it](memory.md). It has since given way to jemalloc, for [memory](memory.md#the-allocator).
 
 **Commits on a thread of their own.** I expected much from this, and at 10× it gave nothing. It was kept for heavier loads.
 One host at 60×, one run each, at `690bf7d`:
@@ -133,6 +133,64 @@ full the kernel doubles it, and in a process with threads it first waits until n
 program stalled for 23 to 28 ms at each of 256, 512, 1,024, 2,048 and 4,096 descriptors. A herd crosses several of those at once. The
 host now grows its table before it has threads. So does the load generator, whose stalls had counted as the fleet's. With both
 changes a herd of 1,000 went from 422 ms at p50 and 839 at p99 to 206 and 396, one run each.
+
+## What the slowest wakes wait for
+
+After those steps p99 stayed at 4.0 ms, whatever we did to the median. So a scratch build stamped each wake in the generator, the
+host and the guest. One run of 8 hosts at 10×, in µs:
+
+| | the middle tenth | from p98 to p99.8 |
+| --- | --- | --- |
+| from being due to the owner's driver | 389 | 908 |
+| taking a spare, and telling it its machine | 63 | 111 |
+| reading and hashing the working set | 761 | 1,089 |
+| handing the request to the guest | 297 | 451 |
+| in the guest | 382 | 583 |
+| back to the client | 381 | 996 |
+| in all | 2,272 | 4,137 |
+
+No one step is to blame. In a slow wake one or two steps, and any of them, take a millisecond more. None of those wakes had a
+page fault, or lacked a spare. `perf record -e sched:sched_wakeup -e sched:sched_switch` showed what they wait for: a core.
+Four cores in five were idle, and yet 58% of woken threads were put on a busy one, where they waited 104 µs on average and not 8. Most long waits were
+a host's thread behind another host thread, or behind a spare that was being born. This virtual machine's kernel is not a
+stock one, and its command line has `sched_vcpu_pack=15`. We take it that it packs threads on purpose. Another kernel may
+have less of this tail, and gain less from what follows.
+
+Runs differ by as much as the gains that were left to find. So the scratch build changed its variant every second, in random order,
+within one run of 84 to 99 s. Each variant got some 3,500 to 5,600 wakes. There were three such runs; this is each variant against its own run's plain seconds.
+
+| | p50 | p99 |
+| --- | --- | --- |
+| plain, in the three runs, ms | 2.31, 2.29, 2.18 | 4.27, 4.30, 4.09 |
+| the guest polls for its first request | −2% | −3% |
+| the host polls for the guest's answer | −2% | +2% |
+| captures and exits on a thread of their own | 0 | 0 |
+| frames filled by `pwrite`, with no mapping in the host | +3% | +5% |
+| one helper; none | +7%; +34% | +8%; +27% |
+| slices of 100 µs for the host; for guests; for both | +4%; +2%; +2% | +5%; +7%; +1% |
+| each serving thread held to a core | +1% | +4% |
+| commits under `SCHED_IDLE` | −4% | −4% |
+| the same for births and deaths too; or slices of 50 ms for all three | +4%; −1% | +4%; +2% |
+| pieces of 16 pages, and so six helpers | −3% | +1% |
+| guests under `SCHED_BATCH` | 0 | −3% |
+| **helpers under `SCHED_BATCH`** | −8% | −7% |
+| all the host's serving threads and guests likewise | −12%, −13% | −12%, −7% |
+| the same, with pieces of 16 pages | −17% | −10% |
+
+I had expected the gain to come from letting urgent threads jump the queue. It came from stopping them. A woken thread
+under `SCHED_BATCH` does not take a core from whoever has it. The reading fell from 770 µs to 650, and I infer that a helper
+used to take its caller's core before the caller had woken the other helpers. That would also be why more helpers had never paid.
+
+The last two rows are the best, and were not kept. With a busy loop on every core, one host's p99 went from 25 ms to 79. It was 77 with
+only helpers and guests changed, and 31 with only helpers, which nobody waits for until they have begun. A real host's cores
+are busy with guests. So the change is for helpers alone, with the smaller pieces. In turn with the build before:
+
+| | p50 | p99 | CPU |
+| --- | --- | --- | --- |
+| `68cc300` | 2.15, 2.14, 2.23 | 3.94, 3.98, 4.08 | 8.5, 8.4, 8.6 |
+| **`8bd62e3`** | 1.81, 1.94, 1.86 | 3.36, 3.64, 3.43 | 8.4, 9.1, 8.6 |
+
+None of the variants moved the CPU by more than 8%, either way.
 
 ## CPU: missed
 
@@ -252,7 +310,9 @@ One host with 1,000 machines, for 4 s, at `9fc11ba`; p50 and p99. No request was
 So the knee is between 120× and 140×, where 120× used to collapse. More threads move it. While the 100× run and the first runs at 120× and 160× were made, the
 hypervisor withheld 7 CPU-seconds.
 
-A later build, `876dec5`, did not hold 120× in its one run of 6 s: p50 was 5.15 and p99 685. We have not found out why.
+A later build, `876dec5`, did not hold 120× in its one run of 6 s: p50 was 5.15 and p99 685. That was no regression. The same code,
+with the stamps above, held it in four runs of four: p99 11.6, 5.7, 9.1 and 7.0 ms. The load is near the knee, and the likely cause of the
+bad run is [memory that had never been touched](overload.md#why-herds-varied). That was not proven: the first of those four had such memory too.
 
 ## What Linux guests get
 
