@@ -1,0 +1,115 @@
+//! When a lease may be ended, and when it must not.
+
+use roost_fence::lease::{Roll, TERM};
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_that_is_renewed_is_never_ended_even_if_answers_are_lost() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    let lose_answers = async {
+        for _ in 0..60 {
+            holder.suffer(Fault::LoseOneAnswer);
+            sleep(Duration::from_secs(1)).await;
+            assert!(held.is_live());
+        }
+    };
+    tokio::select! {
+        biased;
+        () = watcher.outlast(&own, &held) => panic!("a healthy lease was ended"),
+        () = lose_answers => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_holder_has_stopped_before_its_lease_is_ended_and_then_finds_out() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    let began = Instant::now();
+    watcher.outlast(&own, &held).await;
+    assert!(!held.is_live());
+    assert!((TERM..TERM + Duration::from_millis(100)).contains(&began.elapsed()));
+
+    holder.suffer(Fault::None);
+    assert!(!held.until_live().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watcher_that_loses_the_race_to_end_a_lease_knows_as_soon_as_the_winner() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    let outlast = async || {
+        watcher.outlast(&own, &held).await;
+        Instant::now()
+    };
+    let (one, other) = tokio::join!(outlast(), outlast());
+    assert_eq!(one, other);
+}
+
+/// How long a watch takes to end a silent lease, if that was listed 2 s before `meanwhile` and the watch.
+async fn outlast_after_a_listing(meanwhile: impl AsyncFnOnce(&Host, &Host)) -> Duration {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    let roll = watcher.fence.roll(&Roll::new(), CLASS).await.expect("a bucket");
+    sleep(Duration::from_secs(2)).await;
+    meanwhile(&holder, &watcher).await;
+    let mut roll = watcher.fence.roll(&roll, CLASS).await.expect("a bucket");
+    let (peer, began) = (held.run().id, Instant::now());
+    let mut watch = Watch::new(watcher.fence.clone(), own, peer).after(roll.remove(&peer));
+    while watch.step().await != Verdict::Ended {}
+    assert!(!held.is_live());
+    began.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_counts_from_a_listing_unless_the_lease_changed_or_the_bucket_failed_since() {
+    let ms = Duration::from_millis;
+    assert!((ms(500)..ms(600)).contains(&outlast_after_a_listing(async |_, _| {}).await));
+    let for_a_moment = async |host: &Host, during, after| {
+        host.suffer(during);
+        sleep(ms(700)).await;
+        host.suffer(after);
+    };
+    let renews = async |holder: &Host, _: &Host| {
+        for_a_moment(holder, Fault::None, Fault::Unreachable).await;
+    };
+    assert!(outlast_after_a_listing(renews).await >= TERM);
+    let fails = async |_: &Host, watcher: &Host| {
+        for_a_moment(watcher, Fault::Unreachable, Fault::None).await;
+    };
+    assert!(outlast_after_a_listing(fails).await >= TERM - ms(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_lease_is_waited_out_for_a_whole_term() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    holder.suffer(Fault::Unreachable);
+    watcher.fence.revoke(held.run().id).await.unwrap();
+    assert!(held.is_live(), "it cannot know");
+    watcher.outlast(&own, &held).await;
+    assert!(!held.is_live());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_for_all_ends_no_lease() {
+    let [holder, watcher] = hosts();
+    let (held, own) = (holder.lease().await, watcher.lease().await);
+    let outage = async {
+        sleep(Duration::from_secs(1)).await;
+        holder.suffer(Fault::Unreachable);
+        watcher.suffer(Fault::Unreachable);
+        sleep(Duration::from_secs(60)).await;
+        assert!(!held.is_live());
+        watcher.suffer(Fault::None);
+        sleep(Duration::from_secs(1)).await;
+        holder.suffer(Fault::None);
+        assert!(held.until_live().await);
+    };
+    let watching = timeout(Duration::from_secs(90), watcher.outlast(&own, &held));
+    assert!(tokio::join!(watching, outage).0.is_err());
+}
