@@ -57,6 +57,18 @@ A third reviewer, who had read the hosts' code but wrote none of these changes, 
 | The scenario of a starved request runs 40 schedules. That of a wiped fleet also deletes a machine that has a fork. | Stricter. |
 | `scripts/scale box` runs its hosts at niceness 15, after it had failed with 400. | Accepted, if the failure is reported beside any pass. The load, the faults and the checks are the same, and the hosts get less CPU than before. But it is easier in one way: the bucket is no longer starved along with them. The promises assume a bucket that is up. |
 
+That reviewer read all of the system's changes too, and missed one fault that a test then found: a guest heard 2 s late that a stream's client had hung up.
+
+## As a new user
+
+On `29a281d`, every command in the README but `scripts/test` was run from a clean clone, as root and as a new user without `sudo`, and worked.
+Rust and Debian's packages were there already, so their installation was not tried. An earlier try had found one stumble: building an image
+could log an error that meant nothing.
+
+The operator's guide was followed on one computer, with `roost bucket` for S3: the unit and its environment as printed, HTTPS on port 443, `roost doctor`,
+a Linux machine, a restart, a drain, `roost fsck`, a crash and a stop. systemd was a user manager in namespaces of its own, not the first process, so
+`systemctl enable` was not tried. The guide had left out how to make the user, and how to run `roost doctor` with an environment that only root can read.
+
 ## The interface, line by line
 
 A throwaway client went through every sentence of the public interface on real fleets, with input that is odd but lawful.

@@ -48,7 +48,7 @@ one core's cache. The serving thread does pieces too, and lets other requests in
 make it finish sooner: nobody waits for one to start. This saves 0.7 ms, and costs 0.6 ms of CPU.
 
 **mimalloc.** `malloc` and `free` were about 6% of the profile. Its huge pages are turned off, since each guest is
-a fork. It had no switch, and was not measured alone. jemalloc has [since replaced it](memory.md). It has since given way to jemalloc, for [memory](memory.md#the-allocator).
+a fork. It had no switch, and was not measured alone. It has since given way to jemalloc, for [memory](memory.md#the-allocator).
 
 **Commits on a thread of their own.** I expected much from this, and at 10× it gave nothing. It was kept for heavier loads.
 One host at 60×, one run each, at `690bf7d`:
