@@ -168,25 +168,31 @@ async fn a_lone_host_comes_back_under_its_old_name() {
 
 #[tokio::test]
 async fn a_rescued_machines_pages_are_read_beside_its_claim_and_its_wake_is_still_cold() {
-    let lab = Lab::start(2).await;
-    lab.client(0).make("vole").await;
-    lab.client(0).mark("vole", 1).await;
-    lab.client(0).suspend("vole").await.unwrap();
-    let owner = lab.owner("vole").await;
-    let survivor = lab.besides(owner);
+    let lab = Lab::start(1).await;
+    // Several, since the rescue of those that nobody asks for may reach the first before its request.
+    let names: Vec<_> = (1..=24).map(|mark| (format!("vole-{mark}"), mark)).collect();
+    for (name, mark) in &names {
+        lab.client(0).make(name).await;
+        lab.client(0).mark(name, *mark).await;
+        lab.client(0).suspend(name).await.unwrap();
+    }
+    let survivor = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
     let cached = async || survivor.metrics().await.unwrap().sum("roost_cache_bytes", "");
-    let (before, claim) = (cached().await, lab.tap.hold_writes("machines/vole/", Stage::Request));
+    let (before, claims) = (cached().await, lab.tap.hold_writes("machines/", Stage::Request));
 
-    lab.signal(owner, Signal::KILL);
+    lab.signal(0, Signal::KILL);
     let release = async {
-        claim.caught_one().await;
+        claims.caught_one().await;
         until("pages have come", async || cached().await > before).await;
         lab.tap.stop_catching();
-        claim.release().await;
+        claims.release().await;
     };
-    let ((_, answer), ()) = tokio::join!(retried(async || survivor.status("vole").await), release);
-    assert_eq!(answer.wake(), Some(Wake::Cold));
-    survivor.check_mark("vole", 1).await;
+    let ask = async |(name, mark): &(String, u64)| {
+        let (_, answer) = retried(async || survivor.status(name).await).await;
+        assert_eq!(answer.wake(), Some(Wake::Cold));
+        survivor.check_mark(name, *mark).await;
+    };
+    tokio::join!(futures::future::join_all(names.iter().map(ask)), release);
 }
 
 #[tokio::test]
