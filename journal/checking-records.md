@@ -78,6 +78,13 @@ writes alone.
 - A host's children can now tell of its death, so a kill has three forms: the process alone, the whole family, and the process while
   its children are stopped until it is back. Children are also killed under a running host, and under a stopped one.
 
+**Four gaps** were found by a fresh list of the promises. None of the new checks has found a bug.
+
+- A restore that got 404 was excused, so a lost checkpoint went unseen. Now `checkpoint-kept` follows each one, and witnesses list them.
+- A status of `asleep` says that the state is in the bucket. The replay now counts it as a save, unless the guest may have crashed.
+- A host's status must show the epoch of its own restore.
+- An answer that says `boot` must not come from a boot that had answered before. `warm` and `cold` cannot be told apart in a record.
+
 **What a trial does not see.** Clients speak only HTTP/1.1, and send their bodies at once. Every page is incompressible, and every
 machine small. One client makes, tries and revokes machine tokens, but lets none expire. Clocks neither jump nor drift. Unsynced
 writes are dropped only by a power cut from outside. Linux machines are not forked, restored or partitioned. While a fault touches a host, any loss of

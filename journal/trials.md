@@ -334,3 +334,85 @@ The hosts' exits were not watched, so `host-survives` and `guests-die` were not 
 
 **What this does not show.** These fleets have 4 to 8 hosts. With 400, `answer-in-time` and `failover` were [missed](../docs/scale.md), and those runs were not repeated on this build.
 The three `linux` runs were on a calmer machine than those of (12), and nothing was done about that miss.
+
+## The last closing check
+
+By a fifth person, who had not read the hosts' code, and who made the list of promises afresh before comparing it. That added two
+promises to the checker and widened two: see [checking-records.md](checking-records.md). Release builds and fresh seeds, none run twice, up to four
+at once on the shared 32-core machine. **29a281d is the last change to the system.**
+
+| commit | scenario | seed | scale | requests | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 45f1ca5, before it landed | mixed | 2286389809 | 0.2 | 147,498 | | held |
+| 45f1ca5, before it landed | mixed | 3499257109 | 0.2 | 159,414 | | held |
+| 45f1ca5 | given addresses: seven machines, with power cuts | | 0.4 | 188,291 | | held |
+| 9ac8b9a | mixed: 20 hosts; nine kinds of death, stall and split, 2 rounds | 1797096317 | 0.04 | 249,252 | 59 | held |
+| 59e86dd | partition | 3946481623 | 0.2 | 35,579 | 94 | held |
+| 59e86dd | rolling-restart | 2188655660 | 0.2 | 26,399 | 87 | held |
+| 59e86dd | mixed | 3336183562 | 0.2 | 115,213 | 94 | held |
+| 59e86dd | mixed | 3816863212 | 0.2 | 155,851 | 94 | held |
+| 469ec4c | bucket-outage | 2565545313 | 0.2 | 28,046 | 37 | held |
+| 469ec4c | linux | 860116618 | 0.2 | 44,566 | 37 | held |
+| 469ec4c | two-rescuers | 2638969500 | 0.2 | 27,534 | 23 | held |
+| 29a281d | mixed | 3880177609 | 0.2 | 153,417 | 28 | held |
+| 29a281d | mixed | 2679180035 | 0.2 | 129,797 | 28 | held |
+| 29a281d | mixed | 2117887147 | 0.2 | 134,757 | 30 | held |
+| 29a281d | mixed | 3639855922 | 0.2 | 122,127 | 31 | held |
+| 29a281d | mixed | 2067384488 | 0.2 | 135,394 | 28 | held |
+| 29a281d | mixed | 306663441 | 0.2 | 122,736 | 32 | held |
+| 29a281d | mixed | 48443281 | 0.2 | 122,879 | 30 | held |
+| 29a281d | mixed | 2093861453 | 0.2 | 142,799 | 31 | held |
+| 29a281d | mixed | 3042175962 | 0.2 | 140,045 | 27 | held |
+| 29a281d | mixed | 2611993702 | 0.2 | 108,330 | 21 | held |
+| 29a281d | mixed | 603093335 | 0.2 | 124,894 | 18 | held |
+| 29a281d | mixed | 3675116915 | 0.2 | 159,492 | 17 | held |
+| 29a281d | two-rescuers | 2862772947 | 0.2 | 21,875 | 19 | held |
+| 29a281d | partition | 929565150 | 0.2 | 35,352 | 24 | held |
+| 29a281d | rolling-restart | 557928215 | 0.2 | 26,877 | 29 | held |
+| 29a281d | unflushed | 975226982 | 0.2 | 39,578 | 53 | held |
+| 29a281d | late-writes | 1120707347 | 0.2 | 26,459 | 53 | held |
+| 29a281d | stale-owner | 131300234 | 0.2 | 12,440 | 32 | held |
+| 29a281d | crash-after-ack | 3617098122 | 0.2 | 16,245 | 21 | held |
+| 29a281d | bucket-outage | 2929937429 | 0.2 | 28,312 | 20 | held: back in 0.69 s |
+| 29a281d | linux | 482423491 | 0.2 | 45,755 | 20 | held |
+| 29a281d | failover | 1089000166 | 1 | 80,810 | 18 | held: 195 machines, p50 2.78 s, p99 3.01 s |
+| 29a281d | stampede | 1509280104 | 1 | 14,740 | 18 | held: others' p99 from 4.56 to 5.41 ms |
+| 29a281d | half-stampede | 947625771 | 1 | 13,415 | 16 | held: 2,052 bytes a machine |
+
+### Other clients than the trial's
+
+A throwaway Python program, which is not in the repository, made 1.5 million requests in 20 runs of 20 to 660 s, on 2 to 8 hosts. It did what the trial
+does not: pages of zeros, repeated and compressible pages, slow uploads, spaces of 1 MiB to 1 GiB, idle timeouts of 1 ms, forks of forks whose parents are deleted at once, one key
+sent to several hosts at once, tokens that expire, caches of 8 MiB, and fleets short of slots. It kept its own model of every page. Its faults were those of processes,
+caches and the bucket, often on most or all hosts at once. It also started a host under the name of a frozen one, swapped two hosts' caches, killed a host in the middle of its SIGTERM, and
+stopped guests. It made no partition.
+
+| commit | seeds | found |
+| --- | --- | --- |
+| 68cc300 | 1304960737, 374125900 | **slots** (18) |
+| 68cc300 | 351926582 | **host-survives**, not explained (19) |
+| 68cc300 | 767053555, 1182807180 | a false alarm (20) |
+| 68cc300 | 968174164 | four slow reads (21) |
+| 68cc300 | 1316602063 | nothing |
+| 45f1ca5, or just before it landed | 1675302488, 364696286, 1379124939 | **slots** (18) |
+| 45f1ca5, just before it landed | 1486305226 (no fault), 1508749010 | nothing |
+| 9ac8b9a | 1787231404 | a false alarm (20) |
+| 9ac8b9a, 59e86dd, 469ec4c | 2102425395, 2098682937, 1487808056 | nothing |
+| 924b4e5 | 820239674 | a stalled answer (22) |
+| 924b4e5 | 803990973 | a false alarm (20) |
+| 29a281d | 341927512 | a stalled upload (22) |
+| 29a281d | 1412893316 | nothing |
+
+18. **A fleet whose hosts were all leaving called itself full:** 507, final, with thousands of slots free. Fixed before 9ac8b9a, and not seen since. A drained host's slots still do not count as free.
+19. **A host died of SIGHUP,** a second after it was stopped. The program sent none, and the other hosts of its process group lived. Ten tries at the same faults did not repeat it. A stray signal on the
+    shared machine is the likely cause, but that was not shown.
+20. **The program was wrong.** It took a flush for a save of memory; it forgot a volume write that changed no byte; and it expected a rescue with 55 machines and 50 slots.
+21. Reads of 2 MiB took 10.7 to 10.9 s, and two were cut by a kill. The bucket was capped, and the load average was 269.
+22. **A limit.** Once an answer has begun, or a guest has begun to read a request, nothing bounds it. One answer stalled for the 12 s that its owner was frozen. Tried by itself, a download and a WebSocket through another
+    host were neither finished nor cut 50 s after their owner was frozen. One upload had no answer after 10.9 s, when its host of entry was killed. It was sent 0.2 s before its guest was stopped, so the guest had probably begun it.
+
+Directed tests found one more fault. **A request for a probe that had been stopped got neither an answer nor a refusal** in 41 s, and a `POST` was handled 14 s late. Now it gets 502 after 9.3 s, and is never served.
+Others found nothing: calls that race with stalled clients, 1.2 GiB unsaved at a SIGTERM, a SIGTERM while the bucket is away, exactly enough slots for the survivors, a cache replaced by a file, and 3,000 machines
+whose hosts were all wiped just after deletes, reuses of names and a revocation. With the bucket capped at 200 calls a second, 600 machines asked for at once after a restart took up to 21 s, and were refused as retryable meanwhile.
+
+No run lost an acknowledged write, gave wrong bytes, or was answered by a stale owner.
