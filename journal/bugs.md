@@ -100,3 +100,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **In a large fleet, a lost host's term began up to 2 s late.** `one_request_at_any_host_starts_the_term_of_a_lost_one`.
 - **Idle connections used up the bucket server's descriptors,** when 400 hosts restarted on one computer. It then took no more, and leases could not be renewed; see [scale.md](scale.md). In `crates/bucket`, `connections_that_lie_idle_keep_nobody_out`, and in `crates/store`, `a_lease_is_renewed_though_the_other_calls_connections_hang`.
 - **The load generator ran out of descriptors after a fault,** because it kept every connection that it had needed at the worst moment, and counted its own failures as refusals. Found in the records of a run of 400 hosts. It now closes its spares. No test holds this.
+- **Hosts that started while the bucket lost its answers left a lease for every attempt.** 40 hosts made 7,400 attempts in 70 s, and with three keys to a page could then not list them in time. Found by running the simulator's seeds with 18 to 40 hosts, one in 4,200. The first write is now read back. In `crates/fence`, `a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another`.

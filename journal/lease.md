@@ -52,7 +52,7 @@ reached a majority.
 
 ## Traps
 
-- A lease is created at most once. If the write has no clear answer the host picks a new run id. A
+- A lease is created at most once. If the write has no clear answer the host reads it back, and if it is not there picks a new run id. A
   second copy, landing after the lease had ended and been removed, would bring back an ETag that a
   paused holder could still renew from.
 - Each renewal differs from the last, because S3's ETags are hashes of the contents.

@@ -145,14 +145,32 @@ impl Fence {
             // Each attempt is a new run. Were one creation sent twice, the slower copy could bring
             // the lease back after it had ended and been removed.
             let run = Run { id: RunId(self.env.random()), host: host.clone(), address };
-            let record =
-                LeaseRecord { version: VERSION, run, renewals: 0, standing: Standing::Held };
             let sent = self.env.now();
-            match self.write_lease(record, Condition::Absent).await {
+            match self.create_lease(run).await {
                 Ok(current) => return Lease::hold(self.clone(), current, sent, pulse),
                 Err(error) => tracing::warn!(%error, "cannot take a lease yet"),
             }
             self.back_off(failures).await;
+            failures += 1;
+        }
+    }
+
+    /// A write with no clear answer is read back, however long that takes. Otherwise a bucket that
+    /// loses its answers would be left with a lease for every attempt.
+    async fn create_lease(&self, run: Run) -> Result<Sighting, StoreError> {
+        let id = run.id;
+        let record = LeaseRecord { version: VERSION, run, renewals: 0, standing: Standing::Held };
+        let doubt = match self.write_lease(record, Condition::Absent).await {
+            Err(doubt @ StoreError::Unknown(_)) => doubt,
+            outcome => return outcome,
+        };
+        let mut failures = 0;
+        loop {
+            match self.read_lease(id, Class::Lease).await {
+                Ok(Some(found)) if found.record.standing == Standing::Held => return Ok(found),
+                Err(FenceError::Store(_)) => self.back_off(failures).await,
+                _ => return Err(doubt),
+            }
             failures += 1;
         }
     }

@@ -23,6 +23,16 @@ async fn a_lease_that_is_renewed_is_never_ended_even_if_answers_are_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another() {
+    let [holder] = hosts();
+    holder.suffer(Fault::LoseOneAnswer);
+    let held = holder.lease().await;
+    assert_eq!(holder.fence.leases(CLASS).await.unwrap(), [held.run().id]);
+    sleep(2 * TERM).await;
+    assert!(held.is_live());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_silent_holder_has_stopped_before_its_lease_is_ended_and_then_finds_out() {
     let [holder, watcher] = hosts();
     let (held, own) = (holder.lease().await, watcher.lease().await);
