@@ -110,6 +110,7 @@ class Fleet:
         load_status = await asyncio.to_thread(load.wait)
         await self.until("the replicas to agree", lambda: self.is_settled(self.size * self.args.machines_per_host))
         watcher.cancel()
+        self.event("idle")
         await self.until("the last rescues and moves", self.is_still)
         with open(self.results / "watch.jsonl", "a") as out:
             print(json.dumps(await watch.idle_cost(self.addresses, self.args.idle_s)), file=out)
