@@ -1,7 +1,7 @@
 # Running 400 hosts
 
 [docs/scale.md](../docs/scale.md) has the results. This is how we got there. All figures are measured on small virtual
-machines, at 30,000 requests a second, once each, unless they say otherwise. The first runs had 87 of them, and the last 53.
+machines, at 30,000 requests a second, once each, unless they say otherwise. The first runs had 87 of them, and the later ones 53 or 57.
 
 ## What we expected, and what broke
 
@@ -9,7 +9,7 @@ We expected trouble from gossip and from the replica's size. Neither gave any. T
 said 7.8 kB/s a host, and the real fleet sent 7.8. The peak was carried at the first attempt.
 
 What broke was everyone reacting to one event at once. Each host's reaction was bounded, and
-400 times the bound was too much.
+400 times the bound was too much. That is still so: the last run's even split was the worst since the first.
 
 ## An even split revoked most of the fleet
 
@@ -57,7 +57,8 @@ The first hosts up took themselves for a small fleet, and set out to read the wh
 for each host, though hashing gives some hosts four of the 256 shards and others none.
 
 Now a host stops reading everything when it sees more than 16 hosts, the pace is for each shard, and the
-leases are listed less often when there are many. With no load, all are listed in 79 s.
+leases are listed less often when there are many. With no load, all were then listed in 79 s. Saving each shard's rows
+in the bucket made that 16 s: see [losing-many.md](losing-many.md).
 
 ## One bucket server is not enough
 
@@ -70,25 +71,29 @@ repeats keep it swamped: a minute after a 40/360 split began, and 20 s after it 
 were still failing. Each host now has a window for each server, halved by each slow call. In the next two runs, 400 and 1,800 were
 failing 20 s after the healing. That does not stop 400 hosts from swamping one server together.
 
-## The first runs, and the last
+## Every run
 
-| | first, e472b86 | last, 6bb210e and 00fa7ac |
-| --- | --- | --- |
-| hardware | 50 computers of hosts, 29 bucket servers | 30 and 18 |
-| wake p99 at 400 hosts | 66 ms | 7.6, 6.4 ms |
-| the same at 8 hosts | 13 and 33 ms, on 8 otherwise idle computers | 8.1 ms |
-| wakes that were cold, with no fault | 3% | none |
-| an idle host | 1.3% of a core | 0.69% |
-| memory: at peak, tens lost, all lost | 118, 245, 429 MB | 117, 155, 232 MB |
-| 40 lost: p99, and requests never served | 33 s, 689 | 6.7 and 3.9 s, 99 and 64 |
-| all lost at peak: load served, leases lost | 4% of 45 s, 32 | 47% of 45 s and all after two minutes, 21 |
-| the same with no load: the last of 200 answers | 8.2 s, when most leases had ended already | 15.8 s |
-| digests agree after 40/360 | not in 20 s | 2.1 s |
-| the slowest refusal in the even split | 15 s | under 10 s |
+The last three had a generator that queues what it cannot send, which is harder on the fleet. The two before the last were short, and made to find causes.
 
-The virtual machines were not the same ones, and the first were plainly noisier. So we cannot say how much of the
-better p99 and idle cost is the code's. The recovery and the cold wakes are told in [cold-wakes.md](cold-wakes.md), and the
-new lines between hosts in [peer-transport.md](peer-transport.md).
+| | e472b86 | [6bb210e](../docs/scale/400-hosts-6bb210e.json), [00fa7ac](../docs/scale/400-hosts-00fa7ac.json) | [08308ed](../docs/scale/400-hosts-08308ed.json) | [2c2bfa0](../docs/scale/400-hosts-2c2bfa0.json) | last, 29a281d |
+| --- | --- | --- | --- | --- | --- |
+| computers of hosts, bucket servers | 50, 29 | 30, 18 | 30, 18 | 30, 18 | 30, 18 |
+| wake p99 at 400 hosts, ms | 66 | 7.6, 6.4 | 17 | | 22.5 |
+| the same at 8 hosts | 13 and 33, on other computers | 8.1 | | | 18.9 |
+| an idle host, % of a core | 1.3 | 0.69 | | | 0.75 |
+| memory: the median at peak; the largest with tens lost, and all, MB | 118; 245, 429 | 117; 155, 232 | 80; 109, 182 | 82; not run, 189 | 77; 129, 179 |
+| 40 lost: p99; the slowest, s | 33 | 6.7 and 3.9; 10.5 | 2.9; 3.3 | | 6.6; 7.2 |
+| the same: requests never served | 689 | 99, 64 | 30 | | 100 |
+| all lost at peak: load served | 4% of 45 s | 82% of 150 s | 98% of 85 s | 92% of 62 s | 91% of 125 s |
+| the same: healthy leases lost | 32 | 21 | 0 | 0 | 6 |
+| the same: all listed after | not in 220 s | 175 s | not in 85 s | not in 62 s | 35 s |
+| with no load: the last of 200 answers | 8.2 s, when most leases had ended already | 15.8 s | | | 3.9 s |
+| an even split: leases lost | 515, then 13, then 0, as it was mended | 0 | | 0, in 30 s | 376 |
+| answers judged wrong | | 0 | 0 | 0 | 10,616 |
+
+The virtual machines were never the same ones. A host took 0.055 cores for the steady load in one run and 0.079 in the next, 40 minutes later.
+So the waits say little about the code. The recovery and the cold wakes are told in [cold-wakes.md](cold-wakes.md) and [losing-many.md](losing-many.md), and the
+lines between hosts in [peer-transport.md](peer-transport.md).
 
 At first we compared 400 hosts with 8 on other computers, and so measured the computers: 24 hosts had 46 ms and 100 had 22. Now the same
 400 processes are run as 50 fleets of 8, with the same load. The size of the fleet then makes no difference that shows.
@@ -107,6 +112,51 @@ another. They now share one ping.
 
 So that this need not be guessed again, a refusal carries `Server-Timing`, and the generator files each one that is late: connecting,
 in the host, in transit or unread, or unanswered. The third still cannot tell a host's socket from the generator's.
+
+## Requests that nobody could explain
+
+Counts and percentiles left us guessing at 99 requests with no answer, and 1,387 late refusals. Now the generator keeps the story of each request that had trouble:
+for each attempt its host, its times, and the refusal's words and id. The report joins those to the list of who was killed when.
+
+- With 40 hosts lost, all 30 and then all 100 unanswered requests had entered at a host that was being killed. With a shorter timeout the generator would
+  have retried them. We left it, and report them apart.
+- We suspected the hosts' listen queues. In the restart that we looked at, the kernels counted no overflow. Slow connecting went with SYNs that had to be sent again.
+- Five requests at live hosts had no answer in 30 s. They were for two machines with volumes, on hosts that were stuck behind a swamped server. That led to a fix in [bugs.md](bugs.md).
+- Three of the 17 data servers were at their tunnels' limit for 40 s, while others were a third busy. 99% of the starts that failed for a swamped server named those three. We think they held several of the 16 parents.
+
+The generator itself had two faults. It kept every connection that it had once needed, and so ran out of descriptors. We take that to be why it could not connect for a minute after an earlier restart.
+And past 16,384 requests in flight it dropped the next one unsent, and called it never served. So no outage of over 2.5 s could pass at 6,650 requests a second, whatever the fleet did.
+Now such a request waits for a socket, and is timed from when it was due.
+
+## The last run's even split
+
+That second change made splits far harder. Half of all requests are held for 9 s, so the sockets run out, and after 60 s some 700,000 requests are queued (an estimate, from their 24 s of lateness).
+They are let loose just as 80,000 lines are being dialled. A split of 30 s had already shown the strain: the computers were at 100% for 3 s, and 195 refusals left a host after 10 to 14.7 s.
+No lease was lost, and we took it for no more than slowness. That was the mistake: we changed nothing, and did not try 60 s before the last run.
+
+In that run the first revocation came 10 s after the healing, and 355 were made in 100 s. [docs/scale.md](../docs/scale.md#why-the-misses) has what the records say of that, and of the answers that
+were then judged wrong. It also spoiled the next phases, among them the loss of a full host. Each fault should have had a fleet that was known to be calm. There was no budget to run it again.
+
+We also started that run's idle phase late, so that the restart with no load fell within it. Both were made again on a fresh fleet, and the spoiled phases are left out of the file.
+
+## 400 hosts on 32 cores
+
+`scripts/scale box` failed when all 400 were restarted. We guessed at the 160,000 handshakes. A profile of the whole computer showed otherwise. Each row is one run:
+
+| | what took the cores | load served, of 25 s | leases lost in that time |
+| --- | --- | --- | --- |
+| cf332ac | `connect()`, 48% | 7%, with the generator that dropped requests | few hosts could be asked |
+| after ac44cda, with the bucket's connections mended | handshakes 23%, merging rows 10%, ranking watchers 8% | 52% | 6 |
+| just before 2c2bfa0, with cheap ranking and slower warming of lines | not looked at | 27% | 11 |
+| the same, with the hosts niced | handshakes 29%, merging rows 12 to 21% | 99.6% | 39 |
+
+Each host kept up to 128 idle connections to the bucket, so the bucket ran out of its 20,000 descriptors and took no more. Calls timed out, each closed its connection and
+opened another, and the ports ran short too. Lease writes shared those connections: 5,098 had no answer, and 1,453 succeeded. Now the bucket keeps at most 8,192 and closes the others after their answer,
+and a lease has a connection of its own. Fewer idle connections for each host would cost a small fleet's cold wakes handshakes with S3, so we did not try that.
+
+Then the bucket got 3% of the cores, as one busy process among 400, and lease writes took over their second. S3 does not slow down because hosts are busy, so the hosts now run niced.
+That is an easier test in one way, and the table has both. The load is then served, but the hosts starve instead: 3,759 stalls, and 155,000 dials that failed and were begun again.
+Slower warming showed no gain of its own, since requests dial the same lines. Resuming TLS sessions would save about a quarter of a handshake, by our estimate, and was not tried.
 
 ## An idle host
 
@@ -158,8 +208,8 @@ The two parts had foretold the peak and the splits well: 12.6 kB/s for 12.3, and
 
 ## What is still wrong
 
-[docs/scale.md](../docs/scale.md#why-the-misses) has the misses and what is known of their causes. The worst is that a fleet which
-restarts at peak ends some of its own new leases.
+[docs/scale.md](../docs/scale.md#why-the-misses) has the misses and what is known of their causes. The worst is that an overloaded fleet
+took its own healthy hosts for cut off.
 
 ## Wrong guesses
 
