@@ -92,6 +92,7 @@ pub struct Client {
     token: Option<Arc<str>>,
     domain: Arc<str>,
     timeout: Duration,
+    resets: bool,
     observer: Option<Observer>,
     idle: Arc<Mutex<Vec<Connection>>>,
 }
@@ -106,6 +107,7 @@ impl Client {
             token: None,
             domain: "localhost".into(),
             timeout: DEFAULT_TIMEOUT,
+            resets: false,
             observer,
             idle,
         }
@@ -144,6 +146,12 @@ impl Client {
     /// Gives up on a request after this long.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Resets the connections that it makes, rather than close them. After a close the kernel goes on
+    /// sending, so a request that was given up could arrive minutes later.
+    pub fn with_resets(&self) -> Self {
+        Self { resets: true, ..self.clone() }
     }
 
     /// Shows everything sent and received to this observer.
@@ -253,6 +261,9 @@ impl Client {
         let unsent = |error: &dyn std::error::Error| Failure::NeverSent(describe(error));
         let stream = TcpStream::connect(self.addr).await.map_err(|error| unsent(&error))?;
         stream.set_nodelay(true).map_err(|error| unsent(&error))?;
+        if self.resets {
+            stream.set_zero_linger().map_err(|error| unsent(&error))?;
+        }
         let connection = match &self.tls {
             None => speak_http(stream).await,
             Some(tls) => {
@@ -285,6 +296,28 @@ mod tests {
     use std::net::TcpListener;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_is_given_up_can_be_taken_back_from_the_kernel() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(listener.local_addr().unwrap()).with_resets();
+        let request = Request::machine("vole", Method::POST, "/count");
+        let (mut stream, _) = tokio::select! {
+            _ = client.send(&request) => panic!("nobody has answered"),
+            accepted = async {
+                let accepted = listener.accept().await.unwrap();
+                accepted.0.peek(&mut [0]).await.unwrap();
+                accepted
+            } => accepted,
+        };
+        let end = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
+        // After a FIN, the reset shows only as the socket's error.
+        let give_up = Instant::now() + DEFAULT_TIMEOUT;
+        while end.is_ok() && stream.take_error().unwrap().is_none() {
+            assert!(Instant::now() < give_up, "it was only closed");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
 
     #[tokio::test]
     async fn tells_an_answer_from_no_answer_from_never_sent() {

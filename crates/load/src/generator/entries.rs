@@ -55,7 +55,10 @@ impl OwnEntries {
         if !Arc::ptr_eq(&latest, &copy.0) {
             let own = |client: &Client| {
                 let kept = copy.1.iter().find(|kept| kept.addr() == client.addr());
-                client.with_connections_of(kept.unwrap_or(&Client::new(client.addr())))
+                // The ledger counts on a request arriving before it is given up, or never.
+                client
+                    .with_resets()
+                    .with_connections_of(kept.unwrap_or(&Client::new(client.addr())))
             };
             let clients = latest.iter().map(own).collect();
             *copy = (latest, clients);
