@@ -6,7 +6,8 @@
 //!
 //! In a large fleet everyone misses the same peers at the same moment. So only a few hosts watch each
 //! lease, the rest report to those and hear of its end by gossip, and a census reads no lease of a
-//! host that it knows.
+//! host that it knows. Such a fleet can also be so busy that many hosts seem cut off, and revoking them
+//! makes it busier. So there a peer is first given a hearing, which one answer to anyone ends.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::FenceError;
@@ -57,6 +59,12 @@ const CENSUS_LASTS: Duration = Duration::from_secs(1);
 const MINORITY_LASTS_PER_HOST: Duration = Duration::from_millis(10);
 /// A split does not heal for all hosts in one instant. The first to regain a majority wait for the rest.
 const HEALING_TAKES: Duration = Duration::from_secs(5);
+/// A fleet no larger than this holds no hearings. In others they last longer for each further host.
+const SMALL_FLEET: usize = 16;
+const HEARING_PER_HOST: Duration = Duration::from_millis(50);
+const LONGEST_HEARING: Duration = Duration::from_secs(8);
+/// One in four goes straight to the peer, and the rest by way of third hosts.
+const PINGS_PER_HEARING: u32 = 32;
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PINGS_AT_ONCE: usize = 256;
 /// The pauses between glances at the lease of a peer that has just stopped answering. A coroner needs
@@ -82,6 +90,7 @@ struct Concern {
     /// Since when no request has got through to it.
     unreachable_since: Option<Instant>,
     detour: Option<SocketAddr>,
+    has_hearing: bool,
 }
 
 /// Who answered, out of those that hold an unrevoked lease.
@@ -95,6 +104,13 @@ pub(crate) struct Census {
 impl Census {
     pub fn is_majority(&self) -> bool {
         self.reached.len() * 2 > self.unrevoked
+    }
+
+    /// Whether over a quarter of those that `before` missed have answered since. Then hosts are
+    /// slow or a split is healing, and the rest may yet answer too.
+    fn has_grown_since(&self, before: &Self) -> bool {
+        let missed = before.unrevoked - before.reached.len();
+        self.reached.difference(&before.reached).count() * 4 > missed
     }
 
     fn lasts(&self) -> Duration {
@@ -138,8 +154,13 @@ impl ThisRun {
         if let Some(concern) = concerns.get_mut(&peer) {
             concern.watch_until = concern.watch_until.max(watch_until);
         } else if concerns.len() < MAX_CONCERNS {
-            let verdict = Verdict::Unknown;
-            let concern = Concern { verdict, watch_until, unreachable_since: None, detour: None };
+            let concern = Concern {
+                verdict: Verdict::Unknown,
+                watch_until,
+                unreachable_since: None,
+                detour: None,
+                has_hearing: false,
+            };
             concerns.insert(peer, concern);
             drop(concerns);
             self.env.spawn(self.clone().watch(peer));
@@ -225,8 +246,15 @@ impl ThisRun {
             }
             let Some(is_cut_off) = self.weigh(peer, verdict) else { break };
             self.lookout.verdicts.notify_waiters();
-            if is_cut_off && let Err(error) = self.revoke_from_majority(peer).await {
-                tracing::debug!(%peer, %error, "cannot revoke a host that is cut off");
+            if is_cut_off && self.fleet_size() <= SMALL_FLEET {
+                self.judge(peer).await;
+            } else if is_cut_off && !self.set_hearing(peer, true) {
+                // The watch goes on meanwhile, in case the peer dies.
+                let run = self.clone();
+                self.env.spawn(async move {
+                    run.judge(peer).await;
+                    run.set_hearing(peer, false);
+                });
             }
         }
         self.lookout.watches.fetch_sub(1, Relaxed);
@@ -291,11 +319,59 @@ impl ThisRun {
         Some(verdict == Verdict::Renewing && is_unreachable && gossip_agrees)
     }
 
-    async fn revoke_from_majority(&self, peer: RunId) -> Result<(), FenceError> {
+    /// Returns whether a hearing of `peer` was under way before.
+    fn set_hearing(&self, peer: RunId, has_hearing: bool) -> bool {
+        let mut concerns = self.lookout.concerns.lock();
+        concerns.get_mut(&peer).is_none_or(|it| std::mem::replace(&mut it.has_hearing, has_hearing))
+    }
+
+    async fn judge(self: &Arc<Self>, peer: RunId) {
+        if let Err(error) = self.revoke_from_majority(peer).await {
+            tracing::debug!(%peer, %error, "cannot revoke a host that is cut off");
+        }
+    }
+
+    /// A census, if it shows a settled majority that lacks `peer`.
+    async fn majority_without(&self, peer: RunId) -> Result<Option<Arc<Census>>, FenceError> {
         let census = self.census().await?;
         let is_healing = census.regained.is_some_and(|at| self.env.now() - at < HEALING_TAKES);
-        if !census.is_majority() || is_healing || census.reached.contains(&peer) {
-            return Ok(());
+        Ok((census.is_majority() && !is_healing && !census.reached.contains(&peer))
+            .then_some(census))
+    }
+
+    /// Whether `peer` is not heard from, however late and by whatever way, for all of `length`.
+    async fn stays_unheard(self: &Arc<Self>, peer: &Run, length: Duration) -> bool {
+        let deadline = self.env.now() + length + PING_TIMEOUT;
+        let is_heard = |number| async move {
+            self.env.sleep(length * number / PINGS_PER_HEARING).await;
+            let gossip = self.gossip();
+            if gossip.has_ended(peer.id)
+                || gossip.member(peer.id).is_some_and(|it| it.status == Status::Alive)
+            {
+                return true;
+            }
+            self.suspect(peer.id);
+            let via = if number % 4 == 0 { None } else { self.third_host(peer.id) };
+            let answer = self.call(Route { via, ..Route::to(peer) }, Call::Ping, deadline).await;
+            matches!(answer, Ok(Answer::Pong(true)))
+        };
+        let pings: FuturesUnordered<_> = (0..PINGS_PER_HEARING).map(is_heard).collect();
+        !pings.any(std::future::ready).await
+    }
+
+    async fn revoke_from_majority(self: &Arc<Self>, peer: RunId) -> Result<(), FenceError> {
+        let Some(before) = self.majority_without(peer).await? else { return Ok(()) };
+        let further_hosts = self.fleet_size().saturating_sub(SMALL_FLEET) as u32;
+        if further_hosts > 0 {
+            let Some(holder) = self.holder_of(peer).await? else { return Ok(()) };
+            let length = LONGEST_HEARING.min(HEARING_PER_HOST * further_hosts);
+            if !self.stays_unheard(&holder, length).await {
+                self.reached(peer, None);
+                return Ok(());
+            }
+            if self.majority_without(peer).await?.is_none_or(|now| now.has_grown_since(&before)) {
+                return Ok(());
+            }
         }
         // If an even split healed during the census, it missed the peer before and found its
         // majority after. Only a failure that comes after the majority shows the peer cut off.

@@ -432,7 +432,7 @@ impl ThisRun {
         others.into_iter().map(|member| member.run.address).collect()
     }
 
-    fn third_host(&self, peer: RunId) -> Option<SocketAddr> {
+    pub fn third_host(&self, peer: RunId) -> Option<SocketAddr> {
         let others = self.third_hosts(peer);
         Some(others[(self.env.random() as usize).checked_rem(others.len())?])
     }

@@ -1,9 +1,11 @@
 //! Fleets too large for every host to react to every loss. `examples/mass_failure.rs` has the full size.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use roost_fence::lease::TERM;
 use roost_model::{Kind, Name};
-use roost_sim::{Ask, Setup, Trouble, World, name};
+use roost_sim::{Ask, Host, NetworkFault, Setup, Trouble, World, name, ways};
 
 use crate::script::*;
 
@@ -19,6 +21,11 @@ async fn create_many(world: &World, count: usize) -> Vec<Name> {
         assert!(made.iter().all(Result::is_ok));
     }
     names
+}
+
+fn owned_by_any(world: &World, names: &[Name], hosts: &[Arc<Host>]) -> Vec<Name> {
+    let is_theirs = |name: &&Name| hosts.iter().any(|host| is_on(world, name, host));
+    names.iter().filter(is_theirs).cloned().collect()
 }
 
 fn restart_all(world: &World) {
@@ -100,5 +107,49 @@ fn a_wiped_fleet_lists_its_machines_from_registers_and_none_that_was_deleted() {
             assert_eq!(listed.collect::<Vec<_>>(), living);
         }
         world.demand_agreement(seconds(120)).await;
+    });
+}
+
+/// Hosts that are short of CPU come back from a split slowly: gossip has given them up, and most
+/// calls to them time out. Each that was revoked for this added to the load on the rest.
+#[test]
+fn hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases() {
+    scenario_times(1, steady(64), async |world| {
+        let names = create_many(world, 128).await;
+        let hosts = world.hosts();
+        let (slow, rest) = hosts.split_at(16);
+        let theirs = owned_by_any(world, &names, slow);
+        let both_ways = [ways(slow, &hosts), ways(&hosts, slow)].concat();
+        let _deaf = world.break_network(NetworkFault::Deaf(both_ways));
+        let faults = async {
+            let halves = split(world, &hosts[..32], &hosts[32..]);
+            world.pass_ms(10_000).await;
+            drop(halves);
+            for _ in 0..20 {
+                let mut late = ways(rest, slow);
+                late.retain(|_| world.chance.percent(70));
+                let _late = world.break_network(NetworkFault::Cut(late));
+                world.pass_ms(1000).await;
+            }
+        };
+        futures::join!(faults, traffic(world, &hosts[30..34], &theirs, seconds(30)));
+        assert_eq!(world.oracle().counted("leases revoked"), 0);
+    });
+}
+
+#[test]
+fn a_tenth_that_is_cut_off_from_a_large_fleet_is_still_revoked() {
+    scenario_times(1, steady(64), async |world| {
+        let names = create_many(world, 256).await;
+        let hosts = world.hosts();
+        let (few, rest) = hosts.split_at(6);
+        let theirs = owned_by_any(world, &names, few);
+        let (_split, began) = (split(world, few, rest), world.now());
+        let watch = async {
+            let are_revoked = || world.oracle().counted("leases revoked") >= 6;
+            assert!(world.until(seconds(20), are_revoked).await);
+            println!("all were revoked after {:?}", world.now() - began);
+        };
+        futures::join!(watch, traffic(world, &rest[..4], &theirs, seconds(15)));
     });
 }
