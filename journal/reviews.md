@@ -56,8 +56,14 @@ A third reviewer, who had read the hosts' code but wrote none of these changes, 
 | The simulator no longer excuses a 507 because hosts are leaving. | Stricter. |
 | The scenario of a starved request runs 40 schedules. That of a wiped fleet also deletes a machine that has a fork. | Stricter. |
 | `scripts/scale box` runs its hosts at niceness 15, after it had failed with 400. | Accepted, if the failure is reported beside any pass. The load, the faults and the checks are the same, and the hosts get less CPU than before. But it is easier in one way: the bucket is no longer starved along with them. The promises assume a bucket that is up. |
+| `scripts/scale box` also counts the leases lost while volumes are read back. | Stricter. |
+| The forged call in `peer_port` has the present version byte. | As strict. The same call must still work with the key, so the test cannot pass on a malformed one. |
+| The test of reading a rescued machine's pages beside its claim has 24 machines. It hung 8 times in 80, when the rescue that nobody had asked for came first. | Accepted. That rescue reads no page, by design. Pages must still arrive while every claim is held, and every answer be cold. It shows this for at least one machine of the 24. |
+| The load generator resets a connection that it gives up, after it had judged 10,616 answers wrong. | Accepted. The ledger's rules are the same, and this makes its assumption true. But the generator no longer sends hosts requests that arrive very late, and the change does not clear the run that failed. |
 
 That reviewer read all of the system's changes too, and missed one fault that a test then found: a guest heard 2 s late that a stream's client had hung up.
+Nor did it foresee the revocations after an even split of 400 hosts. The hearing that answers them was read in haste: it only adds conditions to a revocation,
+so it cannot make a second owner. Its price is that a host that really is cut off keeps its machines up to 9 s and a census longer.
 
 ## As a new user
 
