@@ -44,7 +44,8 @@ to a dead host must be refused with 502, where one that was held can still be se
 A host that renews but cannot be reached is not dead, and revoking it loses its guests' memory. So
 requests first go round by a third host. Revoking needs 3 s of failures, gossip's agreement, and a
 roll call in which a majority of the bucket's unrevoked leases answer and the peer does not. Gossip's
-own count will not do: just after an even split, both sides still believe that they have everyone.
+own count will not do: just after an even split, both sides still believe that they have everyone. A fleet of more than 16
+also gives the peer a hearing first ([losing many hosts](losing-many.md)).
 
 A revoked host rejoins as a new run. If it is still cut off it would see its own old machines as
 orphans, take them, and be revoked again, round and round. So it takes nothing until it has itself

@@ -85,7 +85,7 @@ the fleet's last moment can be listed as an orphan,** until a rescuer gets to it
 
 On real hosts, 147,000 rows were back in 12 s, and the rest took over a minute. Three of the 17 data servers were swamped, which is that very share, and
 a register that could not be read was given up at once. Trying for 30 s left a tail of some twenty shards in the next run,
-where those servers were swamped for 40 s. It is now tried for a minute. We first blamed gossip's write budget, but no host listed more than the others.
+where those servers were swamped for 40 s. It is now tried for a minute, and in the last run all were listed in 35 s. We first blamed gossip's write budget, but no host listed more than the others.
 
 ## Rescues that nobody waits for
 
@@ -97,4 +97,4 @@ The price is that 40 hosts' machines should all have owners after 25 s rather th
 
 - We blamed the 10.5 s on the cap of 16 watches, or on requests sent to a dead taker. The simulator showed neither, and never took over 5.4 s.
 - We thought that the listings themselves swamped the leases' server. There are few of them. It was the reads.
-- We used the simulator for small fleets only, supposing that 400 hosts would be too slow for it. It would have found all this before the first large run.
+- We used the simulator for small fleets only, supposing that 400 hosts would be too slow for it. It would have found the four causes above before the first large run. It has no limit on CPU, so it could not have shown the revocations.
