@@ -102,3 +102,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **The load generator ran out of descriptors after a fault,** because it kept every connection that it had needed at the worst moment, and counted its own failures as refusals. Found in the records of a run of 400 hosts. It now closes its spares. No test holds this.
 - **Hosts that started while the bucket lost its answers left a lease for every attempt.** 40 hosts made 7,400 attempts in 70 s, and with three keys to a page could then not list them in time. Found by running the simulator's seeds with 18 to 40 hosts, one in 4,200. The first write is now read back. In `crates/fence`, `a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another`.
 - **The load generator judged 10,616 answers wrong in a run of 400 hosts,** when the network between it and the hosts was losing packets. It forgets a request 10 s after giving it up, but its kernel went on sending, and the request was served when it arrived. All 225 machines that the records name had had such a request. On one computer, dropping the packets to one of two healthy hosts for 45 s gave wrong verdicts in three runs of three, and none in three once the generator reset its connections. That shows the mechanism; it cannot clear each of the 10,616. In `crates/load`, `a_request_that_is_given_up_can_be_taken_back_from_the_kernel`.
+- **A large fleet that was short of CPU revoked 355 of its own healthy leases,** after an even split healed. Two missed pings were enough to count as cut off. Found with 400 real hosts, which were not run again; see [losing-many.md](losing-many.md). A peer now gets a hearing first. `hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases`.

@@ -93,6 +93,41 @@ These went at five a second on each host, meant as a floor for small fleets. Wit
 requests need the bucket. The fleet now does about 720, or 1,000 after a wipe, and a host does none while its own cold wakes or takeovers are queueing.
 The price is that 40 hosts' machines should all have owners after 25 s rather than 10. One that is asked for never waits for this.
 
+## A busy fleet revoked its own hosts
+
+400 real hosts (`29a281d`), on computers that were short of CPU, were split in half for 60 s at peak. The split cost two leases. But 10 s after it
+healed the hosts began to revoke each other, and took 355 healthy leases in 80 s. The logs show no culprit: both halves revoked and were revoked,
+and no host revoked more than six. The computers were saturated by held requests and handshakes.
+
+A peer counted as cut off when requests had failed for 3 s, gossip suspected it, and it missed two pings of a second each. We infer that a slow host
+met all three, for one of the hundreds that were asking. Each revocation then meant takeovers, and so more load.
+
+| | |
+| --- | --- |
+| wait longer after a split heals | the revocations went on for 80 s, and overload needs no split |
+| demand two thirds | a split of 250 and 150 would never be resolved |
+| a longer ping | slows every census, and still rests on one host's view |
+| **give the peer a hearing** | a host that really is cut off is revoked later |
+
+We built only the last (`2ff2365`). With a majority in hand, a host pings the peer 32 times, three in four by way of a random third host. That takes
+50 ms for each host beyond 16, and 8 s at most. One answer before the end spares the peer, and so does gossip's word that it is alive. Then a second census must
+show the majority again. If over a quarter of those that the first missed have answered, the fleet is slow rather than split, and nothing is revoked.
+All this only withholds revocations, so it cannot harm safety. A dead host's lease ends as soon as before, and fleets of 16 or fewer hold no hearings.
+
+| simulated | before | after |
+| --- | --- | --- |
+| 64 hosts, of which 16 can be reached only now and then after a split: leases revoked | 11 | 0, in each of 20 schedules |
+| 6 of 64 cut off: all revoked after | 7.1 s | 11.6 s |
+| 40 of 400 cut off, with requests at every other host: all revoked after | not measured | 19.4 s |
+
+**There was no budget to run 400 real hosts again, so this is not shown to stop the real cascade.** The simulator has no CPU to run short of. Its test
+stands in for that with links that come and go. What remains:
+
+- Where requests enter at only a few hosts, those watch four leases at a time, and each batch now takes longer. With four entries, one schedule in six
+  needed 20 s for 6 of 64. With two entries and 20 s of requests, 40 of 400 were not all revoked in 30 s.
+- A host that answers nobody for a whole hearing is still revoked, however healthy. And a half that has a bare majority, because the other lost a lease, may revoke all of that other.
+- The overload itself is untouched. A census pings every host, and 400 hosts make 79,800 pairs, which is about the 80,000 handshakes that we saw.
+
 ## Wrong guesses
 
 - We blamed the 10.5 s on the cap of 16 watches, or on requests sent to a dead taker. The simulator showed neither, and never took over 5.4 s.
