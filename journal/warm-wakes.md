@@ -196,7 +196,7 @@ None of the variants moved the CPU by more than 8%, either way.
 
 The target is 3 floors, about 4.5 ms, for a wake, its sleep and nine other requests. After the steps above it was no lower than the
 first version's: what mapping and the allocator saved, helpers and spares had spent. A second effort took off a seventh. It is still
-near 6 floors.
+6 to 7 floors.
 
 These runs were on the quiet machine, with `--hosts 4 --machines 900 --load 20 --seconds 5`, which is 10× for each host. The first two rows
 ran in turn, and the last on another such machine. The floors were 1.45 to 1.9. The [new path for requests](hops.md) is in the last two as well.
