@@ -137,6 +137,8 @@ No lease was lost, and we took it for no more than slowness. That was the mistak
 In that run the first revocation came 10 s after the healing, and 355 were made in 100 s. [docs/scale.md](../docs/scale.md#why-the-misses) has what the records say of that, and of the answers that
 were then judged wrong. It also spoiled the next phases, among them the loss of a full host. Each fault should have had a fleet that was known to be calm. There was no budget to run it again.
 
+The generator assumed that a request it had given up could not arrive 10 s later, but its own kernel went on sending it. It now resets a connection that it gives up.
+
 We also started that run's idle phase late, so that the restart with no load fell within it. Both were made again on a fresh fleet, and the spoiled phases are left out of the file.
 
 ## 400 hosts on 32 cores
@@ -149,6 +151,7 @@ We also started that run's idle phase late, so that the restart with no load fel
 | after ac44cda, with the bucket's connections mended | handshakes 23%, merging rows 10%, ranking watchers 8% | 52% | 6 |
 | just before 2c2bfa0, with cheap ranking and slower warming of lines | not looked at | 27% | 11 |
 | the same, with the hosts niced | handshakes 29%, merging rows 12 to 21% | 99.6% | 39 |
+| e8efde7, niced, after the other faults, on a busier server | not looked at | 83% | 37, and 11 after |
 
 Each host kept up to 128 idle connections to the bucket, so the bucket ran out of its 20,000 descriptors and took no more. Calls timed out, each closed its connection and
 opened another, and the ports ran short too. Lease writes shared those connections: 5,098 had no answer, and 1,453 succeeded. Now the bucket keeps at most 8,192 and closes the others after their answer,
@@ -209,7 +212,7 @@ The two parts had foretold the peak and the splits well: 12.6 kB/s for 12.3, and
 ## What is still wrong
 
 [docs/scale.md](../docs/scale.md#why-the-misses) has the misses and what is known of their causes. The worst is that an overloaded fleet
-took its own healthy hosts for cut off.
+took its own healthy hosts for cut off. [A hearing](losing-many.md) is meant to cure that, and has not been run on 400 real hosts with a split.
 
 ## Wrong guesses
 
