@@ -338,8 +338,8 @@ The three `linux` runs were on a calmer machine than those of (12), and nothing 
 ## The last closing check
 
 By a fifth person, who had not read the hosts' code, and who made the list of promises afresh before comparing it. That added two
-promises to the checker and widened two: see [checking-records.md](checking-records.md). Release builds and fresh seeds, none run twice, up to four
-at once on the shared 32-core machine. **29a281d is the last change to the system.**
+promises to the checker and widened two: see [checking-records.md](checking-records.md). Release builds and fresh seeds, none run twice, up to seven
+at once on the shared 32-core machine. 29a281d was meant to be the last change to the system. The run with 400 hosts led to two more, so the check was repeated on **2ff2365, the last.**
 
 | commit | scenario | seed | scale | requests | load | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -378,10 +378,47 @@ at once on the shared 32-core machine. **29a281d is the last change to the syste
 | 29a281d | failover | 1089000166 | 1 | 80,810 | 18 | held: 195 machines, p50 2.78 s, p99 3.01 s |
 | 29a281d | stampede | 1509280104 | 1 | 14,740 | 18 | held: others' p99 from 4.56 to 5.41 ms |
 | 29a281d | half-stampede | 947625771 | 1 | 13,415 | 16 | held: 2,052 bytes a machine |
+| 29a281d | given addresses: seven machines, with power cuts | | 0.5 | 225,672 | | held |
+| 2ff2365 | mixed | 2038836507 | 0.2 | 120,950 | 14 | held |
+| 2ff2365 | mixed | 3015361217 | 0.2 | 142,240 | 15 | held |
+| 2ff2365 | mixed | 3643715924 | 0.2 | 132,414 | 13 | held |
+| 2ff2365 | mixed | 2004463450 | 0.2 | 145,330 | 25 | held |
+| 2ff2365 | mixed | 1752388847 | 0.2 | 133,365 | 25 | held |
+| 2ff2365 | mixed | 2634194548 | 0.2 | 118,789 | 20 | held |
+| 2ff2365 | mixed | 4239252125 | 0.2 | 150,938 | 25 | held |
+| 2ff2365 | mixed | 670607944 | 0.2 | 158,768 | 14 | held |
+| 2ff2365 | mixed | 1104075870 | 0.2 | 139,627 | 25 | held |
+| 2ff2365 | mixed | 3998387114 | 0.2 | 152,320 | 20 | held |
+| 2ff2365 | mixed | 152258671 | 0.2 | 139,624 | 17 | held |
+| 2ff2365 | mixed | 1017165429 | 0.2 | 137,404 | 11 | held |
+| 2ff2365 | partition | 211908279 | 0.2 | 35,503 | 24 | held |
+| 2ff2365 | two-rescuers | 2181155223 | 0.2 | 22,031 | 24 | held |
+| 2ff2365 | rolling-restart | 466957939 | 0.2 | 27,439 | 16 | held |
+| 2ff2365 | late-writes | 1408276109 | 0.2 | 26,978 | 31 | held |
+| 2ff2365 | stale-owner | 4274679001 | 0.2 | 12,658 | 31 | held |
+| 2ff2365 | crash-after-ack | 412896612 | 0.2 | 16,234 | 20 | held |
+| 2ff2365 | bucket-outage | 2264727378 | 0.2 | 33,326 | 38 | held: back in 0.81 s |
+| 2ff2365 | linux | 4186856523 | 0.2 | 43,957 | 28 | held |
+| 2ff2365 | unflushed | 1685365106 | 0.2 | 39,705 | 38 | held |
+| 2ff2365 | failover | 3276862266 | 1 | 80,759 | 2 | held: 193 machines, p50 2.78 s, p99 3.04 s |
+| 2ff2365 | stampede | 3890346493 | 1 | 14,899 | 2 | held: others' p99 from 2.04 to 2.89 ms |
+| 2ff2365 | half-stampede | 394041842 | 1 | 13,371 | 3 | held: 2,050 bytes a machine |
+| 2ff2365 | partition: 24 hosts | 3213073464 | 0.04 | 131,133 | 17 | held |
+| 2ff2365 | mixed: 24 hosts; ten kinds of split, cut, stall and death, 2 rounds | 2428195733 | 0.04 | 325,979 | 21 | held |
+| 2ff2365 | two-rescuers: 24 hosts | 2967218709 | 0.04 | 11,686 | 21 | cut short before its fault: it needs an odd number of hosts |
+| 2ff2365 | two-rescuers: 23 hosts | 3027225931 | 0.04 | 73,431 | 33 | held |
+| 2ff2365 | given addresses: seven machines and 20 hosts, with power cuts | | 0.1 | 466,551 | | held |
+
+**The power cuts** were made as [before](#the-closing-check), on seven virtual machines: a client, `roost bucket`, and five for hosts. In the last run each of the five had four hosts. In 250 s of load one of them lost
+power three times: once plainly, once while cut off so that it fell silent, and once in the middle of a split of two against three. Three lost it together once, all five once, the bucket twice, and everything at once one time.
+The run of 45f1ca5 had 225 s, and one cut of the bucket fewer. With the faults unknown, the checker saw nothing broken but gave up on 13, 12 and 88 machines. With them written into the record, each widened by 0.1 s for the
+clocks, it replayed all, and those are the verdicts above. The last run has 584,159 observations of volumes, and `roost fsck` found its 1,385 machines sound. No host exited by itself in any of the three.
+
+**What this does not show.** The largest fleet here has 24 hosts, and a light load. What broke with 400 is in [scale.md](../docs/scale.md), and none of these trials met it. `busy-cpus` was not run, so nothing here judges `no-false-takeover`.
 
 ### Other clients than the trial's
 
-A throwaway Python program, which is not in the repository, made 1.5 million requests in 20 runs of 20 to 660 s, on 2 to 8 hosts. It did what the trial
+A throwaway Python program, which is not in the repository, made 1.6 million requests in 21 runs of 20 to 660 s, on 2 to 18 hosts. It did what the trial
 does not: pages of zeros, repeated and compressible pages, slow uploads, spaces of 1 MiB to 1 GiB, idle timeouts of 1 ms, forks of forks whose parents are deleted at once, one key
 sent to several hosts at once, tokens that expire, caches of 8 MiB, and fleets short of slots. It kept its own model of every page. Its faults were those of processes,
 caches and the bucket, often on most or all hosts at once. It also started a host under the name of a frozen one, swapped two hosts' caches, killed a host in the middle of its SIGTERM, and
@@ -401,9 +438,9 @@ stopped guests. It made no partition.
 | 924b4e5 | 820239674 | a stalled answer (22) |
 | 924b4e5 | 803990973 | a false alarm (20) |
 | 29a281d | 341927512 | a stalled upload (22) |
-| 29a281d | 1412893316 | nothing |
+| 29a281d, 2ff2365 | 1412893316, 1386044732 | nothing |
 
-18. **A fleet whose hosts were all leaving called itself full:** 507, final, with thousands of slots free. Fixed before 9ac8b9a, and not seen since. A drained host's slots still do not count as free.
+18. **A fleet whose hosts were all leaving called itself full:** 507, final, with thousands of slots free. Fixed in b84327b, and not seen since. A drained host's slots still do not count as free.
 19. **A host died of SIGHUP,** a second after it was stopped. The program sent none, and the other hosts of its process group lived. Ten tries at the same faults did not repeat it. A stray signal on the
     shared machine is the likely cause, but that was not shown.
 20. **The program was wrong.** It took a flush for a save of memory; it forgot a volume write that changed no byte; and it expected a rescue with 55 machines and 50 slots.
@@ -411,7 +448,7 @@ stopped guests. It made no partition.
 22. **A limit.** Once an answer has begun, or a guest has begun to read a request, nothing bounds it. One answer stalled for the 12 s that its owner was frozen. Tried by itself, a download and a WebSocket through another
     host were neither finished nor cut 50 s after their owner was frozen. One upload had no answer after 10.9 s, when its host of entry was killed. It was sent 0.2 s before its guest was stopped, so the guest had probably begun it.
 
-Directed tests found one more fault. **A request for a probe that had been stopped got neither an answer nor a refusal** in 41 s, and a `POST` was handled 14 s late. Now it gets 502 after 9.3 s, and is never served.
+Directed tests found one more fault. **A request for a probe that had been stopped got neither an answer nor a refusal** in 41 s, and a `POST` was handled 14 s late. Since f229d38 it gets 502 after 9.3 s, and is never served.
 Others found nothing: calls that race with stalled clients, 1.2 GiB unsaved at a SIGTERM, a SIGTERM while the bucket is away, exactly enough slots for the survivors, a cache replaced by a file, and 3,000 machines
 whose hosts were all wiped just after deletes, reuses of names and a revocation. With the bucket capped at 200 calls a second, 600 machines asked for at once after a restart took up to 21 s, and were refused as retryable meanwhile.
 
