@@ -4,7 +4,7 @@
 
 400 real hosts carried their load, but not their faults ([scale.md](scale.md)). With 40 lost, a few requests took 10.5 s and we
 did not know why. When all were wiped at peak, the leases' server was swamped and 21 healthy leases ran out, and the machines were
-not all listed for 175 s. Such a run costs some 200 core-hours, and tells little of causes.
+not all listed for 175 s. Such a run takes some fifty computers, and tells little of causes.
 
 So we gave the simulator 400 whole hosts. It takes 2 to 7 minutes on one core:
 
@@ -120,7 +120,7 @@ All this only withholds revocations, so it cannot harm safety. A dead host's lea
 | 6 of 64 cut off: all revoked after | 7.1 s | 11.6 s |
 | 40 of 400 cut off, with requests at every other host: all revoked after | not measured | 19.4 s |
 
-**There was no budget to run 400 real hosts again, so this is not shown to stop the real cascade.** The simulator has no CPU to run short of. Its test
+**We have not run 400 real hosts again, so this is not shown to stop the real cascade.** The simulator has no CPU to run short of. Its test
 stands in for that with links that come and go. What remains:
 
 - Where requests enter at only a few hosts, those watch four leases at a time, and each batch now takes longer. With four entries, one schedule in six

@@ -414,7 +414,7 @@ power three times: once plainly, once while cut off so that it fell silent, and 
 The run of 45f1ca5 had 225 s, and one cut of the bucket fewer. With the faults unknown, the checker saw nothing broken but gave up on 13, 12 and 88 machines. With them written into the record, each widened by 0.1 s for the
 clocks, it replayed all, and those are the verdicts above. The last run has 584,159 observations of volumes, and `roost fsck` found its 1,385 machines sound. No host exited by itself in any of the three.
 
-**What this does not show.** The largest fleet here has 24 hosts, and a light load. What broke with 400 is in [scale.md](../docs/scale.md), and none of these trials met it. `busy-cpus` was not run, so nothing here judges `no-false-takeover`.
+**What this does not show.** The largest fleet here has 24 hosts, and a light load. What broke with 400 is in [scale.md](../docs/scale.md), and none of these trials met it. Only one run judged `no-false-takeover`, and it held: `--scenario busy-cpus --seconds 120 --scale 0.2`, seed 4027149817, on the same code.
 
 ### Other clients than the trial's
 
