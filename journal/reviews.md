@@ -61,7 +61,11 @@ A third reviewer, who had read the hosts' code but wrote none of these changes, 
 | The test of reading a rescued machine's pages beside its claim has 24 machines. It hung 8 times in 80, when the rescue that nobody had asked for came first. | Accepted. That rescue reads no page, by design. Pages must still arrive while every claim is held, and every answer be cold. It shows this for at least one machine of the 24. |
 | The load generator resets a connection that it gives up, after it had judged 10,616 answers wrong. | Accepted. The ledger's rules are the same, and this makes its assumption true. But the generator no longer sends hosts requests that arrive very late, and the change does not clear the run that failed. |
 
-That reviewer read all of the system's changes too, and missed one fault that a test then found: a guest heard 2 s late that a stream's client had hung up.
+One more change was checked by a fourth reader. Past 16,384 requests in flight the generator dropped a request unsent and counted it as never served; it now queues.
+The old test was wrong, and the cap, the patience and the checks are the same. But a long queue could use up the sleeping machines, and later requests would then go uncounted.
+It was accepted on condition that `scripts/scale box` fails on those, which it now does once the warm-up is over.
+
+The third reviewer read all of the system's changes too, and missed one fault that a test then found: a guest heard 2 s late that a stream's client had hung up.
 Nor did it foresee the revocations after an even split of 400 hosts. The hearing that answers them was read in haste: it only adds conditions to a revocation,
 so it cannot make a second owner. Its price is that a host that really is cut off keeps its machines up to 9 s and a census longer.
 

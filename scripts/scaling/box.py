@@ -159,6 +159,10 @@ def broken(summary, size):
             name == "never" or name.startswith("refused:") for name in steady.get("waits", {})
         ),
         "every request is served in the end": not any("never" in phase.get("waits", {}) for phase in phases.values()),
+        # Before the load has settled, no machine is awake for it to touch.
+        "every request finds a machine": not any(
+            "unplaced" in it.get("waits", {}) for event, it in phases.items() if event not in ("set-up", "warm-up")
+        ),
         "no host takes over 10 s to refuse": not any("overdue:in the host" in it.get("waits", {}) for it in phases.values()),
         "every volume is read back": answers["generators_that_read_back"] == 1,
         "gossip is at most 50 kB/s a host": steady["busiest_gossip_kb_s"] <= 50,
