@@ -55,7 +55,7 @@ A third reviewer, who had read the hosts' code but wrote none of these changes, 
 | The checker also judges checkpoints, `Roost-Wake: boot`, a status of `asleep` and a host's own restores. A witness lists its checkpoints before it makes one. | Additions, each with a history that it must catch and one that it must pass. |
 | The simulator no longer excuses a 507 because hosts are leaving. | Stricter. |
 | The scenario of a starved request runs 40 schedules. That of a wiped fleet also deletes a machine that has a fork. | Stricter. |
-| `scripts/scale box` runs its hosts at niceness 15, after it had failed with 400. | Accepted, if the failure is reported beside any pass. The load, the faults and the checks are the same, and the hosts get less CPU than before. But it is easier in one way: the bucket is no longer starved along with them. The promises assume a bucket that is up. |
+| `scripts/scale box` runs its hosts at niceness 15, after it had failed with 400. | Since taken back, as not as strict. At first accepted, if the failure is reported beside any pass. The load, the faults and the checks are the same, and the hosts get less CPU than before. But it is easier in one way: the bucket is no longer starved along with them. The promises assume a bucket that is up. |
 | `scripts/scale box` also counts the leases lost while volumes are read back. | Stricter. |
 | The forged call in `peer_port` has the present version byte. | As strict. The same call must still work with the key, so the test cannot pass on a malformed one. |
 | The test of reading a rescued machine's pages beside its claim has 24 machines. It hung 8 times in 80, when the rescue that nobody had asked for came first. | Accepted. That rescue reads no page, by design. Pages must still arrive while every claim is held, and every answer be cold. It shows this for at least one machine of the 24. |

@@ -157,7 +157,7 @@ Each host kept up to 128 idle connections to the bucket, so the bucket ran out o
 opened another, and the ports ran short too. Lease writes shared those connections: 5,098 had no answer, and 1,453 succeeded. Now the bucket keeps at most 8,192 and closes the others after their answer,
 and a lease has a connection of its own. Fewer idle connections for each host would cost a small fleet's cold wakes handshakes with S3, so we did not try that.
 
-Then the bucket got 3% of the cores, as one busy process among 400, and lease writes took over their second. S3 does not slow down because hosts are busy, so the hosts now run niced.
+Then the bucket got 3% of the cores, as one busy process among 400, and lease writes took over their second. S3 does not slow down because hosts are busy, so we niced the hosts. That was a change to a failing test which made it easier, and we took it back.
 That is an easier test in one way, and the table has both. The load is then served, but the hosts starve instead: 3,759 stalls, and 155,000 dials that failed and were begun again.
 Slower warming showed no gain of its own, since requests dial the same lines. Resuming TLS sessions would save about a quarter of a handshake, by our estimate, and was not tried.
 

@@ -20,9 +20,6 @@ FIRST_PORT = 22000
 PATIENCE_S = 600
 STILL_S = 5
 MOVES_TIMED = 3
-# The bucket and the generator stand for computers of their own. As two busy processes among hundreds
-# they would get a hundredth of the cores, and the run would be one of a bucket that is down.
-HOSTS_NICENESS = 15
 # What one core can carry at the peak, with the bucket and the generator.
 MACHINES_A_CORE = 1250
 
@@ -35,11 +32,12 @@ class Fleet:
         self.addresses, self.peer_addresses = ports[:size], ports[size:]
         self.processes = {}
 
-    def spawn(self, name, *command, niceness=0):
+    def spawn(self, name, *command):
         """Each process dies with this one."""
-        command = ["setpriv", "--pdeathsig", "KILL", "nice", "-n", niceness, self.args.binary, *command]
         with open(self.results / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", self.args.binary, *map(str, command)], stdout=log, stderr=log
+            )
 
     def kill(self, names):
         """As if their computers were lost: no child is left to tell of a host's death."""
@@ -63,7 +61,6 @@ class Fleet:
                 *(name, "host", "--name", name, "--listen", self.addresses[number]),
                 *("--peer-listen", self.peer_addresses[number], "--cache", cache, "--threads", self.args.threads),
                 *("--bucket", "s3://roost", "--bucket-endpoint", f"http://{self.bucket}"),
-                niceness=HOSTS_NICENESS,
             )
 
     def event(self, event, hosts=()):
