@@ -286,8 +286,8 @@ async fn a_machine_stays_listed_while_two_hosts_both_lack_its_next_row() {
     world.until(secs(5), "agreement", || world.agree_on(1)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_machine_stays_listed_while_its_next_row_is_some_seconds_late() {
+/// Machine 1 has moved from host 0 to host 1, and host 2 has only the first row.
+async fn with_a_row_late() -> Arc<World> {
     let world = World::settled(13, 4).await;
     withhold(&world, &[3], |_, _| false);
     world.host(0).take([1], 1);
@@ -295,6 +295,12 @@ async fn a_machine_stays_listed_while_its_next_row_is_some_seconds_late() {
     // Host 3 has then seen all that host 2 has, and holds neither row.
     withhold(&world, &[2, 3], |_, _| false);
     world.host(1).take([1], 2);
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_stays_listed_while_its_next_row_is_some_seconds_late() {
+    let world = with_a_row_late().await;
     world.env.sleep(secs(14)).await;
     assert_eq!(world.host(2).gossip.get(&key(1)), Some(machine(1, 1, &world.host(0))));
     world.heal();
@@ -322,12 +328,7 @@ async fn a_machine_stays_listed_while_its_next_row_is_behind_a_partition() {
 
 #[tokio::test(start_paused = true)]
 async fn a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_late() {
-    let world = World::settled(13, 4).await;
-    withhold(&world, &[3], |_, _| false);
-    world.host(0).take([1], 1);
-    world.env.sleep(secs(2)).await;
-    withhold(&world, &[2, 3], |_, _| false);
-    world.host(1).take([1], 2);
+    let world = with_a_row_late().await;
     let gossip = world.host(2).gossip;
     for _ in 0..180 {
         world.env.sleep(secs(1)).await;

@@ -160,13 +160,7 @@ fn idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps() {
 #[test]
 fn a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds() {
     scenario(hosts(2), async |world| {
-        let (machine, volume) = (name("m"), name("v"));
-        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
-        let settings = Settings { volume: Some(volume), ..Settings::default() };
-        world
-            .call(Ask::Create { settings, is_named: true }.of(&machine))
-            .await
-            .expect("all is well");
+        let machine = create_with_volume(world).await;
         let write = async || world.call(Ask::Request(Work::Volume).of(&machine)).await;
         write().await.expect("all is well");
         let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };

@@ -1,6 +1,6 @@
 //! Bugs that seeds found, each scripted so that it does not depend on a seed's luck.
 
-use roost_model::{Code, Kind, LogName, Settings};
+use roost_model::{Code, Kind, LogName};
 use roost_node::{HostStatus, MachineState};
 use roost_sim::{Ask, BucketFault, Call, NetworkFault, Setup, Symptom, Work, name, ways};
 
@@ -127,13 +127,7 @@ fn a_volume_is_not_listed_after_a_host_deleted_it_and_died_without_telling() {
 #[test]
 fn what_a_deleted_machine_left_in_its_volume_is_collected_though_its_host_died() {
     scenario(hosts(2), async |world| {
-        let (machine, volume) = (name("m"), name("v"));
-        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
-        let settings = Settings { volume: Some(volume), ..Settings::default() };
-        world
-            .call(Ask::Create { settings, is_named: true }.of(&machine))
-            .await
-            .expect("it is free");
+        let machine = create_with_volume(world).await;
         for _ in 0..20 {
             world.call(Ask::Request(Work::Volume).of(&machine)).await.expect("all is well");
         }

@@ -45,6 +45,15 @@ pub fn create(idle_timeout_ms: u64) -> Ask {
     Ask::Create { settings, is_named: true }
 }
 
+/// Creates a volume, and a machine that has it.
+pub async fn create_with_volume(world: &World) -> Name {
+    let (machine, volume) = (name("m"), name("v"));
+    world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+    let settings = Settings { volume: Some(volume), ..Settings::default() };
+    world.call(Ask::Create { settings, is_named: true }.of(&machine)).await.expect("it is free");
+    machine
+}
+
 /// Creates machines, and has each write to its memory and root disk.
 pub async fn populate(
     world: &World,
