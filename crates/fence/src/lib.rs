@@ -3,6 +3,7 @@
 //!
 //! | key | what | module |
 //! | --- | --- | --- |
+//! | `fleet.json` | whose prefix this is, and in which format | [`fleet`] |
 //! | `leases/<run>` | one run of one host; stops stale *answers* | [`lease`], [`watch`] |
 //! | `<kind>s/<name>/<position>` | an entry of a numbered log; stops stale *writes* | [`log`] |
 //! | `index/<x>/<y>/<kind>.<name>.<position>` | something was, or is being, born there | [`index`] |
@@ -13,6 +14,7 @@
 
 pub mod collect;
 mod entry;
+pub mod fleet;
 pub mod fork;
 mod image;
 pub mod index;

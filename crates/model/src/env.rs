@@ -9,6 +9,8 @@ use futures::future::{AbortHandle, BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+use crate::{FleetFormat, Formats};
+
 /// The beat that [`Env::doze`] keeps to.
 const TICK: Duration = Duration::from_millis(200);
 
@@ -100,6 +102,7 @@ pub struct Env {
     scope: CancellationToken,
     /// Ticks count from here, so that hosts which share a computer do not all wake together.
     first_tick: Instant,
+    formats: Arc<Formats>,
 }
 
 /// A deadline passed first.
@@ -111,7 +114,18 @@ impl Env {
     /// An outermost scope on `runtime`.
     pub fn new(runtime: impl Runtime) -> Self {
         let first_tick = runtime.now();
-        Self { runtime: Arc::new(runtime), scope: CancellationToken::new(), first_tick }
+        let formats = Arc::new(Formats::up_to(FleetFormat::NEWEST));
+        Self { runtime: Arc::new(runtime), scope: CancellationToken::new(), first_tick, formats }
+    }
+
+    /// The same, for a process that neither reads nor writes any format above `max`.
+    pub fn with_max_format(self, max: FleetFormat) -> Self {
+        Self { formats: Arc::new(Formats::up_to(max)), ..self }
+    }
+
+    /// The formats that this process reads and writes. All of its scopes share them.
+    pub fn formats(&self) -> &Formats {
+        &self.formats
     }
 
     /// A scope within this one, whose tasks can be ended together.

@@ -3,6 +3,7 @@
 pub mod codec;
 mod env;
 mod error;
+mod formats;
 mod ids;
 mod name;
 mod network;
@@ -14,6 +15,7 @@ mod trace;
 
 pub use env::{Elapsed, Env, Instant, Runtime, Safeguard, Task};
 pub use error::{Code, Error, Result};
+pub use formats::{FleetFormat, Formats};
 pub use ids::{Epoch, Kind, LogName, Position, Run, RunId};
 pub use name::{HostName, Name};
 pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
