@@ -59,6 +59,13 @@ need_qemu() {
     fi
 }
 
+# build [--release]  Builds roost and roost-test. They are built apart, so that roost is the very
+# binary that a plain `cargo build` makes.
+build() {
+    cargo build --quiet --locked "$@" -p roost-harness
+    cargo build --quiet --locked "$@"
+}
+
 need_compilers() {
     have cargo || fail "Roost needs Rust 1.95 or later: see https://rustup.rs"
     need cc:build-essential make:make

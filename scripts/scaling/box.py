@@ -36,7 +36,7 @@ class Fleet:
         """Each process dies with this one."""
         with open(self.results / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", self.args.binary, *map(str, command)], stdout=log, stderr=log
+                ["setpriv", "--pdeathsig", "KILL", *map(str, command)], stdout=log, stderr=log
             )
 
     def kill(self, names):
@@ -58,7 +58,7 @@ class Fleet:
             number, cache = int(name.removeprefix("host-")), self.scratch / name
             shutil.rmtree(cache, ignore_errors=True)
             self.spawn(
-                *(name, "host", "--name", name, "--listen", self.addresses[number]),
+                *(name, self.args.binary, "host", "--name", name, "--listen", self.addresses[number]),
                 *("--peer-listen", self.peer_addresses[number], "--cache", cache, "--threads", self.args.threads),
                 *("--bucket", "s3://roost", "--bucket-endpoint", f"http://{self.bucket}"),
             )
@@ -90,7 +90,7 @@ class Fleet:
 
     async def run(self):
         hosts = [f"host-{number}" for number in range(self.size)]
-        self.spawn("bucket", "bucket", "--listen", self.bucket, "--dir", self.scratch / "bucket", "--get-ms=25", "--put-ms=50")
+        self.spawn("bucket", self.args.binary, "bucket", "--listen", self.bucket, "--dir", self.scratch / "bucket", "--get-ms=25", "--put-ms=50")
         self.start_wiped(hosts)
         await self.until("the hosts to meet", self.is_settled)
         watcher = asyncio.create_task(watch.watch(self.addresses, [self.bucket], self.results / "watch.jsonl"))
@@ -117,7 +117,7 @@ class Fleet:
         timeline = self.results / "load-0.jsonl"
         self.event("set-up")
         self.spawn(
-            *("load", "bench", "--addresses", ",".join(self.addresses), "--timeline", timeline, "--keep-machines"),
+            *("load", self.args.roost_test, "bench", "--addresses", ",".join(self.addresses), "--timeline", timeline, "--keep-machines"),
             *("--machines", self.size * self.args.machines_per_host, "--load", self.args.load, "--parents", 2),
             *("--warm-up-s", 0, "--seconds", 86400, "--at-once", 32 * len(os.sched_getaffinity(0))),
         )

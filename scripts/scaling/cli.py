@@ -51,6 +51,7 @@ def main():
     flag("--threads", type=int, default=2, help="for each host")
     flag("--fault-s", type=int, default=20, help="of load after each fault; 0 for no faults")
     flag("--binary", default="target/release/roost")
+    flag("--roost-test", default="target/release/roost-test", help="the load generator")
     flag("--scratch", help="where the bucket and the caches go [default: the system's temporary directory]")
     flag("--dir", type=Path, default=Path("target/scale"), help="where the results go")
 

@@ -45,7 +45,7 @@ pub struct Args {
     /// The fleet's bucket, through which its hosts also find each other
     #[arg(long, env = "ROOST_BUCKET", value_name = "s3://BUCKET[/PREFIX]")]
     pub(crate) bucket: String,
-    /// The object store, if it is not Amazon's. Several, with commas, share the keys between them
+    /// The object store, if it is not Amazon's
     #[arg(long, env = "ROOST_BUCKET_ENDPOINT", value_name = "URL")]
     pub(crate) bucket_endpoint: Option<String>,
     /// The only place where this host keeps files; it may be deleted at any time

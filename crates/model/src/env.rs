@@ -89,7 +89,8 @@ pub trait Runtime: Send + Sync + 'static {
     fn random(&self) -> u64;
     /// The wall clock. It labels things for people, and decides nothing about ownership.
     fn unix_time_ms(&self) -> u64;
-    /// Whether a safeguard is in place, as all are outside test builds.
+    /// Whether a safeguard is in place. Only test builds ask.
+    #[cfg(feature = "test-hooks")]
     fn upholds(&self, _safeguard: Safeguard) -> bool {
         true
     }
@@ -244,9 +245,18 @@ impl Env {
         self.runtime.unix_time_ms()
     }
 
-    /// Whether a safeguard is in place, as all are outside test builds.
+    /// Whether a safeguard is in place. A test build may have taken it out.
+    #[cfg(feature = "test-hooks")]
     pub fn upholds(&self, safeguard: Safeguard) -> bool {
         self.runtime.upholds(safeguard)
+    }
+
+    /// Every safeguard is in place. This is a constant, so the compiler drops the code that would
+    /// run without one.
+    #[cfg(not(feature = "test-hooks"))]
+    #[inline]
+    pub const fn upholds(&self, _safeguard: Safeguard) -> bool {
+        true
     }
 }
 

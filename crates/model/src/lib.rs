@@ -21,6 +21,8 @@ pub use name::{HostName, Name};
 pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
 pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};
 pub use row::{MachineRow, Row, Value};
+#[cfg(feature = "test-hooks")]
+pub use runtime::REMOVED_SAFEGUARDS;
 pub use runtime::{SystemRuntime, TokioTimeRuntime};
 pub use settings::{Drivers, Settings};
 pub use trace::TraceId;

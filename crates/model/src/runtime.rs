@@ -59,20 +59,16 @@ impl Runtime for SystemRuntime {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
     }
 
-    #[cfg(feature = "sabotage")]
+    #[cfg(feature = "test-hooks")]
     fn upholds(&self, safeguard: crate::Safeguard) -> bool {
-        use crate::Safeguard::{DurableAck, Fence, LeaseCheck, QuietActivity};
-        static REMOVED: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("ROOST_SABOTAGE").unwrap_or_default());
-        let name = match safeguard {
-            Fence => "fence",
-            LeaseCheck => "lease-check",
-            DurableAck => "durable-ack",
-            QuietActivity => "quiet-activity",
-        };
-        !REMOVED.split(',').any(|removed| removed == name)
+        !REMOVED_SAFEGUARDS.get().is_some_and(|removed| removed.contains(&safeguard))
     }
 }
+
+/// The safeguards that a test build has taken out of every [`SystemRuntime`] in this process.
+#[cfg(feature = "test-hooks")]
+pub static REMOVED_SAFEGUARDS: std::sync::OnceLock<Vec<crate::Safeguard>> =
+    std::sync::OnceLock::new();
 
 /// For unit tests: tokio's clock, which `#[tokio::test(start_paused = true)]` makes virtual, and
 /// seeded randomness.

@@ -27,15 +27,10 @@ enum Command {
     /// Run a small fleet on this computer, until Ctrl-C
     Dev(dev::Args),
     Bucket(roost_bucket::Args),
-    /// Run the reference load, check every answer, and report waits and costs
-    Bench(Box<roost_load::Args>),
     /// Run one host of a fleet
     Host(roost_host::Args),
     /// Check that this computer can run a host, and say how to fix what is wrong
     Doctor(roost_host::doctor::Args),
-    /// Run a fleet under load and faults, and check the record against every promise
-    Trial(Box<roost_trial::Args>),
-    Soak(roost_load::soak::Args),
     Fsck(roost_fsck::Args),
     #[command(flatten)]
     Call(client::Call),
@@ -53,6 +48,9 @@ fn main() -> ExitCode {
     roost_init::main_if_init();
     roost_agent::main_if_agent();
 
+    #[cfg(feature = "test-hooks")]
+    roost_test_hooks::install();
+
     let cli = Cli::parse();
     match run(cli) {
         Ok(()) => ExitCode::SUCCESS,
@@ -69,11 +67,8 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Dev(args) => dev::run(args),
         Command::Bucket(args) => roost_bucket::run(args),
-        Command::Bench(args) => roost_load::run(*args),
         Command::Host(args) => roost_host::run(args),
         Command::Doctor(args) => roost_host::doctor::run(args),
-        Command::Trial(args) => roost_trial::run(*args),
-        Command::Soak(args) => roost_load::soak::run(args),
         Command::Fsck(args) => roost_fsck::run(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {

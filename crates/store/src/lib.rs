@@ -12,7 +12,10 @@ mod meters;
 mod pace;
 mod s3;
 mod sluice;
-mod spread;
+
+use std::sync::Arc;
+
+use roost_model::Env;
 
 pub use backend::{
     Backend, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
@@ -23,4 +26,22 @@ pub use conditions::ConditionsError;
 pub use memory::MemoryBackend;
 pub use s3::{ConnectError, S3Backend};
 pub use sluice::{Sluice, Swamped, Turn, Widths};
-pub use spread::connect;
+
+/// Makes a client for an `s3://` URL at an endpoint, or at Amazon's if none is given.
+type Connect = fn(&Env, &str, Option<&str>) -> Result<Arc<dyn Backend>, ConnectError>;
+
+/// What a test build has put in place of [`connect`].
+#[cfg(feature = "test-hooks")]
+pub static CONNECT_HOOK: std::sync::OnceLock<Connect> = std::sync::OnceLock::new();
+
+/// Makes a client for `url` at `endpoint`, or at Amazon's if none is given.
+pub fn connect(
+    env: &Env,
+    url: &str,
+    endpoint: Option<&str>,
+) -> Result<Arc<dyn Backend>, ConnectError> {
+    let connect: Connect = |_, url, endpoint| Ok(Arc::new(S3Backend::connect(url, endpoint)?));
+    #[cfg(feature = "test-hooks")]
+    let connect = CONNECT_HOOK.get().unwrap_or(&connect);
+    connect(env, url, endpoint)
+}

@@ -45,8 +45,8 @@ impl S3Backend {
         Self::connect_to_one_of(1, url, endpoint)
     }
 
-    /// The same, for one of several `servers` that share the keys.
-    pub(crate) fn connect_to_one_of(
+    /// The same, for one of several `servers`, among which the kept connections are shared out.
+    pub fn connect_to_one_of(
         servers: usize,
         url: &str,
         endpoint: Option<&str>,
@@ -83,7 +83,7 @@ impl S3Backend {
         let (bucket, prefix) = parse_url(url).ok_or_else(|| ConnectError::Url(url.to_owned()))?;
         if let Some(endpoint) = endpoint {
             let uri = endpoint.parse::<http::Uri>().unwrap_or_default();
-            if !matches!(uri.scheme_str(), Some("http" | "https")) {
+            if !matches!(uri.scheme_str(), Some("http" | "https")) || endpoint.contains(',') {
                 return Err(ConnectError::Endpoint(endpoint.to_owned()));
             }
             // This setting outranks the plain endpoint, so the environment cannot outrank us.

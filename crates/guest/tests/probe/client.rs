@@ -4,8 +4,8 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
+use roost_client::probe::{Read, Space, Status, Work, Write};
 use roost_guest::Guest;
-use roost_load::probe::{Read, Space, Status, Work, Write};
 
 pub struct Client(SendRequest<Full<Bytes>>);
 

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
+use roost_client::probe::{Read, Space, Write, digest_hex, page_bytes, page_sum};
 use roost_guest::Guest;
-use roost_load::probe::{Read, Space, Write, digest_hex, page_bytes, page_sum};
 use tokio::task::JoinHandle;
 
 use crate::client::Client;

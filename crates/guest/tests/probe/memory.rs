@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use roost_chunks::PageRun;
+use roost_client::probe::{digest_hex, page_bytes, page_sum};
 use roost_guest::{Driver, GuestError};
-use roost_load::probe::{digest_hex, page_bytes, page_sum};
 use roost_store::Backend;
 
 use crate::client::{read, write};

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use http::{Method, StatusCode, Uri};
-use roost_load::client::{Answer, Client, Failure, Request, Tls};
+use roost_client::{Answer, Client, Failure, Request, Tls};
 use serde_json::{Value, json};
 
 use crate::dev::Notice;

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use roost_load::fleet::{Fleet, FleetSpec, Member};
+use roost_launcher::{Fleet, FleetSpec, Member};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::home::Home;

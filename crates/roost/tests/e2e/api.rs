@@ -1,7 +1,7 @@
 //! The API for machines, hosts and the replica.
 
 use futures::future::join_all;
-use roost_load::client::{Machine, MachinePage};
+use roost_client::{Machine, MachinePage};
 
 use crate::harness::*;
 

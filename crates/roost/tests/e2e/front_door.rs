@@ -193,7 +193,7 @@ async fn hosts_halfway_through_a_rotation_of_the_cluster_key_are_one_fleet() {
     let lab = Lab::start(0).await;
     let (old, new) = ("old ".repeat(8), "new ".repeat(8));
     for (key, also) in [(&old, &new), (&new, &old)] {
-        let mut host = roost_load::fleet::HostSpec::default();
+        let mut host = roost_launcher::HostSpec::default();
         host.process.env.push(("ROOST_CLUSTER_KEY".into(), key.clone()));
         host.process.env.push(("ROOST_CLUSTER_KEY_ALSO".into(), also.clone()));
         lab.add_host(host).await.unwrap();

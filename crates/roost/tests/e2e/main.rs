@@ -10,7 +10,6 @@ mod harness;
 mod addresses;
 mod api;
 mod bad_input;
-mod bench;
 mod cache;
 mod checkpoints;
 mod collection;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_load::probe::{PAGE_BYTES, page_bytes};
+use roost_client::probe::{PAGE_BYTES, page_bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_load::probe::{Read, Work};
+use roost_client::probe::{Read, Work};
 
 use crate::harness::*;
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use roost_load::probe::{PAGE_BYTES, page_bytes};
+use roost_client::probe::{PAGE_BYTES, page_bytes};
 
 use crate::harness::*;
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use roost_load::probe::{Read, Work, Write, digest_hex, page_sum};
+use roost_client::probe::{Read, Work, Write, digest_hex, page_sum};
 
 use crate::harness::*;
 

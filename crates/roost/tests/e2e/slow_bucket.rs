@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_load::probe::{Work, Write};
+use roost_client::probe::{Work, Write};
 use tokio::time::sleep;
 
 use crate::harness::*;

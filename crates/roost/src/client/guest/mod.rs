@@ -21,7 +21,7 @@ use hyper_util::rt::TokioExecutor;
 use roost_agent::protocol::{
     BASE64, Code, Envelopes, Fault, MAX_MESSAGE_BYTES, STREAM_TYPE, envelope, parse,
 };
-use roost_load::client::Tls;
+use roost_client::Tls;
 use roost_model::{Name, Settings};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

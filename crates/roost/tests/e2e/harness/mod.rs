@@ -10,9 +10,9 @@ use std::ops::Deref;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-pub use roost_load::client::{Answer, CallError, Client, Method, NewMachine, Request, Wake};
-pub use roost_load::fleet::{BucketSpec, Fleet, FleetSpec, HostSpec, Member, Signal};
-pub use roost_load::probe::Space::{Disk, Memory, Volume};
+pub use roost_client::probe::Space::{Disk, Memory, Volume};
+pub use roost_client::{Answer, CallError, Client, Method, NewMachine, Request, Wake};
+pub use roost_launcher::{BucketSpec, Fleet, FleetSpec, HostSpec, Member, Signal};
 use roost_store::{Backend, S3Backend};
 pub use serde_json::{Value, json};
 

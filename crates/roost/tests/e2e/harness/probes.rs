@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use roost_load::probe::{PAGE_BYTES, Space, Status, Work, Write, page_bytes};
+use roost_client::probe::{PAGE_BYTES, Space, Status, Work, Write, page_bytes};
 
 use super::{Answer, Client, Disk, Memory, NewMachine};
 

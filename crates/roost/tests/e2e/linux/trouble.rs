@@ -3,7 +3,7 @@
 use super::*;
 use crate::harness::processes::{self, fails};
 
-async fn add_host(lab: &Lab, change: impl FnOnce(&mut roost_load::fleet::ProcessSpec)) -> usize {
+async fn add_host(lab: &Lab, change: impl FnOnce(&mut roost_launcher::ProcessSpec)) -> usize {
     let mut host = HostSpec::default();
     change(&mut host.process);
     let host = lab.add_host(host).await.unwrap();

@@ -1,0 +1,244 @@
+//! The flags of `roost-test bench`.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::generator::Workload;
+
+const OWN: &str = "A fleet that it starts";
+const GIVEN: &str = "A fleet that is running";
+const LOAD: &str = "The load";
+const EVENTS: &str = "Events";
+const SHARDS: &str = "Several generators";
+
+/// Runs the reference load, checks every answer, and reports waits and costs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Seconds to measure
+    #[arg(long, env = "ROOST_SECONDS", default_value = "30", value_parser = seconds)]
+    pub(super) seconds: Duration,
+    /// Seconds of load before that [default: 3, and four idle timeouts]
+    #[arg(long, env = "ROOST_WARM_UP_S", value_parser = seconds)]
+    pub(super) warm_up_s: Option<Duration>,
+    /// Print the report as JSON
+    #[arg(long, env = "ROOST_JSON")]
+    pub(super) json: bool,
+
+    /// Hosts to start; with --addresses, the size of that fleet [default: 8, or the number of addresses]
+    #[arg(long, env = "ROOST_HOSTS", help_heading = OWN, value_parser = clap::value_parser!(u16).range(1..))]
+    pub(super) hosts: Option<u16>,
+    #[command(flatten)]
+    pub(super) binary: crate::Binary,
+    /// Make the fleet's temporary directory in this one [default: the system's]
+    #[arg(long, env = "ROOST_SCRATCH", help_heading = OWN)]
+    pub(super) scratch: Option<PathBuf>,
+    /// Copy the fleet's logs to this directory at the end
+    #[arg(long, env = "ROOST_KEEP_LOGS", help_heading = OWN)]
+    pub(super) keep_logs: Option<PathBuf>,
+    /// The bucket's median delay for a read
+    #[arg(long, env = "ROOST_GET_MS", default_value_t = 25, help_heading = OWN)]
+    pub(super) get_ms: u64,
+    /// The bucket's median delay for a write
+    #[arg(long, env = "ROOST_PUT_MS", default_value_t = 50, help_heading = OWN)]
+    pub(super) put_ms: u64,
+    /// The size of each host's cache
+    #[arg(long, env = "ROOST_CACHE_MIB", help_heading = OWN)]
+    pub(super) cache_mib: Option<u64>,
+    /// Another flag for each host, such as --host-arg=--slots=2000
+    #[arg(long, env = "ROOST_HOST_ARG", help_heading = OWN, allow_hyphen_values = true)]
+    pub(super) host_arg: Vec<String>,
+    /// Another flag for the bucket, such as --bucket-arg=--max-rps=1000
+    #[arg(long, env = "ROOST_BUCKET_ARG", help_heading = OWN, allow_hyphen_values = true)]
+    pub(super) bucket_arg: Vec<String>,
+
+    /// Its hosts, as HOST:PORT,HOST:PORT
+    #[arg(long, env = "ROOST_ADDRESSES", help_heading = GIVEN, value_delimiter = ',', value_parser = address, requires = "token")]
+    pub(super) addresses: Vec<SocketAddr>,
+    /// Its operator's token
+    #[arg(long, env = "ROOST_TOKEN", help_heading = GIVEN, hide_env_values = true)]
+    pub(super) token: Option<String>,
+    /// Its domain
+    #[arg(long, env = "ROOST_DOMAIN", default_value = "localhost", help_heading = GIVEN)]
+    pub(super) domain: String,
+    /// Its `roost bucket`, to count calls and, with the AWS keys in the environment, to time them
+    #[arg(long, env = "ROOST_BUCKET_ADDRESS", help_heading = GIVEN, value_parser = address)]
+    pub(super) bucket_address: Option<SocketAddr>,
+    /// Leave the machines there afterwards
+    #[arg(long, env = "ROOST_KEEP_MACHINES", help_heading = GIVEN)]
+    pub(super) keep_machines: bool,
+    /// Hosts that someone else kills during the run: their machines are reported apart, and may go back
+    #[arg(long, env = "ROOST_KILLED", help_heading = GIVEN, value_delimiter = ',')]
+    pub(super) killed: Vec<String>,
+
+    /// Multiply the rates, and divide the idle timeout, by this
+    #[arg(long, env = "ROOST_LOAD", default_value_t = 1.0, help_heading = LOAD, value_parser = factor)]
+    pub(super) load: f64,
+    /// Machines in all; each adds a sixth of a request a second [default: 450 a host]
+    #[arg(long, env = "ROOST_MACHINES", help_heading = LOAD)]
+    pub(super) machines: Option<usize>,
+    /// Each machine's memory
+    #[arg(long, env = "ROOST_MEMORY_MIB", default_value_t = 64, help_heading = LOAD)]
+    memory_mib: u64,
+    /// How much of it holds data [default: the working set and the pages around it]
+    #[arg(long, env = "ROOST_FILL_MIB", help_heading = LOAD)]
+    fill_mib: Option<u64>,
+    /// The pages that a waking request reads
+    #[arg(long, env = "ROOST_WORKING_SET_PAGES", default_value_t = 256, help_heading = LOAD)]
+    working_set_pages: u64,
+    /// The length of its scattered runs
+    #[arg(long, env = "ROOST_RUN_PAGES", default_value_t = 8, help_heading = LOAD)]
+    run_pages: u64,
+    /// The share of it that moves from wake to wake
+    #[arg(long, env = "ROOST_MOVING_SHARE", default_value_t = 0.05, help_heading = LOAD)]
+    moving_share: f64,
+    /// Move to random places, not neighbouring ones; all memory then holds data, unless --fill-mib says less
+    #[arg(long, env = "ROOST_MOVE_RANDOMLY", help_heading = LOAD)]
+    move_randomly: bool,
+    /// The share of machines with a volume
+    #[arg(long, env = "ROOST_VOLUME_SHARE", default_value_t = 0.1, help_heading = LOAD)]
+    volume_share: f64,
+    /// Make machines as forks of this many parents [default: 8 if the disk is too small, else 0]
+    #[arg(long, env = "ROOST_PARENTS", help_heading = LOAD)]
+    pub(super) parents: Option<usize>,
+    /// First wake and suspend every machine this many times
+    #[arg(long, env = "ROOST_AGE_WAKES", default_value_t = 0, help_heading = LOAD)]
+    age_wakes: u64,
+    /// Retry a request for this long; 0 for no retries, as when measuring overload
+    #[arg(long, env = "ROOST_PATIENCE_S", default_value = "30", help_heading = LOAD, value_parser = seconds)]
+    patience_s: Duration,
+    /// The generator's threads [default: one for 3,000 requests a second]
+    #[arg(long, env = "ROOST_GENERATOR_THREADS", help_heading = LOAD)]
+    generator_threads: Option<usize>,
+    /// Poll for this long before each request is due, so as to send it on time
+    #[arg(long, env = "ROOST_SPIN_US", default_value_t = 150, help_heading = LOAD)]
+    spin_us: u16,
+
+    /// Restart every host with an empty cache before the load, so that each machine's first wake is cold
+    #[arg(long, env = "ROOST_COLD", help_heading = EVENTS, conflicts_with = "addresses")]
+    pub(super) cold: bool,
+    /// Delete every running host's cache directory this often
+    #[arg(long, env = "ROOST_WIPE_EVERY_S", help_heading = EVENTS, value_parser = seconds, conflicts_with = "addresses")]
+    pub(super) wipe_every_s: Option<Duration>,
+    /// Halfway through, ask for this many more sleeping machines in one instant
+    #[arg(long, env = "ROOST_HERD", default_value_t = 0, help_heading = EVENTS)]
+    pub(super) herd: usize,
+    /// Halfway through, kill this many hosts
+    #[arg(long, env = "ROOST_KILL", help_heading = EVENTS, conflicts_with_all = ["addresses", "cold"])]
+    pub(super) kill: Option<usize>,
+    /// How those hosts die
+    #[arg(long, env = "ROOST_DEATH", help_heading = EVENTS, default_value = "family")]
+    pub(super) death: Death,
+
+    /// Be generator I of N, from 0, with that part of the machines and the rate. All N start together
+    #[arg(long, env = "ROOST_SHARD", value_name = "I/N", help_heading = SHARDS, value_parser = shard, requires_all = ["addresses", "name_prefix"])]
+    pub(super) shard: Option<Shard>,
+    /// What machines' names start with: the same for all shards, and new for each run [default: random]
+    #[arg(long, env = "ROOST_NAME_PREFIX", help_heading = SHARDS)]
+    pub(super) name_prefix: Option<String>,
+    /// Begin the warm-up no sooner than this Unix time
+    #[arg(long, env = "ROOST_START_AT", help_heading = SHARDS, value_parser = seconds)]
+    pub(super) start_at: Option<Duration>,
+    /// The most machines that this generator creates at once. It fills an eighth as many
+    #[arg(long, env = "ROOST_AT_ONCE", default_value_t = 1024, help_heading = SHARDS)]
+    at_once: usize,
+    /// Write each second's waits to this file as the run goes, and no report. SIGUSR1 ends the load early
+    #[arg(long, env = "ROOST_TIMELINE", help_heading = SHARDS, requires = "addresses", conflicts_with_all = ["save", "merge", "json", "killed"])]
+    pub(super) timeline: Option<PathBuf>,
+    /// Write the run's record to this file
+    #[arg(long, env = "ROOST_SAVE", help_heading = SHARDS)]
+    pub(super) save: Option<PathBuf>,
+    /// Run nothing; report on these records as one
+    #[arg(long, env = "ROOST_MERGE", help_heading = SHARDS, num_args = 1.., value_name = "FILE")]
+    pub(super) merge: Vec<PathBuf>,
+}
+
+/// One of several generators.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Shard {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Shard {
+    pub const ALONE: Self = Self { index: 0, count: 1 };
+
+    /// This generator's part of `total`. The parts add up to it.
+    pub fn part(self, total: usize) -> usize {
+        (total + self.index) / self.count
+    }
+}
+
+/// The ways for a host to die, from the quickest to recover from to the slowest.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(super) enum Death {
+    /// kill -9 of the host's own process
+    Crash,
+    /// kill -9 of the host and all its children; its computer still refuses connections
+    Family,
+    /// SIGSTOP for good: as with a lost computer, what peers send it is neither answered nor refused
+    Silence,
+}
+
+impl Args {
+    pub(super) fn host_count(&self) -> usize {
+        let default = if self.addresses.is_empty() { 8 } else { self.addresses.len() };
+        self.hosts.map_or(default, usize::from)
+    }
+
+    /// This generator's part of the load.
+    pub(super) fn workload(&self) -> Workload {
+        let machines =
+            self.machines.unwrap_or(Workload::reference(self.host_count(), 1.0).machines);
+        let reference =
+            Workload::for_machines(self.shard.unwrap_or(Shard::ALONE).part(machines), self.load);
+        let prefix = self.name_prefix.as_ref().unwrap_or(&reference.name_prefix);
+        Workload {
+            name_prefix: self
+                .shard
+                .map_or(prefix.clone(), |shard| format!("{prefix}-{}", shard.index)),
+            memory_mib: self.memory_mib,
+            fill_mib: self.fill_mib.unwrap_or(if self.move_randomly { self.memory_mib } else { 0 }),
+            working_set_pages: self.working_set_pages,
+            run_pages: self.run_pages,
+            moving_share: self.moving_share,
+            move_randomly: self.move_randomly,
+            volume_share: self.volume_share,
+            parents: self.parents.unwrap_or(0),
+            age_wakes: self.age_wakes,
+            patience: self.patience_s,
+            spin: Duration::from_micros(self.spin_us.into()),
+            threads: self.generator_threads.unwrap_or(reference.threads),
+            at_once: self.at_once,
+            ..reference
+        }
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..1e11).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("not a number of seconds")
+}
+
+fn factor(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|factor| (0.001..=1000.0).contains(factor))
+        .ok_or("not between 0.001 and 1000")
+}
+
+fn address(text: &str) -> Result<SocketAddr, String> {
+    let text = text.trim_start_matches("http://").trim_end_matches('/');
+    let found = text.to_socket_addrs().map_err(|error| error.to_string())?;
+    found.min_by_key(SocketAddr::is_ipv6).ok_or("it has no address".into())
+}
+
+fn shard(text: &str) -> Result<Shard, &'static str> {
+    let parse = |(index, count): (&str, &str)| {
+        Some(Shard { index: index.parse().ok()?, count: count.parse().ok()? })
+    };
+    text.split_once('/')
+        .and_then(parse)
+        .filter(|shard| shard.index < shard.count)
+        .ok_or("not like 0/4")
+}

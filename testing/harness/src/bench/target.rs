@@ -1,0 +1,176 @@
+//! The fleet under test: one that the benchmark starts, and so can harm, or one that it is given.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use anyhow::{Context, bail};
+use futures::future::{join_all, try_join_all};
+use object_store::aws::AwsCredential;
+use tempfile::TempDir;
+
+use super::Args;
+use super::args::Death;
+use super::bucket::Bucket;
+use crate::generator::Entries;
+use roost_client::Client;
+use roost_launcher::{Fleet, FleetSpec, Member, Signal};
+
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub(super) struct Target {
+    pub clients: Vec<Client>,
+    pub entries: Entries,
+    pub bucket: Option<Bucket>,
+    own: Option<(Fleet, TempDir)>,
+}
+
+impl Target {
+    pub async fn start(args: &Args) -> anyhow::Result<Self> {
+        let dir = TempDir::with_prefix_in(
+            "roost-bench-",
+            args.scratch.clone().unwrap_or_else(env::temp_dir),
+        )
+        .context("cannot make the fleet's directory")?;
+        let binary = args.binary.path()?;
+        let mut spec = FleetSpec::new(binary, args.host_count())
+            .bucket_args([format!("--get-ms={}", args.get_ms), format!("--put-ms={}", args.put_ms)])
+            .bucket_args(&args.bucket_arg)
+            .host_args(args.cache_mib.map(|mib| format!("--cache-mib={mib}")))
+            .host_args(["--domain", &args.domain])
+            .host_args(&args.host_arg);
+        spec.dir = Some(dir.path().to_owned());
+        let credential = credential(spec.access_key_id.clone(), spec.secret_access_key.clone());
+        let fleet = Fleet::start(spec).await?;
+        let clients: Vec<_> =
+            fleet.clients().iter().map(|client| client.with_domain(&args.domain)).collect();
+        let bucket = fleet.bucket_client().map(|client| Bucket { client, credential });
+        let target = Self {
+            entries: Entries::new(clients.clone()),
+            clients,
+            bucket,
+            own: Some((fleet, dir)),
+        };
+        target.settle(&[]).await?;
+        Ok(target)
+    }
+
+    pub async fn given(args: &Args) -> anyhow::Result<Self> {
+        let token = args.token.as_deref().unwrap_or_default();
+        let client = |addr: &_| Client::new(*addr).with_token(token).with_domain(&args.domain);
+        let clients: Vec<_> = args.addresses.iter().map(client).collect();
+        let ask = async |client: &Client| {
+            client.hosts().await.with_context(|| format!("cannot use {}", client.addr()))
+        };
+        try_join_all(clients.iter().map(ask)).await?;
+        let key = |name| env::var(name).unwrap_or_default();
+        let credential = credential(key("AWS_ACCESS_KEY_ID"), key("AWS_SECRET_ACCESS_KEY"));
+        let bucket =
+            args.bucket_address.map(|addr| Bucket { client: Client::new(addr), credential });
+        Ok(Self { entries: Entries::new(clients.clone()), clients, bucket, own: None })
+    }
+
+    pub fn fleet(&self) -> Option<&Fleet> {
+        self.own.as_ref().map(|(fleet, _)| fleet)
+    }
+
+    /// The processes of the hosts and of the bucket, where they are ours and alive.
+    pub fn pids(&self) -> (Vec<Option<u32>>, Option<u32>) {
+        let Some(fleet) = self.fleet() else { return Default::default() };
+        ((0..fleet.host_count()).map(|host| fleet.pid(host)).collect(), fleet.pid(Member::Bucket))
+    }
+
+    /// Kills hosts, and takes them out of the entries as a load balancer would. Gives their names.
+    pub async fn kill(&self, count: usize, death: Death) -> BTreeSet<String> {
+        let Some(fleet) = self.fleet() else { return BTreeSet::new() };
+        let survivors = self.clients.len() - count;
+        let doomed = survivors..self.clients.len();
+        match death {
+            Death::Crash => drop(join_all(doomed.clone().map(|host| fleet.kill(host))).await),
+            Death::Family => drop(join_all(doomed.clone().map(|host| fleet.cut_power(host))).await),
+            Death::Silence => {
+                // A client that had entered there would measure only its own timeout.
+                self.entries.set(self.clients[..survivors].to_vec());
+                tokio::time::sleep(Duration::from_millis(500)).await;
+                doomed.clone().for_each(|host| fleet.signal(host, Signal::STOP));
+            }
+        }
+        self.entries.set(self.clients[..survivors].to_vec());
+        doomed.map(|host| fleet.name(host)).collect()
+    }
+
+    pub fn wipe_caches(&self) -> anyhow::Result<()> {
+        let Some(fleet) = self.fleet() else { return Ok(()) };
+        let wipe = || (0..fleet.host_count()).try_for_each(|host| fleet.wipe_cache(host));
+        tokio::task::block_in_place(wipe).context("cannot wipe a cache")
+    }
+
+    /// Gives every host an empty cache, in memory too. All of `machines` must be asleep.
+    pub async fn restart_cold(&self, machines: &[String]) -> anyhow::Result<()> {
+        let Some(fleet) = self.fleet() else { return Ok(()) };
+        join_all((0..fleet.host_count()).map(|host| fleet.kill(host))).await;
+        self.wipe_caches()?;
+        try_join_all((0..fleet.host_count()).map(|host| fleet.restart(host))).await?;
+        // Otherwise a cold wake would be measured with a takeover in it.
+        self.settle(machines).await
+    }
+
+    /// Waits until every host sees all the others, the replicas agree, and `machines` have living owners.
+    pub async fn settle(&self, machines: &[String]) -> anyhow::Result<()> {
+        let started = Instant::now();
+        while self.is_settled(machines).await != Some(true) {
+            if started.elapsed() > SETTLE_TIMEOUT {
+                bail!("the hosts did not come to agree within {SETTLE_TIMEOUT:?}");
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        Ok(())
+    }
+
+    async fn is_settled(&self, machines: &[String]) -> Option<bool> {
+        let views = try_join_all(self.clients.iter().map(Client::hosts)).await.ok()?;
+        let alive = views
+            .iter()
+            .map(|view| view.hosts.iter().filter(|host| host.status == "alive").count());
+        let replicas = try_join_all(self.clients.iter().map(Client::replica)).await.ok()?;
+        if alive.min()? < self.clients.len()
+            || replicas.iter().any(|replica| *replica != replicas[0])
+        {
+            return Some(false);
+        }
+        let listed = self.clients[0].machines().await.ok()?;
+        let owned: BTreeSet<_> = listed
+            .iter()
+            .filter(|machine| machine.state != "orphaned")
+            .map(|machine| &machine.name)
+            .collect();
+        Some(machines.iter().all(|name| owned.contains(name)))
+    }
+
+    /// Fails if one of our processes has ended that was not `killed`.
+    pub fn check_alive(&self, killed: &BTreeSet<String>) -> anyhow::Result<()> {
+        let Some(fleet) = self.fleet() else { return Ok(()) };
+        let hosts = (0..fleet.host_count()).map(|host| (Member::Host(host), fleet.name(host)));
+        for (member, name) in hosts.chain([(Member::Bucket, "the bucket".into())]) {
+            if let Some(status) = fleet.exit_status(member).filter(|_| !killed.contains(&name)) {
+                bail!("{name} ended ({status}). Its log ends:\n{}", fleet.log_tail(member, 20));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn copy_logs(&self, to: &Path) -> std::io::Result<()> {
+        let Some(fleet) = self.fleet() else { return Ok(()) };
+        fs::create_dir_all(to)?;
+        for log in fs::read_dir(fleet.dir().join("logs"))? {
+            let log = log?;
+            fs::copy(log.path(), to.join(log.file_name()))?;
+        }
+        Ok(())
+    }
+}
+
+fn credential(key_id: String, secret_key: String) -> AwsCredential {
+    AwsCredential { key_id, secret_key, token: None }
+}

@@ -1,0 +1,103 @@
+//! `roost-test bench --timeline`: the load on a fleet that someone else watches and harms.
+//!
+//! It writes a line of JSON each second, with the requests that have ended since the line before,
+//! and the stories of those that had trouble.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::target::Target;
+use super::{Args, await_start, schedule, tidy, workload};
+use crate::generator::{CancellationToken, Generator, Progress, Timeline};
+
+const EVERY: Duration = Duration::from_secs(1);
+
+/// Fails if an answer was wrong. Whether a machine had reason to go back is for the reader to judge.
+pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
+    let (load, target) = (workload(args)?, Target::given(args).await?);
+    let progress = Arc::new(Progress::default());
+    let generator = tokio::select! {
+        made = Generator::prepare_showing(load.clone(), target.entries.clone(), progress.clone()) => made?,
+        never = narrate(&progress) => match never {},
+    };
+    await_start(args, &target, &generator).await?;
+
+    let (mut enough, stop) = (signal(SignalKind::user_defined1())?, CancellationToken::new());
+    let writer = Writer::create(path, &generator)?;
+    let mut sending = std::pin::pin!(generator.run_to(schedule(args, &load), stop.clone()));
+    loop {
+        tokio::select! {
+            sent = &mut sending => break sent.map(drop)?,
+            _ = enough.recv() => stop.cancel(),
+            error = writer.keep_writing() => bail!("cannot write {}: {error}", path.display()),
+        }
+    }
+    let audited = generator.audit().await;
+    writer.write(audited.is_ok())?;
+    audited?;
+    let wrong = generator.findings().wrong;
+    ensure!(wrong == 0, "{wrong} wrong answers");
+    tidy(args, &target, generator.clone()).await
+}
+
+/// Set-up takes minutes in a large fleet, and this runs where there is no terminal for a bar.
+async fn narrate(progress: &Progress) -> std::convert::Infallible {
+    loop {
+        tokio::time::sleep(5 * EVERY).await;
+        let (stage, done, total) = progress.stage();
+        eprintln!("{stage}: {done} of {total}, {} refusals", progress.refused());
+    }
+}
+
+struct Writer {
+    file: File,
+    timeline: Arc<Timeline>,
+    generator: Generator,
+}
+
+impl Writer {
+    fn create(path: &Path, generator: &Generator) -> anyhow::Result<Self> {
+        let file =
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let creation = generator.creation();
+        let created = json!({ "created": generator.machines().len(),
+            "from": unix_s(creation.from), "to": unix_s(creation.to) });
+        writeln!(&file, "{created}")?;
+        Ok(Self { file, timeline: generator.timeline(), generator: generator.clone() })
+    }
+
+    /// Returns only if the file cannot be written.
+    async fn keep_writing(&self) -> std::io::Error {
+        loop {
+            tokio::time::sleep(EVERY).await;
+            if let Err(error) = self.write(false) {
+                return error;
+            }
+        }
+    }
+
+    /// The verdicts are running totals. Machines that went back are counted by the host that they had.
+    /// The last line says whether every volume has been read back.
+    fn write(&self, read_back: bool) -> std::io::Result<()> {
+        let found = self.generator.findings();
+        let mut went_back = BTreeMap::<_, u64>::new();
+        found.setbacks.iter().for_each(|back| *went_back.entry(&back.host).or_default() += 1);
+        let line = json!({ "at": unix_s(SystemTime::now()), "seconds": self.timeline.take(),
+            "right": found.right, "undecided": found.undecided, "wrong": found.wrong,
+            "examples": found.examples, "went_back": went_back, "read_back": read_back,
+            "stories": self.timeline.take_stories() });
+        (&self.file).write_all(format!("{line}\n").as_bytes())
+    }
+}
+
+fn unix_s(time: SystemTime) -> f64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+}

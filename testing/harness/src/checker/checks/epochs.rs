@@ -1,0 +1,83 @@
+//! The epochs under one name: one host each, and never falling, through deletes and restores.
+
+use std::collections::BTreeMap;
+
+use crate::checker::call::{Call, Op};
+use crate::checker::history::Name;
+use crate::checker::record::{Echo, seconds};
+use crate::checker::{Promise, Report, Violation};
+
+pub(super) fn check(name: &Name<'_>, echoes: &[&Echo], report: &mut Report) {
+    let ops: Vec<_> = name.ops.iter().filter_map(|op| Some((op.epoch()?, *op))).collect();
+    let mut hosts = BTreeMap::new();
+    for &(epoch, op) in ops.iter().filter(|(_, op)| op.is_to_guest()) {
+        let first: &Op<'_> = hosts.entry(epoch).or_insert(op);
+        report.judge(Promise::OneHost, first.host() == op.host(), || {
+            Violation::shown_by("two hosts answered in one epoch", &[first, op])
+        });
+    }
+
+    let mut ended = ops.clone();
+    ended.sort_by_key(|(_, op)| op.done_us());
+    let mut highest: Vec<(u64, &Op<'_>)> = Vec::with_capacity(ended.len());
+    for &(epoch, op) in &ended {
+        let so_far = highest.last().copied().filter(|(high, _)| *high > epoch);
+        highest.push(so_far.unwrap_or((epoch, op)));
+    }
+    let highest_before = |time_us: u64| {
+        let count = ended.partition_point(|(_, op)| op.done_us() < time_us);
+        count.checked_sub(1).map(|last| highest[last])
+    };
+
+    let must_raise = |op: &&&Op<'_>| matches!(op.call, Call::Delete | Call::Restore { .. });
+    let raisers: Vec<_> = name.ops.iter().filter(must_raise).filter(|op| op.is_done()).collect();
+    for &(epoch, op) in &ops {
+        if let Some((high, earlier)) = highest_before(op.sent_us()) {
+            report.judge(Promise::EpochOrder, epoch >= high, || {
+                Violation::shown_by("a lower epoch answered a later request", &[earlier, op])
+            });
+        }
+        if let Some(raiser) = raisers.iter().rfind(|raiser| raiser.done_us() < op.sent_us())
+            && let Some((high, earlier)) = highest_before(raiser.sent_us())
+            && epoch == high
+        {
+            let violation = Violation::shown_by("the epoch did not rise", &[earlier, raiser, op]);
+            report.violated(Promise::EpochOrder, violation);
+        }
+    }
+
+    for echo in echoes {
+        check_echo(echo, highest_before(echo.sent_us), report);
+    }
+
+    for op in &name.ops {
+        let Some(named) = op.exchange.request.if_epoch else { continue };
+        let before = highest_before(op.sent_us()).map(|(epoch, _)| epoch);
+        let after = ops.iter().find(|(_, later)| later.sent_us() > op.done_us());
+        let held = match op.exchange.status() {
+            Some(200..300) if matches!(op.call, Call::Restore { .. }) => before <= Some(named),
+            Some(200..300) => before <= Some(named) && op.epoch().is_none_or(|e| e == named),
+            Some(409) => before != Some(named) || after.is_none_or(|(epoch, _)| *epoch != named),
+            _ => continue,
+        };
+        report.judge(Promise::IfEpoch, held, || {
+            let what = format!("the call named epoch {named}, and the last seen was {before:?}");
+            Violation::shown_by(what, &[op])
+        });
+    }
+}
+
+/// `highest` is the highest epoch that had answered before the message was sent.
+fn check_echo(echo: &Echo, highest: Option<(u64, &Op<'_>)>, report: &mut Report) {
+    let Echo { machine, epoch, sent_us, .. } = echo;
+    let what =
+        || format!("epoch {epoch} of {machine} echoed a message of {:.3} s", seconds(*sent_us));
+    report.judge(Promise::StreamIntact, echo.intact, || {
+        Violation::at(echo.done_us, format!("{}, but not as it was sent", what()))
+    });
+    if let Some((high, earlier)) = highest {
+        report.judge(Promise::StreamFenced, *epoch >= high, || {
+            Violation::shown_by(what(), &[earlier])
+        });
+    }
+}

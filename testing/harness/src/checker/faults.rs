@@ -1,0 +1,95 @@
+//! What the faults in a record excuse. Every allowance that the checks make is in this file.
+
+use crate::checker::SECOND_US;
+use crate::checker::call::Op;
+use crate::checker::record::{Fault, FaultKind};
+
+/// The bound on delivery, on answers and on failover.
+pub(crate) const BOUND_US: u64 = 10 * SECOND_US;
+/// Clients time a request from outside, on a busy machine; hosts time it from inside.
+pub(crate) const TRANSIT_US: u64 = SECOND_US / 2;
+/// How long after a fault has ended a takeover that it began may still land.
+const AFTERMATH_US: u64 = 10 * SECOND_US;
+/// How long a restore of unknown fate may take to happen: longer than any fault in a trial.
+pub(crate) const LATE_RESTORE_US: u64 = 60 * SECOND_US;
+
+pub(crate) struct Faults<'r>(pub &'r [Fault]);
+
+impl<'r> Faults<'r> {
+    /// The faults in force at some time in `from_us..=to_us`.
+    pub fn during(&self, from_us: u64, to_us: u64) -> impl Iterator<Item = &'r Fault> + use<'r> {
+        self.0.iter().filter(move |fault| fault.start_us <= to_us && from_us <= fault.end_us)
+    }
+
+    /// Like [`Self::during`], with the faults whose consequences may not have played out yet.
+    pub fn around(&self, from_us: u64, to_us: u64) -> impl Iterator<Item = &'r Fault> + use<'r> {
+        self.during(from_us.saturating_sub(AFTERMATH_US), to_us)
+    }
+
+    /// The latest that a request may reach a guest. A stopped host receives nothing, so there the
+    /// clock starts when it is continued.
+    pub fn deadline_us(&self, op: &Op<'_>) -> u64 {
+        let stopped =
+            self.during(op.sent_us(), op.sent_us().saturating_add(TRANSIT_US)).filter(|f| {
+                f.kind == FaultKind::Unknown
+                    || f.kind == FaultKind::Pause && f.hits(&op.exchange.via)
+            });
+        let arrival_us = stopped.map(|fault| fault.end_us).fold(op.sent_us(), u64::max);
+        arrival_us.saturating_add(BOUND_US + TRANSIT_US)
+    }
+
+    /// Whether a guest of `machine` can have crashed or been fenced between two answers. It had been
+    /// awake since `woke_us` on `host`, which is none if it may have run on hosts that no client saw.
+    pub fn may_lose(
+        &self,
+        machine: &str,
+        host: Option<&str>,
+        woke_us: u64,
+        answers: [&Op<'_>; 2],
+    ) -> bool {
+        let (from_us, to_us) = (answers[0].sent_us(), answers[1].done_us());
+        let hit = |fault: &Fault| host.is_none_or(|host| fault.hits(host));
+        // Damage to a cache waits there until the guest needs the page.
+        let damaged = self.around(woke_us, to_us).any(|f| f.kind == FaultKind::Cache && hit(f));
+        damaged
+            || self.around(from_us, to_us).any(|fault| match fault.kind {
+                FaultKind::Kill
+                | FaultKind::Pause
+                | FaultKind::Partition
+                | FaultKind::BucketCut => hit(fault),
+                FaultKind::KillGuest => {
+                    fault.machine.as_ref().map_or(hit(fault), |it| it == machine)
+                }
+                // A host that must exit and has nowhere to save is as good as crashed.
+                FaultKind::Terminate => {
+                    let mut meanwhile = self.during(fault.start_us, fault.end_us);
+                    hit(fault) && meanwhile.any(|other| other.kind == FaultKind::BucketDown)
+                }
+                FaultKind::Unknown => true,
+                FaultKind::Cache | FaultKind::Drain => false,
+                FaultKind::BucketDown | FaultKind::BucketSlow => false,
+            })
+    }
+
+    /// Whether `host` may have been restarted, and so be a new host with an old name.
+    pub fn may_restart(&self, host: &str, from_us: u64, to_us: u64) -> bool {
+        self.during(from_us, to_us).any(|fault| match fault.kind {
+            FaultKind::Kill | FaultKind::Terminate => fault.hits(host),
+            kind => kind == FaultKind::Unknown,
+        })
+    }
+}
+
+impl Fault {
+    /// Whether this was done to `host`.
+    pub fn hits(&self, host: &str) -> bool {
+        self.hosts.iter().any(|name| name == host)
+    }
+
+    /// Whether a machine may be left without a live owner that can be reached, for as long as this
+    /// lasts. A kill is not such a fault: the fleet has 10 s to get over it.
+    pub(crate) fn may_block(&self) -> bool {
+        use FaultKind::{BucketCut, BucketDown, BucketSlow, Partition, Pause, Unknown};
+        matches!(self.kind, Pause | Partition | BucketCut | BucketDown | BucketSlow | Unknown)
+    }
+}

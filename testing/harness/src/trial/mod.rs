@@ -1,0 +1,149 @@
+//! `roost-test trial`: a real fleet under the reference load, with faults, recorded and checked.
+//!
+//! A [scenario](scenarios) runs [traffic] against a [rig] of real processes and injects [faults].
+//! The [recorder] writes down all of it, and the checker judges the record. Like the checker,
+//! this crate knows Roost only by its public interface.
+
+mod doors;
+mod faults;
+mod recorder;
+mod rig;
+mod sandbox;
+mod scenarios;
+mod timeline;
+mod traffic;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use crate::checker::{Promise, Record};
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use faults::Harm;
+use recorder::Recorder;
+use sandbox::Sandbox;
+use scenarios::Scenario;
+
+/// The flags of `roost-test trial`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    binary: crate::Binary,
+    /// What to put the fleet through
+    #[arg(long, env = "ROOST_SCENARIO", value_enum, default_value_t = Scenario::Mixed)]
+    scenario: Scenario,
+    /// Decides the faults, their victims and their timing [default: a fresh one]
+    #[arg(long, env = "ROOST_SEED")]
+    seed: Option<u64>,
+    /// How many hosts to start [default: 5 to 8, by scenario]
+    #[arg(long, env = "ROOST_HOSTS", value_parser = clap::value_parser!(u8).range(4..=200))]
+    hosts: Option<u8>,
+    /// The load, as a share of the reference load's machines and requests per host
+    #[arg(long, env = "ROOST_SCALE", default_value_t = 1.0)]
+    scale: f64,
+    /// How often `mixed` or `linux` goes through all its faults; once takes about five minutes
+    #[arg(long, env = "ROOST_ROUNDS", default_value_t = 1)]
+    rounds: u32,
+    /// Limit `mixed` or `linux` to these faults
+    #[arg(long, env = "ROOST_FAULTS", value_enum, value_delimiter = ',')]
+    faults: Vec<Harm>,
+    /// How long `busy-cpus` and a trial on given addresses last
+    #[arg(long, env = "ROOST_SECONDS", default_value_t = 3600)]
+    seconds: u64,
+    /// Where the record, the timeline and the logs go [default: a new temporary directory]
+    #[arg(long, env = "ROOST_OUT")]
+    out: Option<PathBuf>,
+    /// Use the running hosts at these addresses, with ROOST_TOKEN. Inject the faults yourself, and
+    /// end them before the time is up
+    #[arg(long, env = "ROOST_ADDRESSES", value_delimiter = ',', conflicts_with = "scenario")]
+    addresses: Vec<SocketAddr>,
+    /// The domain of the hosts at the given addresses
+    #[arg(long, env = "ROOST_DOMAIN", default_value = "localhost")]
+    domain: String,
+    /// Start nothing: check this saved record, and draw its timeline beside it
+    #[arg(long, env = "ROOST_CHECK", value_name = "RECORD", conflicts_with = "addresses")]
+    check: Option<PathBuf>,
+    /// Succeed only if one of these promises is found broken; for builds with a safeguard taken out
+    #[arg(long, env = "ROOST_EXPECT", value_delimiter = ',', value_parser = promise_by_id)]
+    expect: Vec<Promise>,
+}
+
+fn promise_by_id(id: &str) -> Result<Promise, &'static str> {
+    let promise = Promise::ALL.iter().copied().find(|promise| promise.id() == id);
+    promise.ok_or("no such promise: docs/promises.md lists them")
+}
+
+/// Runs a trial, or checks a saved one. It fails if a promise was broken.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(path) = &args.check {
+        let text =
+            fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))?;
+        return judge(&Record::parse(&text)?, path, &args.expect);
+    }
+    ensure!((0.01..=100.0).contains(&args.scale), "--scale must be from 0.01 to 100");
+    // An image is made of packages from the network, which a sandbox does not have.
+    let is_sealed = args.addresses.is_empty() && args.scenario != Scenario::Linux;
+    let sandbox = if is_sealed { Sandbox::enter()? } else { None };
+    // While the fleet is held up, an open-loop load has thousands of connections waiting.
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let fresh = || std::env::temp_dir().join(format!("roost-trial-{seed}-{}", std::process::id()));
+    let out = std::path::absolute(args.out.clone().unwrap_or_else(fresh))?;
+    fs::create_dir_all(&out).with_context(|| format!("making {}", out.display()))?;
+    ensure!(fs::read_dir(&out)?.next().is_none(), "{} is not empty", out.display());
+
+    let path = out.join("record.jsonl");
+    let recorder = Recorder::create(&path)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let ran = runtime.block_on(scenarios::run(&args, seed, &out, sandbox, &recorder));
+    drop(runtime);
+    // A trial that was cut short may have seen why.
+    let verdict = judge(&recorder.finish()?, &path, &args.expect);
+    ran.with_context(|| format!("the trial was cut short; its logs are in {}", out.display()))?;
+    if verdict.is_ok() {
+        // What is left of a good run is the record and the logs.
+        for bulky in ["bucket", "cache"] {
+            let _ = fs::remove_dir_all(out.join(bulky));
+        }
+    }
+    verdict
+}
+
+fn judge(record: &Record, path: &Path, expected: &[Promise]) -> anyhow::Result<()> {
+    let report = crate::checker::check(record);
+    let page = path.with_extension("html");
+    fs::write(&page, timeline::draw(record, &report))?;
+    println!("\n{}\n{report}", record.header.title);
+    for left_out in &record.header.left_out {
+        println!("left out: {left_out}");
+    }
+    let (requests, faults) = (record.exchanges.len(), record.faults.len());
+    println!("\nrecord:   {} ({requests} requests, {faults} faults)", path.display());
+    println!("timeline: {}", page.display());
+
+    let broken = report.broken();
+    let ids =
+        |promises: &[Promise]| promises.iter().map(|it| it.id()).collect::<Vec<_>>().join(", ");
+    if broken.iter().any(|promise| expected.contains(promise)) {
+        println!("broken, as expected: {}", ids(&broken));
+    } else if !expected.is_empty() {
+        bail!("expected one of these to be broken: {}", ids(expected));
+    } else if !broken.is_empty() {
+        bail!("broken: {}", ids(&broken));
+    } else if record.healed.is_none() {
+        bail!("nothing was seen broken, but the record ends before the healing");
+    } else if !report.unreplayed.is_empty() {
+        bail!(
+            "nothing was seen broken, but {} machines got no verdict. If the record does not say \
+             what the faults were, write them into it and check it again",
+            report.unreplayed.len()
+        );
+    } else {
+        println!("every promise that was put to the test held");
+    }
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! A listener keeps two WebSockets open to its machine, and meanwhile asks it through any host
+//! which epoch it is in. One socket enters at the owner, which may go on hearing from it after it
+//! has lost its peers, the bucket and the machine.
+
+use std::time::Duration;
+
+use crate::checker::record::{Echo, Entry};
+use futures::{SinkExt, StreamExt};
+use roost_client::{Client, Method, Request};
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::client::generate_key;
+use tokio_tungstenite::tungstenite::protocol::Role;
+
+use super::{Caller, RETRY_PAUSE, create};
+
+const IDLE_TIMEOUT_MS: u64 = 200;
+/// Longer than any pause, so that a socket is still there when its host is continued.
+const ECHO_PATIENCE: Duration = Duration::from_secs(20);
+const MESSAGE_BYTES: [usize; 4] = [8, 100, 4096, 70_000];
+/// A socket is closed after this many messages at the latest, so that opening one is tried too.
+const MAX_MESSAGES: usize = 200;
+
+pub(super) async fn run(mut caller: Caller) {
+    let name = caller.fresh_name();
+    if caller.make(create(&name, None, IDLE_TIMEOUT_MS)).await.is_none() {
+        return;
+    }
+    let listener = Listener { caller, name };
+    tokio::join!(listener.ask(), listener.keep_open(true), listener.keep_open(false));
+}
+
+struct Listener {
+    caller: Caller,
+    name: String,
+}
+
+impl Listener {
+    /// The host that ran the guest, if it answers.
+    async fn owner(&self) -> Option<Client> {
+        let Caller { doors, role, .. } = &self.caller;
+        let look = Request::machine(&self.name, Method::GET, "/");
+        let answer = doors.any(*role).send(&look).await.ok()?;
+        let host = (0..doors.count()).find(|host| answer.host() == Some(&doors.name(*host)))?;
+        doors.is_open(host).then(|| doors.client(host, *role))
+    }
+
+    async fn ask(&self) {
+        while !self.caller.stop.is_cancelled() {
+            self.owner().await;
+            sleep(Duration::from_millis(rand::random_range(0..1000))).await;
+        }
+    }
+
+    async fn keep_open(&self, at_owner: bool) {
+        let Caller { doors, role, stop, .. } = &self.caller;
+        while !stop.is_cancelled() {
+            let entry = if at_owner { self.owner().await } else { Some(doors.any(*role)) };
+            if let Some(entry) = entry {
+                self.talk(&entry).await;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Opens one socket, and uses it until it ends.
+    async fn talk(&self, entry: &Client) -> Option<()> {
+        let opening = Request::machine(&self.name, Method::GET, "/echo")
+            .header("connection", "upgrade")
+            .header("upgrade", "websocket")
+            .header("sec-websocket-version", 13)
+            .header("sec-websocket-key", generate_key());
+        let (answer, stream) = entry.upgrade(&opening).await?;
+        let (epoch, recorder) = (answer.epoch()?, &self.caller.doors.recorder);
+        let mut socket = WebSocketStream::from_raw_socket(stream, Role::Client, None).await;
+        for _ in 0..rand::random_range(1..MAX_MESSAGES) {
+            let mut bytes = vec![0u8; MESSAGE_BYTES[rand::random_range(0..MESSAGE_BYTES.len())]];
+            rand::fill(&mut bytes[..]);
+            let (message, sent_us) = (Message::binary(bytes), recorder.now_us());
+            let echoed = timeout(ECHO_PATIENCE, async {
+                socket.send(message.clone()).await.ok()?;
+                socket.next().await?.ok().filter(|it| !it.is_close())
+            });
+            let intact = self.caller.stop.run_until_cancelled(echoed).await?.ok()?? == message;
+            let (done_us, machine) = (recorder.now_us(), self.name.clone());
+            recorder.add(Entry::Echo(Echo { sent_us, done_us, machine, epoch, intact }));
+            sleep(Duration::from_millis(rand::random_range(0..600))).await;
+        }
+        socket.close(None).await.ok()
+    }
+}

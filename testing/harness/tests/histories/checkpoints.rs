@@ -1,0 +1,86 @@
+//! What is said to be saved: checkpoints, restores, and a status of `asleep`.
+
+use roost_harness::checker::Promise;
+use roost_harness::checker::record::{FaultKind, Role};
+use serde_json::json;
+
+use crate::script::{Script, error, tells_apart};
+
+fn with_a_checkpoint() -> Script {
+    let mut s = Script::new(Role::Witness, false);
+    s.call("checkpoints");
+    s
+}
+
+fn delete_checkpoint(s: &mut Script, status: u16) {
+    let delete = s.api("DELETE /v1/machines/m/checkpoints/c", json!({}), json!({}));
+    if status >= 400 {
+        delete.outcome = error(status);
+    }
+}
+
+fn list(s: &mut Script, ids: &[&str]) {
+    let checkpoints: Vec<_> = ids.iter().map(|id| json!({"id": id})).collect();
+    s.api("GET /v1/machines/m/checkpoints", json!({}), json!({"checkpoints": checkpoints}));
+}
+
+fn status(s: &mut Script, state: &str, epoch: u64) {
+    let machine = json!({"address": "m.localhost", "state": state, "epoch": epoch});
+    s.api("GET /v1/machines/m", json!({}), machine);
+}
+
+#[test]
+fn a_checkpoint_is_missed_only_after_a_delete_that_may_have_happened() {
+    for by_restore in [false, true] {
+        tells_apart(Promise::CheckpointKept, |bad| {
+            let mut s = with_a_checkpoint();
+            delete_checkpoint(&mut s, if bad { 503 } else { 502 });
+            if by_restore {
+                s.call("restore").outcome = error(404);
+            } else {
+                list(&mut s, &[]);
+            }
+            s
+        });
+    }
+}
+
+#[test]
+fn a_deleted_checkpoint_is_listed_no_more() {
+    tells_apart(Promise::CheckpointKept, |bad| {
+        let mut s = with_a_checkpoint();
+        delete_checkpoint(&mut s, if bad { 204 } else { 502 });
+        list(&mut s, &["c"]);
+        s
+    });
+}
+
+#[test]
+fn only_other_hosts_may_show_the_epoch_before_a_restore() {
+    tells_apart(Promise::OwnWrites, |bad| {
+        let mut s = with_a_checkpoint();
+        s.epoch = 2;
+        s.call("restore");
+        s.via = if bad { "door" } else { "other" };
+        status(&mut s, "orphaned", 1);
+        s
+    });
+}
+
+#[test]
+fn a_machine_that_was_said_to_be_asleep_loses_nothing_in_a_crash() {
+    for (lawful_state, guest_killed) in [("running", false), ("asleep", true)] {
+        tells_apart(Promise::DiskFlushed, |bad| {
+            let mut s = Script::new(Role::Witness, false);
+            let before = s.guest.clone();
+            s.work(&[("disk", 16)]);
+            if guest_killed && !bad {
+                s.fault(FaultKind::KillGuest, s.host, 0);
+            }
+            status(&mut s, if bad { "asleep" } else { lawful_state }, 1);
+            s.crashes(s.booted(&before));
+            s.work(&[]);
+            s
+        });
+    }
+}
