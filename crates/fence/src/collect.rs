@@ -3,15 +3,22 @@
 //! A record may refer only to its own commit's packs and to packs that the record before it
 //! referred to. So once a committed record has dropped a pack, no later one can need it, and it may
 //! be deleted by anyone, however late. Entries that seal a generation are never deleted.
+//!
+//! So that they do not keep a deleted machine's settings for ever, collection *redacts* them: it
+//! replaces each record with [`Record::redacted`]. It does the same to the entries that stay because
+//! forks read their chunks. The key exists throughout, so the fence holds.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::PackId;
-use roost_model::{LogName, Position};
-use roost_store::{Class, StoreError};
+use roost_model::codec::DecodeError;
+use roost_model::{LogName, Name, Position};
+use roost_store::{Class, Condition, Part, StoreError};
 use tokio::sync::mpsc;
 
+use crate::entry::{self, FIRST_READ_BYTES, Suffix};
 use crate::index::Marker;
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Grave, Record, State, Volume};
@@ -22,6 +29,8 @@ const DELETE_DELAY: Duration = Duration::from_secs(2);
 const DELETE_BATCH: usize = 1000;
 /// Past this many, packs are left for the sweep at their log's next change of owner.
 const MAX_QUEUED_DELETES: usize = 100_000;
+/// An entry that forks read may have some megabytes, which are held while it is redacted.
+const REDACTIONS_AT_ONCE: usize = 4;
 
 /// Deletes dropped packs in the background, in batches.
 #[derive(Clone)]
@@ -116,6 +125,7 @@ impl Fence {
     pub async fn clear_grave(&self, marker: &Marker, tail: &Tail) -> Result<Cleared, FenceError> {
         let mut cleared = Cleared { done: true, parent: None };
         if let Some((position, birth, grave)) = self.find_grave(marker, tail).await? {
+            assert!(birth.position < position, "a grave follows what it buries");
             let name = &marker.log.name;
             let mut pinned = Vec::new();
             for share in &grave.shares {
@@ -125,7 +135,6 @@ impl Fence {
             }
             let kept = pinned.iter().flat_map(|share| share.packs(&marker.log)).collect();
             self.delete(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
-            self.detach_volume(&marker.log, birth).await?;
             if let Some(origin) = &grave.origin
                 && !pinned.iter().any(|share| share.inherits)
             {
@@ -133,7 +142,12 @@ impl Fence {
                 let log = origin.parent.clone();
                 cleared.parent = Some(Marker { log, position: origin.parent_birth });
             }
+            self.end_life(&marker.log, birth, position, &tail.objects, &kept).await?;
             cleared.done = pinned.is_empty();
+            // Only now has nobody any more use for its shares and its origin.
+            if cleared.done && (grave.origin.is_some() || !grave.shares.is_empty()) {
+                self.redact(PackId { log: marker.log.clone(), position, side: None }).await?;
+            }
         }
         if cleared.done {
             self.bucket.delete(&[marker.key()], Class::Background).await?;
@@ -141,15 +155,78 @@ impl Fence {
         Ok(cleared)
     }
 
+    /// Detaches the volume of what lived from `birth` until `grave`, and redacts the entries that
+    /// stay. The first entry names the volume and is redacted last, so it shows whether this is done.
+    async fn end_life(
+        &self,
+        log: &LogName,
+        birth: Birth,
+        grave: Position,
+        objects: &[PackId],
+        kept: &BTreeSet<PackId>,
+    ) -> Result<(), FenceError> {
+        let log = self.log(log.clone());
+        match log.read(birth.position, Class::Background).await?.map(|born| born.state) {
+            Some(State::Redacted(_)) => return Ok(()),
+            Some(State::Machine(machine)) => {
+                if let Some(volume) = &machine.settings.volume {
+                    self.detach_volume(volume, birth).await?;
+                }
+            }
+            _ => {}
+        }
+        let mut staying = seals(objects);
+        staying.extend(kept.iter().filter(|pack| pack.side.is_none()).map(|pack| pack.position));
+        staying.retain(|&position| birth.position < position && position < grave);
+        let redactions = stream::iter(staying).map(|position| self.redact(log.entry(position)));
+        redactions.buffer_unordered(REDACTIONS_AT_ONCE).try_collect::<()>().await?;
+        self.redact(log.entry(birth.position)).await
+    }
+
+    /// Replaces an entry's record with the redacted one, and leaves its chunks where they are.
+    ///
+    /// The write is conditional on what was read, so however late it lands it cannot bring back an
+    /// entry that has been deleted. If it is refused, another host has redacted or deleted the entry.
+    async fn redact(&self, entry: PackId) -> Result<(), FenceError> {
+        let (key, class) = (entry.key(), Class::Background);
+        // The time that a read is given depends on its size, which the first read finds out.
+        let mut wanted = FIRST_READ_BYTES;
+        let object = loop {
+            match self.bucket.get(&key, Part::Suffix(wanted), class).await {
+                Ok(object) if object.size > wanted => wanted = object.size,
+                Err(StoreError::NotFound) => return Ok(()),
+                object => break object?,
+            }
+        };
+        let (record, trailer_bytes) = match entry::parse(&object.bytes) {
+            Ok(Suffix::Record(record, trailer_bytes)) => (record, trailer_bytes),
+            Err(cause @ DecodeError::Version { .. }) => {
+                return Err(FenceError::Unreadable { key, cause });
+            }
+            // Nobody can tell where its chunks end, and the rest of the life must still be collected.
+            Ok(Suffix::Needs(..)) | Err(DecodeError::Malformed(_)) => {
+                tracing::error!(key, "a damaged entry cannot be redacted, and stays as it is");
+                return Ok(());
+            }
+        };
+        let redacted = record.redacted();
+        if redacted == record {
+            return Ok(());
+        }
+        let chunks = object.bytes.slice(..object.bytes.len() - trailer_bytes);
+        let body = vec![chunks, entry::trailer(&redacted)];
+        match self.bucket.put(&key, body, Condition::Matches(object.etag), class).await {
+            Ok(_) => metrics::counter!("roost_entries_redacted_total").increment(1),
+            Err(StoreError::Refused) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
     /// Fences the volume that a deleted machine had, and collects what its last writer left there.
     /// Nobody else would, until the volume was attached again.
-    async fn detach_volume(&self, machine: &LogName, birth: Birth) -> Result<(), FenceError> {
+    async fn detach_volume(&self, name: &Name, birth: Birth) -> Result<(), FenceError> {
         let class = Class::Background;
-        let born = self.log(machine.clone()).read(birth.position, class).await?;
-        let Some(name) = born.as_ref().and_then(|born| born.machine()?.settings.volume.as_ref())
-        else {
-            return Ok(());
-        };
         let log = self.log(LogName::volume(name));
         let Some(Tail { mut record, objects }) = log.tail(class).await? else { return Ok(()) };
         let is_held = |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == birth);

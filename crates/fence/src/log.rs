@@ -17,12 +17,9 @@ use roost_model::codec::{DecodeError, Format};
 use roost_model::{Epoch, LogName, Position, Safeguard};
 use roost_store::{Class, Condition, Part, StoreError};
 
-use crate::entry::{self, Suffix};
-use crate::record::{Record, State};
+use crate::entry::{self, FIRST_READ_BYTES, Suffix};
+use crate::record::{Base, Record, State};
 use crate::{Fence, FenceError};
-
-/// Holds a usual record whole, and stops short of the pages before it.
-const FIRST_READ_BYTES: u64 = 2048;
 
 /// How often to look for the tail again when its writer has moved on and deleted it meanwhile.
 /// Each failure is someone else's progress, and a name that is fought over makes several in a row.
@@ -117,6 +114,10 @@ impl Log {
             let objects = self.objects(from, class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
             let Some(record) = self.read(last, class).await? else { continue };
+            if matches!(record.state, State::Redacted(_)) {
+                // Since the listing, what lived there has been deleted and collected.
+                continue;
+            }
             // Since the listing, that entry may have been collected and its position taken by a
             // paused taker's doomed claim. Nothing may be built on one of those.
             let is_doubtful = record.seals && last != Position::default();
@@ -127,29 +128,83 @@ impl Log {
         Err(StoreError::Busy.into())
     }
 
-    /// The record at `position`, if there is one.
+    /// The record at `position`, unless there is none or its base has been collected.
     pub async fn read(
         &self,
         position: Position,
         class: Class,
     ) -> Result<Option<Record>, FenceError> {
-        let key = self.entry(position).key();
-        let mut wanted = FIRST_READ_BYTES;
-        let cause = loop {
-            let object = match self.fence.bucket.get(&key, Part::Suffix(wanted), class).await {
-                Err(StoreError::NotFound) => return Ok(None),
-                object => object?,
-            };
-            match entry::parse(&object.bytes) {
-                Ok(Suffix::Record(record)) if record.position == position => {
-                    return Ok(Some(record));
-                }
-                Ok(Suffix::Needs(more)) if more > wanted && more <= object.size => wanted = more,
-                Ok(_) => break DecodeError::Malformed(Record::NAME),
-                Err(cause) => break cause,
+        let read_base = async |base: Option<Base>| match base {
+            Some(base) => self.read_stored(base.position, base.bytes, class).await,
+            None => Ok(None),
+        };
+        let (record, base) = match self.read_suffix(position, FIRST_READ_BYTES, class).await? {
+            None => return Ok(None),
+            Some(Suffix::Record(record, _)) => {
+                let base = read_base(record.base).await?;
+                (Some(record), base)
+            }
+            Some(Suffix::Needs(bytes, base)) => {
+                let both =
+                    futures::join!(self.read_stored(position, bytes, class), read_base(base));
+                (both.0?, both.1?)
             }
         };
-        Err(FenceError::Unreadable { key, cause })
+        let Some(mut record) = record else { return Ok(None) };
+        let (Some(wanted), State::Machine(machine)) = (record.base, &mut record.state) else {
+            return Ok(Some(record));
+        };
+        let base = base.filter(|base| base.nonce == wanted.nonce && base.base.is_none());
+        if let Some(State::Machine(base)) = base.map(|base| base.state) {
+            (machine.checkpoints, machine.shares) = (base.checkpoints, base.shares);
+            return Ok(Some(record));
+        }
+        // A base is collected or redacted only after a later entry has let go of it.
+        match self.ends_at(position, class).await? {
+            true => Err(self.malformed(wanted.position)),
+            false => Ok(None),
+        }
+    }
+
+    /// The record at `position` without what its base holds. It is probably in the last `bytes`.
+    async fn read_stored(
+        &self,
+        position: Position,
+        mut bytes: u64,
+        class: Class,
+    ) -> Result<Option<Record>, FenceError> {
+        loop {
+            match self.read_suffix(position, bytes, class).await? {
+                None => return Ok(None),
+                Some(Suffix::Record(record, _)) => return Ok(Some(record)),
+                Some(Suffix::Needs(more, _)) => bytes = more,
+            }
+        }
+    }
+
+    async fn read_suffix(
+        &self,
+        position: Position,
+        bytes: u64,
+        class: Class,
+    ) -> Result<Option<Suffix>, FenceError> {
+        let key = self.entry(position).key();
+        let object = match self.fence.bucket.get(&key, Part::Suffix(bytes), class).await {
+            Err(StoreError::NotFound) => return Ok(None),
+            object => object?,
+        };
+        let suffix =
+            entry::parse(&object.bytes).map_err(|cause| FenceError::Unreadable { key, cause })?;
+        let is_sound = match &suffix {
+            Suffix::Record(record, _) => record.position == position,
+            Suffix::Needs(more, _) => *more > bytes && *more <= object.size,
+        };
+        if is_sound { Ok(Some(suffix)) } else { Err(self.malformed(position)) }
+    }
+
+    fn malformed(&self, position: Position) -> FenceError {
+        let cause = DecodeError::Malformed(Record::NAME);
+        FenceError::Unreadable { key: self.entry(position).key(), cause }
     }
 
     /// Whether something that `call` gave birth to has been deleted, after `since` and up to `tail`.
@@ -183,7 +238,8 @@ impl Log {
     ) -> Result<Writer, Fenced> {
         let position = last.map(Record::next).unwrap_or_default();
         let nonce = self.fence.env.random();
-        let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
+        let record =
+            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
         self.create(Vec::new(), &record, class, false).await?;
         // Where the log had no writer, only a seal can have come next, and none is ever deleted.
         if last.is_some_and(Record::has_writer) {
@@ -214,14 +270,16 @@ impl Log {
             };
             let error = match written {
                 Ok(_) => return Ok(()),
-                Err(StoreError::Refused) => match self.read(record.position, class).await {
-                    Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
-                    Ok(_) | Err(FenceError::Unreadable { .. }) => {
-                        metrics::counter!("roost_fence_refused_total").increment(1);
-                        return Err(Fenced);
+                Err(StoreError::Refused) => {
+                    match self.read_stored(record.position, FIRST_READ_BYTES, class).await {
+                        Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
+                        Ok(_) | Err(FenceError::Unreadable { .. }) => {
+                            metrics::counter!("roost_fence_refused_total").increment(1);
+                            return Err(Fenced);
+                        }
+                        Err(FenceError::Store(error)) => error,
                     }
-                    Err(FenceError::Store(error)) => error,
-                },
+                }
                 Err(error) => error,
             };
             tracing::debug!(key, %error, failures, "writing a log entry again");
@@ -285,14 +343,19 @@ impl Writer {
         let position = self.last.next();
         let stamp = if epoch == self.last.epoch { self.last.stamp } else { position };
         let nonce = self.log.fence.env.random();
-        let record = Record { position, nonce, seals: false, stamp, epoch, state };
-        self.log.create(pack, &record, class, self.is_hurried).await?;
-        let before = std::mem::replace(&mut self.last, record);
+        let base = entry::base_after(&self.last, &state);
+        let record = Record { position, nonce, seals: false, stamp, epoch, state, base };
 
         let name = &self.log.name;
-        let mut dropped = before.packs(name);
-        dropped.extend((!before.seals).then(|| self.log.entry(before.position)));
-        let kept = self.last.packs(name);
+        let (mut dropped, kept) = (self.last.packs(name), record.packs(name));
+        dropped.extend((!self.last.seals).then(|| self.log.entry(self.last.position)));
+        // Collection rests on this: any other pack may have been deleted, or be about to be.
+        let is_new = |pack: &PackId| pack.log == *name && pack.position == position;
+        let revived = kept.iter().find(|pack| !is_new(pack) && !dropped.contains(pack));
+        assert_eq!(revived, None, "{name} refers at {position} to a pack that it had let go of");
+
+        self.log.create(pack, &record, class, self.is_hurried).await?;
+        let before = std::mem::replace(&mut self.last, record);
         let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
         Ok(dropped.into_iter().filter(|pack| owns(pack) && !kept.contains(pack)).collect())
     }
@@ -302,7 +365,8 @@ impl Writer {
         let position = self.last.next();
         let nonce = self.log.fence.env.random();
         let epoch = self.last.epoch;
-        let record = Record { position, nonce, seals: true, stamp: position, epoch, state };
+        let record =
+            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
         self.log.create(Vec::new(), &record, class, false).await?;
         Ok(record)
     }

@@ -1,4 +1,5 @@
-//! What a log entry says. Each record is whole: the last entry of a log is all that a reader needs.
+//! What a log entry says. Each record is whole: the last entry of a log, with its [`Base`] if it
+//! has one, is all that a reader needs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,11 +28,28 @@ pub struct Record {
     pub epoch: Epoch,
     /// What is there.
     pub state: State,
+    /// The entry that stores its machine's checkpoints and shares, unless this one does.
+    #[serde(skip)]
+    pub base: Option<Base>,
+}
+
+/// An earlier entry that has the same checkpoints and shares as a later one.
+///
+/// The later entry names it instead of repeating them, so that what a sleep writes does not grow
+/// with their number. It is kept and dropped like a pack. A base has no base itself, nor has a seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Base {
+    /// Where it is.
+    pub position: Position,
+    /// Tells it from a late write that landed at that position after it was collected.
+    pub nonce: u64,
+    /// How many of its last bytes hold its record.
+    pub bytes: u64,
 }
 
 impl Format for Record {
     const NAME: &'static str = "a log entry";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// What a log holds as of one entry.
@@ -47,6 +65,9 @@ pub enum State {
     Token(Box<Token>),
     /// An image.
     Image(Box<Image>),
+    /// What had this birth lived here. It has been deleted since, and collection has erased all
+    /// else that the entry said. Its grave comes later, so this is never the end of a log.
+    Redacted(Birth),
 }
 
 /// Tells one life of a name from the others, and from rivals that tried for the same position.
@@ -267,7 +288,7 @@ impl Record {
         }
     }
 
-    /// The birth of what lives here.
+    /// The birth of what lives here, or did when the entry was written.
     pub fn birth(&self) -> Option<Birth> {
         match &self.state {
             State::Grave(_) => None,
@@ -275,7 +296,18 @@ impl Record {
             State::Machine(machine) => Some(machine.birth),
             State::Volume(volume) => Some(volume.birth),
             State::Image(image) => Some(image.birth),
+            State::Redacted(birth) => Some(*birth),
         }
+    }
+
+    /// What stays of this entry for ever: all that a reader who was paused may still ask of it.
+    /// That is whose write it was, whether it seals, and which life it belongs to or ends.
+    pub fn redacted(&self) -> Self {
+        let state = match &self.state {
+            State::Grave(grave) => State::Grave(Grave { birth: grave.birth, ..Grave::default() }),
+            _ => State::Redacted(self.birth().expect("only a grave has no birth")),
+        };
+        Self { state, base: None, ..*self }
     }
 
     /// Whether someone may be appending ordinary entries after this one.
@@ -285,16 +317,21 @@ impl Record {
             State::Machine(machine) => machine.owner.is_some(),
             State::Volume(volume) => volume.holder.is_some(),
             State::Image(image) => !image.is_ready,
+            State::Redacted(_) => true,
         }
     }
 
     /// Every pack that the record refers to, in `log` or elsewhere.
     pub fn packs(&self, log: &LogName) -> BTreeSet<PackId> {
+        // A base in an earlier generation is a seal, which must never be dropped as a pack is.
+        let base = self.base.map(|base| base.position);
+        let base = base.filter(|base| base.generation == self.position.generation);
         match &self.state {
-            State::Token(_) => BTreeSet::new(),
+            State::Token(_) | State::Redacted(_) => BTreeSet::new(),
             State::Grave(grave) => grave.shares.iter().flat_map(|share| share.packs(log)).collect(),
             State::Machine(machine) => (machine.snapshots().flat_map(Snapshot::packs))
                 .chain(machine.shares.iter().flat_map(|share| share.packs(log)))
+                .chain(base.map(|position| PackId { log: log.clone(), position, side: None }))
                 .collect(),
             State::Volume(volume) => volume.data.packs().collect(),
             State::Image(image) => image.snapshot.packs().collect(),
@@ -304,7 +341,7 @@ impl Record {
     /// What the replica should show.
     pub fn row(&self, log: &LogName) -> Row {
         let value = match &self.state {
-            State::Grave(_) => Value::Gone,
+            State::Grave(_) | State::Redacted(_) => Value::Gone,
             State::Token(token) => Value::Token { expires_unix_ms: token.expires_unix_ms },
             State::Machine(machine) => Value::Machine(MachineRow {
                 epoch: self.epoch,

@@ -3,9 +3,11 @@
 //!
 //! Like any row, these say where to look and prove nothing. So whoever likes may overwrite them.
 
+use std::collections::BTreeMap;
+
 use roost_model::Row;
 use roost_model::codec::Format;
-use roost_store::{Class, Condition, Part, StoreError};
+use roost_store::{Class, Condition, ETag, Part, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::index::Shard;
@@ -35,8 +37,10 @@ impl Register {
     }
 }
 
+const PREFIX: &str = "registers/";
+
 fn key(shard: Shard) -> String {
-    format!("registers/{:02x}", shard.0)
+    format!("{PREFIX}{:02x}", shard.0)
 }
 
 impl Fence {
@@ -48,14 +52,29 @@ impl Fence {
         }
     }
 
-    /// Replaces what is saved for `shard`. An empty register leaves no object.
-    pub async fn save_register(&self, shard: Shard, register: &Register) -> Result<(), FenceError> {
-        if register.0.is_empty() {
-            return Ok(self.bucket.delete(&[key(shard)], Class::Background).await?);
-        }
+    /// The shards that have a register, each with its tag if the store's listings give tags.
+    pub async fn registers(&self) -> Result<BTreeMap<Shard, Option<ETag>>, FenceError> {
+        let listed = self.bucket.list_all(PREFIX, Class::Background).await?;
+        let shard = |key: &str| u8::from_str_radix(key.strip_prefix(PREFIX)?, 16).ok().map(Shard);
+        Ok(listed
+            .into_iter()
+            .filter_map(|object| Some((shard(&object.key)?, object.etag)))
+            .collect())
+    }
+
+    /// Replaces what is saved for `shard`.
+    pub async fn save_register(
+        &self,
+        shard: Shard,
+        register: &Register,
+    ) -> Result<ETag, FenceError> {
         let body = vec![register.encode().into(), register.digest().to_vec().into()];
-        self.bucket.put(&key(shard), body, Condition::None, Class::Background).await?;
-        Ok(())
+        Ok(self.bucket.put(&key(shard), body, Condition::None, Class::Background).await?)
+    }
+
+    /// Removes what is saved for `shard`.
+    pub async fn delete_register(&self, shard: Shard) -> Result<(), FenceError> {
+        Ok(self.bucket.delete(&[key(shard)], Class::Background).await?)
     }
 }
 

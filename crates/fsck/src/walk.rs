@@ -212,7 +212,7 @@ impl Walker {
 
 fn manifests(record: &Record) -> Vec<(String, &Manifest)> {
     match &record.state {
-        State::Grave(_) | State::Token(_) => Vec::new(),
+        State::Grave(_) | State::Token(_) | State::Redacted(_) => Vec::new(),
         State::Volume(volume) => vec![("data".into(), &volume.data)],
         State::Image(image) => {
             let Snapshot { memory, devices, disk, .. } = &image.snapshot;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_model::{Epoch, Error, Name, Settings};
-use roost_node::{Node, Target};
+use roost_node::{Extras, Node, Target};
 
 use crate::guest::Work;
 use crate::ingress::{self, Request};
@@ -120,15 +120,16 @@ impl World {
 async fn serve(host: Arc<Host>, node: &Node, id: CallId, call: Call) -> Result<Reply, Error> {
     let Call { name, ask, key, if_epoch } = call;
     let (target, key) = (Target { name: &name, if_epoch }, key.as_deref());
-    let mut reply = Reply::default();
+    let (mut reply, extras) = (Reply::default(), with_a_secret(id, key));
     reply.epoch = match ask {
         Ask::Request(work) => ingress::enter(host, node, Request { call: id, name, work }).await?,
         Ask::Create { settings, is_named } => {
-            let made = node.create(is_named.then_some(name), settings, key).await?;
+            let made = node.create_with(is_named.then_some(name), settings, &extras, key).await?;
             reply.made.insert((made.name, made.epoch)).1
         }
         Ask::Fork { child, checkpoint } => {
-            let (made, epoch) = node.fork(target, Some(child), checkpoint, key).await?;
+            let (made, epoch) =
+                node.fork_with(target, Some(child), checkpoint, &extras, key).await?;
             reply.made = Some((made.name, made.epoch));
             epoch
         }
@@ -148,4 +149,11 @@ async fn serve(host: Arc<Host>, node: &Node, id: CallId, call: Call) -> Result<R
         Ask::DeleteVolume => node.delete_volume(&name).await.map(|()| Epoch(0))?,
     };
     Ok(reply)
+}
+
+/// Gives a new machine a secret of its own, which must leave the bucket once it is deleted. A
+/// repeat of a call has to ask for the same one.
+fn with_a_secret(id: CallId, key: Option<&str>) -> Extras {
+    let secret = key.map_or_else(|| format!("<secret {id:?}>"), |key| format!("<secret {key}>"));
+    Extras { environment: [("SECRET".to_owned(), secret)].into(), ..Extras::default() }
 }

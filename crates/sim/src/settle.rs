@@ -106,6 +106,9 @@ impl World {
     fn leftovers(&self) -> Vec<String> {
         let oracle = self.oracle();
         let mut left: Vec<_> = oracle.garbage().iter().map(ToString::to_string).collect();
+        if left.is_empty() {
+            left = oracle.secrets_kept(&self.store.contents());
+        }
         if oracle.lease_count() > self.hosts().len() {
             left.push("the lease of a run that is over".into());
         }

@@ -1,6 +1,7 @@
 //! The races that the fence and the lease exist for, played out one bucket call at a time.
 #![allow(clippy::disallowed_methods, reason = "the tests run on tokio's paused clock")]
 
+mod collection;
 mod leases;
 
 use std::sync::Arc;

@@ -60,9 +60,7 @@ pub async fn keep(run: Arc<ThisRun>) {
             let shards = audit.shards();
             match audit.markers(&shards).await {
                 Ok((own, _)) => {
-                    if run.live_hosts() > SMALL_FLEET {
-                        registers.tend(&run, &shards, &own).await;
-                    }
+                    registers.tend(&run, &shards, &own, run.live_hosts() > SMALL_FLEET).await;
                     let began = run.env.now();
                     if began >= ghosts_due {
                         audit.lay_ghosts(Kind::Volume, &own).await;

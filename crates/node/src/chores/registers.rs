@@ -8,6 +8,8 @@ use roost_fence::FenceError;
 use roost_fence::index::{Marker, Shard};
 use roost_fence::register::{Digest, Register};
 use roost_model::{Kind, LogName, Position, Row};
+use roost_store::ETag;
+use tokio::sync::OnceCell;
 
 use crate::this_run::ThisRun;
 
@@ -19,44 +21,69 @@ const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// The last marker of each name in one shard.
 type Lives<'a> = BTreeMap<&'a LogName, Position>;
 
-/// The digests of the registers that this host has saved.
+/// The registers that this host has saved.
 #[derive(Default)]
-pub struct Registers(BTreeMap<Shard, Digest>);
+pub struct Registers(BTreeMap<Shard, (Digest, ETag)>);
 
 impl Registers {
+    /// Brings the registers of `shards` up to date, or deletes them if the fleet keeps none.
     /// `markers` are all those of `shards`, in order.
-    pub async fn tend(&mut self, run: &ThisRun, shards: &BTreeSet<Shard>, markers: &[Marker]) {
+    ///
+    /// A row has its machine's settings, which must not outlast the machine. So this goes by what the
+    /// bucket lists: another host may have left a register, or overwritten one late.
+    pub async fn tend(
+        &mut self,
+        run: &ThisRun,
+        shards: &BTreeSet<Shard>,
+        markers: &[Marker],
+        are_kept: bool,
+    ) {
         let mut lives: BTreeMap<_, _> = shards.iter().map(|&it| (it, Lives::new())).collect();
-        for marker in markers.iter().filter(|marker| marker.log.kind == Kind::Machine) {
+        for marker in markers.iter().filter(|it| are_kept && it.log.kind == Kind::Machine) {
             lives.entry(marker.shard()).or_default().insert(&marker.log, marker.position);
         }
+        // One listing serves every shard, and does not hold up the filling of the replica.
+        let listed = OnceCell::new();
+        let tend = async |shard, lives| -> Result<_, FenceError> {
+            let register = fill_replica(run, shard, lives).await?;
+            let listed = listed.get_or_init(|| run.fence.registers()).await;
+            let stored = listed.as_ref().map_err(Clone::clone)?.get(&shard);
+            if register.0.is_empty() {
+                if stored.is_some() {
+                    run.fence.delete_register(shard).await?;
+                }
+                return Ok(None);
+            }
+            let digest = register.digest();
+            let is_current = |(saved, tag): &&(Digest, ETag)| {
+                *saved == digest && stored.is_some_and(|it| it.as_ref().is_none_or(|it| it == tag))
+            };
+            Ok(Some(match self.0.get(&shard).filter(is_current) {
+                Some(saved) => saved.clone(),
+                None => (digest, run.fence.save_register(shard, &register).await?),
+            }))
+        };
         let tend = async |(&shard, lives)| {
-            let outcome = tend(run, shard, lives, self.0.get(&shard)).await;
             let note = |error: &_| tracing::debug!(?shard, %error, "cannot keep a register");
-            Some((shard, outcome.inspect_err(note).ok()?))
+            Some((shard, tend(shard, lives).await.inspect_err(note).ok()??))
         };
         self.0 = join_all(lives.iter().map(tend)).await.into_iter().flatten().collect();
     }
 }
 
-/// Returns the digest of what is saved now.
-async fn tend(
+/// Publishes the saved rows if the replica lacks many, and returns what should be saved now.
+async fn fill_replica(
     run: &ThisRun,
     shard: Shard,
     lives: &Lives<'_>,
-    saved: Option<&Digest>,
-) -> Result<Digest, FenceError> {
-    let mut register = known(run, lives);
-    if lives.len() >= WORTH_KEEPING && register.0.len() < lives.len() * 3 / 4 {
-        let rows = read(run, shard).await?.0.into_iter();
-        rows.filter(|row| is_of(lives, row)).for_each(|row| run.gossip().publish(row));
-        register = known(run, lives);
+) -> Result<Register, FenceError> {
+    let register = known(run, lives);
+    if lives.len() < WORTH_KEEPING || register.0.len() >= lives.len() * 3 / 4 {
+        return Ok(register);
     }
-    let digest = register.digest();
-    if saved != Some(&digest) {
-        run.fence.save_register(shard, &register).await?;
-    }
-    Ok(digest)
+    let rows = read(run, shard).await?.0.into_iter();
+    rows.filter(|row| is_of(lives, row)).for_each(|row| run.gossip().publish(row));
+    Ok(known(run, lives))
 }
 
 /// The bucket is at its busiest just when this is needed, and the other way takes a minute.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_fence::lease::Standing;
 use roost_fence::record::{Machine, Record, State};
@@ -55,21 +56,29 @@ impl Oracle {
         if pack.side.is_some() {
             return self.count("side packs");
         }
-        let Some(record) = self.reader.record(&pack) else {
+        // An entry that lands late may have outlived its base, and then has no record.
+        let Ok(record) = self.reader.record(&pack) else {
             return self.report("bucket-sound", format!("{pack} cannot be read"));
         };
         let last = self.tail(&pack.log).cloned();
         if pack.position == last.as_ref().map(Record::next).unwrap_or_default() {
+            let record = record.expect("the last entry of a log is whole or else unreadable");
             return self.commit(pack, last, record, writer);
         }
         tracing::info!(%pack, writer = writer.0, "an entry lands behind the end of its log");
-        let mut chain = self.logs.get(&pack.log).into_iter().flatten();
-        match chain.find(|commit| commit.record.position == pack.position) {
-            None => self.report("one-host", format!("{pack} follows nothing that was committed")),
-            Some(commit) if existed && self.objects[&pack] && commit.record != record => {
-                self.report("one-host", format!("{pack} was overwritten by a second writer"));
-            }
-            Some(_) => self.count("entries that landed too late"),
+        let chain = self.logs.get(&pack.log).map_or(&[][..], Vec::as_slice);
+        let Some(at) = chain.iter().position(|commit| commit.record.position == pack.position)
+        else {
+            return self.report("one-host", format!("{pack} follows nothing that was committed"));
+        };
+        let committed = &chain[at].record;
+        let is_buried = chain[at..].iter().any(|commit| commit.record.birth().is_none());
+        if !existed || !self.objects[&pack] || record.as_ref() == Some(committed) {
+            self.count("entries that landed too late");
+        } else if is_buried && record == Some(committed.redacted()) {
+            self.count("entries redacted");
+        } else {
+            self.report("one-host", format!("{pack} was overwritten by a second writer"));
         }
     }
 
@@ -109,6 +118,9 @@ impl Oracle {
                 }
             }
             State::Image(_) => unreachable!("the simulator makes no images"),
+            State::Redacted(_) => {
+                self.report("bucket-sound", format!("{entry} ends its log redacted"))
+            }
             State::Token(_) => {}
             State::Grave(_) if log.kind == Kind::Token => {}
             State::Grave(_) if born.is_none() => self.count("births forestalled"),
@@ -210,6 +222,24 @@ impl Oracle {
         used.filter(|pack| !pinned.contains(pack) && self.need_for(pack).is_none())
             .cloned()
             .collect()
+    }
+
+    /// The objects among `contents` whose bytes have the secret of a deleted machine. As with
+    /// [`Oracle::garbage`], what landed after its writer had lost the log may leak.
+    pub fn secrets_kept(&self, contents: &[(String, Bytes)]) -> Vec<String> {
+        let secret = |record: &Record| record.machine()?.profile.environment.get("SECRET").cloned();
+        let records = self.logs.values().flatten().map(|commit| &commit.record);
+        let mut deleted: BTreeSet<_> = records.filter_map(secret).collect();
+        for living in self.living(Kind::Machine).filter_map(|(_, record)| secret(record)) {
+            deleted.remove(&living);
+        }
+        let is_late = |key| PackId::parse(key).is_some_and(|pack| !self.objects[&pack]);
+        let has_one = |bytes: &[u8]| {
+            let mut starts = memchr::memmem::find_iter(bytes, "<secret ");
+            starts.any(|at| deleted.iter().any(|secret| bytes[at..].starts_with(secret.as_bytes())))
+        };
+        let found = contents.iter().filter(|(key, bytes)| !is_late(key) && has_one(bytes));
+        found.map(|(key, _)| format!("a deleted machine's secret in {key}")).collect()
     }
 
     /// Checks the whole bucket as `roost fsck` does.

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PackId, PageRun, Space};
-use roost_fence::Fence;
 use roost_fence::lease::LeaseRecord;
 use roost_fence::record::Record;
+use roost_fence::{Fence, FenceError};
 use roost_model::{Env, PAGE_BYTES, RunId};
 use roost_store::{Bucket, Class, MemoryBackend};
 
@@ -40,9 +40,9 @@ impl Reader {
         Some(self.executor.block_on(read).ok()??.record)
     }
 
-    pub fn record(&self, entry: &PackId) -> Option<Record> {
+    pub fn record(&self, entry: &PackId) -> Result<Option<Record>, FenceError> {
         let log = self.fence.log(entry.log.clone());
-        self.executor.block_on(log.read(entry.position, Class::Lease)).ok()?
+        self.executor.block_on(log.read(entry.position, Class::Lease))
     }
 
     /// The version that a space says that it is, unless that cannot be read.
