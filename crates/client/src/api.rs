@@ -83,7 +83,7 @@ pub struct Machine {
     pub volume: Option<String>,
     pub public: bool,
     pub address: String,
-    /// `running`, `asleep` or `orphaned`.
+    /// `running`, `asleep`, `orphaned` or `unknown`.
     pub state: String,
     pub host: Option<String>,
     pub epoch: u64,

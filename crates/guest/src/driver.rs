@@ -111,19 +111,24 @@ pub trait Guest: Any + Send + Sync {
         false
     }
 
-    /// Has the guest write what it has cached to its disks, as far as it does so in a short time.
-    async fn flush_caches(&self) {}
+    /// Has the guest write what it has cached to its disks, however long that takes.
+    async fn flush_caches(&self) -> Result<(), GuestError> {
+        Ok(())
+    }
 
     /// The guest is about to sleep: closes its connections, if it would otherwise wake with them.
-    fn hang_up(&self) {}
+    /// Returns whether it has.
+    fn hang_up(&self) -> bool {
+        false
+    }
 
     /// Pauses the guest with no disk call in flight, writes the pages that have changed since the
     /// start or the last capture into its memory, sets the working set, and returns the device
     /// state. The guest stays paused.
     ///
-    /// For a hung guest this never returns, so the caller times it out, and then kills or resumes
-    /// the guest. After a capture that failed or was dropped, the memory may hold pages of two
-    /// moments, and must not be saved until another has succeeded.
+    /// This waits for as long as the guest is busy. The caller may drop it at any point, and then
+    /// kills or resumes the guest, which has lost nothing. After a capture that failed or was dropped,
+    /// the memory may hold pages of two moments, and must not be saved until another has succeeded.
     async fn capture(&self) -> Result<Bytes, GuestError>;
 
     /// Lets the guest run on after a capture. It does nothing to one that is not paused.

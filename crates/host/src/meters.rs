@@ -50,7 +50,7 @@ fn start_at_zero() {
     for code in [Code::Unavailable, Code::Overloaded, Code::Interrupted] {
         zero("roost_errors_total", &[("code", code.as_str())]);
     }
-    for why in ["crashed", "hung", "unsaved"] {
+    for why in ["crashed", "unsaved"] {
         zero("roost_guests_lost_total", &[("why", why)]);
     }
     for outcome in ["busy", "unreachable", "unknown"] {

@@ -63,6 +63,8 @@ pub enum MachineState {
     Asleep,
     /// It has no live owner.
     Orphaned,
+    /// Its owner may be alive, but cannot be asked.
+    Unknown,
 }
 
 /// A checkpoint, as the API shows it.
@@ -162,6 +164,11 @@ impl Node {
     /// Takes memory and root disk back to a checkpoint, in a new epoch.
     pub async fn restore(&self, target: Target<'_>, checkpoint: String) -> Result<MachineInfo> {
         self.order_and_describe(target, Order::Restore { id: checkpoint }).await
+    }
+
+    /// Ends the guest whatever it is doing, and begins a new epoch with its disks and fresh memory.
+    pub async fn reboot(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.order_and_describe(target, Order::Reboot).await
     }
 
     /// Deletes a machine. Its volume is detached and kept.
@@ -308,14 +315,15 @@ impl ThisRun {
         if known.is_none_or(|known| known.stamp != row.stamp) {
             answer = self.ask_owner(Some(&row)).await;
         }
+        let has_owner = row.machine().is_some_and(|machine| machine.owner.is_some());
         let is_orphaned = match answer {
             Some(Answer::Report(report)) => return Ok(from_report(*report)),
             // Its lease is live, so the machine is just leaving it or just arriving.
             Some(_) => false,
-            None => self.has_lost_its_owner(&row, deadline).await,
+            None => !has_owner || self.has_lost_its_owner(&row, deadline).await,
         };
         Ok(self.describe(&row).map(|info| {
-            let state = if is_orphaned { MachineState::Orphaned } else { info.state };
+            let state = if is_orphaned { MachineState::Orphaned } else { MachineState::Unknown };
             MachineInfo { profile, state, ..info }
         }))
     }
@@ -356,17 +364,22 @@ impl ThisRun {
         let (name, machine) = (row.name(), row.machine()?);
         // This host may have lost the machine and not know it yet.
         if let Some(report) = self.machines.report(name).filter(|own| own.row.stamp >= row.stamp) {
-            return from_report(report);
+            let info = from_report(report)?;
+            let state = if self.lease.is_live() { info.state } else { MachineState::Unknown };
+            return Some(MachineInfo { state, ..info });
         }
         let owner = machine.owner.and_then(|owner| self.gossip().member(owner));
-        let is_live = |it: &&Member| it.status != Status::Dead && !self.is_silent(it.run.id);
-        let state = match owner.as_ref().filter(is_live) {
-            None => MachineState::Orphaned,
-            Some(owner) => match self.host.hints.awake.get(name, self.env.now()) {
-                Some(true) => MachineState::Running,
-                None if self.gossip().is_awake(owner.run.id, name) => MachineState::Running,
-                _ => MachineState::Asleep,
-            },
+        let is_lost = |id| self.gossip().has_ended(id) || self.is_silent(id);
+        let state = match &owner {
+            _ if machine.owner.is_none_or(is_lost) => MachineState::Orphaned,
+            Some(owner) if owner.status == Status::Alive => {
+                match self.host.hints.awake.get(name, self.env.now()) {
+                    Some(true) => MachineState::Running,
+                    None if self.gossip().is_awake(owner.run.id, name) => MachineState::Running,
+                    _ => MachineState::Asleep,
+                }
+            }
+            _ => MachineState::Unknown,
         };
         let (name, settings) = (name.clone(), machine.settings.clone());
         let host = owner.map(|owner| owner.run.host);

@@ -104,12 +104,12 @@ struct Response(Result<Answer, Bounce>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 impl Format for Response {
     const NAME: &'static str = "an answer between hosts";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 /// Answers a call from another host.

@@ -13,7 +13,7 @@ use roost_init::protocol::{Call, PARKS, Refresh, mailbox};
 use roost_model::Name;
 use roost_model::codec::Format;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::boot::Boot;
 use crate::memory::{STATE, Source};
@@ -25,7 +25,7 @@ use crate::unavailable;
 
 /// Within the time that a host gives a start, so that the console can be reported.
 const BOOT_TIMEOUT: Duration = Duration::from_secs(28);
-/// A resumed guest whose init does not answer in this time is beyond use.
+/// How long a wake waits for QEMU to load a guest, and then for the guest's init to answer.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(25);
 /// A refresh that took longer has left the clock behind, and is made again.
 const CLOCK_SLACK: Duration = Duration::from_millis(100);
@@ -45,6 +45,8 @@ pub struct Vm {
     working_set: Option<WorkingSet>,
     /// Where the guest waits, while it is paused after a capture.
     mailbox: Mutex<Option<Mailbox>>,
+    /// Locked while pages are being copied, which goes on even if the capture is dropped.
+    copying: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Vm {
@@ -59,6 +61,7 @@ impl Vm {
             saved,
             working_set: None,
             mailbox: Mutex::default(),
+            copying: Arc::default(),
         }
     }
 
@@ -98,18 +101,31 @@ impl Vm {
         let set = WorkingSet::load(&memory.working_set(), &saved.history, memory.pages());
         qemu.files.install(&set.plan_unstaged());
 
+        let deadline = tokio::time::Instant::now() + REFRESH_TIMEOUT;
         let loaded = async {
             let from = json!({"uri": format!("file:{}", STATE.path())});
             qemu.monitor.lock().await.call("migrate-incoming", from).await?;
-            self.refreshed(saved.mailbox, self.run(saved.mailbox).await?).await
+            self.run(saved.mailbox).await
         };
-        let refreshed = timeout(REFRESH_TIMEOUT, loaded).await;
-        if !matches!(refreshed, Ok(Ok(()))) {
+        let is_back = match timeout_at(deadline, loaded).await {
+            // A guest that runs is kept, however slow it is. One that was parked does nothing else
+            // before it has read its letter, and any other is refreshed when it gets round to it.
+            Ok(Ok(began)) => match timeout_at(deadline, self.refreshed(saved.mailbox, began)).await
+            {
+                Ok(refreshed) => refreshed.is_ok(),
+                Err(_) => {
+                    let (qemu, name) = (qemu.clone(), self.name.clone());
+                    tokio::spawn(async move { refresh(&qemu, &name).await });
+                    true
+                }
+            },
+            _ => false,
+        };
+        if !is_back {
             let console = qemu.life.last_words().await;
             // Memory is given up only for what would happen again.
-            let is_lasting = console.contains("load of migration failed")
-                || console.contains("Kernel panic")
-                || refreshed.is_err() && memory.fetches() == 0;
+            let is_lasting =
+                console.contains("load of migration failed") || console.contains("Kernel panic");
             let why = format!("it did not come back: {console}");
             return Err(if is_lasting { GuestError::CannotResume(why) } else { unavailable(why) });
         }
@@ -221,18 +237,20 @@ impl Guest for Vm {
         timeout(COURTESY, self.qemu.network.call(|| Call::IsBusy)).await == Ok(1)
     }
 
-    async fn flush_caches(&self) {
-        let synced = timeout(COURTESY, self.qemu.network.call(|| Call::Sync));
-        self.qemu.life.stop.run_until_cancelled(synced).await;
+    async fn flush_caches(&self) -> Result<(), GuestError> {
+        let synced = self.qemu.network.call(|| Call::Sync);
+        self.qemu.life.stop.run_until_cancelled(synced).await.map(drop).ok_or(GuestError::Gone)
     }
 
-    fn hang_up(&self) {
+    fn hang_up(&self) -> bool {
         self.qemu.network.hang_up();
+        true
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
         // So that the disks are worth having even if this memory is never resumed.
-        self.flush_caches().await;
+        let _ = timeout(COURTESY, self.flush_caches()).await;
+        let copying = self.copying.clone().lock_owned().await;
         let captured = async {
             let mailbox = self.pause().await?;
             self.qemu.files.state.lock().clear();
@@ -240,7 +258,11 @@ impl Guest for Vm {
             let to = json!({"filename": STATE.path(), "live": false});
             self.qemu.monitor.lock().await.call("xen-save-devices-state", to).await?;
             let (mapping, memory) = (self.qemu.mapping.clone(), self.memory.clone());
-            Ok((tokio::task::spawn_blocking(move || mapping.save(&memory)).await??, mailbox))
+            let save = move || {
+                let _copying = copying;
+                mapping.save(&memory)
+            };
+            Ok((tokio::task::spawn_blocking(save).await??, mailbox))
         };
         let (used, mailbox) = captured.await.map_err(|error| self.lost(error))?;
 
@@ -261,6 +283,7 @@ impl Guest for Vm {
     }
 
     async fn resume(&self) -> Result<(), GuestError> {
+        drop(self.copying.lock().await);
         let mailbox = self.mailbox.lock().take();
         let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
         // Its clock stood still meanwhile.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_model::{Epoch, Error, Name, Settings};
-use roost_node::{Extras, Node, Target};
+use roost_node::{Extras, MachineState, Node, Target};
 
 use crate::guest::Work;
 use crate::ingress::{self, Request};
@@ -40,6 +40,7 @@ pub enum Ask {
     Wake,
     Suspend,
     Flush,
+    Reboot,
     Delete,
     Checkpoint,
     DropCheckpoint(String),
@@ -64,6 +65,8 @@ pub struct Reply {
     pub made: Option<(Name, Epoch)>,
     /// The checkpoint that it made.
     pub checkpoint: Option<String>,
+    /// Whether it is a status that says `asleep`.
+    pub is_asleep: bool,
 }
 
 /// Anything but a 2xx.
@@ -133,10 +136,15 @@ async fn serve(host: Arc<Host>, node: &Node, id: CallId, call: Call) -> Result<R
             reply.made = Some((made.name, made.epoch));
             epoch
         }
-        Ask::Status => node.machine(target).await?.epoch,
+        Ask::Status => {
+            let machine = node.machine(target).await?;
+            reply.is_asleep = machine.state == MachineState::Asleep;
+            machine.epoch
+        }
         Ask::Wake => node.wake(target).await?.epoch,
         Ask::Suspend => node.suspend(target).await?.epoch,
         Ask::Flush => node.flush(target).await?.epoch,
+        Ask::Reboot => node.reboot(target).await?.epoch,
         Ask::Delete => node.delete(target).await?,
         Ask::Checkpoint => {
             let made = node.checkpoint(target, key).await?;

@@ -90,6 +90,7 @@ impl Driver for SimDriver {
         if std::mem::take(&mut *world.next_start_fails.lock()) {
             let body = &guest.body;
             let _ = body.write(&*body.launch.disk, moment.disks.root, body.stroke()).await;
+            world.oracle().guest_never_started(id);
             guest.crash();
             guest.kill().await;
             return Err(GuestError::Unavailable("it ran, but never said that it was up".into()));
@@ -281,13 +282,21 @@ impl SimGuest {
         *self.copy_per_page.lock() = Some(per_page);
     }
 
-    /// Has it do nothing more, after what it has already been asked.
+    /// Has it do nothing more, after what it has already been asked. This excuses no loss of state.
     pub fn hang(&self) {
-        self.body.world.oracle().guest_failed(self.id);
+        self.occupy(std::future::pending());
+    }
+
+    /// Has it spend this long on something, after what it has already been asked.
+    pub fn keep_busy(&self, length: Duration) {
+        self.occupy(self.scope.sleep(length));
+    }
+
+    fn occupy(&self, until: impl Future<Output = ()> + Send + 'static) {
         let mind = self.mind.clone();
         self.scope.spawn(async move {
             let _held = mind.lock().await;
-            std::future::pending().await
+            until.await;
         });
     }
 }
@@ -316,15 +325,17 @@ impl Guest for SimGuest {
             mind = paused => mind,
         };
         let copy_per_page = *self.copy_per_page.lock();
-        for (page, word) in std::mem::take(&mut mind.dirty) {
+        for (&page, &word) in &mind.dirty {
             if let Some(pause) = copy_per_page {
                 env.sleep(pause).await;
             }
             launch.memory.write(page, &page_of(word));
         }
+        mind.dirty.clear();
         let touched = [0].iter().chain(&mind.touched).map(|&first| PageRun { first, count: 1 });
         launch.memory.set_working_set(touched.collect());
         let devices = device_state(mind.moment.memory);
+        world.oracle().count("captures");
         *self.pause.lock() = Some(mind);
         Ok(devices)
     }

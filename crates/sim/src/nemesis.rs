@@ -37,6 +37,7 @@ enum Blow {
     Cache,
     CrashGuest,
     HangGuest,
+    BusyGuest,
     WallClock,
     Descriptors,
     Terminate,
@@ -60,6 +61,7 @@ impl Nemesis {
             (Blow::BucketFlaky, 6),
             (Blow::CrashGuest, 2),
             (Blow::HangGuest, 1),
+            (Blow::BusyGuest, 2),
         ];
         let harmless = [
             (Blow::Cache, 3),
@@ -129,6 +131,13 @@ impl Striker<'_> {
                     world.executor.within(chance.millis(0..30_000), guest.exited()).await;
                 }
                 guest.crash();
+            }
+            Blow::BusyGuest => {
+                let length = chance.millis(0..30_000);
+                chance.pick(world.guests())?.keep_busy(length);
+                // It excuses refusals, and no loss of state.
+                let _trouble = world.trouble(Trouble::Guest);
+                world.executor.sleep(length).await;
             }
             Blow::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),
             Blow::WallClock => host.process.jump_wall_clock(),

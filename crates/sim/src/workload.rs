@@ -29,6 +29,7 @@ enum Move {
     Wake,
     Suspend,
     Flush,
+    Reboot,
     Delete,
     Checkpoint,
     DropCheckpoint,
@@ -66,6 +67,7 @@ impl Workload {
             (Move::DropCheckpoint, 2),
             (Move::Restore, 2),
             (Move::DeleteVolume, 1),
+            (Move::Reboot, 1),
         ];
         let vary = |(what, weight): (Move, u64)| (what, weight * chance.one_of([0, 1, 1, 1, 4]));
         let mut mix = usual.map(vary).to_vec();
@@ -132,6 +134,7 @@ impl Workload {
             Move::Wake => Ask::Wake,
             Move::Suspend => Ask::Suspend,
             Move::Flush => Ask::Flush,
+            Move::Reboot => Ask::Reboot,
             Move::Delete => Ask::Delete,
             Move::Checkpoint => Ask::Checkpoint,
             Move::DropCheckpoint => Ask::DropCheckpoint(checkpoint?),

@@ -22,7 +22,7 @@ use super::process::Process;
 use super::{DeviceState, Failure, is_shortage, unavailable};
 use crate::{Console, Guest, GuestError, Stream};
 
-/// Commands waiting behind a guest that is slow to pause.
+/// Commands waiting behind a capture that is copying pages.
 const QUEUED_COMMANDS: usize = 4;
 
 /// A guest that has been launched.
@@ -97,7 +97,9 @@ impl Supervisor {
         let mut captured: Option<Saved> = None;
         while let Some(command) = queue.recv().await {
             match (command, &captured) {
-                (Command::Capture(reply), None) => captured = self.capture(reply).await?,
+                (Command::Capture(reply), None) => {
+                    captured = self.capture(reply, &mut queue).await?
+                }
                 (Command::Capture(reply), Some(saved)) => drop(reply.send(Ok(device_state(saved)))),
                 (Command::Resume, None) => {}
                 (Command::Resume, Some(saved)) => {
@@ -114,9 +116,22 @@ impl Supervisor {
     /// Leaves the guest paused only if the caller has been given the capture.
     async fn capture(
         &self,
-        mut reply: oneshot::Sender<Result<Bytes, GuestError>>,
+        reply: oneshot::Sender<Result<Bytes, GuestError>>,
+        queue: &mut mpsc::Receiver<Command>,
     ) -> Result<Option<Saved>, Failure> {
-        self.conversation.pause().await?;
+        let (mut reply, mut pausing) = (Some(reply), std::pin::pin!(self.conversation.pause()));
+        // A busy guest may outlast many captures. Only the last command counts once it has paused.
+        loop {
+            tokio::select! {
+                biased;
+                Some(command) = queue.recv() => match command {
+                    Command::Capture(newer) => reply = Some(newer),
+                    Command::Resume => reply = None,
+                },
+                paused = &mut pausing => break paused?,
+            }
+        }
+        let Some(mut reply) = reply else { return self.conversation.resume().await.map(|()| None) };
         let saved = tokio::select! {
             biased;
             () = reply.closed() => None,

@@ -90,6 +90,7 @@ pub struct Machine {
 }
 
 /// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
+/// `orphaned` means that it has no live owner, and `unknown` that its owner cannot be asked.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 #[schema(as = MachineState)]
@@ -97,6 +98,7 @@ enum Standing {
     Running,
     Asleep,
     Orphaned,
+    Unknown,
 }
 
 /// One page of machines, by name.
@@ -131,6 +133,7 @@ impl Api {
                 MachineState::Running => Standing::Running,
                 MachineState::Asleep => Standing::Asleep,
                 MachineState::Orphaned => Standing::Orphaned,
+                MachineState::Unknown => Standing::Unknown,
             },
             host: host.map(|host| host.to_string()),
             epoch: epoch.0,
@@ -219,6 +222,14 @@ pub async fn wake(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Respo
     responses((status = 200, description = "The root disk is durable", body = Machine)))]
 pub async fn flush(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
     Ok(api.present(StatusCode::OK, call.node.flush(call.target()).await?))
+}
+
+/// Reboot a machine, whatever its guest is doing
+#[utoipa::path(post, path = "/v1/machines/{name}/reboot", tag = "machines",
+    params(Named, IfEpoch),
+    responses((status = 200, description = "It has a new epoch and keeps its disks, and its next request boots it with fresh memory", body = Machine)))]
+pub async fn reboot(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.reboot(call.target()).await?))
 }
 
 /// The last 32 KiB of a machine's console. They are in its host's memory, and do not move with it.

@@ -59,6 +59,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(machines::suspend))
         .routes(routes!(machines::wake))
         .routes(routes!(machines::flush))
+        .routes(routes!(machines::reboot))
         .routes(routes!(machines::console))
         .routes(routes!(checkpoints::create, checkpoints::list))
         .routes(routes!(checkpoints::delete))

@@ -22,7 +22,9 @@ const DRAIN_PER_S: usize = 150;
 const DRAIN_AT_ONCE: usize = 64;
 /// How long a host that is leaving tries to hand machines over, and then to save the rest.
 const HAND_OVER_FOR: Duration = Duration::from_secs(30);
-const SAVE_FOR: Duration = Duration::from_secs(50);
+const SAVE_FOR: Duration = Duration::from_secs(45);
+/// How long it then has to save the disks of guests that never paused.
+const KILL_FOR: Duration = Duration::from_secs(5);
 const ARRIVE_FOR: Duration = Duration::from_secs(5);
 const RESIGN_FOR: Duration = Duration::from_secs(3);
 /// Time for the news of its ending to get out.
@@ -45,6 +47,9 @@ pub enum Unsaved {
     /// So many were still awake when time ran out.
     #[error("the unsaved state of {0} machine(s) is lost: the bucket did not take it in time")]
     OutOfTime(usize),
+    /// So many had not paused when time ran out.
+    #[error("the memory of {0} machine(s) is lost, but their disks are saved: they never paused")]
+    NeverPaused(usize),
     /// Its guests were killed before it had finished.
     #[error("this host's lease was revoked as it left; its guests' unsaved state is lost")]
     Revoked,
@@ -88,8 +93,16 @@ pub async fn leave(run: &Arc<ThisRun>) -> Result<(), Unsaved> {
         }
     };
     let _ = run.env.timeout(SAVE_FOR, save).await;
+    // Guests die with their host. One that is ended here first keeps what it has written to its disks.
+    let (still_running, deadline) = (run.machines.summary().running, run.env.now() + KILL_FOR);
+    let mut unsaved = run.machines.owned();
+    unsaved.retain(|(_, _, is_awake)| *is_awake);
+    let kills =
+        unsaved.iter().map(|(name, ..)| run.order(name, Order::Kill, Epochs::default(), deadline));
+    futures::future::join_all(kills).await;
     let outcome = match awake() {
         0 if had_guests && run.lease.over().now_or_never().is_some() => Err(Unsaved::Revoked),
+        0 if still_running > 0 => Err(Unsaved::NeverPaused(still_running as usize)),
         0 => Ok(()),
         machines => Err(Unsaved::OutOfTime(machines)),
     };

@@ -9,9 +9,9 @@ use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, Snapshot, State};
 use roost_model::{Code, Epoch, Instant, LogName, Name, Run, Settings};
 use roost_store::{Class, Widths};
-use tokio::sync::mpsc;
 
 use super::disks::Spaces;
+use super::mailbox::Mailbox;
 use super::orders::{Create, Detail, Offer, Order, Report};
 use super::owner::Owner;
 use super::registry::{Mail, Notice, Slot, Terms};
@@ -34,7 +34,7 @@ pub(super) struct Desk {
     pub run: Arc<ThisRun>,
     pub name: Name,
     pub notice: Arc<Notice>,
-    pub mailbox: mpsc::Receiver<Box<Mail>>,
+    pub mailbox: Mailbox,
     pub slot: Option<Slot>,
     /// The spaces of the machine just claimed, if they have been read ahead for its first wake.
     pub read_ahead: Option<Spaces>,
@@ -56,7 +56,7 @@ impl Desk {
                 self.take_on(mail).await;
                 self.slot = None;
             }
-            match self.run.machines.next_or_retire(&self.name, &mut self.mailbox) {
+            match self.run.machines.next_or_retire(&self.name, &self.mailbox) {
                 Some(next) => mail = next,
                 None => return,
             }
@@ -86,7 +86,7 @@ impl Desk {
             (Err(bounce), mail) => {
                 // A herd that came to the wrong host is sent on after one look at the bucket.
                 let is_for_all = !is_create && matches!(bounce, Bounce::Moved(Some(_)));
-                while is_for_all && let Ok(queued) = self.mailbox.try_recv() {
+                while is_for_all && let Some(queued) = self.mailbox.take() {
                     queued.bounce(bounce.clone());
                 }
                 mail.bounce(bounce);

@@ -132,19 +132,6 @@ impl Spaces {
         self.all().for_each(Space::rest);
     }
 
-    /// A number that changes when the bucket has done something for the guest, or None while the
-    /// guest may be waiting for it: for a page, a commit of its volume, or room on its root disk.
-    pub fn bucket_traffic(&self, is_committing: bool) -> Option<u64> {
-        let is_full = self.disk.space.unsaved_pages() >= MAX_UNSAVED_PAGES;
-        if is_full && is_committing || self.is_being_read() {
-            return None;
-        }
-        let traffic = self.fetches() + self.disk.exposure.lock().flushes;
-        let Some(volume) = &self.volume else { return Some(traffic) };
-        let Progress { wanted, durable, .. } = *volume.progress.lock();
-        (durable >= wanted || volume.has_failed()).then_some(traffic + durable)
-    }
-
     /// Commits what a guest that is gone had written to the volume, so that the next reads only
     /// what is durable. A volume that fails in this is claimed afresh.
     pub async fn settle_volume(&self) {
@@ -187,7 +174,6 @@ pub struct RootDisk {
 #[derive(Default)]
 struct Exposure {
     writes: u64,
-    flushes: u64,
     /// No write older than this is missing from the bucket.
     since: Option<Instant>,
 }
@@ -226,8 +212,8 @@ impl RootDisk {
 }
 
 impl FrozenDisk {
-    pub fn has_unsaved_pages(&self) -> bool {
-        self.disk.space.unsaved_pages() > 0
+    pub fn unsaved_pages(&self) -> usize {
+        self.disk.space.unsaved_pages()
     }
 
     /// Notes that this moment's contents are in the bucket.
@@ -237,7 +223,6 @@ impl FrozenDisk {
             .since
             .filter(|_| exposure.writes > self.writes)
             .map(|since| since.max(self.at));
-        exposure.flushes += 1;
         self.disk.flushed.notify_waiters();
     }
 }

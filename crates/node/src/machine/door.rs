@@ -127,6 +127,8 @@ impl Gate for BackDoor {
 pub(super) struct Door {
     pub guest: Arc<dyn Guest>,
     pub opened: Instant,
+    /// Locked while the guest is being paused, captured or resumed.
+    pub pauses: Arc<tokio::sync::Mutex<()>>,
     tenure: Arc<Tenure>,
     spaces: Spaces,
     /// How many bucket reads the spaces had made before the wake; none for a boot.
@@ -156,6 +158,7 @@ impl Door {
         Arc::new(Self {
             guest,
             opened,
+            pauses: Arc::default(),
             tenure,
             spaces,
             fetches_before,
@@ -226,10 +229,21 @@ impl Door {
         let _ = self.tenure.env.timeout(grace, quiet).await;
     }
 
+    /// Lets requests in again, after a sleep that was abandoned.
+    pub fn reopen(&self) {
+        let mut activity = self.activity.lock();
+        activity.is_open = !self.closed.is_cancelled();
+    }
+
+    /// Whether any request is inside.
+    pub fn is_in_use(&self) -> bool {
+        self.activity.lock().passes > 0
+    }
+
     /// Ends the guest and everything that is talking to it.
     pub async fn slam(&self) {
-        self.activity.lock().is_open = false;
         self.closed.cancel();
+        self.activity.lock().is_open = false;
         self.guest.kill().await;
     }
 

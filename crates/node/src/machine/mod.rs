@@ -10,8 +10,10 @@
 mod arrival;
 mod disks;
 mod door;
+mod mailbox;
 mod orders;
 mod owner;
+mod queued;
 mod registry;
 mod scribe;
 mod sleeps;

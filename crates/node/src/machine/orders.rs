@@ -6,6 +6,7 @@ use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
 use roost_model::{HostName, Position, Profile, Row, Run, Settings};
 use serde::{Deserialize, Serialize};
 
+use super::scribe::Edit;
 use crate::{CheckpointInfo, Timeout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +42,19 @@ pub(crate) enum Order {
     },
     Tidy(Tidy),
     SetTimeout(Timeout),
+    /// End the guest, keep its disks, and forget its memory.
+    Reboot,
+    /// End the guest, if there is one, as if it had crashed. Its host is about to exit.
+    Kill,
+}
+
+/// An order goes ahead of all that is less urgent, and ends any wait for the guest on its behalf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Ordinary,
+    Restore,
+    Reboot,
+    Delete,
 }
 
 /// A step in letting go of what was kept for forks.
@@ -81,7 +95,28 @@ pub(crate) struct Forked {
 impl Order {
     /// Whether doing it twice is as good as doing it once, and answers the same.
     pub fn may_repeat(&self) -> bool {
-        !matches!(self, Self::Delete | Self::Restore { .. } | Self::DropCheckpoint { .. })
+        !matches!(
+            self,
+            Self::Delete | Self::Reboot | Self::Restore { .. } | Self::DropCheckpoint { .. }
+        )
+    }
+
+    pub(super) fn urgency(&self) -> Urgency {
+        match self {
+            Self::Delete => Urgency::Delete,
+            Self::Reboot | Self::Kill => Urgency::Reboot,
+            Self::Restore { .. } => Urgency::Restore,
+            _ => Urgency::Ordinary,
+        }
+    }
+
+    /// What to commit with the machine's present state, if this order asks for that state to be kept.
+    pub(super) fn snapshot_edit(&self) -> Option<Edit> {
+        match self {
+            Self::Checkpoint { id } => Some(Edit::Checkpoint(id.clone())),
+            Self::Share { checkpoint: None } => Some(Edit::Share(None)),
+            _ => None,
+        }
     }
 
     /// An orphan can be deleted even when the fleet is full. But taking it raises its epoch, so a

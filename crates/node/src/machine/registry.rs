@@ -10,11 +10,13 @@ use roost_gossip::Summary;
 use roost_guest::Console;
 use roost_model::{Code, Drivers, Epoch, Instant, LogName, Name, Safeguard};
 use roost_store::{Bucket, Sluice};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use super::arrival;
 use super::door::{Admission, Door, Pass};
-use super::orders::{Detail, Order, Report};
+use super::mailbox::{self, Mailbox};
+use super::orders::{Detail, Order, Report, Urgency};
+use super::queued::QueuedBytes;
 use super::sleeps::Sleeps;
 use super::turnstile::Turnstile;
 use crate::Config;
@@ -22,7 +24,6 @@ use crate::calls::Answer;
 use crate::route::Bounce;
 use crate::this_run::ThisRun;
 
-const MAX_MAIL: usize = 4096;
 /// How many names a host may be working on beyond the machines that it has slots for.
 const MAX_ARRIVALS: usize = 2048;
 
@@ -32,6 +33,7 @@ pub(crate) struct Machines {
     inner: Mutex<Inner>,
     pub(super) turnstile: Turnstile,
     pub(super) sleeps: Sleeps,
+    pub(super) queued: QueuedBytes,
     pub takeovers: Sluice,
 }
 
@@ -49,7 +51,7 @@ struct Inner {
 }
 
 struct Handle {
-    mailbox: mpsc::Sender<Box<Mail>>,
+    mailbox: mailbox::Sender,
     notice: Arc<Notice>,
 }
 
@@ -61,6 +63,10 @@ pub(super) struct Notice {
     pub door: Mutex<Option<Arc<Door>>>,
     /// Sleeps that are not in the bucket yet.
     pub sleeps_in_flight: AtomicU32,
+    /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
+    pub is_epoch_ending: AtomicBool,
+    /// Whether a guest is being started. Its process may exist, though it has no door yet.
+    pub is_starting: AtomicBool,
     /// Whether a large commit is being uploaded.
     pub is_uploading: AtomicBool,
     pub console: Console,
@@ -85,6 +91,7 @@ pub(crate) struct Epochs {
 /// The conditions that come with an order.
 pub(super) struct Terms {
     pub epochs: Epochs,
+    pub arrived: Instant,
     pub deadline: Instant,
     /// Set once, by whoever is first: to true by the actor as it begins to have effect, or to false
     /// by the caller as it gives up.
@@ -99,6 +106,13 @@ impl Terms {
 }
 
 impl Mail {
+    pub fn urgency(&self) -> Urgency {
+        match self {
+            Self::Request { .. } => Urgency::Ordinary,
+            Self::Order { order, .. } => order.urgency(),
+        }
+    }
+
     pub fn is_abandoned(&self) -> bool {
         match self {
             Self::Request { reply, .. } => reply.is_closed(),
@@ -115,10 +129,15 @@ impl Mail {
 }
 
 impl Notice {
+    /// Whether the machine has state that is not in the bucket.
     fn is_awake(&self) -> bool {
-        // In this order: a sleep is counted before its door goes.
+        // In this order: each of these is raised before the one above it is lowered.
         let has_guest = self.door.lock().is_some();
-        has_guest || self.sleeps_in_flight.load(SeqCst) > 0
+        has_guest || self.sleeps_in_flight.load(SeqCst) > 0 || self.is_epoch_ending.load(SeqCst)
+    }
+
+    fn is_asleep(&self) -> bool {
+        !self.is_starting.load(SeqCst) && !self.is_awake()
     }
 
     pub fn report(&self, name: &Name, record: &Record, detail: Detail) -> Report {
@@ -126,7 +145,7 @@ impl Notice {
             row: record.row(&LogName::machine(name)),
             epoch: record.epoch,
             host: record.machine().and_then(|m| m.owner.as_ref()).map(|owner| owner.host.clone()),
-            is_awake: self.is_awake(),
+            is_awake: !self.is_asleep(),
             detail,
         }
     }
@@ -168,6 +187,7 @@ impl Machines {
             inner,
             takeovers: bucket.sluice(arrival::TAKEOVERS),
             sleeps: Sleeps::default(),
+            queued: QueuedBytes::default(),
             turnstile: Turnstile::new(config.starts_at_once),
         }
     }
@@ -224,8 +244,12 @@ impl Machines {
     /// The machine, if this host owns it.
     pub fn report(&self, name: &Name) -> Option<Report> {
         let notice = self.notice(name)?;
+        // Before the record is read, or an epoch that ends meanwhile could be shown as asleep.
+        let was_asleep = notice.is_asleep();
         let record = notice.record.lock().clone()?;
-        Some(notice.report(name, &record, Detail::Profile(record.machine()?.profile.clone())))
+        let report =
+            notice.report(name, &record, Detail::Profile(record.machine()?.profile.clone()));
+        Some(Report { is_awake: report.is_awake || !was_asleep, ..report })
     }
 
     /// What the machine has printed, if this host owns it.
@@ -253,13 +277,9 @@ impl Machines {
     }
 
     /// The actor's next mail. If there is none the actor is forgotten, so none can come any more.
-    pub(super) fn next_or_retire(
-        &self,
-        name: &Name,
-        mailbox: &mut mpsc::Receiver<Box<Mail>>,
-    ) -> Option<Box<Mail>> {
+    pub(super) fn next_or_retire(&self, name: &Name, mailbox: &Mailbox) -> Option<Box<Mail>> {
         let mut inner = self.inner.lock();
-        let mail = mailbox.try_recv().ok();
+        let mail = mailbox.take();
         if mail.is_none() {
             inner.actors.remove(name);
         }
@@ -329,7 +349,7 @@ impl ThisRun {
         self.check_lease()?;
         let may_repeat = order.may_repeat();
         let decided = Arc::new(OnceLock::new());
-        let terms = Terms { epochs, deadline, has_begun: decided.clone() };
+        let terms = Terms { epochs, arrived: self.env.now(), deadline, has_begun: decided.clone() };
         let (reply, replied) = oneshot::channel();
         self.post(name, Mail::Order { order, terms, reply })?;
 
@@ -358,19 +378,16 @@ impl ThisRun {
         let overloaded = |what| Bounce::Failed(Code::Overloaded.because(what));
         let mut inner = self.machines.inner.lock();
         if let Some(handle) = inner.actors.get(name) {
-            return handle.mailbox.try_send(Box::new(mail)).map_err(|error| match error {
-                mpsc::error::TrySendError::Full(_) => {
-                    overloaded("too much is waiting for the machine")
-                }
-                mpsc::error::TrySendError::Closed(_) => Bounce::Moved(None),
-            });
+            return handle.mailbox.post(Box::new(mail));
         }
         if inner.actors.len() >= self.machines.slots as usize + MAX_ARRIVALS {
             return Err(overloaded("too many machines are arriving at this host"));
         }
-        let (sender, mailbox) = mpsc::channel(MAX_MAIL);
+        let mailbox = Mailbox::default();
         let notice = Arc::new(Notice::default());
-        inner.actors.insert(name.clone(), Handle { mailbox: sender, notice: notice.clone() });
+        inner
+            .actors
+            .insert(name.clone(), Handle { mailbox: mailbox.sender(), notice: notice.clone() });
         drop(inner);
         let desk = arrival::Desk {
             run: self.clone(),

@@ -4,18 +4,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use roost_chunks::{Added, Frozen};
 use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
 use roost_fence::record::{Checkpoint, Machine, Origin, Record, Resume, Snapshot, State};
-use roost_model::{Code, Error, Name, PAGES_PER_MIB, Task};
+use roost_model::{Code, Error, Name, PAGE_BYTES, PAGES_PER_MIB, Task};
 use roost_store::Class;
 use tokio::sync::{mpsc, oneshot};
 
 use super::disks::{self, CommitError, FrozenDisk, Spaces};
 use super::orders::{Detail, Forked, Report, Tidy};
+use super::queued::{Charge, MAX_HOST_BYTES, MAX_MACHINE_BYTES, QueuedBytes};
 use super::registry::{Notice, Reply};
 use super::sleeps::Sleep;
 use crate::CheckpointInfo;
@@ -89,7 +90,8 @@ struct Job {
     edit: Edit,
     class: Class,
     reply: Option<Reply<Report>>,
-    _counted: Arc<()>,
+    is_cancelled: Arc<AtomicBool>,
+    _counted: (Arc<()>, [Charge; 2]),
 }
 
 /// Why the actor must stop counting on what it gave the scribe.
@@ -107,6 +109,10 @@ pub struct Scribe {
     /// Each job holds a clone of one of these two, so that they count the jobs not yet done.
     with_pages: Arc<()>,
     without_pages: Arc<()>,
+    machine_bytes: QueuedBytes,
+    host_bytes: QueuedBytes,
+    /// Shared with every job that has been queued since the last [`Scribe::cancel_waiting`].
+    is_cancelled: Arc<AtomicBool>,
     trouble: mpsc::Receiver<Trouble>,
     _task: Task,
 }
@@ -119,7 +125,31 @@ impl Scribe {
         let desk = Desk { run: run.clone(), name, notice, alarm };
         desk.publish(writer.last(), true);
         let task = run.env.spawn_aside(desk.work(writer, queue));
-        Self { jobs, with_pages: Arc::new(()), without_pages: Arc::new(()), trouble, _task: task }
+        Self {
+            jobs,
+            with_pages: Arc::new(()),
+            without_pages: Arc::new(()),
+            machine_bytes: QueuedBytes::default(),
+            host_bytes: run.machines.queued.clone(),
+            is_cancelled: Arc::default(),
+            trouble,
+            _task: task,
+        }
+    }
+
+    /// Whether more pages may be queued.
+    ///
+    /// A save that `copies_nothing` moves pages that the host already holds, as a sleep or a flush
+    /// does. A machine may always queue one of those, so that others cannot keep it from being saved.
+    pub fn has_room(&self, copies_nothing: bool) -> bool {
+        let (machine, host) = (self.machine_bytes.get(), self.host_bytes.get());
+        machine < MAX_MACHINE_BYTES && host < MAX_HOST_BYTES || copies_nothing && machine == 0
+    }
+
+    /// Refuses every job that has not begun. The next one must end the epoch, since pages that later
+    /// jobs would count on may now go unsaved.
+    pub fn cancel_waiting(&mut self) {
+        std::mem::take(&mut self.is_cancelled).store(true, SeqCst);
     }
 
     pub fn is_swamped(&self) -> bool {
@@ -142,15 +172,24 @@ impl Scribe {
             Contents::None => &self.without_pages,
             _ => &self.with_pages,
         };
-        let job = Job { contents, edit, class, reply, _counted: count.clone() };
+        let bytes = contents.unsaved_pages() * PAGE_BYTES;
+        let charges = [&self.machine_bytes, &self.host_bytes].map(|queued| queued.charge(bytes));
+        let is_cancelled = self.is_cancelled.clone();
+        let job =
+            Job { contents, edit, class, reply, is_cancelled, _counted: (count.clone(), charges) };
         // If the scribe has stopped, dropping the reply says so.
         drop(self.jobs.send(Box::new(job)));
     }
 
     /// Queues an entry and waits for it.
     pub async fn commit(&self, edit: Edit) -> Result<Report, Bounce> {
+        self.commit_with(Contents::None, edit).await
+    }
+
+    /// The same, with pages.
+    pub async fn commit_with(&self, contents: Contents, edit: Edit) -> Result<Report, Bounce> {
         let (reply, replied) = oneshot::channel();
-        self.submit(Contents::None, edit, Some(reply));
+        self.submit(contents, edit, Some(reply));
         replied.await.unwrap_or(Err(Bounce::Unanswered))
     }
 
@@ -178,12 +217,16 @@ impl Desk {
         let mut must_go_back = false;
         let mut waiting = VecDeque::new();
         while let Some(job) = next_job(&mut queue, &mut waiting).await {
-            let Job { contents, edit, class, reply, _counted } = *job;
+            let Job { contents, edit, class, reply, is_cancelled, _counted } = *job;
             let answer = |outcome| {
                 if let Some(reply) = reply {
                     drop(reply.send(outcome));
                 }
             };
+            if is_cancelled.load(SeqCst) {
+                answer(Err(overtaken(&self.name)));
+                continue;
+            }
             if matches!(edit, Edit::Release | Edit::Delete) {
                 return answer(Box::pin(self.resign(writer, &edit)).await);
             }
@@ -192,7 +235,10 @@ impl Desk {
                 continue;
             }
             must_go_back = false;
-            let outcome = Box::pin(self.commit(&mut writer, contents, edit, class)).await;
+            let outcome = Box::pin(self.commit(&mut writer, &contents, edit, class)).await;
+            // A sleep that was not saved must not be shown as one that was.
+            self.notice.is_epoch_ending.fetch_or(outcome.is_err(), SeqCst);
+            drop(contents);
             self.notice.is_uploading.store(false, SeqCst);
             match outcome {
                 Ok(detail) => answer(match detail {
@@ -221,13 +267,12 @@ impl Desk {
     async fn commit(
         &self,
         writer: &mut Writer,
-        contents: Contents,
+        contents: &Contents,
         edit: Edit,
         class: Class,
     ) -> Result<Result<Detail, Error>, CommitError> {
-        if let Contents::All(capture) = &contents {
-            let is_large = capture.spaces.unsaved_pages() >= LARGE_COMMIT_PAGES;
-            self.notice.is_uploading.store(is_large, SeqCst);
+        self.notice.is_uploading.store(contents.unsaved_pages() >= LARGE_COMMIT_PAGES, SeqCst);
+        if let Contents::All(capture) = contents {
             // The count must never come to mean another state, as it could if it were lost.
             if let Some(volume) = &capture.spaces.volume {
                 volume.until_durable(capture.resume.volume_writes).await?;
@@ -354,6 +399,7 @@ impl Desk {
     fn publish(&self, record: &Record, is_new_epoch: bool) {
         *self.notice.record.lock() = Some(Arc::new(record.clone()));
         if is_new_epoch {
+            self.notice.is_epoch_ending.store(false, SeqCst);
             self.run.gossip().publish(record.row(&roost_model::LogName::machine(&self.name)));
         }
     }
@@ -383,6 +429,12 @@ async fn next_job(
     Some(job)
 }
 
+/// The answer to a call that a more urgent one has cut short. It is tried again after that one.
+pub fn overtaken(name: &Name) -> Bounce {
+    let why = format!("machine {name} is being deleted, rebooted or restored");
+    Bounce::Later(Code::Unavailable.because(why))
+}
+
 pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, Error> {
     let found = machine.checkpoints.iter().find(|kept| kept.id == id);
     found.ok_or_else(|| Code::NotFound.because(format!("there is no checkpoint {id:?}")))
@@ -394,11 +446,20 @@ fn describe(checkpoint: &Checkpoint) -> CheckpointInfo {
 }
 
 impl Contents {
+    /// How many pages of its spaces are not in the bucket just now.
+    fn unsaved_pages(&self) -> usize {
+        match self {
+            Self::None => 0,
+            Self::Disk(disk) => disk.unsaved_pages(),
+            Self::All(capture) => capture.spaces.unsaved_pages(),
+        }
+    }
+
     /// The spaces to pack. A sleep is packed even with no new page, for its working set; and so is
     /// memory that is new since a boot, to replace the old.
     fn to_pack(&self) -> Vec<&Frozen> {
         match self {
-            Self::Disk(disk) if disk.has_unsaved_pages() => vec![&disk.frozen],
+            Self::Disk(disk) if disk.unsaved_pages() > 0 => vec![&disk.frozen],
             Self::All(all)
                 if all.sleep.is_some() || all.is_first || all.spaces.unsaved_pages() > 0 =>
             {
@@ -432,7 +493,7 @@ impl Contents {
         }
     }
 
-    fn mark_durable(self) {
+    fn mark_durable(&self) {
         match self {
             Self::None => {}
             Self::Disk(disk) => disk.mark_durable(),

@@ -111,7 +111,7 @@ pub async fn logs(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> 
     output.say(&console, format_args!("{}", text.trim_end()))
 }
 
-/// Suspends, wakes or flushes a machine. `outcome` says what is then true of it.
+/// Suspends, wakes, flushes or reboots a machine. `outcome` says what is then true of it.
 pub async fn act(
     api: &Api,
     output: Output,

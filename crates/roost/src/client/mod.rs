@@ -78,6 +78,11 @@ enum Command {
         /// The machine's name
         machine: Name,
     },
+    /// End a machine's guest, even a hung one; it keeps its disks, and boots at its next request
+    Reboot {
+        /// The machine's name
+        machine: Name,
+    },
     /// Delete machines; their volumes are kept
     #[command(alias = "delete")]
     Rm {
@@ -189,6 +194,9 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         }
         Command::Flush { machine } => {
             machines::act(api, output, &machine, "flush", "has its root disk in the bucket").await
+        }
+        Command::Reboot { machine } => {
+            machines::act(api, output, &machine, "reboot", "will boot at its next request").await
         }
         Command::Rm { machines } => machines::remove(api, output, &machines).await,
         Command::Checkpoint(command) => machines::checkpoint(api, output, command).await,

@@ -59,18 +59,23 @@ async fn check_booted(client: &Client, old_boot_id: &str) {
 }
 
 #[tokio::test]
-async fn a_killed_guest_goes_back_to_saved_state_under_a_higher_epoch() {
+async fn a_killed_guest_loses_its_memory_and_keeps_its_disk_under_a_higher_epoch() {
     let (lab, boot_id) = saved_and_awake().await;
     let client = lab.client(0);
-    let pid = client.mark("vole", 2).await.pid;
+    let pid = client.fill("vole", Memory, MARKED, 2).await.pid;
     let epoch = client.machine("vole").await.unwrap().epoch;
     processes::signal(pid, Signal::KILL);
 
+    // The disks are still the ones that the memory was saved with.
     let (status, answer) = retried(async || client.status("vole").await).await;
     assert_eq!(status.boot_id, boot_id);
     assert!(answer.epoch() > Some(epoch));
     client.check_mark("vole", 1).await;
     assert!(!processes::exists(pid));
+
+    processes::signal(client.fill("vole", Disk, 0..4, 2).await.pid, Signal::KILL);
+    check_booted(&client, &boot_id).await;
+    client.check("vole", Disk, 0..4, Some(2)).await;
     lab.converged(1).await;
 }
 
@@ -78,20 +83,6 @@ async fn hang(client: &Client) -> u32 {
     let pid = client.mark("vole", 2).await.pid;
     processes::freeze(pid).await;
     pid
-}
-
-#[tokio::test]
-async fn a_hung_guest_can_be_suspended() {
-    let (lab, _) = saved_and_awake().await;
-    let client = lab.client(0);
-    let epoch = client.machine("vole").await.unwrap().epoch;
-    let pid = hang(&client).await;
-
-    retried(async || client.suspend("vole").await).await;
-    assert!(!processes::exists(pid));
-    // Either its memory was saved after all, or the epoch admits the loss.
-    let (_, answer) = client.status("vole").await.unwrap();
-    client.check_mark("vole", if answer.epoch() == Some(epoch) { 2 } else { 1 }).await;
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ mod harness;
 mod addresses;
 mod api;
 mod bad_input;
+mod busy_guests;
 mod cache;
 mod checkpoints;
 mod collection;

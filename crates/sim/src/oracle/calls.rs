@@ -42,9 +42,17 @@ pub struct Attempt {
 /// A change in the bucket that only a client may ask for.
 #[derive(Clone, Debug)]
 pub enum Effect {
-    Born { settings: Settings, parent: Option<Name>, saved: Saved },
+    Born {
+        settings: Settings,
+        parent: Option<Name>,
+        saved: Saved,
+    },
     Deleted,
-    WentBack(Saved),
+    /// The owner began a new epoch. It `could_be_reboot` if it kept every write and no memory.
+    WentBack {
+        to: Saved,
+        could_be_reboot: bool,
+    },
     CheckpointMade,
     CheckpointDropped(String),
     VolumeMade,
@@ -162,7 +170,7 @@ impl Oracle {
         let (label, promise) = match &effect {
             Effect::Born { parent: Some(_), .. } => ("forks", "fork"),
             Effect::Born { .. } => ("creates", "deleted-stays"),
-            Effect::WentBack(_) => ("restores", "back-only-on-crash"),
+            Effect::WentBack { .. } => ("restores", "back-only-on-crash"),
             Effect::CheckpointMade => ("checkpoints", "refusal-no-effect"),
             Effect::Deleted => ("deletes", "refusal-no-effect"),
             _ => ("other effects", "refusal-no-effect"),
@@ -188,9 +196,10 @@ impl Oracle {
                     && self.could_fork(attempt, checkpoint.as_deref(), *saved)
             }
             _ if call.name != *name => false,
-            (Ask::Restore(id), Effect::WentBack(to)) => {
+            (Ask::Restore(id), Effect::WentBack { to, .. }) => {
                 self.ledger.kept(name, id, |_, it| it == *to)
             }
+            (Ask::Reboot, Effect::WentBack { could_be_reboot, .. }) => *could_be_reboot,
             (Ask::DropCheckpoint(asked), Effect::CheckpointDropped(id)) => asked == id,
             (Ask::Delete, Effect::Deleted)
             | (Ask::Checkpoint, Effect::CheckpointMade)

@@ -86,13 +86,17 @@ impl Oracle {
         // What the guest had made when the call began, if that was in `epoch`.
         let made = |it: &Attempt, epoch| it.state.filter(|it| it.0 == epoch).map(|it| it.1);
         let (owed, saved) = (made(attempt, reply.epoch), tenancy.map_or(&[][..], |it| &it.saved));
+        let is_saved = owed.is_none_or(|owed| saved.iter().any(|it| it.covers(owed)));
         let is_kin = |other: &CallId| self.ledger.attempts[other.0].first == attempt.first;
         let mut caused = self.ledger.events.iter().filter(|it| it.suspects.iter().any(is_kin));
         let (promise, holds) = match &attempt.call.ask {
             Ask::Request(_) => ("address", attempt.deliveries > 0),
+            Ask::Status if reply.is_asleep => ("asleep", is_saved),
             Ask::Status | Ask::Wake => return,
-            Ask::Suspend => {
-                ("memory-resumed", owed.is_none_or(|owed| saved.iter().any(|it| it.covers(owed))))
+            Ask::Suspend => ("memory-resumed", is_saved),
+            Ask::Reboot => {
+                let has_no_memory = saved.first().is_some_and(|it| it.memory.is_none());
+                ("reboot", has_no_memory && reply.epoch > attempt.answered)
             }
             Ask::Flush => (
                 "disk-flushed",
@@ -254,7 +258,10 @@ impl Oracle {
     fn is_excused(&self, attempt: &Attempt, log: &LogName, code: Code) -> bool {
         let is_rival = |other: &Attempt| {
             other.call.name == attempt.call.name
-                && matches!(other.call.ask, Ask::Delete | Ask::Restore(_) | Ask::DeleteVolume)
+                && matches!(
+                    other.call.ask,
+                    Ask::Delete | Ask::Reboot | Ask::Restore(_) | Ask::DeleteVolume
+                )
                 && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)
         };
         let since = attempt.began.saturating_sub(AFTERMATH);

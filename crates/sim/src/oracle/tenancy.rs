@@ -50,8 +50,10 @@ pub struct Tenancy {
     /// The present state, once there has been a guest.
     pub live: Option<Moment>,
     pub guest: Option<GuestId>,
-    /// Whether a guest was made to crash or hang.
+    /// Whether a guest was made to crash.
     has_failed: bool,
+    /// Whether the root disk may go back too: the volume was seized, or a guest failed to start.
+    may_lose_writes: bool,
     /// The versions of the root disk that are not in the bucket, and when each was made.
     unflushed: VecDeque<(Version, Duration)>,
 }
@@ -114,7 +116,14 @@ impl Oracle {
             }
         }
         let (live, guest, unflushed) = Default::default();
-        let tenancy = Tenancy { saved: vec![saved], live, guest, has_failed: false, unflushed };
+        let tenancy = Tenancy {
+            saved: vec![saved],
+            live,
+            guest,
+            has_failed: false,
+            may_lose_writes: false,
+            unflushed,
+        };
         self.tenancies.insert((name.clone(), record.epoch), tenancy);
     }
 
@@ -150,10 +159,15 @@ impl Oracle {
         let old = &self.tenancies[&(name.clone(), epoch)];
         let (durable, live, has_failed) = (old.durable(), old.live, old.has_failed);
         if before.owner == after.owner {
-            if has_failed && saved == durable {
+            let has_every_write = saved.root == live.map_or(durable.root, |live| live.disks.root);
+            let memory = durable.memory.filter(|_| saved.root == durable.root);
+            let is_recovery = has_every_write && saved.memory == memory
+                || old.may_lose_writes && saved == durable;
+            if has_failed && is_recovery {
                 return self.count("recoveries of a guest");
             }
-            return self.effect(name, Effect::WentBack(saved));
+            let could_be_reboot = has_every_write && saved.memory.is_none();
+            return self.effect(name, Effect::WentBack { to: saved, could_be_reboot });
         }
         demand!(self, saved == durable, "disk-flushed", "{name} had {durable:?}, now {saved:?}");
         let Some(owner) = &before.owner else { return self.count("moves") };
@@ -268,8 +282,13 @@ impl Oracle {
     }
 
     pub(crate) fn guest_failed(&mut self, guest: GuestId) {
-        tracing::info!(?guest, name = %self.guests[guest.0].name, "a guest crashes or hangs");
+        tracing::info!(?guest, name = %self.guests[guest.0].name, "a guest crashes");
         self.tenancy_of(guest).into_iter().for_each(|tenancy| tenancy.has_failed = true);
+    }
+
+    /// No client has seen what this guest wrote, so it need not be kept.
+    pub(crate) fn guest_never_started(&mut self, guest: GuestId) {
+        self.tenancy_of(guest).into_iter().for_each(|tenancy| tenancy.may_lose_writes = true);
     }
 
     /// The machine that holds the volume in `record` may now go back, as if its guest had crashed.
@@ -277,7 +296,8 @@ impl Oracle {
         let holder = record.volume().and_then(|volume| volume.holder.as_ref());
         let key = holder.map(|holder| (holder.machine.clone(), record.epoch));
         let tenancy = key.and_then(|key| self.tenancies.get_mut(&key));
-        tenancy.expect("it is attached").has_failed = true;
+        let tenancy = tenancy.expect("it is attached");
+        (tenancy.has_failed, tenancy.may_lose_writes) = (true, true);
     }
 
     pub(crate) fn guest_ended(&mut self, guest: GuestId) {

@@ -1,21 +1,29 @@
 //! Guests that hang, cannot be captured, or cannot be flushed.
 
 use roost_model::{Code, Epoch, Settings};
+use roost_node::MachineState;
 use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, Work, name};
 
 use crate::script::*;
 
 #[test]
-fn a_hung_guest_can_be_suspended_restored_and_deleted() {
+fn a_hung_guest_can_be_rebooted_restored_and_deleted_while_a_suspend_waits_for_it() {
     scenario(hosts(2), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let made = world.call(Ask::Checkpoint.of(name)).await.expect("nothing is wrong yet");
         let id = made.checkpoint.expect("a checkpoint has an id");
-        for ask in [Ask::Suspend, Ask::Restore(id), Ask::Delete] {
-            count(world, name).await.expect("it has a new guest");
+        for ask in [Ask::Reboot, Ask::Restore(id), Ask::Delete] {
+            world.call(Ask::Request(Work::Disk).of(name)).await.expect("it has a new guest");
             world.guests()[0].hang();
+            let _hung = world.trouble(Trouble::Guest);
             world.pass_ms(10).await;
-            world.call(ask.of(name)).await.expect("the guest's help is not needed");
+            assert_eq!(code(&world.call(Ask::Suspend.of(name)).await), Some(Code::Unavailable));
+            let _ = futures::join!(world.call(Ask::Suspend.of(name)), async {
+                world.pass_ms(100).await;
+                let asked = world.now();
+                world.call(ask.of(name)).await.expect("the guest's help is not needed");
+                assert!(world.now() - asked < seconds(1));
+            });
             assert!(world.guests().is_empty());
         }
         world.settle(false).await;
@@ -54,7 +62,7 @@ fn a_host_that_cannot_flush_stops_answering_within_a_minute() {
 fn a_guest_that_is_copied_slowly_is_not_taken_for_hung() {
     scenario(hosts(2), async |world| {
         let name = &populate(world, "m", 1, 1000).await[0];
-        // It has written two pages at the least, and a hung guest is given 4 s.
+        // It has written two pages at the least, which takes longer than an idle guest has to pause.
         world.guests()[0].slow_captures(seconds(3));
         assert!(world.until(seconds(30), || world.guests().is_empty()).await);
         assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(1)));
@@ -169,5 +177,64 @@ fn a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds() {
         assert!((seconds(8)..seconds(10)).contains(&(world.now() - asked)));
         drop(held);
         assert_eq!(write().await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+#[test]
+fn a_running_machine_whose_owner_cannot_be_asked_is_not_said_to_be_asleep() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Suspend.of(name)).await.expect("all is well");
+        world.pass_ms(10_000).await;
+        let (owner, others) = owner_and_others(world, name);
+        let _split = split(world, std::slice::from_ref(&owner), &others);
+        count_at(world, &owner, name).await.expect("its lease is live");
+        for _ in 0..10 {
+            let (node, name) = (others[0].node().expect("it is up"), name.clone());
+            let status = others[0].process.run(async move { node.machine((&name).into()).await });
+            let state = status.await.expect("it is up").expect("the bucket is there").state;
+            assert_eq!(state, MachineState::Unknown);
+            world.pass_ms(1000).await;
+        }
+        let listed = world.list_at(&others[0]).expect("it is up");
+        assert_eq!(listed[0].state, MachineState::Unknown);
+    });
+}
+
+#[test]
+fn a_flood_of_checkpoints_is_captured_a_few_times_and_a_delete_goes_first() {
+    scenario(Setup { bucket_ms: 100, ..hosts(1) }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let checkpoints = (0..200).map(|_| world.call(Ask::Checkpoint.of(name)));
+        futures::join!(futures::future::join_all(checkpoints), async {
+            world.pass_ms(2000).await;
+            let captures = world.oracle().counted("captures");
+            let asked = world.now();
+            world.call(Ask::Delete.of(name)).await.expect("it goes first");
+            assert!(world.now() - asked < seconds(2));
+            assert!(captures < 10, "{captures} captures");
+        });
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn captures_wait_while_too_many_bytes_are_queued_for_the_bucket() {
+    scenario_times(1, hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let held = world.break_bucket(held);
+        let round = async |number: u64| {
+            world.pass_ms(200 * number).await;
+            world.call(Ask::Request(Work::Bulk).of(name)).await.expect("it needs no bucket");
+            world.call(Ask::Checkpoint.of(name)).await
+        };
+        let outcomes = futures::future::join_all((0..30).map(round)).await;
+        // Each capture holds over 4 MiB, and a machine may queue 64.
+        let captures = world.oracle().counted("captures");
+        assert!(captures <= 16, "{captures} captures");
+        assert_eq!(code(&outcomes[29]), Some(Code::Unavailable));
+        drop(held);
+        world.call(Ask::Checkpoint.of(name)).await.expect("there is room again");
     });
 }

@@ -333,7 +333,7 @@ fn a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep() {
             assert!(!dies || world.kill(&owner));
             let asked = others[0].process.run(async move { asker.machine((&name).into()).await });
             let state = asked.await.expect("it runs").expect("it exists").state;
-            assert_eq!(state, if dies { MachineState::Orphaned } else { MachineState::Asleep });
+            assert_eq!(state, if dies { MachineState::Orphaned } else { MachineState::Unknown });
         });
     }
 }

@@ -175,7 +175,11 @@ impl Api {
 }
 
 pub fn state_name(state: MachineState) -> &'static str {
-    if state == MachineState::Running { "running" } else { "paused" }
+    // E2B has no word for a state that is not known, and `paused` would say that it has been saved.
+    match state {
+        MachineState::Running | MachineState::Unknown => "running",
+        MachineState::Asleep | MachineState::Orphaned => "paused",
+    }
 }
 
 /// The machine, if it is one that E2B would call a sandbox. This is not activity.

@@ -1,5 +1,6 @@
 //! A machine's life on its owner: waking, sleeping, and going back.
 
+mod capture;
 mod obey;
 mod timeout;
 
@@ -14,22 +15,22 @@ use roost_guest::{Disk, GuestError, Launch};
 use roost_model::{Code, Drivers, Error, Instant, Settings, Task};
 use roost_store::Class;
 
+use self::capture::Uncaptured;
 use self::timeout::Alarm;
 use super::arrival::Desk;
 use super::disks::{Spaces, Volume};
 use super::door::{Admission, BackDoor, Door, Pass, Tenure};
-use super::orders::{Detail, Report};
+use super::orders::{Detail, Order, Report, Urgency};
 use super::registry::Mail;
-use super::scribe::{Capture, Contents, Edit, Scribe, Trouble};
+use super::scribe::{self, Contents, Edit, Scribe, Trouble};
 use crate::route::Bounce;
 
-/// How long requests in flight are given to finish when a machine is told to sleep.
-const GRACE: Duration = Duration::from_secs(3);
-/// A guest that takes longer than this to pause has hung. Large guests get longer to be copied.
-const CAPTURE_TIMEOUT: Duration = Duration::from_secs(4);
-const CAPTURE_TIMEOUT_PER_MIB: Duration = Duration::from_millis(10);
-const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
+/// How long an idle guest is given to pause. Requests that come meanwhile wait, and must still be in time.
+const IDLE_PAUSE_LIMIT: Duration = Duration::from_secs(6);
+/// How long a guest is given to start, unless giving up on it would lose something.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often orders that wait for room in the queue of commits look for it.
+const ROOM_POLL: Duration = Duration::from_millis(20);
 /// How often a running machine is looked at, at the least and at the most.
 const LONGEST_NAP: Duration = Duration::from_secs(4);
 const SHORTEST_NAP: Duration = Duration::from_millis(5);
@@ -60,6 +61,18 @@ enum Guest {
         look_at: Instant,
         has_new_memory: bool,
     },
+}
+
+/// Why a guest's memory has been lost.
+#[derive(Clone, Copy)]
+enum Loss {
+    Crashed,
+    /// It had not paused when its host had to exit.
+    Killed,
+    /// A commit has failed for good.
+    Unsaved,
+    /// It wrote to its disks and then failed to start. No client has seen those writes.
+    Unstarted,
 }
 
 enum Event {
@@ -95,32 +108,101 @@ impl<'a> Owner<'a> {
     pub async fn serve(mut self, first: Box<Mail>) {
         let mut event = Event::Mail(first);
         while self.handle(event).await.is_continue() {
+            // A mailbox that is never empty must not keep this thread from other work.
+            tokio::task::coop::consume_budget().await;
             event = self.next_event().await;
         }
         self.stop_answering().await;
         *self.desk.notice.record.lock() = None;
+        self.desk.notice.is_epoch_ending.store(false, SeqCst);
         // This desk may go on to serve a stranger's machine of the same name.
         self.desk.notice.console.clear();
     }
 
     async fn next_event(&mut self) -> Event {
+        let Self { desk, guest, spaces, alarm, scribe, .. } = self;
+        let env = &desk.run.env;
         let running = async {
-            let Guest::Running { door, look_at, .. } = &self.guest else {
+            let Guest::Running { door, look_at, .. } = &*guest else {
                 return std::future::pending().await;
             };
             tokio::select! {
                 biased;
                 () = door.guest.exited() => Event::Crashed,
-                () = self.spaces.disk.filling() => Event::Due,
-                () = self.desk.run.env.sleep_until(*look_at) => Event::Due,
+                () = spaces.disk.filling() => Event::Due,
+                () = env.sleep_until(*look_at) => Event::Due,
+            }
+        };
+        let mut running = std::pin::pin!(running);
+        loop {
+            // An order to save a running guest stays in the mailbox until there is room for its pages.
+            let is_running = matches!(guest, Guest::Running { .. });
+            let [may_move, may_copy] = [true, false].map(|it| !is_running || scribe.has_room(it));
+            let is_ready = |mail: &Mail| match mail {
+                Mail::Order { order, .. } if !mail.is_abandoned() => match order {
+                    Order::Suspend | Order::Release { .. } | Order::Flush => may_move,
+                    Order::Checkpoint { .. } | Order::Share { checkpoint: None } => may_copy,
+                    _ => true,
+                },
+                _ => true,
+            };
+            let mail = async {
+                let mail = desk.mailbox.take_if(is_ready);
+                match &mail {
+                    Some(_) => {}
+                    None if desk.mailbox.is_empty() => desk.mailbox.posted().await,
+                    None => drop(env.timeout(ROOM_POLL, desk.mailbox.posted()).await),
+                }
+                mail
+            };
+            return tokio::select! {
+                biased;
+                trouble = scribe.trouble() => Event::Trouble(trouble),
+                () = alarm.doom(env) => Event::Doomed,
+                event = &mut running => event,
+                mail = mail => match mail {
+                    Some(mail) => Event::Mail(mail),
+                    None => continue,
+                },
+            };
+        }
+    }
+
+    /// Waits for `work`, unless an order comes that is more urgent and will not be refused.
+    async fn unless_overtaken<T>(
+        &self,
+        urgency: Urgency,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Bounce> {
+        let mailbox = &self.desk.mailbox;
+        let overtakes = |mail: &Mail| match mail {
+            // Its checkpoint may be in a commit that is under way, so it can be neither done nor refused yet.
+            Mail::Order { order: Order::Restore { id }, .. } if !has_checkpoint(self.desk, id) => {
+                false
+            }
+            _ => mail.urgency() > urgency,
+        };
+        let overtaken = async {
+            loop {
+                let Some(mail) = mailbox.take_if(overtakes) else {
+                    mailbox.posted().await;
+                    continue;
+                };
+                match &*mail {
+                    Mail::Order { order, terms, .. } if !mail.is_abandoned() => {
+                        match self.vet(order, terms) {
+                            Ok(()) => return mailbox.put_back(mail),
+                            Err(refusal) => mail.bounce(refusal),
+                        }
+                    }
+                    _ => {}
+                }
             }
         };
         tokio::select! {
             biased;
-            trouble = self.scribe.trouble() => Event::Trouble(trouble),
-            () = self.alarm.doom(&self.desk.run.env) => Event::Doomed,
-            event = running => event,
-            Some(mail) = self.desk.mailbox.recv() => Event::Mail(mail),
+            done = work => Ok(done),
+            () = overtaken => Err(scribe::overtaken(&self.desk.name)),
         }
     }
 
@@ -128,8 +210,8 @@ impl<'a> Owner<'a> {
     async fn handle(&mut self, event: Event) -> Step {
         match event {
             Event::Trouble(Trouble::Fenced) => Break(()),
-            Event::Trouble(Trouble::Unsaved) => Box::pin(self.recover("unsaved")).await,
-            Event::Crashed => Box::pin(self.recover("crashed")).await,
+            Event::Trouble(Trouble::Unsaved) => Box::pin(self.recover(Loss::Unsaved)).await,
+            Event::Crashed => Box::pin(self.recover(Loss::Crashed)).await,
             Event::Due => Box::pin(self.look_after()).await,
             Event::Doomed => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
             Event::Mail(mail) if mail.is_abandoned() => Continue(()),
@@ -156,7 +238,9 @@ impl<'a> Owner<'a> {
     pub async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
         // Writes that the last guest made may be lost with it, and that must not be within an epoch.
         if self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed()) {
-            Box::pin(self.go_back(Edit::GoBack(None))).await.map_err(|_| Bounce::Moved(None))?;
+            Box::pin(self.go_back(Contents::None, Edit::GoBack(None)))
+                .await
+                .map_err(|_| Bounce::Moved(None))?;
         }
         let resume = match &self.guest {
             Guest::Running { door, .. } => return Ok(door.clone()),
@@ -177,19 +261,26 @@ impl<'a> Owner<'a> {
             if std::mem::take(&mut self.has_read_ahead) { 0 } else { self.spaces.fetches() };
         let fetches_before = resume.as_ref().map(|_| fetches);
         let disk_writes = self.spaces.disk_writes();
-        let started = self.start_in_turn(resume.as_ref()).await;
+        self.desk.notice.is_starting.store(true, SeqCst);
+        let starting = self.start_in_turn(resume.as_ref());
+        let started = self.unless_overtaken(Urgency::Ordinary, starting).await.flatten();
+        let door = started.map(|guest| {
+            let (tenure, spaces) = (self.tenure.clone(), self.spaces.clone());
+            let door = guest.map(|guest| Door::open(guest, tenure, spaces, fetches_before));
+            run.machines.set_door(&self.desk.notice, door.clone());
+            door
+        });
+        self.desk.notice.is_starting.store(false, SeqCst);
         // The guest ran before it failed, and its disks no longer go with the saved memory.
-        if started.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
-            let _ = Box::pin(self.recover("unstarted")).await;
+        if door.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
+            let _ = Box::pin(self.recover(Loss::Unstarted)).await;
         }
-        let Some(guest) = started? else {
+        let Some(door) = door? else {
             metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
-            self.go_back(Edit::ForgetMemory).await?;
+            self.go_back(Contents::None, Edit::ForgetMemory).await?;
             return Box::pin(self.wake()).await;
         };
 
-        let door = Door::open(guest, self.tenure.clone(), self.spaces.clone(), fetches_before);
-        run.machines.set_door(&self.desk.notice, Some(door.clone()));
         let first_look = self.settings.idle_timeout().map_or(LONGEST_NAP, |t| t.min(LONGEST_NAP));
         let (look_at, has_new_memory) =
             (self.alarm.no_later(door.opened, first_look), resume.is_none());
@@ -235,7 +326,7 @@ impl<'a> Owner<'a> {
         };
         let resume =
             resume.transpose().map_err(|error| Bounce::Failed(self.cannot_start(error)))?;
-        let console = &self.desk.notice.console;
+        let (console, is_resuming) = (&self.desk.notice.console, resume.is_some());
         if resume.is_none() {
             console.note(format_args!("booting, in epoch {}", self.tenure.epoch));
         }
@@ -252,11 +343,20 @@ impl<'a> Owner<'a> {
                 .outbound
                 .then(|| Arc::new(BackDoor(self.tenure.clone(), self.spaces.disk.clone())) as _),
         };
+        let disk_writes = self.spaces.disk_writes();
+        let starting = async {
+            let mut starting = run.host.parts.driver.start(launch);
+            match env.timeout_at(deadline, &mut starting).await {
+                // Its saved memory no longer goes with its disks, so this guest has the only copy.
+                Err(_) if is_resuming && disk_writes != self.spaces.disk_writes() => {
+                    Ok(starting.await)
+                }
+                started => started,
+            }
+        };
         // Each has its own limit: a guest that has started is never dropped for the other's sake.
-        let (started, _) = futures::join!(
-            env.timeout_at(deadline, run.host.parts.driver.start(launch)),
-            env.timeout_at(deadline, self.spaces.prefetch_disks())
-        );
+        let (started, _) =
+            futures::join!(starting, env.timeout_at(deadline, self.spaces.prefetch_disks()));
         let error = match started.map_err(too_late)? {
             Ok(guest) => return Ok(Some(guest)),
             Err(error) => error,
@@ -303,10 +403,11 @@ impl<'a> Owner<'a> {
         // With the bucket away, a sleep would only move the guest's pages into this process.
         let can_sleep = run.lease.is_live()
             && !run.machines.sleeps.is_behind(now)
+            && self.scribe.has_room(true)
             && self.desk.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
         match self.alarm.idle_timeout(self.settings.idle_timeout(), door.opened, now) {
             Some(timeout) if can_sleep => match door.shut_if_idle(timeout).await {
-                Ok(()) => return self.sleep().await,
+                Ok(()) => return self.sleep_for_idleness().await,
                 Err(idle_at) => *look_at = idle_at.clamp(now + SHORTEST_NAP, *look_at),
             },
             Some(_) => *look_at = now + LONGEST_NAP / 16,
@@ -317,6 +418,20 @@ impl<'a> Owner<'a> {
             *look_at = (*look_at).min(now + LONGEST_NAP / 32);
         }
         self.flush_if_due();
+        Continue(())
+    }
+
+    async fn sleep_for_idleness(&mut self) -> Step {
+        match self.sleep(self.desk.run.env.now() + IDLE_PAUSE_LIMIT).await {
+            Ok(()) => {}
+            Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
+            // It is still at work, perhaps on a request whose client has given up.
+            Err(Uncaptured::Refused(_)) => {
+                if let Guest::Running { look_at, .. } = &mut self.guest {
+                    *look_at = self.alarm.no_later(self.desk.run.env.now(), LONGEST_NAP);
+                }
+            }
+        }
         Continue(())
     }
 
@@ -339,78 +454,46 @@ impl<'a> Owner<'a> {
         }
     }
 
-    /// Pauses the guest and takes its state, which is committed when its turn comes.
-    async fn capture(&mut self) -> Option<Box<Capture>> {
-        let Guest::Running { door, has_new_memory, .. } = &mut self.guest else { return None };
-        let (guest, is_first) = (door.guest.clone(), std::mem::take(has_new_memory));
-        let run = &self.desk.run;
-        let bucket_traffic = || self.spaces.bucket_traffic(self.scribe.has_pages());
-        let limit = CAPTURE_TIMEOUT + CAPTURE_TIMEOUT_PER_MIB * self.settings.memory_mib;
-        let mut capturing = std::pin::pin!(async {
-            loop {
-                match self.while_flushing(guest.capture()).await {
-                    // The host is short of something. The guest is well, and must not be lost.
-                    Err(error) if error.is_retryable() => run.env.sleep(SHORTAGE_PAUSE).await,
-                    captured => return captured,
-                }
-            }
-        });
-        let devices = loop {
-            let began = run.env.now();
-            let (traffic, copied) = (bucket_traffic(), self.spaces.memory.writes());
-            match run.env.timeout(limit, &mut capturing).await {
-                Ok(captured) => break captured.ok()?,
-                // A guest that is waiting for the bucket has not hung.
-                Err(_) if run.lease.live_since().is_none_or(|since| since > began) => {}
-                Err(_) if traffic.is_none() || traffic != bucket_traffic() => {}
-                // Nor has one whose pages are being copied, however slowly a busy host does that.
-                Err(_) if copied != self.spaces.memory.writes() => {}
-                Err(_) => return None,
-            }
-        };
-        let devices = self.spaces.store_devices(devices)?;
-        let resume = Resume { devices, volume_writes: self.spaces.volume_writes() };
-        Some(Capture::new(&self.spaces, resume, is_first))
-    }
-
-    /// Ends the guest, if there is one, and queues its state.
-    async fn sleep(&mut self) -> Step {
-        let Guest::Running { door, .. } = &self.guest else { return Continue(()) };
-        let door = door.clone();
-        door.shut(GRACE).await;
-        door.guest.hang_up();
-        let Some(mut capture) = self.capture().await else { return self.recover("hung").await };
-        let run = &self.desk.run;
-        capture.sleep = Some(run.machines.sleeps.begin(&self.desk.notice, run.env.now()));
-        self.guest = Guest::Gone(Some(capture.resume.clone()));
-        door.slam().await;
-        self.desk.run.machines.set_door(&self.desk.notice, None);
-        self.scribe.submit(Contents::All(capture), Edit::None, None);
-        metrics::counter!("roost_sleeps_total").increment(1);
-        Continue(())
-    }
-
     /// Nothing more leaves this host in the present epoch.
     async fn stop_answering(&mut self) {
         self.tenure.is_over.store(true, SeqCst);
+        self.desk.notice.is_epoch_ending.store(true, SeqCst);
         if let Guest::Running { door, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
             door.slam().await;
             self.desk.run.machines.set_door(&self.desk.notice, None);
         }
     }
 
-    async fn recover(&mut self, why: &'static str) -> Step {
+    /// Begins a new epoch after a guest has been lost. What it wrote to its root disk is kept if it can be.
+    async fn recover(&mut self, loss: Loss) -> Step {
+        let (why, keeps_disk) = match loss {
+            Loss::Crashed => ("crashed", true),
+            Loss::Killed => ("killed", true),
+            Loss::Unsaved => ("unsaved", false),
+            Loss::Unstarted => ("unstarted", false),
+        };
         tracing::warn!(machine = %self.desk.name, why, "lost a guest; going back to saved state");
         metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
         let console = &self.desk.notice.console;
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
-        if self.go_back(Edit::GoBack(None)).await.is_ok() { Continue(()) } else { Break(()) }
+        let has_recovered = keeps_disk && self.keep_disk_and(Edit::GoBack(None)).await.is_ok()
+            || self.go_back(Contents::None, Edit::GoBack(None)).await.is_ok();
+        if has_recovered { Continue(()) } else { Break(()) }
     }
 
-    /// Begins a new epoch, from a checkpoint or else from the last commit.
-    async fn go_back(&mut self, edit: Edit) -> Result<Report, Bounce> {
+    /// Begins a new epoch with every write that the guest has made to its root disk. If there are any
+    /// since memory was saved, the commit drops that memory.
+    async fn keep_disk_and(&mut self, edit: Edit) -> Result<Report, Bounce> {
+        // Only a guest that is gone has made its last write.
         self.stop_answering().await;
-        let (report, ()) = futures::join!(self.scribe.commit(edit), self.spaces.settle_volume());
+        self.go_back(Contents::Disk(self.spaces.disk.freeze()), edit).await
+    }
+
+    /// Begins a new epoch, from a checkpoint or else from the last commit and `contents`.
+    async fn go_back(&mut self, contents: Contents, edit: Edit) -> Result<Report, Bounce> {
+        self.stop_answering().await;
+        let committing = self.scribe.commit_with(contents, edit);
+        let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
         let report = report?;
         self.scribe.clear_trouble();
         let record = self.record();
@@ -430,6 +513,11 @@ impl<'a> Owner<'a> {
     fn report(&self) -> Report {
         self.desk.notice.report(&self.desk.name, &self.record(), Detail::None)
     }
+}
+
+fn has_checkpoint(desk: &Desk, id: &str) -> bool {
+    let record = desk.notice.record.lock();
+    scribe::checkpoint(machine_of(record.as_ref().expect("an owner has a record")), id).is_ok()
 }
 
 fn machine_of(record: &Record) -> &Machine {

@@ -1,23 +1,28 @@
 //! What an owner does for each order.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::time::Duration;
 
-use roost_model::Code;
+use roost_model::{Code, Instant};
 
-use super::{CAPTURE_TIMEOUT, Guest, Owner, Step, machine_of};
+use super::capture::Uncaptured;
+use super::{Guest, Loss, Owner, Step, has_checkpoint, machine_of};
 use crate::Timeout;
 use crate::machine::arrival::answer_repeated_create;
-use crate::machine::orders::{Detail, Order, Report};
+use crate::machine::orders::{Detail, Order, Report, Urgency};
 use crate::machine::registry::{Reply, Terms};
 use crate::machine::scribe::{self, Contents, Edit};
 use crate::route::Bounce;
 
+/// How long before a call's deadline the wait for its guest ends, so that the refusal is in time.
+const REFUSE_AHEAD: Duration = Duration::from_millis(250);
+
 impl Owner<'_> {
     pub(super) async fn obey(&mut self, order: Order, terms: Terms, reply: Reply<Report>) -> Step {
-        if let Err(refusal) = self.vet(&order, &terms).await {
-            drop(reply.send(Err(refusal)));
-            return Continue(());
+        if let Err(refusal) = self.accept(&order, &terms).await {
+            return answer(reply, Err(refusal));
         }
+        let by = terms.deadline - REFUSE_AHEAD;
         let edit = match order {
             Order::Create(offer) => {
                 let record = self.record();
@@ -29,30 +34,30 @@ impl Owner<'_> {
                 return answer(reply, woken.map(|()| self.report()));
             }
             Order::Restore { id } => {
-                let restored = self.go_back(Edit::GoBack(Some(id))).await;
+                let restored = self.go_back(Contents::None, Edit::GoBack(Some(id))).await;
                 let step = if restored.is_ok() { Continue(()) } else { Break(()) };
                 drop(reply.send(restored));
                 return step;
             }
-            Order::Release { .. } => return self.release(reply).await,
+            Order::Release { .. } => return self.release(by, reply).await,
             Order::Delete => return self.delete(reply).await,
-            Order::Suspend => return self.suspend(reply).await,
-            Order::Flush => {
-                if let Guest::Running { door, .. } = &self.guest {
-                    self.while_flushing(door.guest.flush_caches()).await;
+            Order::Reboot => return self.reboot(reply).await,
+            Order::Kill => {
+                if matches!(self.guest, Guest::Running { .. }) {
+                    self.recover(Loss::Killed).await?;
                 }
-                self.scribe.submit(
-                    Contents::Disk(self.spaces.disk.freeze()),
-                    Edit::None,
-                    Some(reply),
-                );
-                return Continue(());
+                Edit::None
             }
-            Order::Checkpoint { id } if !self.has_checkpoint(&id) => {
-                return self.snapshot(Edit::Checkpoint(id), reply).await;
+            Order::Suspend => match self.sleep(by).await {
+                Ok(()) => Edit::None,
+                Err(why) => return self.fail_to_save(why, reply).await,
+            },
+            Order::Flush => return self.flush(by, reply).await,
+            Order::Checkpoint { id } if !has_checkpoint(self.desk, &id) => {
+                return self.snapshot(Edit::Checkpoint(id), by, reply).await;
             }
             Order::Share { checkpoint: None } => {
-                return self.snapshot(Edit::Share(None), reply).await;
+                return self.snapshot(Edit::Share(None), by, reply).await;
             }
             Order::Checkpoint { id } => Edit::Checkpoint(id),
             Order::Share { checkpoint } => Edit::Share(checkpoint),
@@ -65,40 +70,47 @@ impl Owner<'_> {
         Continue(())
     }
 
-    /// Refuses an order while that still has no effect.
-    async fn vet(&mut self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
+    /// Refuses an order while that still has no effect, or else begins it.
+    async fn accept(&self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
+        self.vet(order, terms)?;
+        if let Order::Restore { id } = order {
+            // The guest is about to be killed, so earlier orders on checkpoints must be done.
+            let _ = self.unless_overtaken(Urgency::Restore, self.scribe.commit(Edit::None)).await?;
+            scribe::checkpoint(machine_of(&self.record()), id).map_err(Bounce::Failed)?;
+        }
+        self.begin(terms)
+    }
+
+    /// Whether an order can be carried out as things stand.
+    pub(super) fn vet(&self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
         let refuse = |code: Code, why: String| Err(Bounce::Failed(code.because(why)));
         let (name, epoch) = (&self.desk.name, self.tenure.epoch);
         if terms.epochs.last.is_some_and(|last| epoch > last) {
             return Err(Bounce::Moved(Some(self.report().row)));
         }
         // A repeat gets the first answer again, whatever has become of the epoch since.
-        let is_repeat = matches!(order, Order::Checkpoint { id } if self.has_checkpoint(id));
+        let is_repeat = matches!(order, Order::Checkpoint { id } if has_checkpoint(self.desk, id));
         if !is_repeat && terms.epochs.only.is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }
-        if self.scribe.is_swamped() {
+        if self.scribe.is_swamped() && order.urgency() < Urgency::Reboot {
             return refuse(Code::Overloaded, format!("machine {name} has too much to commit"));
         }
         match order {
             Order::Release { even_if_awake: false } if self.report().is_awake => {
-                return refuse(Code::Unavailable, format!("machine {name} is awake"));
+                refuse(Code::Unavailable, format!("machine {name} is awake"))
             }
-            Order::Restore { id } => {
-                // The guest is about to be killed, so earlier orders on checkpoints must be done.
-                let _ = self.scribe.commit(Edit::None).await;
-                scribe::checkpoint(machine_of(&self.record()), id).map_err(Bounce::Failed)?;
-            }
-            _ => {}
+            _ => Ok(()),
         }
-        if !terms.begin(self.desk.run.env.now()) {
-            return refuse(Code::Unavailable, format!("machine {name} was busy for too long"));
-        }
-        Ok(())
     }
 
-    fn has_checkpoint(&self, id: &str) -> bool {
-        scribe::checkpoint(machine_of(&self.record()), id).is_ok()
+    /// From here on the order may have effect, unless its caller has been told that it had none.
+    pub(super) fn begin(&self, terms: &Terms) -> Result<(), Bounce> {
+        if terms.begin(self.desk.run.env.now()) {
+            return Ok(());
+        }
+        let why = format!("machine {} was busy for too long", self.desk.name);
+        Err(Bounce::Failed(Code::Unavailable.because(why)))
     }
 
     /// The new timeout counts at once, so that the old one cannot strike while this is committed.
@@ -111,38 +123,42 @@ impl Owner<'_> {
         Edit::Timeout(self.alarm.unix_ms)
     }
 
-    async fn suspend(&mut self, reply: Reply<Report>) -> Step {
-        // A hung guest is gone too, and the answer's higher epoch says at what cost.
-        self.sleep().await?;
-        self.scribe.submit(Contents::None, Edit::None, Some(reply));
-        Continue(())
-    }
-
-    /// Commits the present state together with `edit`. A guest pauses only while it is captured.
-    async fn snapshot(&mut self, edit: Edit, reply: Reply<Report>) -> Step {
-        let mut contents = Contents::None;
+    async fn flush(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         if let Guest::Running { door, .. } = &self.guest {
-            let guest = door.guest.clone();
-            let Some(capture) = self.capture().await else {
-                let why = format!("the guest of machine {} has hung or crashed", self.desk.name);
-                drop(reply.send(Err(Bounce::Failed(Code::Interrupted.because(why)))));
-                return self.recover("hung").await;
-            };
-            contents = Contents::All(capture);
-            let resumed = self.desk.run.env.timeout(CAPTURE_TIMEOUT, guest.resume()).await;
-            if !matches!(resumed, Ok(Ok(()))) {
-                guest.kill().await;
+            let writing = self.desk.run.env.timeout_at(by, door.guest.flush_caches());
+            let written =
+                self.unless_overtaken(Urgency::Ordinary, self.while_flushing(writing)).await;
+            match written {
+                Ok(Ok(Ok(()))) => {}
+                Ok(Ok(Err(_gone))) => return self.fail_to_save(Uncaptured::Crashed, reply).await,
+                Ok(Err(_late)) => return answer(reply, Err(self.too_busy())),
+                Err(overtaken) => return answer(reply, Err(overtaken)),
             }
         }
-        self.scribe.submit(contents, edit, Some(reply));
+        self.scribe.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, Some(reply));
         Continue(())
     }
 
-    async fn release(&mut self, reply: Reply<Report>) -> Step {
+    async fn reboot(&mut self, reply: Reply<Report>) -> Step {
+        self.stop_answering().await;
+        // The reboot's own commit has every page of the root disk that these would have saved.
+        self.scribe.cancel_waiting();
+        self.desk.notice.console.note("rebooting, as asked");
+        let rebooted = self.keep_disk_and(Edit::ForgetMemory).await;
+        let has_failed = rebooted.is_err();
+        drop(reply.send(rebooted));
+        if has_failed { self.recover(Loss::Unsaved).await } else { Continue(()) }
+    }
+
+    async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         let stays_awake =
             matches!(self.guest, Guest::Running { .. }) && self.settings.idle_timeout().is_none();
         let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
-        self.sleep().await?;
+        match self.sleep(by).await {
+            Ok(()) => {}
+            Err(Uncaptured::Refused(refusal)) => return answer(reply, Err(refusal)),
+            Err(Uncaptured::Crashed) => self.recover(Loss::Crashed).await?,
+        }
         // Answers that the guest has already given get out while its state is uploaded.
         let _ = self.scribe.commit(Edit::None).await;
         self.stop_answering().await;
@@ -153,6 +169,7 @@ impl Owner<'_> {
 
     pub(super) async fn delete(&mut self, reply: Reply<Report>) -> Step {
         self.stop_answering().await;
+        self.scribe.cancel_waiting();
         let birth = machine_of(&self.record()).birth;
         let deleted = self.scribe.commit(Edit::Delete).await;
         if deleted.is_ok() {
