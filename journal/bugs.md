@@ -103,3 +103,9 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **Hosts that started while the bucket lost its answers left a lease for every attempt.** 40 hosts made 7,400 attempts in 70 s, and with three keys to a page could then not list them in time. Found by running the simulator's seeds with 18 to 40 hosts, one in 4,200. The first write is now read back. In `crates/fence`, `a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another`.
 - **The load generator judged 10,616 answers wrong in a run of 400 hosts,** when the network between it and the hosts was losing packets. It forgets a request 10 s after giving it up, but its kernel went on sending, and the request was served when it arrived. All 225 machines that the records name had had such a request. On one computer, dropping the packets to one of two healthy hosts for 45 s gave wrong verdicts in three runs of three, and none in three once the generator reset its connections. That shows the mechanism; it cannot clear each of the 10,616. In `crates/load`, `a_request_that_is_given_up_can_be_taken_back_from_the_kernel`.
 - **A large fleet that was short of CPU revoked 355 of its own healthy leases,** after an even split healed. Two missed pings were enough to count as cut off. Found with 400 real hosts, which were not run again; see [losing-many.md](losing-many.md). A peer now gets a hearing first. `hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases`.
+- **A deleted machine's token opened the next machine of that name,** and generated names came up again. Found by an outside client; see [strangers.md](strangers.md). `tokens::a_token_ends_with_its_machine_though_the_name_is_used_again`, `api::a_generated_name_ends_in_twelve_or_more_random_characters`.
+- **`public` opened every port,** those bound to the guest's 127.0.0.1 too. `addresses::public_opens_only_the_default_port_and_those_listed`.
+- **A guest could answer for the API's origin,** through `E2b-Sandbox-Id` on any path, or under the name `api`. `addresses::e2bs_headers_cannot_make_a_guest_answer_for_a_path_of_the_api`, `addresses::no_machine_can_be_named_api_and_that_address_reaches_the_api`.
+- **A guest was passed Roost's tokens** in `X-API-Key`, `Authorization`, cookies and any other header but `Roost-Token`. `hostile_guests::a_guest_is_passed_its_applications_credentials_and_none_of_roosts`.
+- **Idle connections with no token locked a host,** over HTTP/2, as WebSockets, and on the peer port. `floods::idle_http2_connections_with_no_token_cannot_lock_a_host` and the two tests after it.
+- **One host's wrong wall clock could delete sandboxes early and collect everyone's tokens.** Found by reading; see [clocks.md](clocks.md). `a_timeout_comes_on_time_whichever_hosts_clock_is_wrong`, `hosts_whose_clocks_jump_ahead_collect_no_token_before_its_time`.

@@ -42,7 +42,7 @@ Eight hosts of a development build (`roost dev --hosts 8`), on a shared 32-core 
 | --- | --- |
 | a request to an awake machine at its owner, median of 10,000 each, interleaved | 121 µs with the operator's token, 126 µs with a machine token |
 | from a revocation's answer until all eight hosts refuse, 40 times | median 7 ms, worst 20 ms |
-| a token for one short name | 88 characters |
+| a token for one short name, when tokens were in base64 | 88 characters |
 
 In one run of `secrets::the_cluster_key_is_rotated_under_load_and_no_request_fails`, three hosts were each restarted
 three times while 12 machines were asked, with a token from before the rotation. All 4,352 requests were answered at
@@ -52,10 +52,11 @@ the first attempt, and no counter went back.
 
 - The first build passed every test of scope and could revoke nothing. The parser of keys knew only machines and
   volumes, so a token's log read as empty. Its test had the same two kinds. It now takes every kind.
-- Expiry needs a wall clock, which nothing about ownership does. A host whose clock jumps ahead deletes its share of
-  the tokens early. That fails closed, but for good.
+- Expiry first went by each host's wall clock, so one that jumped ahead deleted its share of the tokens for good.
+  It now goes by the bucket's: see [clocks.md](clocks.md).
 - An expired or revoked token leaves two small objects for ever, as any deleted name does. Without the grave, a write
   that landed late could bring the token back.
-- A token names machines, not lives of a name. Tying it to a life would need the birth in every row, and would not
-  let a token be made before its machine.
+- A token first named only names, and so opened whatever machine took one next. We had thought that tying it to one
+  machine would need the birth in every row, and would not let a token be made before its machine. Neither was so: see
+  [strangers.md](strangers.md).
 - A repeated create makes a second token. Answering with the first would mean keeping its secret.

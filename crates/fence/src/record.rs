@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roost_chunks::{Manifest, PackId};
 use roost_model::codec::Format;
 use roost_model::{
-    Epoch, HostName, LogName, MachineRow, Name, Position, Profile, Row, Run, Settings, Value,
+    Epoch, HostName, Life, LogName, MachineRow, Name, Position, Profile, Row, Run, Settings, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +158,7 @@ pub enum DeviceState {
 pub struct Checkpoint {
     /// Its name in the API.
     pub id: String,
-    /// When it was made, by the owner's wall clock.
+    /// When it was made, by the bucket's clock.
     pub created_unix_ms: u64,
     /// The epoch that it was made in, which a repeat of its call is told again.
     pub epoch: Epoch,
@@ -262,6 +262,12 @@ impl Record {
         } else {
             Position { generation, index: index + 1 }
         }
+    }
+
+    /// The life that a birth after `last` begins. A grave keeps the epoch of the entry before it, so
+    /// this stays the same for as long as the name is free.
+    pub fn next_life(last: Option<&Self>) -> Life {
+        Life(last.map_or(Epoch::default(), |last| last.epoch).next())
     }
 
     /// The machine, if one lives here.
@@ -373,6 +379,11 @@ impl Birth {
 }
 
 impl Machine {
+    /// Which of the machines that have had its name this is, as tokens tell it.
+    pub fn life(&self) -> Life {
+        Life(self.receipt.epoch)
+    }
+
     /// The saved state and every checkpoint.
     pub fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
         std::iter::once(&self.saved).chain(self.checkpoints.iter().map(|kept| &kept.snapshot))

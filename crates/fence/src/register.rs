@@ -22,7 +22,7 @@ pub struct Register(pub Vec<Row>);
 
 impl Format for Register {
     const NAME: &'static str = "a register of rows";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 impl Register {

@@ -39,7 +39,14 @@ fn settings(settings: &Settings) -> u64 {
     ];
     let network = u64::from(settings.port) << 1 | u64::from(settings.outbound);
     let unusual = (network != u64::from(Settings::DEFAULT_PORT) << 1).then_some(network);
-    fields.into_iter().chain(unusual).fold(text(settings.image.as_str()), pair)
+    let all_ports = (settings.public_ports == roost_model::Ports::All).then_some(u64::MAX);
+    let ports = settings.public_ports.listed().iter().map(|&port| 1 << 32 | u64::from(port));
+    fields
+        .into_iter()
+        .chain(unusual)
+        .chain(all_ports)
+        .chain(ports)
+        .fold(text(settings.image.as_str()), pair)
 }
 
 /// The hash of what a row says.

@@ -40,7 +40,7 @@ pub struct Datagram {
 
 impl Format for Datagram {
     const NAME: &'static str = "a gossip datagram";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 /// What a datagram says. None is acknowledged or sent again: the next round makes up for a loss.
@@ -119,7 +119,7 @@ pub enum Request {
 
 impl Format for Request {
     const NAME: &'static str = "a gossip request";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 /// The answer to a [`Request`].
@@ -135,7 +135,7 @@ pub enum Reply {
 
 impl Format for Reply {
     const NAME: &'static str = "a gossip reply";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 /// Who is in the fleet, and who has been.

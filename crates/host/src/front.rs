@@ -54,29 +54,35 @@ impl Front {
 
     async fn sort(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
         let id = TraceId(self.env.random());
-        let (port, machine, is_e2b) = match machine_addressed(&request, &self.domain) {
+        let address = machine_addressed(&request, &self.domain);
+        let is_at_apis_origin = address.is_none();
+        let (port, machine) = match address {
             Some(label) => match label.split_port() {
-                Some((port, machine)) => (Some(port), machine, Some(port) == agent::PORT),
-                None => (None, label, false),
+                Some((port, machine)) => (Some(port), machine),
+                None => (None, label),
             },
-            None => match agent::sandbox_addressed(request.headers()) {
-                Some(Ok((port, machine))) => (port, machine, true),
+            None => match agent::sandbox_addressed(&request) {
+                Some(Ok(machine)) => (agent::PORT, machine),
                 Some(Err(error)) => return agent::reword(refusal(&error).map(whole)),
                 None => return self.call_api(id, request, arrived).await,
             },
         };
+        let is_e2b = port == agent::PORT;
         if is_e2b {
             agent::adopt_token(request.headers_mut());
         }
         let node = || self.ingress.get().map(|ingress| ingress.node());
         let is_refused = node().is_none()
             && !request.headers().contains_key(TOKEN)
-            && !is_public(&self.env, node, &machine, arrived + PATIENCE).await;
+            && !is_public(&self.env, node, &machine, port, arrived + PATIENCE).await;
         let mut response = match self.ingress.get() {
             _ if is_refused => refusal(&Caller::Stranger.refused("Roost-Token")).map(whole),
             Some(ingress) => ingress.enter(id, &machine, port, request, arrived).await,
             None => refusal(&starting()).map(whole),
         };
+        if is_at_apis_origin {
+            agent::confine(response.headers_mut());
+        }
         let subject = Subject::Machine(machine.as_str());
         self.logbook.note(id, subject, &mut response, self.env.now() - arrived);
         if is_e2b { agent::reword(response) } else { response }

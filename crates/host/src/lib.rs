@@ -13,6 +13,7 @@ mod access;
 mod api;
 mod args;
 mod body;
+mod connections;
 mod coroner;
 pub mod doctor;
 mod drivers;

@@ -5,18 +5,21 @@
 //!
 //! And a client that has shut down its sending half, as `nc` does, looks like one that has gone.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep};
 
+use crate::connections::Connection;
 use crate::unread::Tab;
 
 /// How long a client has to finish sending, and to hang up.
@@ -30,7 +33,7 @@ static LINGERING: Semaphore = Semaphore::const_new(256);
 
 /// A connection that, once dropped, goes on discarding what its client sends for a while.
 pub struct Lingering {
-    stream: Option<TcpStream>,
+    connection: Arc<Connection>,
     tab: Arc<Tab>,
     /// Whether the client was the last to say something.
     is_owed_answer: bool,
@@ -41,24 +44,19 @@ pub struct Lingering {
 }
 
 impl Lingering {
-    pub fn new(stream: TcpStream, tab: Arc<Tab>) -> Self {
-        Self {
-            stream: Some(stream),
-            tab,
-            is_owed_answer: false,
-            is_backed_up: false,
-            half_closed: None,
-        }
+    pub fn new(connection: Arc<Connection>, tab: Arc<Tab>) -> Self {
+        Self { connection, tab, is_owed_answer: false, is_backed_up: false, half_closed: None }
     }
 
     /// Each write puts the end off, so that a long answer is not cut short. The timer is moved and
     /// never dropped: it alone wakes a WebSocket's reader, which is another task than its writer.
     fn write_with<T>(
         mut self: Pin<&mut Self>,
-        write: impl FnOnce(Pin<&mut TcpStream>) -> Poll<T>,
-    ) -> Poll<T> {
+        cx: &mut Context,
+        write: impl FnOnce(Pin<&mut TcpStream>, &mut Context) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
         self.is_owed_answer = false;
-        let written = write(self.as_mut().stream());
+        let written = self.connection.poll_write(cx, write);
         self.is_backed_up = written.is_pending();
         let patience = self.patience();
         if let Some(timer) = &mut self.half_closed {
@@ -70,27 +68,33 @@ impl Lingering {
     fn patience(&self) -> Duration {
         if self.is_backed_up { NOT_READING } else { HALF_CLOSED }
     }
-
-    fn stream(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
-        Pin::new(self.get_mut().stream.as_mut().expect("only `drop` takes it"))
-    }
 }
 
 impl Drop for Lingering {
     fn drop(&mut self) {
-        let (Some(mut stream), Ok(permit), Ok(runtime)) =
-            (self.stream.take(), LINGERING.try_acquire(), Handle::try_current())
-        else {
+        let (Ok(permit), Ok(runtime)) = (LINGERING.try_acquire(), Handle::try_current()) else {
             return;
         };
+        let connection = self.connection.clone();
         runtime.spawn(async move {
-            let discard = async {
-                stream.shutdown().await?;
-                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-            };
-            drop((tokio::time::timeout(LINGER, discard).await, permit));
+            drop((tokio::time::timeout(LINGER, discard(&connection)).await, permit));
         });
     }
+}
+
+async fn discard(connection: &Connection) -> io::Result<()> {
+    poll_fn(|cx| connection.poll_write(cx, AsyncWrite::poll_shutdown)).await?;
+    poll_fn(|cx| {
+        let mut room = [MaybeUninit::uninit(); 8 << 10];
+        loop {
+            let mut buffer = ReadBuf::uninit(&mut room);
+            ready!(connection.poll_read(cx, |stream, cx| stream.poll_read(cx, &mut buffer)))?;
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    })
+    .await
 }
 
 impl AsyncRead for Lingering {
@@ -100,7 +104,7 @@ impl AsyncRead for Lingering {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(self.as_mut().stream().poll_read(cx, buffer))?;
+        ready!(self.connection.poll_read(cx, |stream, cx| stream.poll_read(cx, buffer)))?;
         if buffer.filled().len() > before {
             self.is_owed_answer = true;
         } else if self.is_owed_answer || self.half_closed.is_some() || self.tab.is_answering() {
@@ -114,7 +118,7 @@ impl AsyncRead for Lingering {
 
 impl AsyncWrite for Lingering {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.write_with(|stream| stream.poll_write(cx, bytes))
+        self.write_with(cx, |stream, cx| stream.poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -122,7 +126,7 @@ impl AsyncWrite for Lingering {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.write_with(|stream| stream.poll_write_vectored(cx, slices))
+        self.write_with(cx, |stream, cx| stream.poll_write_vectored(cx, slices))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -130,10 +134,10 @@ impl AsyncWrite for Lingering {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.stream().poll_flush(cx)
+        self.connection.poll_write(cx, AsyncWrite::poll_flush)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.stream().poll_shutdown(cx)
+        self.connection.poll_write(cx, AsyncWrite::poll_shutdown)
     }
 }

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -17,6 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
+use crate::connections::{Connection, Connections, if_anonymous};
 use crate::front::Front;
 use crate::ingress::MAX_HEAD_BYTES;
 use crate::linger::Lingering;
@@ -42,28 +43,31 @@ pub async fn serve(
     stop: CancellationToken,
 ) {
     let http = Arc::new(http_settings());
-    let (connections, mut line) = (TaskTracker::new(), Line::default());
+    let (tasks, mut line) = (TaskTracker::new(), Line::default());
+    let mut connections = Connections::new(max_connections);
     while let Some((stream, _)) =
         stop.run_until_cancelled(roost_wire::socket::accept(&listener)).await
     {
-        // Or anyone could lock the host, with no token, by sitting on every connection.
-        if connections.len() >= max_connections / 8 * 7 {
+        // A connection that finishes when it is asked to loses no answer, so that is tried first.
+        if connections.count() >= max_connections / 8 * 7 {
             line.dismiss_oldest();
         }
-        if connections.len() >= max_connections {
+        let Some(connection) = connections.admit(stream) else {
             metrics::counter!("roost_connections_refused_total").increment(1);
             continue;
-        }
+        };
         let tab = UNREAD.open_tab();
-        let (stream, http) = (Lingering::new(stream, tab.clone()), http.clone());
-        let (front, place) = (front.clone(), line.join(&stop, connections.len()));
+        let (stream, http) = (Lingering::new(connection.clone(), tab.clone()), http.clone());
+        let (front, place) = (front.clone(), line.join(&connection, &stop, tasks.len()));
         match &tls {
-            None => connections.spawn(converse(stream, http, front, place, tab)),
+            None => tasks.spawn(converse(stream, connection, http, front, place, tab)),
             Some(tls) => {
                 let handshake = tokio::time::timeout(HANDSHAKE, tls.accept(stream));
-                connections.spawn(async move {
+                tasks.spawn(async move {
                     match place.token().run_until_cancelled(handshake).await {
-                        Some(Ok(Ok(stream))) => converse(stream, http, front, place, tab).await,
+                        Some(Ok(Ok(stream))) => {
+                            converse(stream, connection, http, front, place, tab).await;
+                        }
                         _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
                     }
                 })
@@ -71,33 +75,52 @@ pub async fn serve(
         };
     }
     drop(listener);
-    connections.close();
-    if tokio::time::timeout(FINISHING, connections.wait()).await.is_err() {
-        tracing::warn!(connections = connections.len(), "cutting off unfinished answers");
+    tasks.close();
+    if tokio::time::timeout(FINISHING, tasks.wait()).await.is_err() {
+        tracing::warn!(connections = tasks.len(), "cutting off unfinished answers");
     }
 }
 
 /// What tells each connection to finish its answers and close, the oldest first.
 #[derive(Default)]
-struct Line(VecDeque<CancellationToken>);
+struct Line(VecDeque<Place>);
+
+struct Place {
+    dismissed: CancellationToken,
+    joined: Instant,
+    connection: Weak<Connection>,
+}
 
 impl Line {
     /// A place for one connection more than the `open` ones, until the guard is dropped.
-    fn join(&mut self, stop: &CancellationToken, open: usize) -> DropGuard {
+    fn join(
+        &mut self,
+        connection: &Arc<Connection>,
+        stop: &CancellationToken,
+        open: usize,
+    ) -> DropGuard {
         if self.0.len() > 2 * open {
-            self.0.retain(|place| !place.is_cancelled());
+            self.0.retain(|place| !place.dismissed.is_cancelled());
         }
-        let place = stop.child_token();
-        self.0.push_back(place.clone());
-        place.drop_guard()
+        let (dismissed, connection) = (stop.child_token(), Arc::downgrade(connection));
+        self.0.push_back(Place {
+            dismissed: dismissed.clone(),
+            joined: Instant::now(),
+            connection,
+        });
+        dismissed.drop_guard()
     }
 
+    /// Spares a connection that may not have had time to show a token. Strangers who ignore their own
+    /// dismissal could otherwise have every newcomer turned away.
     fn dismiss_oldest(&mut self) {
-        if let Some(oldest) =
-            std::iter::from_fn(|| self.0.pop_front()).find(|it| !it.is_cancelled())
-        {
+        while self.0.pop_front_if(|place| place.dismissed.is_cancelled()).is_some() {}
+        let has_had_its_turn = |place: &mut Place| {
+            place.joined.elapsed() >= FIRST_REQUEST || if_anonymous(&place.connection).is_none()
+        };
+        if let Some(oldest) = self.0.pop_front_if(has_had_its_turn) {
             metrics::counter!("roost_connections_dismissed_total").increment(1);
-            oldest.cancel();
+            oldest.dismissed.cancel();
         }
     }
 }
@@ -116,6 +139,7 @@ fn http_settings() -> Builder<TokioExecutor> {
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    socket: Arc<Connection>,
     http: Arc<Builder<TokioExecutor>>,
     front: Arc<Front>,
     place: DropGuard,
@@ -124,7 +148,8 @@ async fn converse(
     let stop = place.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
-    let service = service_fn(|request| {
+    let service = service_fn(|mut request: http::Request<_>| {
+        socket.attach(request.extensions_mut());
         used.store(true, Relaxed);
         let (front, tab) = (front.clone(), tab.clone());
         async move { Ok::<_, Infallible>(tab.meter(front.answer(request).await)) }

@@ -82,8 +82,8 @@ fn cores() -> usize {
 
 async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()> {
     let mut signals = Signals::catch()?;
-    // The other half is for peers, guests and the bucket.
-    let max_connections = MAX_CLIENT_CONNECTIONS.min(raise_descriptor_limit() / 2) as usize;
+    // Each may need one more to reach its guest. The rest are for peers, guests and the bucket.
+    let max_connections = MAX_CLIENT_CONNECTIONS.min(raise_descriptor_limit() / 8 * 3) as usize;
     let metrics = meters::install()?;
     let env = Env::new(SystemRuntime::current().with_aside(aside));
     let files = args.tls_cert.clone().zip(args.tls_key.clone());

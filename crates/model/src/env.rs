@@ -87,7 +87,7 @@ pub trait Runtime: Send + Sync + 'static {
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     /// A random number, unpredictable outside the simulator.
     fn random(&self) -> u64;
-    /// The wall clock. It labels things for people, and decides nothing about ownership.
+    /// This host's wall clock, which may be wrong. Dates that decide anything come from the bucket's.
     fn unix_time_ms(&self) -> u64;
     /// Whether a safeguard is in place. Only test builds ask.
     #[cfg(feature = "test-hooks")]
@@ -240,7 +240,7 @@ impl Env {
         duration / 2 + Duration::from_nanos(self.random() % nanos(duration).max(1))
     }
 
-    /// The wall clock. It labels things for people, and decides nothing about ownership.
+    /// This host's wall clock, which may be wrong. Dates that decide anything come from the bucket's.
     pub fn unix_time_ms(&self) -> u64 {
         self.runtime.unix_time_ms()
     }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostName, Name};
+use crate::{Code, Error, HostName, Name};
 
 /// Rises whenever a machine changes owner or goes back to saved state, also across reuse of its name.
 #[derive(
@@ -24,6 +24,25 @@ impl Epoch {
 impl fmt::Display for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+/// Tells apart the machines that have had one name. It is the first epoch of one of them, so a
+/// later machine has a higher one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life(pub Epoch);
+
+impl Life {
+    /// Refuses a caller whose token is for the life `wanted`, unless that is this one.
+    pub fn check(self, wanted: Option<Self>) -> Result<(), Error> {
+        match wanted {
+            Some(wanted) if wanted.0 < self.0 => Err(Code::Forbidden
+                .because("this token was for an earlier machine of that name, which is deleted")),
+            Some(wanted) if wanted.0 > self.0 => {
+                Err(Code::Unavailable.because("an earlier machine of that name is being deleted"))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

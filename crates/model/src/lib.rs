@@ -16,7 +16,7 @@ mod trace;
 pub use env::{Elapsed, Env, Instant, Runtime, Safeguard, Task};
 pub use error::{Code, Error, Result};
 pub use formats::{FleetFormat, Formats};
-pub use ids::{Epoch, Kind, LogName, Position, Run, RunId};
+pub use ids::{Epoch, Kind, Life, LogName, Position, Run, RunId};
 pub use name::{HostName, Name};
 pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
 pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};
@@ -24,7 +24,7 @@ pub use row::{MachineRow, Row, Value};
 #[cfg(feature = "test-hooks")]
 pub use runtime::REMOVED_SAFEGUARDS;
 pub use runtime::{SystemRuntime, TokioTimeRuntime};
-pub use settings::{Drivers, Settings};
+pub use settings::{Drivers, Ports, Settings};
 pub use trace::TraceId;
 
 /// The size of a page of memory or disk, and so of a chunk.

@@ -69,6 +69,20 @@ checked_name!(
 );
 
 impl Name {
+    /// The label under the machines' domain that reaches the API. No machine may have it.
+    pub const API: &str = "api";
+
+    /// Refuses a name that no new machine may have, because its address means something else.
+    pub fn validate_for_machine(&self) -> Result<(), Error> {
+        let taken_by = match self.split_port() {
+            Some((port, machine)) => format!("port {port} of {machine}"),
+            None if self.as_str() == Self::API => "the API".to_owned(),
+            None => return Ok(()),
+        };
+        let why = format!("{self} cannot be a name: it is the address of {taken_by}");
+        Err(Code::BadRequest.because(why))
+    }
+
     /// The last name that does not sort after `text`. The names after it are those after `text`.
     pub fn at_or_before(text: &str) -> Option<Self> {
         const LETTERS: &[u8] = b"-0123456789abcdefghijklmnopqrstuvwxyz";

@@ -15,7 +15,7 @@ pub type Pairs = BTreeMap<String, String>;
 pub struct Profile {
     /// What it was made for.
     pub purpose: Purpose,
-    /// When it was asked for, by the wall clock of the host that was asked.
+    /// When it was asked for, by the bucket's clock.
     pub created_unix_ms: u64,
     /// Whatever its creator wants to find it by.
     pub labels: Pairs,

@@ -1,5 +1,6 @@
 //! What a machine is created with.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -20,8 +21,10 @@ pub struct Settings {
     pub idle_timeout_ms: u64,
     /// The volume attached to it.
     pub volume: Option<Name>,
-    /// Whether its address answers without a token.
+    /// Whether its default port, and its `public_ports`, answer without a token.
     pub public: bool,
+    /// The ports that `public` opens besides the default one.
+    pub public_ports: Ports,
     /// The port that its plain address reaches. A `probe` has only one, whatever this says.
     pub port: u16,
     /// Whether its guest may open connections to the internet.
@@ -42,12 +45,22 @@ impl Settings {
     /// The sizes that a root disk or a volume may have.
     pub const DISK_MIB: RangeInclusive<u32> = 1..=1 << 20;
 
-    /// Refuses sizes that are out of range.
+    /// How many `public_ports` there may be. Every host's replica holds them.
+    pub const MAX_PUBLIC_PORTS: usize = 64;
+
+    /// Refuses sizes and ports that are out of range.
     pub fn validate(&self) -> Result<()> {
-        if self.port == Self::AGENT_PORT {
-            return Err(Code::BadRequest.because(format!("port {} is the agent's", self.port)));
+        let listed = self.public_ports.listed();
+        if listed.len() > Self::MAX_PUBLIC_PORTS {
+            let why = format!("public_ports may have {} ports", Self::MAX_PUBLIC_PORTS);
+            return Err(Code::BadRequest.because(why));
         }
-        Self::validate_size("port", self.port.into(), 1..=u16::MAX.into())?;
+        for &port in listed.iter().chain([&self.port]) {
+            if port == Self::AGENT_PORT {
+                return Err(Code::BadRequest.because(format!("port {port} is the agent's")));
+            }
+            Self::validate_size("port", port.into(), 1..=u16::MAX.into())?;
+        }
         Self::validate_size("memory_mib", self.memory_mib, Self::MEMORY_MIB)?;
         Self::validate_size("disk_mib", self.disk_mib, Self::DISK_MIB)
     }
@@ -61,6 +74,15 @@ impl Settings {
         Err(Code::BadRequest.because(format!("{field} must be from {least} to {most}, not {size}")))
     }
 
+    /// Whether `port`, or else the default one, answers without a token.
+    pub fn is_public_on(&self, port: Option<u16>) -> bool {
+        let port = port.unwrap_or(self.port);
+        let is_open = port == self.port
+            || self.public_ports == Ports::All
+            || self.public_ports.listed().contains(&port);
+        self.public && is_open && port != Self::AGENT_PORT
+    }
+
     /// What a host must have to run it.
     pub fn needs(&self) -> Drivers {
         if self.image.as_str() == Self::PROBE_IMAGE { Drivers::NONE } else { Drivers::LINUX }
@@ -69,6 +91,37 @@ impl Settings {
     /// How long the machine stays awake with nothing to do, unless that is for ever.
     pub fn idle_timeout(&self) -> Option<Duration> {
         (self.idle_timeout_ms > 0).then(|| Duration::from_millis(self.idle_timeout_ms))
+    }
+}
+
+/// A set of a guest's ports.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ports {
+    /// These, in ascending order.
+    Listed(Box<[u16]>),
+    /// Every port, as E2B has it for a public sandbox.
+    All,
+}
+
+impl Ports {
+    /// The ports that are named one by one.
+    pub fn listed(&self) -> &[u16] {
+        match self {
+            Self::Listed(ports) => ports,
+            Self::All => &[],
+        }
+    }
+}
+
+impl Default for Ports {
+    fn default() -> Self {
+        Self::Listed(Box::default())
+    }
+}
+
+impl FromIterator<u16> for Ports {
+    fn from_iter<I: IntoIterator<Item = u16>>(ports: I) -> Self {
+        Self::Listed(BTreeSet::from_iter(ports).into_iter().collect())
     }
 }
 
@@ -97,6 +150,7 @@ impl Default for Settings {
             idle_timeout_ms: 30_000,
             volume: None,
             public: false,
+            public_ports: Ports::default(),
             port: Self::DEFAULT_PORT,
             outbound: false,
             sketch: Sketch::default(),

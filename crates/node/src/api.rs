@@ -7,7 +7,7 @@ use std::time::Duration;
 use roost_fence::watch::Verdict;
 use roost_gossip::{Gossip, Member, Status};
 use roost_model::{
-    Code, Epoch, HostName, Instant, Kind, LogName, Name, Profile, Result, Row, Settings,
+    Code, Epoch, HostName, Instant, Kind, Life, LogName, Name, Profile, Result, Row, Settings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,11 +29,13 @@ pub struct Target<'a> {
     pub name: &'a Name,
     /// The call is refused unless this is its epoch.
     pub if_epoch: Option<Epoch>,
+    /// The machine of that name that the caller's token is for. None for the operator.
+    pub life: Option<Life>,
 }
 
 impl<'a> From<&'a Name> for Target<'a> {
     fn from(name: &'a Name) -> Self {
-        Self { name, if_epoch: None }
+        Self { name, if_epoch: None, life: None }
     }
 }
 
@@ -50,6 +52,8 @@ pub struct MachineInfo {
     pub host: Option<HostName>,
     /// Its epoch.
     pub epoch: Epoch,
+    /// Which machine of its name it is, unless this comes from the replica, which does not say.
+    pub life: Option<Life>,
     /// Its profile, if [`Node::machine`] could get it from the owner or the bucket.
     pub profile: Option<Arc<Profile>>,
 }
@@ -72,7 +76,7 @@ pub enum MachineState {
 pub struct CheckpointInfo {
     /// What to restore or fork from.
     pub id: String,
-    /// When it was made, by its host's wall clock.
+    /// When it was made, by the bucket's clock.
     pub created_unix_ms: u64,
     /// The epoch that it was made in.
     pub epoch: Epoch,
@@ -112,6 +116,14 @@ impl Node {
         let log = LogName::machine(target.name);
         let info = self.this_run().status(&log).await?;
         let info = info.ok_or_else(|| crate::route::not_found(&log))?;
+        match info.life {
+            Some(life) => life.check(target.life)?,
+            None if target.life.is_some() => {
+                let why = format!("neither the host of {log} nor the bucket can be reached");
+                return Err(Code::Unavailable.because(why));
+            }
+            None => {}
+        }
         if target.if_epoch.is_some_and(|expected| expected != info.epoch) {
             return Err(Code::EpochMismatch.because(format!("{log} is in epoch {}", info.epoch)));
         }
@@ -232,11 +244,12 @@ impl Node {
         order: Order,
         deadline: Instant,
     ) -> Result<Report> {
-        let Target { name, if_epoch } = target;
+        let Target { name, if_epoch, life } = target;
         let began = self.env().now();
         let mut is_under_way = false;
         let attempt = Attempt { call: self.env().random(), unanswered: 0, last_epoch: None };
-        let mut courier = Courier { node: self, name, order: &order, if_epoch, deadline, attempt };
+        let mut courier =
+            Courier { node: self, name, order: &order, if_epoch, life, deadline, attempt };
         while self.env().now() - began < LONGEST_UPLOAD {
             match self.dispatch(name, courier.deadline, &mut courier).await {
                 Ok(Answer::Report(report)) => {
@@ -294,6 +307,7 @@ fn from_report(report: Report) -> Option<MachineInfo> {
         state: if report.is_awake { MachineState::Running } else { MachineState::Asleep },
         host: report.host,
         epoch: report.epoch,
+        life: report.life,
         profile: if let Detail::Profile(profile) = report.detail { Some(profile) } else { None },
     })
 }
@@ -307,8 +321,10 @@ impl ThisRun {
         if let Some(Answer::Report(report)) = answer {
             return Ok(from_report(*report));
         }
-        let (row, profile) = match (self.look_up(log, deadline).await, known.clone()) {
-            (Ok(record), _) => (record.row(log), record.machine().map(|it| it.profile.clone())),
+        let (row, stored) = match (self.look_up(log, deadline).await, known.clone()) {
+            (Ok(record), _) => {
+                (record.row(log), record.machine().map(|it| (it.life(), it.profile.clone())))
+            }
             (Err(error), Some(known)) if error.code != Code::NotFound => (known, None),
             (Err(error), _) => return Err(error),
         };
@@ -324,7 +340,8 @@ impl ThisRun {
         };
         Ok(self.describe(&row).map(|info| {
             let state = if is_orphaned { MachineState::Orphaned } else { MachineState::Unknown };
-            MachineInfo { profile, state, ..info }
+            let (life, profile) = stored.unzip();
+            MachineInfo { life, profile, state, ..info }
         }))
     }
 
@@ -383,7 +400,15 @@ impl ThisRun {
         };
         let (name, settings) = (name.clone(), machine.settings.clone());
         let host = owner.map(|owner| owner.run.host);
-        Some(MachineInfo { name, settings, state, host, epoch: machine.epoch, profile: None })
+        Some(MachineInfo {
+            name,
+            settings,
+            state,
+            host,
+            epoch: machine.epoch,
+            life: None,
+            profile: None,
+        })
     }
 
     fn hosts(&self) -> BTreeMap<HostName, (Member, HostInfo)> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_model::codec::Format;
 use roost_model::{
-    CallError, Code, Drivers, Epoch, Instant, LogName, Name, RunId, Service, TraceId,
+    CallError, Code, Drivers, Epoch, Instant, Life, LogName, Name, RunId, Service, TraceId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,7 @@ pub(crate) enum Call {
         name: Name,
         order: Order,
         if_epoch: Option<Epoch>,
+        life: Option<Life>,
         attempt: Option<Attempt>,
     },
     /// Asks the owner about a machine. Nobody becomes the owner for this.
@@ -37,6 +38,7 @@ pub(crate) enum Call {
     Ping,
     Console {
         name: Name,
+        life: Life,
     },
     /// Asks a run whether it has a slot to give.
     Vacancy,
@@ -62,12 +64,14 @@ pub(crate) type Repeats = Recent<u64, u32, { PATIENCE.as_secs() + 1 }>;
 impl Call {
     /// An order for one run, in whatever epoch, that no [`Courier`] will try again.
     pub fn order(name: &Name, order: Order) -> Self {
-        Self::Order { name: name.clone(), order, if_epoch: None, attempt: None }
+        Self::Order { name: name.clone(), order, if_epoch: None, life: None, attempt: None }
     }
 
     fn machine(&self) -> Option<&Name> {
         match self {
-            Self::Order { name, .. } | Self::Status { name } | Self::Console { name } => Some(name),
+            Self::Order { name, .. } | Self::Status { name } | Self::Console { name, .. } => {
+                Some(name)
+            }
             _ => None,
         }
     }
@@ -190,18 +194,17 @@ impl ThisRun {
             Call::Order { attempt: Some(attempt), .. } if self.is_overtaken(attempt) => {
                 Err(Bounce::Moved(None))
             }
-            Call::Order { name, order, if_epoch, attempt } => {
-                let last_epoch = attempt.and_then(|attempt| attempt.last_epoch);
-                self.order(&name, order, Epochs { only: if_epoch, last: last_epoch }, deadline)
-                    .await
+            Call::Order { name, order, if_epoch, life, attempt } => {
+                let last = attempt.and_then(|attempt| attempt.last_epoch);
+                self.order(&name, order, Epochs { only: if_epoch, last, life }, deadline).await
             }
             Call::Status { name } => {
                 let report = self.machines.report(&name);
                 let answer = report.map_or(Answer::NotHere, |it| Answer::Report(Box::new(it)));
                 self.lease.is_live().then_some(answer).ok_or(Bounce::Moved(None))
             }
-            Call::Console { name } => {
-                let console = self.machines.console(&name).filter(|_| self.lease.is_live());
+            Call::Console { name, life } => {
+                let console = self.machines.console(&name, life).filter(|_| self.lease.is_live());
                 console.map(Answer::Console).ok_or(Bounce::Moved(None))
             }
             Call::Drain(draining) => {
@@ -225,6 +228,7 @@ pub(crate) struct Courier<'a> {
     pub name: &'a Name,
     pub order: &'a Order,
     pub if_epoch: Option<Epoch>,
+    pub life: Option<Life>,
     pub deadline: Instant,
     pub attempt: Attempt,
 }
@@ -236,6 +240,7 @@ impl Courier<'_> {
             name,
             order,
             if_epoch: self.if_epoch,
+            life: self.life,
             attempt: Some(Attempt { last_epoch, ..self.attempt }),
         }
     }
@@ -283,15 +288,18 @@ mod tests {
         let (key, value) = (LogName::machine(&name), Value::Machine(machine));
         let row = Row { key, stamp: Position::default(), value };
         let detail = Detail::Profile(Arc::default());
-        let report = Report { row, epoch, host: "host".parse().ok(), is_awake: true, detail };
+        let life = Some(Life(epoch));
+        let report = Report { row, epoch, life, host: "host".parse().ok(), is_awake: true, detail };
         let request = roost_fence::record::RequestId([1; 16]);
-        let create = Create { request, call: 1, settings, profile: Arc::default(), forked: None };
+        let create =
+            Create { request, call: 1, life, settings, profile: Arc::default(), forked: None };
         let attempt = Some(Attempt { call: 1, unanswered: 2, last_epoch: Some(epoch) });
         let offer = Offer { create, since: Position::default() };
         let call = Call::Order {
             name,
             order: Order::Create(offer.into()),
             if_epoch: Some(epoch),
+            life,
             attempt,
         };
         [

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_fence::record::{Receipt, RequestId};
-use roost_model::{Code, Epoch, Error, Instant, LogName, Name, Profile, Result, Settings};
+use roost_model::{Code, Epoch, Error, Instant, Life, LogName, Name, Profile, Result, Settings};
 use serde::Serialize;
 
 use crate::machine::{Create, Detail, Forked, Order};
@@ -15,19 +15,21 @@ const PLACE_WITHIN: Duration = Duration::from_millis(800);
 /// A new machine and, for a fork, the epoch that its parent was in.
 type Made = (MachineInfo, Epoch);
 
-/// The name, or names, that a request for a new machine may take.
+/// The name that a request for a new machine takes.
 struct Naming {
     request: RequestId,
     call: u32,
-    /// In order of preference.
-    names: Vec<Name>,
+    name: Name,
+    /// The only life of the name that the caller's token may begin.
+    life: Option<Life>,
     /// Whether the request may have been made before.
     may_be_repeat: bool,
 }
 
 impl Naming {
     fn create(&self, settings: Settings, profile: Profile, forked: Option<Forked>) -> Create {
-        Create { request: self.request, call: self.call, settings, profile: profile.into(), forked }
+        let Self { request, call, life, .. } = *self;
+        Create { request, call, life, settings, profile: profile.into(), forked }
     }
 }
 
@@ -51,14 +53,9 @@ impl Node {
         idempotency_key: Option<&str>,
     ) -> Result<MachineInfo> {
         settings.validate()?;
-        let profile =
-            extras.apply(&Profile::default(), &mut settings, self.env().unix_time_ms())?;
+        let profile = extras.apply(&Profile::default(), &mut settings, self.unix_time_ms())?;
         let deadline = self.env().now() + PATIENCE;
-        let naming = self.naming(name, idempotency_key, &("create", &settings, extras));
-        // The first choice may have been taken at the time, and have come free since.
-        if let Some((made, _)) = self.already_made(&naming, &naming.names[1..], deadline).await? {
-            return Ok(made);
-        }
+        let naming = self.naming(name, idempotency_key, &("create", &settings, extras))?;
         let create = naming.create(settings, profile, None);
         Ok(self.place_new(&naming, create, deadline).await?.0)
     }
@@ -86,9 +83,9 @@ impl Node {
         idempotency_key: Option<&str>,
     ) -> Result<(MachineInfo, Epoch)> {
         let began = self.env().now();
-        let naming =
-            self.naming(name, idempotency_key, &("fork", parent.name, &checkpoint, extras));
-        if let Some(made) = self.already_made(&naming, &naming.names, began + PATIENCE).await? {
+        let what = ("fork", parent.name, &checkpoint, extras);
+        let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
+        if let Some(made) = self.already_made(&naming, began + PATIENCE).await? {
             return Ok(made);
         }
         let share_by = began + PATIENCE - PLACE_WITHIN;
@@ -101,7 +98,7 @@ impl Node {
                 return Err(crate::api::strange_answer());
             };
             let mut settings = Settings { volume: None, ..row.settings.clone() };
-            let profile = extras.apply(&inherited, &mut settings, self.env().unix_time_ms())?;
+            let profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
             let create = naming.create(settings, profile, Some(*forked));
             // A large parent may have used up the time in moving data, which is allowed for.
             let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
@@ -143,28 +140,32 @@ impl Node {
         RequestId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
-    fn naming(&self, name: Option<Name>, key: Option<&str>, what: &impl Serialize) -> Naming {
+    fn naming(
+        &self,
+        name: Option<Name>,
+        key: Option<&str>,
+        what: &impl Serialize,
+    ) -> Result<Naming> {
         let request = self.request_id(key, &(&name, what));
-        let names = name.map_or_else(|| names::for_request(request).to_vec(), |name| vec![name]);
-        Naming { request, call: self.env().random() as u32, names, may_be_repeat: key.is_some() }
+        let name = name.unwrap_or_else(|| names::for_request(request));
+        name.validate_for_machine()?;
+        let call = self.env().random() as u32;
+        Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some() })
     }
 
-    async fn already_made(
-        &self,
-        naming: &Naming,
-        among: &[Name],
-        deadline: Instant,
-    ) -> Result<Option<Made>> {
-        for name in among.iter().filter(|_| naming.may_be_repeat) {
-            let record = match self.this_run().read(&LogName::machine(name), deadline).await {
-                Err(error) if error.code == Code::NotFound => continue,
-                record => record?,
-            };
-            if let Some(made) = record.machine().filter(|m| m.receipt.request == naming.request) {
-                return Ok(Some(first_answer(name, made.settings.clone(), made.receipt.clone())));
-            }
+    async fn already_made(&self, naming: &Naming, deadline: Instant) -> Result<Option<Made>> {
+        if !naming.may_be_repeat {
+            return Ok(None);
         }
-        Ok(None)
+        let record = match self.this_run().read(&LogName::machine(&naming.name), deadline).await {
+            Err(error) if error.code == Code::NotFound => return Ok(None),
+            record => record?,
+        };
+        let Some(made) = record.machine().filter(|it| it.receipt.request == naming.request) else {
+            return Ok(None);
+        };
+        made.life().check(naming.life)?;
+        Ok(Some(first_answer(&naming.name, made.settings.clone(), made.receipt.clone())))
     }
 
     async fn place_under_a_name(
@@ -173,24 +174,8 @@ impl Node {
         create: Create,
         deadline: Instant,
     ) -> Result<Made> {
-        let (last, preferred) = naming.names.split_last().expect("there is always a name");
-        for name in preferred {
-            match self.place_as(name, &create, deadline).await {
-                Err(error) if error.code == Code::NameTaken => {}
-                outcome => return outcome,
-            }
-        }
-        self.place_as(last, &create, deadline).await
-    }
-
-    async fn place_as(&self, name: &Name, create: &Create, deadline: Instant) -> Result<Made> {
-        if let Some((port, machine)) = name.split_port() {
-            let why =
-                format!("{name} cannot be a name: it is the address of port {port} of {machine}");
-            return Err(Code::BadRequest.because(why));
-        }
-        let (settings, receipt) = self.place(name, create, deadline).await?;
-        Ok(first_answer(name, settings, receipt))
+        let (settings, receipt) = self.place(&naming.name, &create, deadline).await?;
+        Ok(first_answer(&naming.name, settings, receipt))
     }
 }
 
@@ -201,6 +186,7 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         state: MachineState::Asleep,
         host: Some(receipt.host),
         epoch: receipt.epoch,
+        life: Some(Life(receipt.epoch)),
         profile: None,
     };
     (machine, receipt.parent_epoch.unwrap_or_default())

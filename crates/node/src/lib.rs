@@ -34,7 +34,7 @@ pub use allowance::Allowance;
 pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
 pub use chores::Unsaved;
 pub use images::ImageInfo;
-pub use machine::{Admission, Pass, Wake};
+pub use machine::{Admission, Credential, Pass, Wake};
 pub use node::{Config, Node, Parts};
 pub use profiles::{Extras, Timeout};
 pub use route::{Bounce, Errand, Route};

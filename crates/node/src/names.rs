@@ -21,14 +21,20 @@ const ANIMALS: &str = "adder alpaca badger bat bear beaver bee bison bittern boa
     rook seal serval shrew shrike siskin skink sloth snipe sparrow squid stoat stork swan tapir \
     teal tern thrush tiger toad trout turtle vole walrus weasel whale wolf wombat wren yak zebra";
 
-/// The two names that a request may take: one like `brisk-vole`, and for when that is taken one
-/// like `brisk-vole-5f3a09c1`. A repeated request gets the same two, and so finds what it made.
-pub(crate) fn for_request(request: RequestId) -> [Name; 2] {
+/// Crockford's base 32, which leaves out the letters that are mistaken for digits.
+const DIGITS: &[u8; 32] = b"0123456789abcdefghjkmnpqrstvwxyz";
+/// 60 bits, and the words add 13. So a name cannot be guessed, and does not come up twice.
+const RANDOM_DIGITS: usize = 12;
+
+/// A name like `brisk-vole-7k2m9q4xw0ad`. A repeated request gets the same, and so finds what it made.
+pub(crate) fn for_request(request: RequestId) -> Name {
+    let (for_words, for_digits) = request.0.split_at(request.0.len() - RANDOM_DIGITS);
     let pick = |words: &'static str, at: usize| {
         let words: Vec<_> = words.split(' ').collect();
-        words[usize::from(u16::from_le_bytes([request.0[at], request.0[at + 1]])) % words.len()]
+        words[usize::from(u16::from_le_bytes([for_words[at], for_words[at + 1]])) % words.len()]
     };
-    let short = format!("{}-{}", pick(ADJECTIVES, 0), pick(ANIMALS, 2));
-    let long = format!("{short}-{}", hex::encode(&request.0[4..8]));
-    [short, long].map(|name| name.parse().expect("the words are lower-case letters"))
+    let digit = |byte: &u8| char::from(DIGITS[usize::from(*byte) % DIGITS.len()]);
+    let digits: String = for_digits.iter().map(digit).collect();
+    let name = format!("{}-{}-{digits}", pick(ADJECTIVES, 0), pick(ANIMALS, 2));
+    name.parse().expect("the words and digits fit a DNS label")
 }

@@ -134,6 +134,11 @@ impl Node {
         &self.host.parts.env
     }
 
+    /// The date by the bucket's clock, which timeouts and expiries go by.
+    pub fn unix_time_ms(&self) -> u64 {
+        self.host.parts.bucket.unix_time_ms()
+    }
+
     /// This host's name.
     pub fn name(&self) -> &HostName {
         &self.host.config.host
@@ -156,15 +161,20 @@ impl Node {
         self.this_run().lease.is_live() && self.host.gossip.is_caught_up()
     }
 
-    /// Whether the replica says that `name` answers without a token. Its owner checks again.
+    /// Whether the replica says that a `port` of `name` needs no token. Its owner checks again.
     ///
     /// The bucket is never asked, since anyone may ask this. For a name that the replica lacks, the
     /// answer is None until it has caught up, and now and then until `doubt` is over, in case the
     /// machine is brand new. A request begins with no `doubt`, and keeps it between its tries.
-    pub fn is_public(&self, name: &Name, doubt: &mut Option<Instant>) -> Option<bool> {
+    pub fn is_public(
+        &self,
+        name: &Name,
+        port: Option<u16>,
+        doubt: &mut Option<Instant>,
+    ) -> Option<bool> {
         let (now, gossip) = (self.env().now(), &self.host.gossip);
         if let Some(machine) = gossip.get(&LogName::machine(name)).as_ref().and_then(Row::machine) {
-            return Some(machine.settings.public);
+            return Some(machine.settings.is_public_on(port));
         }
         let until = || if self.this_run().doubts.spend(now) { now + NEWS_TAKES } else { now };
         (gossip.is_caught_up() && now >= *doubt.get_or_insert_with(until)).then_some(false)

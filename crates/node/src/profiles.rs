@@ -1,6 +1,8 @@
 //! Giving a machine labels, an environment and a timeout, and finding it by its labels.
 
-use roost_model::{Kind, Name, OnTimeout, Pairs, Profile, Purpose, Result, Settings, Sketch};
+use roost_model::{
+    Kind, Life, Name, OnTimeout, Pairs, Ports, Profile, Purpose, Result, Settings, Sketch,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::Order;
@@ -23,10 +25,14 @@ pub struct Extras {
     pub timeout_s: Option<u32>,
     /// Replaces what a parent does at its timeout.
     pub on_timeout: Option<OnTimeout>,
-    /// Replaces [`Settings::public`].
+    /// Makes every port public, or none, as E2B does.
     pub public: Option<bool>,
     /// Replaces [`Settings::outbound`].
     pub outbound: Option<bool>,
+    /// For a fork by a token's holder, the life of the new name that the token is for. It is no
+    /// part of what makes one request a repeat of another.
+    #[serde(skip)]
+    pub life: Option<Life>,
 }
 
 impl Extras {
@@ -48,7 +54,10 @@ impl Extras {
             on_timeout: self.on_timeout.unwrap_or(parent.on_timeout),
         };
         settings.sketch = profile.sketch();
-        settings.public = self.public.unwrap_or(settings.public);
+        if let Some(public) = self.public {
+            settings.public = public;
+            settings.public_ports = if public { Ports::All } else { Ports::default() };
+        }
         settings.outbound = self.outbound.unwrap_or(settings.outbound);
         profile.validate().map(|()| profile)
     }

@@ -7,17 +7,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::index::Marker;
-use roost_fence::record::{Birth, Grave, State, Token};
-use roost_model::{Code, Epoch, Instant, Kind, LogName, Name, Position, Result, Row, Value};
+use roost_fence::record::{Birth, Grave, Machine, Record, State, Token};
+use roost_model::{Code, Epoch, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
 use roost_store::Class;
 
 use crate::route::not_found;
 use crate::this_run::ThisRun;
 use crate::{Node, PATIENCE};
 
-/// How many tokens may be being looked up at once.
+/// How many tokens, or names for one new token, may be being looked up at once.
 const LANES: usize = 32;
 const MAX_REMEMBERED_DEAD: usize = 1 << 16;
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
@@ -41,6 +42,23 @@ pub(crate) struct TokenLookups {
 }
 
 impl Node {
+    /// For each name, the machine that a token made now is for: the one that has the name, or else
+    /// the next to have it. The bucket is asked, since the replica may show an earlier machine.
+    pub async fn lives(&self, names: &[Name], deadline: Instant) -> Result<Vec<Life>> {
+        let run = &self.this_run();
+        let life = |name: Name| async move {
+            let log = run.fence.log(LogName::machine(&name));
+            let tail = log.tail_near(run.known_position(log.name()), Class::Waiting).await?;
+            let last = tail.as_ref().map(|tail| &tail.record);
+            Ok(last
+                .and_then(Record::machine)
+                .map_or_else(|| Record::next_life(last), Machine::life))
+        };
+        let lives = stream::iter(names.to_vec()).map(life).buffered(LANES).try_collect();
+        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
+        self.env().timeout_at(deadline, lives).await.map_err(late)?
+    }
+
     /// Records a new token, durably. Its `id` has never been used before.
     pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
         let run = self.this_run();

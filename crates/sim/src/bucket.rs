@@ -191,4 +191,8 @@ impl Backend for Remote {
         })
         .await
     }
+
+    fn last_date_unix_ms(&self) -> Option<u64> {
+        Some(self.world.unix_time_ms() / 1000 * 1000)
+    }
 }

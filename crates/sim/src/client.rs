@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_model::{Epoch, Error, Name, Settings};
+use roost_model::{Epoch, Error, Name, OnTimeout, Settings};
 use roost_node::{Extras, MachineState, Node, Target};
 
 use crate::guest::Work;
@@ -104,7 +104,7 @@ impl World {
         // The call begins when the host gets to it, and its answer counts from when it is given.
         let served = host.process.run(async move {
             let id = world.oracle().call_began(&call, entry.process.id());
-            let outcome = serve(entry, &node, id, call).await.map_err(Failure::Error);
+            let outcome = serve(&world, entry, &node, id, call).await.map_err(Failure::Error);
             world.oracle().call_ended(id, &outcome);
             outcome
         });
@@ -120,13 +120,22 @@ impl World {
     }
 }
 
-async fn serve(host: Arc<Host>, node: &Node, id: CallId, call: Call) -> Result<Reply, Error> {
+async fn serve(
+    world: &World,
+    host: Arc<Host>,
+    node: &Node,
+    id: CallId,
+    call: Call,
+) -> Result<Reply, Error> {
     let Call { name, ask, key, if_epoch } = call;
-    let (target, key) = (Target { name: &name, if_epoch }, key.as_deref());
+    let (target, key) = (Target { name: &name, if_epoch, life: None }, key.as_deref());
     let (mut reply, extras) = (Reply::default(), with_a_secret(id, key));
     reply.epoch = match ask {
         Ask::Request(work) => ingress::enter(host, node, Request { call: id, name, work }).await?,
         Ask::Create { settings, is_named } => {
+            let timeout_s = world.setup.timeout_s;
+            let on_timeout = timeout_s.map(|_| OnTimeout::Delete);
+            let extras = Extras { timeout_s, on_timeout, ..extras };
             let made = node.create_with(is_named.then_some(name), settings, &extras, key).await?;
             reply.made.insert((made.name, made.epoch)).1
         }

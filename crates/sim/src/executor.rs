@@ -22,6 +22,8 @@ const MAX_POLLS_AT_ONE_INSTANT: u64 = 1_000_000;
 /// The longest that a task is kept waiting, as if its thread had lost the processor.
 const MAX_HICCUP_NANOS: u64 = 3_000_000;
 const MILLION: u128 = 1_000_000;
+/// The true date at which every simulation starts.
+pub(crate) const START_UNIX_MS: u64 = 1 << 40;
 
 thread_local! {
     static RUNNING: Cell<(Duration, ProcessId)> = const { Cell::new((Duration::ZERO, ProcessId(0))) };
@@ -137,7 +139,7 @@ impl Executor {
             origin_nanos: self.0.chance.within(1 << 30..1 << 50),
             rate_ppm,
             removed,
-            wall_offset_ms: AtomicU64::new(1 << 40),
+            wall_offset_ms: AtomicU64::new(START_UNIX_MS),
             tasks: Mutex::default(),
         }));
         queues.processes.push(process.clone());
@@ -350,6 +352,11 @@ impl Process {
     pub fn is_running(&self) -> bool {
         let tasks = self.0.tasks.lock();
         !tasks.is_dead && tasks.pauses == 0
+    }
+
+    /// Moves its wall clock forward by `ms`, or back if that is negative.
+    pub fn step_wall_clock(&self, ms: i64) {
+        self.0.wall_offset_ms.fetch_add(ms.cast_unsigned(), Relaxed);
     }
 
     /// Sets its wall clock to some other time, earlier or later.

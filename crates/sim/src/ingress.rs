@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use roost_model::{CallError, Code, Epoch, Instant, Name, Result};
-use roost_node::{Admission, Bounce, Errand, Node, PATIENCE, Route};
+use roost_node::{Admission, Bounce, Credential, Errand, Node, PATIENCE, Route};
 
 use crate::guest::{SimGuest, Work};
 use crate::oracle::CallId;
@@ -102,7 +102,8 @@ async fn visit(
     request: &Request,
     deadline: Instant,
 ) -> Result<Epoch, Bounce> {
-    let pass = node.admit(&request.name, Admission { deadline, public_only: false }).await?;
+    let admission = Admission { deadline, port: None, credential: Credential::Operator };
+    let pass = node.admit(&request.name, admission).await?;
     let guest: Arc<dyn Any + Send + Sync> = pass.guest().clone();
     let guest = guest.downcast::<SimGuest>().expect("a simulated host has simulated guests");
     if !guest.is_alive() {

@@ -51,6 +51,7 @@ pub fn simulate(seed: u64, removed: Option<Safeguard>) -> Outcome {
         bucket_ms: chance.one_of([2, 20, 50]),
         listing_page: chance.one_of([3, 10, 1000]),
         hiccup_percent: chance.one_of([0, 1, 10]),
+        timeout_s: None,
         removed,
     };
     let (workload, nemesis) = (workload::Workload::draw(&chance), nemesis::Nemesis::draw(&chance));

@@ -45,6 +45,8 @@ pub struct Setup {
     pub listing_page: usize,
     /// How many polls are held up for a moment.
     pub hiccup_percent: u64,
+    /// If set, every machine that a client creates is to be deleted this long afterwards.
+    pub timeout_s: Option<u32>,
     /// A planted bug.
     pub removed: Option<Safeguard>,
 }
@@ -60,6 +62,7 @@ impl Default for Setup {
             bucket_ms: 30,
             listing_page: 1000,
             hiccup_percent: 1,
+            timeout_s: None,
             removed: None,
         }
     }
@@ -204,6 +207,11 @@ impl World {
     /// True time since the start.
     pub fn now(&self) -> Duration {
         self.executor.now()
+    }
+
+    /// The true date, which is also the bucket's.
+    pub fn unix_time_ms(&self) -> u64 {
+        crate::executor::START_UNIX_MS + self.now().as_millis() as u64
     }
 
     /// Lets `ms` milliseconds pass.

@@ -144,4 +144,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Deletes objects, not atomically. A missing key is fine.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+
+    /// The store's own date on its latest answer, in whole seconds, if it gives one.
+    fn last_date_unix_ms(&self) -> Option<u64> {
+        None
+    }
 }

@@ -11,6 +11,7 @@ use roost_model::Env;
 use tokio::sync::Notify;
 
 use crate::budget::{Budget, Slot};
+use crate::clock::Clock;
 use crate::meters::{Meters, Operation};
 use crate::sluice::Distance;
 use crate::{
@@ -71,6 +72,7 @@ pub struct Bucket {
     distance: Arc<Distance>,
     meters: Arc<Meters>,
     outage: Arc<Outage>,
+    clock: Arc<Clock>,
 }
 
 /// Tells from the lease calls, which never cease, when the bucket has come back.
@@ -125,11 +127,11 @@ type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
 impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
-        let (meters, outage) = Default::default();
+        let (meters, outage, clock) = Default::default();
         let distance = Arc::<Distance>::default();
         let uploads = Arc::new(Sluice::new(env.clone(), UPLOAD_BYTES, distance.clone()));
         let (budget, for_leases) = (Budget::new(env.clone()), backend.clone());
-        Self { budget, uploads, distance, env, backend, for_leases, meters, outage }
+        Self { budget, uploads, distance, env, backend, for_leases, meters, outage, clock }
     }
 
     /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep a
@@ -140,6 +142,12 @@ impl Bucket {
 
     fn backend(&self, class: Class) -> &dyn Backend {
         if class == Class::Lease { &*self.for_leases } else { &*self.backend }
+    }
+
+    /// The date by the bucket's clock, to within two seconds however wrong this host's own is.
+    /// Whatever ends on a date is set and judged by this. Only lease calls keep it up to date.
+    pub fn unix_time_ms(&self) -> u64 {
+        self.clock.unix_time_ms(&self.env)
     }
 
     /// A queue for one kind of work on this bucket.
@@ -298,6 +306,9 @@ impl Bucket {
             match (call.operation, &outcome) {
                 (Operation::Put, Ok(_)) if call.class == Class::Lease => {
                     self.distance.writes.note(self.env.now() - sent);
+                    if let Some(unix_ms) = self.for_leases.last_date_unix_ms() {
+                        self.clock.note(unix_ms, sent, self.env.now());
+                    }
                 }
                 // Reads of pages are what swamps it, and may have done so since this host began.
                 (Operation::Get, Ok(_)) if call.inflow.is_none() => {

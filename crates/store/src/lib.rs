@@ -6,6 +6,7 @@
 mod backend;
 mod bucket;
 mod budget;
+mod clock;
 mod conditions;
 mod memory;
 mod meters;

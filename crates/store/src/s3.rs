@@ -22,6 +22,7 @@ pub struct S3Backend {
     store: AmazonS3,
     /// Empty, or ends in `/`.
     prefix: String,
+    last_date: transport::LastDate,
 }
 
 /// The bucket's address or credentials are wrong on their face.
@@ -51,14 +52,13 @@ impl S3Backend {
         url: &str,
         endpoint: Option<&str>,
     ) -> Result<Self, ConnectError> {
-        let builder =
-            AmazonS3Builder::from_env().with_http_connector(transport::Connector { servers });
+        let builder = AmazonS3Builder::from_env();
         // Left without keys, the client would go asking the network for an instance's role.
         if builder.get_config_value(&object_store::aws::AmazonS3ConfigKey::AccessKeyId).is_none() {
             let why = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
             return Err(ConnectError::Settings(why.into()));
         }
-        Self::build(builder, url, endpoint)
+        Self::build(builder, servers, url, endpoint)
     }
 
     /// Like [`S3Backend::connect`], but with these keys and nothing from the environment.
@@ -69,14 +69,14 @@ impl S3Backend {
         secret_access_key: &str,
     ) -> Result<Self, ConnectError> {
         let builder = AmazonS3Builder::new()
-            .with_http_connector(transport::Connector { servers: 1 })
             .with_access_key_id(access_key_id)
             .with_secret_access_key(secret_access_key);
-        Self::build(builder, url, endpoint)
+        Self::build(builder, 1, url, endpoint)
     }
 
     fn build(
         mut builder: AmazonS3Builder,
+        servers: usize,
         url: &str,
         endpoint: Option<&str>,
     ) -> Result<Self, ConnectError> {
@@ -91,7 +91,9 @@ impl S3Backend {
                 .with_config(object_store::aws::AmazonS3ConfigKey::S3Endpoint, endpoint)
                 .with_virtual_hosted_style_request(false);
         }
+        let last_date = transport::LastDate::default();
         let store = builder
+            .with_http_connector(transport::Connector { servers, last_date: last_date.clone() })
             .with_bucket_name(bucket)
             // A conditional write that is repeated can be refused because of its own first try.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
@@ -99,7 +101,7 @@ impl S3Backend {
             .with_unsigned_payload(true)
             .build()
             .map_err(|error| ConnectError::Settings(error.to_string()))?;
-        Ok(Self { store, prefix })
+        Ok(Self { store, prefix, last_date })
     }
 
     fn path(&self, key: &str) -> Result<Path, StoreError> {
@@ -204,6 +206,10 @@ impl Backend for S3Backend {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let deletions = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         deletions.try_for_each(|_| async { Ok(()) }).await.map_err(sort)
+    }
+
+    fn last_date_unix_ms(&self) -> Option<u64> {
+        *self.last_date.lock()
     }
 }
 

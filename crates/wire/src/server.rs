@@ -9,9 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_model::CallError::{self, NotDelivered};
 use roost_model::{Env, Instant, Service};
+use rustix::process::{Resource, getrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::client::{MAX_CALL_BYTES, count_dropped};
@@ -22,7 +23,9 @@ use crate::{Content, Keys, Message, Wire, socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Past this many the oldest handshake is dropped, so that silent strangers cannot lock peers out.
-const MAX_HANDSHAKES: usize = 1024;
+const MAX_HANDSHAKES: u64 = 1024;
+/// Anyone can begin a handshake, so together they may take only one in this many of the descriptors.
+const DESCRIPTORS_PER_HANDSHAKE: u64 = 8;
 const MAX_CONNECTIONS: usize = 32_768;
 const MAX_CALLS: usize = 8192;
 const MAX_RELAYS: usize = 8192;
@@ -134,30 +137,41 @@ impl<H: Handler> Server<H> {
     }
 
     async fn accept_connections(self: &Arc<Self>, listener: TcpListener) {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most = (descriptors / DESCRIPTORS_PER_HANDSHAKE).clamp(1, MAX_HANDSHAKES) as usize;
+        let room = Arc::new(Semaphore::new(most));
         let mut handshakes = VecDeque::<oneshot::Sender<()>>::new();
         loop {
             let (stream, _) = socket::accept(&listener).await;
-            if handshakes.len() == MAX_HANDSHAKES {
+            if handshakes.len() == most {
                 handshakes.retain(|handshake| !handshake.is_closed());
             }
-            if handshakes.len() == MAX_HANDSHAKES {
+            if handshakes.len() == most {
                 handshakes.pop_front();
             }
+            // No more is accepted until the evicted handshake has closed its socket.
+            let permit = room.clone().acquire_owned().await.expect("it is never closed");
             let (place, evicted) = oneshot::channel();
             handshakes.push_back(place);
-            tokio::spawn(self.clone().serve_connection(stream, evicted));
+            tokio::spawn(self.clone().serve_connection(stream, evicted, permit));
         }
     }
 
     /// An idle connection is only ever closed by the host that made it. Were it closed from here,
     /// a request that crossed with the close could not be told from one that had been acted on.
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, evicted: oneshot::Receiver<()>) {
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        evicted: oneshot::Receiver<()>,
+        handshake: OwnedSemaphorePermit,
+    ) {
         let Ok(_place) = self.connections.try_acquire() else { return count_dropped("overload") };
         let greeted = tokio::select! {
             greeted = Box::pin(self.greet(stream)) => greeted.ok(),
             () = tokio::time::sleep(HANDSHAKE_TIMEOUT) => None,
             _ = evicted => None,
         };
+        drop(handshake);
         let Some(stream) = greeted else { return count_dropped("handshake") };
         let line = Line::new(self.wire.env.clone(), None);
         let take_up = |Question { id, envelope, opening }| {

@@ -171,6 +171,10 @@ impl Backend for Shards {
         let batches = self.servers.iter().zip(&batches).filter(|(_, batch)| !batch.is_empty());
         try_join_all(batches.map(|(server, batch)| server.delete(batch))).await.map(drop)
     }
+
+    fn last_date_unix_ms(&self) -> Option<u64> {
+        self.servers[self.home(LEASES)].last_date_unix_ms()
+    }
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_model::{
-    Epoch, Kind, LogName, MachineRow, Name, Position, Row, RunId, Settings, Sketch, Value,
+    Epoch, Kind, LogName, MachineRow, Name, Ports, Position, Row, RunId, Settings, Sketch, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,7 @@ pub enum Entry {
 fn fits_short_form(settings: &Settings) -> bool {
     settings.port == Settings::DEFAULT_PORT
         && !settings.outbound
+        && settings.public_ports == Ports::default()
         && settings.sketch == Sketch::default()
 }
 
@@ -109,6 +110,7 @@ impl Entry {
                     idle_timeout_ms,
                     volume,
                     public,
+                    public_ports: Ports::default(),
                     port: Settings::DEFAULT_PORT,
                     outbound: false,
                     sketch: Sketch::default(),

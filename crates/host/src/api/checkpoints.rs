@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::Response;
 use http::StatusCode;
 use roost_model::Name;
-use roost_node::CheckpointInfo;
+use roost_node::{CheckpointInfo, Extras};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -20,7 +20,7 @@ use crate::refusal::ErrorBody;
 #[derive(Serialize, ToSchema)]
 pub struct Checkpoint {
     id: String,
-    /// When it was made, by its host's wall clock.
+    /// When it was made, by the bucket's clock.
     created_unix_ms: u64,
 }
 
@@ -55,7 +55,7 @@ pub struct Restore {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Fork {
-    /// The new machine's name. By default, one like `brisk-vole`.
+    /// The new machine's name. By default, one like `brisk-vole-7k2m9q4xw0ad`.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     name: Option<Name>,
     /// A checkpoint's id. By default, the machine as it is now.
@@ -115,8 +115,10 @@ pub async fn fork(
     IdempotencyKey(key): IdempotencyKey,
     Input(fork): Input<Fork>,
 ) -> Reply<Response> {
-    call.may_make(fork.name.as_ref())?;
-    let (child, epoch) =
-        call.node.fork(call.target(), fork.name, fork.checkpoint, key.as_deref()).await?;
+    let extras = Extras { life: call.may_make(fork.name.as_ref())?, ..Extras::default() };
+    let (child, epoch) = call
+        .node
+        .fork_with(call.target(), fork.name, fork.checkpoint, &extras, key.as_deref())
+        .await?;
     Ok(at_epoch(epoch, api.present(StatusCode::CREATED, child)))
 }

@@ -8,8 +8,8 @@ use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{Extensions, HeaderMap, HeaderValue};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use roost_model::{Code, Epoch, Error, Instant, Name};
-use roost_node::{Node, PATIENCE, Target};
+use roost_model::{Code, Epoch, Error, Instant, Life, Name};
+use roost_node::{Credential, Node, PATIENCE, Target};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
@@ -17,6 +17,7 @@ use utoipa::IntoParams;
 
 use super::Api;
 use crate::access::Caller;
+use crate::connections::Connection;
 use crate::front::{Arrival, starting};
 use crate::refusal::refusal;
 
@@ -92,7 +93,8 @@ async fn admit(
     may: impl FnOnce(&Caller) -> bool,
 ) -> Reply<(Node, Caller)> {
     let (node, deadline) = (api.node.get(), deadline(api, &parts.extensions));
-    let caller = api.tokens.identify(bearer(&parts.headers), &api.env, node, deadline).await?;
+    let caller = api.tokens.identify(bearer(&parts.headers), node, deadline).await?;
+    Connection::note(&parts.extensions, &caller);
     if !may(&caller) {
         return Err(caller.refused(BEARER_HEADER).into());
     }
@@ -118,13 +120,18 @@ pub struct MachineCall {
 
 impl MachineCall {
     pub fn target(&self) -> Target<'_> {
-        Target { name: &self.name, if_epoch: self.if_epoch }
+        let life = self.caller.for_calls(&self.name).life();
+        Target { name: &self.name, if_epoch: self.if_epoch, life }
     }
 
-    /// A machine token makes no machine but under a name that it is good for.
-    pub fn may_make(&self, name: Option<&Name>) -> Reply<()> {
-        let may = name.map_or(self.caller == Caller::Operator, |name| self.caller.has(name));
-        may.then_some(()).ok_or_else(|| self.caller.refused(BEARER_HEADER).into())
+    /// A machine token makes no machine but under a name that it is good for. This gives the only
+    /// life of that name that it may begin.
+    pub fn may_make(&self, name: Option<&Name>) -> Reply<Option<Life>> {
+        match name.map(|name| self.caller.for_calls(name)) {
+            _ if self.caller == Caller::Operator => Ok(None),
+            Some(Credential::For(life)) => Ok(Some(life)),
+            _ => Err(self.caller.refused(BEARER_HEADER).into()),
+        }
     }
 }
 
@@ -162,7 +169,8 @@ impl FromRequestParts<Arc<Api>> for MachineCall {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
         let InPath(Named { name }) = InPath::from_request_parts(parts, api).await?;
-        let (node, caller) = admit(parts, api, |caller| caller.has(&name)).await?;
+        let (node, caller) =
+            admit(parts, api, |caller| caller.for_calls(&name) != Credential::None).await?;
         let if_epoch = IfEpoch::read(&parts.headers)?.0.map(Epoch);
         Ok(Self { node, caller, name, if_epoch })
     }

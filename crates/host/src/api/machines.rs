@@ -6,10 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::StatusCode;
-use roost_model::{Epoch, Name, Settings};
+use roost_model::{Epoch, Name, Ports, Settings};
 use roost_node::{MachineInfo, MachineState};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 use super::Api;
 use super::extract::{
@@ -21,7 +22,8 @@ use crate::refusal::ErrorBody;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewMachine {
-    /// A DNS label that does not start with a port and a hyphen. By default, one like `brisk-vole`.
+    /// A DNS label, but not `api` nor one that starts with a port and a hyphen. By default, one like
+    /// `brisk-vole-7k2m9q4xw0ad`.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     name: Option<Name>,
     /// What it runs.
@@ -39,15 +41,30 @@ pub struct NewMachine {
     /// The name of a volume to attach.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     volume: Option<Name>,
-    /// Whether its address answers without a token.
+    /// Whether its default port, and those in `public_ports`, answer without a token.
     #[schema(default = false)]
     public: Option<bool>,
+    /// The ports that `public` opens besides the default one. The agent's, 49983, cannot be one.
+    #[schema(value_type = Option<Vec<Port>>, max_items = 64)]
+    public_ports: Option<Vec<u16>>,
     /// The port that `<name>.<domain>` reaches; `<port>-<name>.<domain>` reaches any other.
     #[schema(default = 8080, minimum = 1, maximum = 65535)]
     port: Option<u16>,
     /// Whether its guest may open connections to the internet.
     #[schema(default = false)]
     outbound: Option<bool>,
+}
+
+/// A TCP port.
+struct Port;
+
+impl ToSchema for Port {}
+
+impl PartialSchema for Port {
+    fn schema() -> RefOr<Schema> {
+        let integer = ObjectBuilder::new().schema_type(Type::Integer);
+        integer.minimum(Some(1)).maximum(Some(u16::MAX)).into()
+    }
 }
 
 impl NewMachine {
@@ -59,6 +76,7 @@ impl NewMachine {
             idle_timeout_ms: self.idle_timeout_ms.unwrap_or(default.idle_timeout_ms),
             volume: self.volume.clone(),
             public: self.public.unwrap_or(default.public),
+            public_ports: self.public_ports.iter().flatten().copied().collect(),
             port: self.port.unwrap_or(default.port),
             outbound: self.outbound.unwrap_or(default.outbound),
             sketch: default.sketch,
@@ -77,6 +95,9 @@ pub struct Machine {
     #[schema(required)]
     volume: Option<String>,
     public: bool,
+    public_ports: Vec<u16>,
+    /// True for a public sandbox made through E2B's API: every port but the agent's is open.
+    all_ports_public: bool,
     port: u16,
     outbound: bool,
     /// The `Host` that reaches it, through any host. It never changes.
@@ -126,6 +147,8 @@ impl Api {
             idle_timeout_ms: settings.idle_timeout_ms,
             volume: settings.volume.map(|volume| volume.to_string()),
             public: settings.public,
+            public_ports: settings.public_ports.listed().to_vec(),
+            all_ports_public: settings.public && settings.public_ports == Ports::All,
             port: settings.port,
             outbound: settings.outbound,
             address: format!("{name}.{}", self.domain),

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use http::StatusCode;
 use roost_model::{Code, Name};
-use roost_node::TokenInfo;
+use roost_node::{PATIENCE, TokenInfo};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -19,7 +19,8 @@ const DEFAULT_LIFE_S: u32 = 86_400;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
-    /// Names of machines. The token is good for whichever machine has one of them, now or later.
+    /// Names of machines. For each, the token is good for the machine that has the name now, or for the
+    /// next one if the name is free, and only until that machine is deleted.
     #[schema(value_type = Vec<Label>, min_items = 1)]
     machines: Vec<Name>,
     /// How long it is good for.
@@ -45,7 +46,7 @@ pub struct Token {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<Vec<String>>, nullable = false)]
     machines: Vec<Name>,
-    /// When it stops being good, by the wall clock of the host that it is shown to.
+    /// When it stops being good, by the bucket's clock.
     expires_unix_ms: u64,
 }
 
@@ -86,7 +87,10 @@ pub async fn create(
         return Err(Code::BadRequest.because(why).into());
     }
     let life_ms = u64::from(expires_in_s.unwrap_or(DEFAULT_LIFE_S)) * 1000;
-    let (info, secret) = api.tokens.mint(machines.clone(), api.env.unix_time_ms() + life_ms)?;
+    api.tokens.check_room(&machines)?;
+    let lives = call.node.lives(&machines, api.env.now() + PATIENCE / 2).await?;
+    let claimed = machines.iter().cloned().zip(lives).collect();
+    let (info, secret) = api.tokens.mint(claimed, call.node.unix_time_ms() + life_ms)?;
     call.node.create_token(info.clone(), machines.clone()).await?;
     tracing::info!(id = %info.id, ?machines, "made a token");
     Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))

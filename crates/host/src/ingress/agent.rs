@@ -4,11 +4,13 @@
 
 use base64::Engine;
 use bytes::Bytes;
-use http::header::AUTHORIZATION;
-use http::{HeaderMap, Response, StatusCode};
+use http::header::{
+    AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, COOKIE, X_CONTENT_TYPE_OPTIONS,
+};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER};
 use roost_model::{Code, Name, Pairs, Result, Settings};
-use roost_node::{MachineState, Node};
+use roost_node::{Credential, MachineState, Node, Target};
 
 use super::headers::TOKEN;
 use super::ticket::Ticket;
@@ -17,21 +19,60 @@ use crate::refusal::{Reason, refusal_for_e2b};
 
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
 
-/// The machine and port that E2B's SDKs name in headers, when all sandboxes have one URL.
-pub fn sandbox_addressed(headers: &HeaderMap) -> Option<Result<(Option<u16>, Name)>> {
-    let machine = String::from_utf8_lossy(headers.get("e2b-sandbox-id")?.as_bytes()).parse();
+/// The machine whose agent E2B's SDKs name in headers, when all sandboxes share the API's URL.
+///
+/// Only the agent's own paths are taken, and the API has no use for those. So no header can make a
+/// guest answer for a page or a call of the API, which a cache in front might then give to others.
+pub fn sandbox_addressed<B>(request: &Request<B>) -> Option<Result<Name>> {
+    let (headers, path) = (request.headers(), request.uri().path());
+    let machine = headers.get("e2b-sandbox-id").filter(|_| is_agents(path))?;
     let port =
         headers.get("e2b-sandbox-port").map_or(PORT, |port| port.to_str().ok()?.parse().ok());
-    Some(match port {
-        None | Some(0) => Err(Code::BadRequest.because("E2b-Sandbox-Port must be a port's number")),
-        port => machine.map(|machine| (port, machine)),
-    })
+    if port != PORT {
+        let why = "E2b-Sandbox-Port must be the agent's; other ports are at <port>-<name>.<domain>";
+        return Some(Err(Code::BadRequest.because(why)));
+    }
+    Some(String::from_utf8_lossy(machine.as_bytes()).parse())
 }
 
-/// Makes E2B's token into Roost's, which the guest never sees. Nor does it see the API's token,
-/// which a client may well send with everything that goes to the API's own URL.
+fn is_agents(path: &str) -> bool {
+    match path.rsplit_once('/') {
+        Some(("", "files" | "health")) => true,
+        Some(("/process.Process" | "/filesystem.Filesystem", call)) => {
+            call.bytes().all(|byte| byte.is_ascii_alphabetic())
+        }
+        _ => false,
+    }
+}
+
+/// Makes an agent's answer safe to give at the API's origin, where the dashboard keeps the operator's
+/// token. Root in the guest can replace the agent. So only the headers that describe the body pass,
+/// no browser may run that body, and no cache may keep it.
+pub fn confine(headers: &mut HeaderMap) {
+    let passes = |name: &HeaderName| {
+        let name = name.as_str();
+        ["roost-", "connect-", "grpc-"].iter().any(|start| name.starts_with(start))
+            || matches!(name, "content-type" | "content-length" | "content-encoding")
+            || matches!(name, "content-range" | "server-timing" | "retry-after")
+    };
+    let unsafe_names: Vec<_> = headers.keys().filter(|name| !passes(name)).cloned().collect();
+    for name in unsafe_names {
+        headers.remove(name);
+    }
+    for (name, value) in [
+        (CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-store"),
+    ] {
+        headers.insert(name, HeaderValue::from_static(value));
+    }
+}
+
+/// Makes E2B's token into Roost's, which the guest never sees. Nor does it see the API's token or
+/// cookies, which a client may well send with everything that goes to the API's own URL.
 pub fn adopt_token(headers: &mut HeaderMap) {
     headers.remove("x-api-key");
+    headers.remove(COOKIE);
     if headers.get_all(AUTHORIZATION).iter().any(|value| !value.as_bytes().starts_with(b"Basic ")) {
         headers.remove(AUTHORIZATION);
     }
@@ -42,8 +83,9 @@ pub fn adopt_token(headers: &mut HeaderMap) {
 
 /// Answers `/health` in the agent's place. The SDKs ask it whenever a stream breaks, as one does at
 /// a pause, so it must not wake the machine.
-pub async fn health(node: &Node, machine: &Name) -> Result<Response<Body>> {
-    if node.machine(machine.into()).await?.state != MachineState::Running {
+pub async fn health(node: &Node, machine: &Name, credential: Credential) -> Result<Response<Body>> {
+    let target = Target { life: credential.life(), ..machine.into() };
+    if node.machine(target).await?.state != MachineState::Running {
         return Err(Code::NotFound.because(format!("machine {machine} is asleep")));
     }
     let mut response = Response::default();

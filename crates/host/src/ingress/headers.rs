@@ -32,7 +32,8 @@ pub fn machine_addressed<B>(request: &Request<B>, domain: &str) -> Option<Name> 
         _ => authority,
     };
     let (label, rest) = host.strip_suffix('.').unwrap_or(host).split_once('.')?;
-    rest.eq_ignore_ascii_case(domain).then(|| label.to_ascii_lowercase().parse().ok())?
+    let is_address = rest.eq_ignore_ascii_case(domain) && !label.eq_ignore_ascii_case(Name::API);
+    is_address.then(|| label.to_ascii_lowercase().parse().ok())?
 }
 
 /// Writes the HTTP/1.1 head that the guest is to see, for a body of `length` if that is known.

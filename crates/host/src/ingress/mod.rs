@@ -19,11 +19,12 @@ mod visit;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Method, Request, Response};
+use http::request::Parts;
+use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 use roost_model::codec::Format;
 use roost_model::{CallError, Code, Env, Instant, Name, Result, TraceId};
-use roost_node::{Bounce, Errand, Node, PATIENCE, Route};
+use roost_node::{Bounce, Credential, Errand, Node, PATIENCE, Route};
 use roost_wire::{Content, Message, Parcel, Wire};
 use tokio::sync::Semaphore;
 
@@ -36,6 +37,7 @@ use self::upload::Upgrade;
 use self::visit::visit;
 use crate::access::{Tokens, is_public};
 use crate::body::{Body, whole};
+use crate::connections::Connection;
 use crate::meters::Waits;
 use crate::refusal::refusal;
 
@@ -92,17 +94,23 @@ impl Ingress {
         arrived: Instant,
     ) -> Result<Response<Body>> {
         let (deadline, (mut request, body)) = (arrived + PATIENCE, request.into_parts());
-        let public_only = self.authorize(machine, port, &request.headers, deadline).await?;
+        let credential = self.authorize(machine, port, &request, deadline).await?;
         if port == agent::PORT && request.uri.path() == "/health" {
-            return Box::pin(agent::health(&self.node, machine)).await;
+            return Box::pin(agent::health(&self.node, machine, credential)).await;
         }
+        request.headers.remove(TOKEN);
+        self.tokens.redact(&mut request.headers);
         let hold = self.holds.take(machine)?;
         let (head, framing) = headers::write_request(&request, upload::length(&body))?;
         if self.env.now() >= deadline {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
         }
         let late = |_| Code::Unavailable.because("the request's body did not arrive in time");
-        let received = self.env.timeout_at(deadline, upload::receive(body)).await.map_err(late)?;
+        let received = self
+            .env
+            .timeout_at(deadline, upload::receive(body, &self.tokens))
+            .await
+            .map_err(late)?;
         let (mut content, _room) = received.map_err(|broken| Code::BadRequest.because(broken))?;
         let upgrade =
             request.extensions.remove().filter(|_| framing == Framing::Tunnel).map(|it| {
@@ -115,7 +123,7 @@ impl Ingress {
         drop(request);
         let mut journey = Journey {
             ingress: self,
-            ticket: Ticket { id, machine: machine.clone(), port, public_only, head, framing },
+            ticket: Ticket { id, machine: machine.clone(), port, credential, head, framing },
             parcel: content.into(),
             is_safe,
             deadline,
@@ -126,23 +134,25 @@ impl Ingress {
         release(answer, waited, hold, upgrade)
     }
 
-    /// Whether the request may go on only if the machine is public. A stranger is judged by the
-    /// replica alone, so no name that it asks for can cost a call on the bucket.
+    /// What the request has to show the machine's owner, if it is worth sending there. A stranger is
+    /// judged by the replica alone, so no name that it asks for can cost a call on the bucket.
     async fn authorize(
         &self,
         machine: &Name,
         port: Option<u16>,
-        headers: &HeaderMap,
+        request: &Parts,
         deadline: Instant,
-    ) -> Result<bool> {
-        let token = headers.get(TOKEN).map(HeaderValue::as_bytes);
-        let caller = self.tokens.identify(token, &self.env, Some(&self.node), deadline).await?;
-        if caller.has(machine) || self.tokens.is_for_sandbox(machine, token) {
-            Ok(false)
+    ) -> Result<Credential> {
+        let token = request.headers.get(TOKEN).map(HeaderValue::as_bytes);
+        let caller = self.tokens.identify(token, Some(&self.node), deadline).await?;
+        Connection::note(&request.extensions, &caller);
+        let credential = caller.at_address(machine);
+        if credential != Credential::None {
+            Ok(credential)
         } else if port == agent::PORT {
             Err(caller.refused("X-Access-Token"))
-        } else if is_public(&self.env, || Some(&self.node), machine, deadline).await {
-            Ok(true)
+        } else if is_public(&self.env, || Some(&self.node), machine, port, deadline).await {
+            Ok(Credential::None)
         } else {
             Err(caller.refused("Roost-Token"))
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_model::codec::Format;
 use roost_model::{Epoch, HostName, Name, TraceId};
-use roost_node::{Bounce, Wake};
+use roost_node::{Bounce, Credential, Wake};
 use roost_wire::{Content, Message};
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +19,8 @@ pub struct Ticket {
     pub machine: Name,
     /// None is the machine's default port.
     pub port: Option<u16>,
-    /// It had no good token. The replica that called the machine public may be out of date.
-    pub public_only: bool,
+    /// What its token is good for. The replica that let it this far may be out of date.
+    pub credential: Credential,
     /// In HTTP/1.1, up to and with the empty line.
     pub head: Bytes,
     pub framing: Framing,
@@ -37,7 +37,7 @@ pub enum Framing {
 
 impl Format for Ticket {
     const NAME: &'static str = "a forwarded request's ticket";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// A guest's answer. Its owner clears each part of it before that part can be read here.
@@ -63,7 +63,7 @@ struct Outcome(Result<Receipt, Bounce>);
 
 impl Format for Outcome {
     const NAME: &'static str = "a forwarded request's outcome";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 /// The message that carries an owner's answer or bounce back.
@@ -92,7 +92,7 @@ mod tests {
         fn junk_and_mutations_never_panic(junk: Vec<u8>, at: prop::sample::Index, byte: u8) {
             let (head, framing) = ("GET / HTTP/1.1\r\n\r\n".into(), Framing::Length(7));
             let machine = "vole".parse().unwrap();
-            let ticket = Ticket { id: TraceId(1), machine, port: None, public_only: false, head, framing };
+            let ticket = Ticket { id: TraceId(1), machine, port: None, credential: Credential::None, head, framing };
             let bounce = pack(Err(Bounce::Moved(None))).head;
             for mut bytes in [ticket.encode(), bounce.into(), [&[1, 0], &junk[..]].concat()] {
                 *at.get_mut(&mut bytes) = byte;

@@ -1,6 +1,7 @@
 //! A request's body, as a client sends it.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio_util::io::ReaderStream;
 
 use super::headers::write_trailers;
+use crate::access::Tokens;
 
 /// A client that sends nothing for this long in the middle of a body is taken to have gone. Until
 /// then it keeps its machine awake.
@@ -33,7 +35,10 @@ pub fn length(body: &impl Body) -> Option<u64> {
 
 /// Takes a body in. A small one is read now, so that it can be sent again, and takes up room until
 /// the permit is dropped. Any other is left untouched.
-pub async fn receive<B>(body: B) -> Result<(Content, Option<SemaphorePermit<'static>>), Broken>
+pub async fn receive<B>(
+    body: B,
+    tokens: &Arc<Tokens>,
+) -> Result<(Content, Option<SemaphorePermit<'static>>), Broken>
 where
     B: Body<Data = Bytes> + Send + Unpin + 'static,
 {
@@ -44,25 +49,29 @@ where
         .filter(|length| *length <= MAX_WHOLE_BYTES as u64)
         .and_then(|length| KEPT_BYTES.try_acquire_many(length as u32).ok());
     if room.is_none() {
-        return Ok((Content::Flow(flow(body)), None));
+        return Ok((Content::Flow(flow(body, tokens.clone())), None));
     }
     let whole = body.collect().await.map_err(|_| Broken)?.to_bytes();
     let whole = if whole.len() <= COPIED_BYTES { Bytes::copy_from_slice(&whole) } else { whole };
     Ok((Content::Whole(whole), room))
 }
 
-/// A body that has none of Roost's headers in its trailers, and that cannot stall for ever.
-fn flow(body: impl Body<Data = Bytes> + Send + Unpin + 'static) -> Flow {
-    let next = |mut body| async move {
+/// A body that has none of Roost's headers or tokens in its trailers, and that cannot stall for ever.
+fn flow(body: impl Body<Data = Bytes> + Send + Unpin + 'static, tokens: Arc<Tokens>) -> Flow {
+    let next = |(mut body, tokens): (_, Arc<Tokens>)| async move {
         let frame = tokio::time::timeout(MAX_SILENCE, BodyExt::frame(&mut body)).await;
         let Some(frame) = frame.map_err(|_| Broken)? else { return Ok(None) };
         let piece = match frame.map_err(|_| Broken)?.into_data() {
             Ok(bytes) => Piece::Data(bytes),
-            Err(other) => Piece::Trailers(write_trailers(other.trailers_ref().ok_or(Broken)?)),
+            Err(other) => {
+                let mut trailers = other.into_trailers().map_err(|_| Broken)?;
+                tokens.redact(&mut trailers);
+                Piece::Trailers(write_trailers(&trailers))
+            }
         };
-        Ok(Some((piece, body)))
+        Ok(Some((piece, (body, tokens))))
     };
-    stream::try_unfold(body, next).boxed()
+    stream::try_unfold((body, tokens), next).boxed()
 }
 
 /// A client's connection, which becomes a WebSocket if its guest agrees.
@@ -105,7 +114,8 @@ mod tests {
             tokio::time::sleep(MAX_SILENCE * 3 / 4).await;
             Ok::<_, Broken>(Frame::data(Bytes::from("more")))
         });
-        let mut upload = flow(StreamBody::new(slow.chain(stream::pending()).boxed()));
+        let tokens = Arc::new(Tokens::new("op", "key", &[]));
+        let mut upload = flow(StreamBody::new(slow.chain(stream::pending()).boxed()), tokens);
         for _ in 0..3 {
             upload.try_next().await.unwrap().unwrap();
         }

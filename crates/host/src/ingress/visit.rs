@@ -80,7 +80,7 @@ pub async fn visit(
     parcel: &Parcel,
     deadline: Instant,
 ) -> Result<Answer, Bounce> {
-    let admission = Admission { deadline, public_only: ticket.public_only };
+    let admission = Admission { deadline, port: ticket.port, credential: ticket.credential };
     let mut pass = node.admit(&ticket.machine, admission).await?;
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), pass.wake_time(), None);
     let mut pause = KNOCK_AFTER;

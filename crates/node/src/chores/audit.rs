@@ -179,7 +179,7 @@ impl<'a> Audit<'a> {
 
     /// Deletes the expired tokens of this host's shards.
     async fn collect_tokens(&self) {
-        let (run, now_unix_ms) = (self.run, self.run.env.unix_time_ms());
+        let (run, now_unix_ms) = (self.run, self.run.host.parts.bucket.unix_time_ms());
         let is_spent = |row: &Row| {
             crate::tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms)
         };

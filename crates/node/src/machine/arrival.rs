@@ -7,7 +7,7 @@ use roost_fence::collect::strays;
 use roost_fence::index::Marker;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, Snapshot, State};
-use roost_model::{Code, Epoch, Instant, LogName, Name, Run, Settings};
+use roost_model::{Code, Epoch, Instant, Life, LogName, Name, Run, Settings};
 use roost_store::{Class, Widths};
 
 use super::disks::Spaces;
@@ -198,6 +198,8 @@ impl Desk {
         {
             return Err(moved());
         }
+        // The owner checks too, but a refusal should leave the machine where it is.
+        mail.check_token(machine).inspect_err(|_| drop(moved()))?;
         if needs_slot && !run.host.parts.driver.drivers().covers(machine.settings.needs()) {
             drop(moved());
             return Err(Bounce::Full);
@@ -226,7 +228,7 @@ impl Desk {
     /// and so it is not done when the bucket is short of room.
     fn read_ahead_for(&self, mail: &Mail, settings: &Settings, saved: &Snapshot) -> Option<Spaces> {
         let run = &self.run;
-        let wakes = matches!(mail, Mail::Request { admission, .. } if admission.check(settings.public).is_ok());
+        let wakes = matches!(mail, Mail::Request { .. });
         (wakes && run.machines.takeovers.is_calm() && run.host.parts.chunks.is_calm()).then(|| {
             let spaces = Spaces::open(run, settings, saved);
             run.env.spawn(spaces.clone().prefetch());
@@ -248,6 +250,7 @@ impl Desk {
         // Most names are new. Nothing but a marker is written if that guess is wrong.
         let mut is_guessing = has_slot.is_ok()
             && create.settings.volume.is_none()
+            && create.life.is_none()
             && self.run.gossip().get(log.name()).is_none();
         let mut volume_refusal = None;
         for _ in 0..CLAIM_ATTEMPTS {
@@ -266,6 +269,7 @@ impl Desk {
                 let why = format!("{} was created, and has been deleted since", log.name());
                 return Err(Bounce::Failed(Code::Interrupted.because(why)));
             }
+            Record::next_life(last).check(create.life)?;
             volume_refusal.take().map_or(has_slot.clone(), Err)?;
             match self.give_birth(log, last, create, terms).await {
                 Ok(Ok(arrival)) => return Ok(arrival),
@@ -291,7 +295,7 @@ impl Desk {
         let (run, class) = (&self.run, Class::Waiting);
         let position = last.map(Record::next).unwrap_or_default();
         let birth = Birth::attempt(position, create.call, run.env.random());
-        let epoch = last.map_or(Epoch::default(), |last| last.epoch).next();
+        let Life(epoch) = Record::next_life(last);
 
         let marker = Marker { log: log.name().clone(), position };
         let marked = async { Ok(run.fence.mark(&marker, class).await?) };
@@ -351,6 +355,9 @@ pub(super) fn answer_repeated_create(
     record: &Record,
     create: &Create,
 ) -> Result<Report, Bounce> {
+    if let Some(machine) = record.machine() {
+        machine.life().check(create.life)?;
+    }
     match record.machine() {
         Some(Machine { receipt, birth, .. }) if receipt.request == create.request => {
             let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use roost_chunks::Chunks;
 use roost_fence::lease::Lease;
 use roost_guest::{Gate, Guest};
-use roost_model::{Code, Env, Epoch, HostName, Instant, Pairs, Profile, Result};
+use roost_model::{Code, Env, Epoch, HostName, Instant, Life, Pairs, Profile, Result, Settings};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -40,18 +40,39 @@ const QUIET_AFTER: Duration = Duration::from_millis(250);
 pub struct Admission {
     /// After this the request must not reach the guest.
     pub deadline: Instant,
-    /// It came without a token.
-    pub public_only: bool,
+    /// The port that it asks for, unless that is the default one.
+    pub port: Option<u16>,
+    /// What its token is good for.
+    pub credential: Credential,
+}
+
+/// What a request's token says about the name that it asks for. Only the machine's owner can tell
+/// whether that is enough, since a replica may show an earlier machine of the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Credential {
+    /// Nothing: the request may reach only a public port.
+    None,
+    /// It is good for one of the machines that have had the name.
+    For(Life),
+    /// It is the operator's, and good for any.
+    Operator,
+}
+
+impl Credential {
+    /// The life that it is limited to, if it is limited to one.
+    pub fn life(self) -> Option<Life> {
+        if let Self::For(life) = self { Some(life) } else { None }
+    }
 }
 
 impl Admission {
-    pub(super) fn check(self, is_public: bool) -> Result<(), Bounce> {
-        if self.public_only && !is_public {
-            return Err(Bounce::Failed(
-                Code::Unauthorized.because("this machine needs a Roost-Token"),
-            ));
+    /// Whether the request may reach the machine that has these `settings`, and this `life`.
+    pub(super) fn check(self, settings: &Settings, life: Life) -> Result<(), Bounce> {
+        match self.credential {
+            _ if settings.is_public_on(self.port) => Ok(()),
+            Credential::None => Err(Code::Unauthorized.because("this port needs a Roost-Token"))?,
+            credential => Ok(life.check(credential.life())?),
         }
-        Ok(())
     }
 }
 
@@ -86,7 +107,8 @@ pub(super) struct Tenure {
     pub lease: Lease,
     pub chunks: Chunks,
     pub epoch: Epoch,
-    pub is_public: bool,
+    pub life: Life,
+    pub settings: Settings,
     /// As the epoch began: only what never changes may be read from it.
     pub profile: Arc<Profile>,
     /// Set *before* the write that ends the epoch is sent.
@@ -175,7 +197,7 @@ impl Door {
         admission: Admission,
         waited: Option<Duration>,
     ) -> Option<Result<Pass, Bounce>> {
-        if let Err(bounce) = admission.check(self.tenure.is_public) {
+        if let Err(bounce) = admission.check(&self.tenure.settings, self.tenure.life) {
             return Some(Err(bounce));
         }
         let mut activity = self.activity.lock();

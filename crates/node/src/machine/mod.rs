@@ -19,6 +19,6 @@ mod scribe;
 mod sleeps;
 mod turnstile;
 
-pub use door::{Admission, Pass, Wake};
+pub use door::{Admission, Credential, Pass, Wake};
 pub(crate) use orders::{Create, Detail, Forked, Offer, Order, Report, Tidy};
 pub(crate) use registry::{Epochs, Machines};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
-use roost_model::{HostName, Position, Profile, Row, Run, Settings};
+use roost_model::{HostName, Life, Position, Profile, Row, Run, Settings};
 use serde::{Deserialize, Serialize};
 
 use super::scribe::Edit;
@@ -71,6 +71,8 @@ pub(crate) struct Create {
     pub request: RequestId,
     /// The same in each host's copy of one call, but unlike `request`, not in a client's repeat.
     pub call: u32,
+    /// The only life of the name that the caller's token may begin.
+    pub life: Option<Life>,
     pub settings: Settings,
     pub profile: Arc<Profile>,
     pub forked: Option<Forked>,
@@ -131,6 +133,8 @@ impl Order {
 pub(crate) struct Report {
     pub row: Row,
     pub epoch: roost_model::Epoch,
+    /// None once it has been deleted.
+    pub life: Option<Life>,
     pub host: Option<HostName>,
     /// False only if the guest is gone and its state is in the bucket.
     pub is_awake: bool,

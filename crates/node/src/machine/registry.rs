@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use roost_fence::record::Record;
+use roost_fence::record::{Machine, Record};
 use roost_gossip::Summary;
 use roost_guest::Console;
-use roost_model::{Code, Drivers, Epoch, Instant, LogName, Name, Safeguard};
+use roost_model::{Code, Drivers, Epoch, Instant, Life, LogName, Name, Safeguard};
 use roost_store::{Bucket, Sluice};
 use tokio::sync::oneshot;
 
@@ -86,6 +86,8 @@ pub(crate) struct Epochs {
     pub only: Option<Epoch>,
     /// In a later one it is sent back, to be given again if it is still wanted.
     pub last: Option<Epoch>,
+    /// The machine that the caller's token is for. Another of the same name refuses the order.
+    pub life: Option<Life>,
 }
 
 /// The conditions that come with an order.
@@ -120,6 +122,14 @@ impl Mail {
         }
     }
 
+    /// Refuses a caller whose token is not good for `machine`.
+    pub fn check_token(&self, machine: &Machine) -> Result<(), Bounce> {
+        match self {
+            Self::Request { admission, .. } => admission.check(&machine.settings, machine.life()),
+            Self::Order { terms, .. } => Ok(machine.life().check(terms.epochs.life)?),
+        }
+    }
+
     pub fn bounce(self, bounce: Bounce) {
         match self {
             Self::Request { reply, .. } => drop(reply.send(Err(bounce))),
@@ -144,6 +154,7 @@ impl Notice {
         Report {
             row: record.row(&LogName::machine(name)),
             epoch: record.epoch,
+            life: record.machine().map(Machine::life),
             host: record.machine().and_then(|m| m.owner.as_ref()).map(|owner| owner.host.clone()),
             is_awake: !self.is_asleep(),
             detail,
@@ -253,9 +264,10 @@ impl Machines {
     }
 
     /// What the machine has printed, if this host owns it.
-    pub fn console(&self, name: &Name) -> Option<Vec<u8>> {
-        let notice = self.notice(name).filter(|notice| notice.record.lock().is_some())?;
-        Some(notice.console.read())
+    pub fn console(&self, name: &Name, life: Life) -> Option<Vec<u8>> {
+        let notice = self.notice(name)?;
+        let record = notice.record.lock();
+        (record.as_ref()?.machine()?.life() == life).then(|| notice.console.read())
     }
 
     /// Each machine that this host owns: its name, its last commit, and whether it is awake.

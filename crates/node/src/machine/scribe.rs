@@ -312,7 +312,7 @@ impl Desk {
                         let why = format!("a machine may have {MAX_CHECKPOINTS} checkpoints");
                         return Err(Code::Unprocessable.because(why));
                     }
-                    let created_unix_ms = self.run.env.unix_time_ms();
+                    let created_unix_ms = self.run.host.parts.bucket.unix_time_ms();
                     let snapshot = machine.saved.usable();
                     machine.checkpoints.push(Checkpoint {
                         id: id.clone(),

@@ -21,7 +21,7 @@ const MACHINE_COLUMNS: &[Column] = &[
 /// The flags of `roost create`.
 #[derive(clap::Args)]
 pub struct Create {
-    /// A DNS label [default: one like brisk-vole]
+    /// A DNS label [default: one like brisk-vole-7k2m9q4xw0ad]
     name: Option<Name>,
     /// What it runs
     #[arg(long, env = "ROOST_IMAGE", default_value = Settings::PROBE_IMAGE)]
@@ -38,9 +38,12 @@ pub struct Create {
     /// A volume to attach
     #[arg(long, env = "ROOST_VOLUME", value_name = "NAME")]
     volume: Option<Name>,
-    /// Let its address answer without a token
+    /// Let its default port, and those in --public-ports, answer without a token
     #[arg(long, env = "ROOST_PUBLIC", value_parser = super::yes_or_no())]
     public: bool,
+    /// The other ports that --public opens
+    #[arg(long, env = "ROOST_PUBLIC_PORTS", value_name = "N,…", value_delimiter = ',')]
+    public_ports: Vec<u16>,
     /// The port that its plain address reaches [default: 8080]
     #[arg(long, env = "ROOST_DEFAULT_PORT", value_name = "N")]
     default_port: Option<u16>,
@@ -84,6 +87,7 @@ pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result
         "idle_timeout_ms": create.idle_timeout_ms,
         "volume": create.volume,
         "public": create.public,
+        "public_ports": create.public_ports,
     }));
     output.fields(&api.call(Method::POST, "/v1/machines", Some(body)).await?)
 }

@@ -104,7 +104,7 @@ enum Command {
     Fork {
         /// The machine to copy
         parent: Name,
-        /// The new machine's name [default: one like brisk-vole]
+        /// The new machine's name [default: one like brisk-vole-7k2m9q4xw0ad]
         name: Option<Name>,
         /// The checkpoint to start from [default: now]
         #[arg(long, env = "ROOST_CHECKPOINT", value_name = "ID")]

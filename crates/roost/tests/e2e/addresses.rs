@@ -126,3 +126,96 @@ async fn a_host_that_is_starting_refuses_a_stranger_with_401_unless_the_machine_
     };
     tokio::join!(stranger.status("open"), bucket_returns).0.unwrap();
 }
+
+async fn strangers_status(client: &Client, label: &str) -> u16 {
+    let request = Request::machine(label, Method::GET, "/");
+    client.without_token().send(&request).await.unwrap().status.as_u16()
+}
+
+#[tokio::test]
+async fn public_opens_only_the_default_port_and_those_listed() {
+    let lab = Lab::start(2).await;
+    let create = |body| post("/v1/machines").json(&body);
+    lab.client(0).call(&create(json!({"name": "plain", "public": true}))).await.unwrap();
+    lab.converged(1).await;
+    assert_eq!(strangers_status(&lab.client(0), "5432-plain").await, 401);
+    assert_eq!(lab.client(0).machine("plain").await.unwrap().state, "asleep");
+
+    let listed = json!({"name": "vole", "public": true, "port": 80, "public_ports": [81, 22, 81]});
+    let made: Value = lab.client(0).call_json(&create(listed)).await.unwrap();
+    assert_eq!(made["public_ports"], json!([22, 81]));
+    lab.client(0).call(&create(json!({"name": "shut", "public_ports": [81]}))).await.unwrap();
+    lab.client(0).fork("vole", "pup", None).await.unwrap();
+    lab.converged(4).await;
+    for client in lab.clients() {
+        for label in ["plain", "vole", "pup"] {
+            assert_eq!(strangers_status(&client, label).await, 200, "{label}");
+        }
+        for label in ["81-plain", "8080-vole", "49983-vole", "82-pup", "shut", "81-shut"] {
+            assert_eq!(strangers_status(&client, label).await, 401, "{label}");
+        }
+    }
+    // A probe listens on no numbered port. That a request finds this out shows that it was let in.
+    let open = ["8080-plain", "80-vole", "81-vole", "22-vole", "81-pup"].map(async |label| {
+        let request = Request::machine(label, Method::GET, "/");
+        let answer = lab.client(1).without_token().send(&request).await.unwrap();
+        assert!(
+            answer.error().unwrap().message.contains("nothing in the guest listens"),
+            "{answer}"
+        );
+    });
+    futures::future::join_all(open).await;
+    for ports in [json!([0]), json!([49983]), json!([65536]), json!(Vec::from_iter(1..=65))] {
+        assert_eq!(refusal(lab.client(0).call(&create(json!({"public_ports": ports}))).await), 400);
+    }
+}
+
+#[tokio::test]
+async fn the_owner_keeps_a_port_closed_that_a_lagging_replica_takes_for_open() {
+    let lab = Lab::start(1).await;
+    let create = |port: u16| {
+        post("/v1/machines").json(&json!({"name": "vole", "public": true, "port": port}))
+    };
+    lab.client(0).call(&create(81)).await.unwrap();
+    // With an advertised address that leads nowhere, it hears of nothing but by asking.
+    let deaf = Relay::bind().await;
+    let mut spec = HostSpec::default();
+    spec.process.args = vec!["--peer-advertise".into(), deaf.front.to_string()];
+    spec.process.args.extend(["--slots".into(), "0".into()]);
+    let lagging = lab.client(lab.add_host(spec).await.unwrap());
+    assert_eq!(strangers_status(&lagging, "vole").await, 200);
+
+    lab.client(0).delete("vole").await.unwrap();
+    lab.client(0).call(&create(82)).await.unwrap();
+    assert_eq!(strangers_status(&lagging, "81-vole").await, 401);
+}
+
+#[tokio::test]
+async fn no_machine_can_be_named_api_and_that_address_reaches_the_api() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    assert_eq!(refusal(client.create(&sleepless("api")).await), 400);
+    assert_eq!(refusal(client.fork("vole", "api", None).await), 400);
+    let request = get("/v1/hosts").header("host", "API.localhost:7070");
+    assert_eq!(client.call_json::<Value>(&request).await.unwrap()["self"], "host-0");
+}
+
+#[tokio::test]
+async fn e2bs_headers_cannot_make_a_guest_answer_for_a_path_of_the_api() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    let paths = "/ /dashboard/main.js /v1/machines /v1/none /healthz /sandboxes /count \
+                 /files/../dashboard/main.js /process.Process/../dashboard/main.js";
+    for (path, port) in paths.split(' ').flat_map(|path| [(path, 8080), (path, 49983)]) {
+        let plain = client.send(&get(path)).await.unwrap();
+        let request = get(path).header("e2b-sandbox-id", "vole").header("e2b-sandbox-port", port);
+        let answer = client.send(&request.header("x-access-token", &lab.spec().token)).await;
+        let answer = answer.unwrap();
+        assert_eq!((answer.status, answer.host()), (plain.status, None), "{path}");
+    }
+    let request = get("/files").header("e2b-sandbox-id", "vole").header("e2b-sandbox-port", 8080);
+    assert_eq!(client.without_token().send(&request).await.unwrap().status, 400);
+    assert_eq!(client.machine("vole").await.unwrap().state, "asleep");
+}

@@ -248,3 +248,15 @@ async fn a_hosts_count_of_machines_shows_a_create_and_a_delete_at_once() {
     client.delete("vole-1").await.unwrap();
     assert_eq!(counted().await, 11);
 }
+
+#[tokio::test]
+async fn a_generated_name_ends_in_twelve_or_more_random_characters() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    let mut endings = std::collections::BTreeSet::new();
+    for _ in 0..20 {
+        let name = client.create(&NewMachine::default()).await.unwrap().name;
+        let [_, _, ending] = name.split('-').collect::<Vec<_>>()[..] else { panic!("{name}") };
+        assert!(ending.len() >= 12 && endings.insert(ending.to_owned()), "{name}");
+    }
+}

@@ -31,11 +31,14 @@ async fn a_machines_whole_life() {
     let lab = Lab::start(1).await;
     let client = lab.client(0);
     text(&lab, "volume create data --size-mib 8").await;
-    let flags = "--memory-mib 32 --disk-mib 16 --idle-timeout-ms 0 --volume data --public";
+    let flags = "--memory-mib 32 --disk-mib 16 --idle-timeout-ms 0 --volume data --public --public-ports 81,82";
     text(&lab, &format!("create vole {flags}")).await;
     let made = client.machine("vole").await.unwrap();
     assert_eq!((made.memory_mib, made.disk_mib, made.idle_timeout_ms), (32, 16, 0));
     assert!(made.public);
+    let shown: Value =
+        lab.client(0).call_json(&get(format!("/v1/machines/{}", made.name))).await.unwrap();
+    assert_eq!(shown["public_ports"], json!([81, 82]));
     assert_eq!(row(&text(&lab, "volume ls").await, "data"), ["data", "8", "vole"]);
     assert_eq!(parsed(&lab, "volume show data").await["size_mib"], 8);
 

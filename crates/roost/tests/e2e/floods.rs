@@ -1,5 +1,6 @@
 //! One client that sends too much, and the others that must not notice.
 
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -108,7 +109,7 @@ async fn connections_that_dawdle_hold_nobody_else_up() {
 #[tokio::test]
 async fn strangers_cannot_lock_a_host_by_taking_every_connection() {
     let lab = Lab::start(0).await;
-    // With so few descriptors, it takes 512 connections.
+    // With so few descriptors, it takes 384 connections.
     let mut spec = HostSpec::default();
     spec.process.prefix =
         ["sh", "-c", r#"ulimit -n 1024 && exec "$0" "$@""#].map(Into::into).into();
@@ -123,6 +124,77 @@ async fn strangers_cannot_lock_a_host_by_taking_every_connection() {
         squatters.push(stream);
     }
     Client::new(client.addr()).with_token(&lab.spec().token).count("vole").await.unwrap();
+}
+
+/// A host that may have only 512 descriptors, with a public machine.
+async fn cramped_host() -> (Lab, Client) {
+    let lab = Lab::start(0).await;
+    let mut spec = HostSpec::default();
+    spec.process.prefix = ["sh", "-c", r#"ulimit -n 512 && exec "$0" "$@""#].map(Into::into).into();
+    let client = lab.client(lab.add_host(spec).await.unwrap());
+    client.create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    (lab, client)
+}
+
+/// Opens more connections than the host has descriptors, and says `opening` on each. All the while
+/// the host must serve new connections, start guests, and keep a token holder's WebSocket open.
+async fn squat(lab: &Lab, client: &Client, address: SocketAddr, opening: &[u8]) {
+    let mut kept = TcpStream::connect(client.addr()).await.unwrap();
+    let head = format!("{WEBSOCKET}Roost-Token: {}\r\n\r\n", lab.spec().token);
+    kept.write_all(head.as_bytes()).await.unwrap();
+    assert!(kept.read(&mut [0; 4096]).await.unwrap() > 0);
+
+    let mut squatters = Vec::new();
+    for round in 0..7 {
+        // This one is slow to send its request, and is younger than most of the strangers.
+        let mut slow = TcpStream::connect(client.addr()).await.unwrap();
+        for _ in 0..100 {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(opening).await.unwrap();
+            if !opening.is_empty() {
+                drop(stream.read(&mut [0; 512]).await);
+            }
+            squatters.push(stream);
+        }
+        slow.write_all(b"GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n").await.unwrap();
+        assert!(slow.read(&mut [0; 512]).await.unwrap() > 0);
+        let newcomer = Client::new(client.addr()).with_token(&lab.spec().token);
+        let name = format!("pup-{round}");
+        newcomer.make(&name).await;
+        newcomer.count(&name).await.unwrap();
+    }
+    let log = std::fs::read_to_string(lab.log_path(0)).unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
+    kept.write_all(b"\x81\x81\0\0\0\0x").await.unwrap();
+    let mut echo = [0; 3];
+    kept.read_exact(&mut echo).await.unwrap();
+    assert_eq!(&echo, b"\x81\x01x");
+}
+
+const WEBSOCKET: &str = "GET /echo HTTP/1.1\r\nHost: vole.localhost\r\nConnection: upgrade\r\n\
+    Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n";
+
+/// These never answer the ping that a graceful close of HTTP/2 waits for.
+#[tokio::test]
+async fn idle_http2_connections_with_no_token_cannot_lock_a_host() {
+    let (lab, client) = cramped_host().await;
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let get_root = b"\0\0\x06\x01\x05\0\0\0\x01\x82\x86\x84\x01\x01x";
+    squat(&lab, &client, client.addr(), &[&preface[..], get_root].concat()).await;
+}
+
+#[tokio::test]
+async fn idle_websockets_to_a_public_machine_cannot_lock_a_host() {
+    let (lab, client) = cramped_host().await;
+    squat(&lab, &client, client.addr(), format!("{WEBSOCKET}\r\n").as_bytes()).await;
+}
+
+#[tokio::test]
+async fn silent_connections_to_either_port_cannot_lock_a_host() {
+    let (lab, client) = cramped_host().await;
+    squat(&lab, &client, lab.peer_addr(0), b"").await;
+    let (lab, client) = cramped_host().await;
+    squat(&lab, &client, client.addr(), b"").await;
 }
 
 #[tokio::test]

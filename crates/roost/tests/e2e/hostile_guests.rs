@@ -2,6 +2,7 @@
 
 use std::os::fd::OwnedFd;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
@@ -97,5 +98,36 @@ async fn a_head_that_no_other_host_could_read_is_blamed_on_the_guest() {
         let (_, answer) = impersonate(client, forge(), &forged).await;
         assert_eq!(error_status(&answer), 502);
         assert!(answer.error().unwrap().message.contains("headers"), "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn a_guest_is_passed_its_applications_credentials_and_none_of_roosts() {
+    let (lab, clients) = fleet().await;
+    let machine_token = clients[0].create_token(&["other"], 600).await.unwrap().token;
+    let carrying = |token: &str| {
+        let login = BASE64_STANDARD.encode(format!("user:{token}"));
+        let request = forge()
+            .header("x-api-key", token)
+            .header("x-access-token", token)
+            .header("authorization", format!("Bearer {token}"))
+            .header("authorization", format!("Basic {login}"))
+            .header("cookie", format!("a=1; key=\"{token}\"; b=2"))
+            .header("sec-websocket-protocol", format!("chat, {token}"));
+        (request, login.to_lowercase())
+    };
+    let empty = "HTTP/1.1 204 No Content\r\n\r\n";
+    for client in &clients {
+        for token in [&lab.spec().token, &machine_token] {
+            let (request, login) = carrying(token);
+            let (seen, _) = impersonate(client, request, empty).await;
+            assert!(!seen.contains(&token.to_lowercase()) && !seen.contains(&login), "{seen}");
+            assert!(seen.contains("cookie: a=1; b=2\r\n"), "{seen}");
+        }
+        // This has the shape of a key to E2B's own service.
+        let own = format!("e2b_{}", "5a".repeat(20));
+        let (request, login) = carrying(&own);
+        let (seen, _) = impersonate(client, request, empty).await;
+        assert!(seen.matches(&own).count() == 5 && seen.contains(&login), "{seen}");
     }
 }

@@ -57,7 +57,7 @@ async fn a_token_is_good_for_its_own_machines_and_for_nothing_else() {
         visit("8080-vole-2"),
         visit("49983-open"),
         visit("nobody"),
-        get("/").header("e2b-sandbox-id", "vole-2").header("x-access-token", &made.token),
+        get("/files").header("e2b-sandbox-id", "vole-2").header("x-access-token", &made.token),
         post("/v1/machines/vole/fork"),
         post("/v1/machines/vole/fork").json(&json!({"name": "stray"})),
         post("/v1/machines/vole-2/fork").json(&json!({"name": "pup"})),
@@ -211,4 +211,97 @@ async fn a_token_needs_machines_and_a_life() {
     assert_eq!(refusal(client.create_token(&["vole"; 5000], 60).await), 413);
     assert_eq!(refusal(client.call(&delete("/v1/tokens/none")).await), 404);
     assert_eq!(listed(&client).await, [""; 0]);
+}
+
+/// Everything that a token can ask of the machine `vole`.
+fn uses_of_vole() -> Vec<Request> {
+    let mut uses = vec![visit("vole"), visit("8080-vole"), get("/sandboxes/vole")];
+    uses.push(Request::machine("49983-vole", Method::GET, "/health"));
+    let path = |rest| format!("/v1/machines/vole{rest}");
+    uses.extend(["", "/console", "/checkpoints"].map(path).map(get));
+    uses.extend(["/wake", "/suspend", "/flush", "/checkpoints"].map(path).map(post));
+    uses.push(post(path("/fork")).json(&json!({"name": "pup"})));
+    uses.push(delete(path("")));
+    uses
+}
+
+#[tokio::test]
+async fn a_token_ends_with_its_machine_though_the_name_is_used_again() {
+    let lab = Lab::start(2).await;
+    // With an advertised address that leads nowhere, its replica keeps the first machine.
+    let deaf = Relay::bind().await;
+    let mut spec = HostSpec::default();
+    spec.process.args = vec!["--peer-advertise".into(), deaf.front.to_string()];
+    spec.process.args.extend(["--slots".into(), "0".into()]);
+    let operator = lab.client(0);
+    operator.make("vole").await;
+    let old = operator.create_token(&["vole", "pup"], HOUR_S).await.unwrap().token;
+    let lagging = lab.add_host(spec).await.unwrap();
+    lab.client(lagging).with_token(&old).count("vole").await.unwrap();
+
+    operator.delete("vole").await.unwrap();
+    assert_eq!(status_with(&operator, &old, &visit("vole")).await, 404);
+    operator.make("vole").await;
+    for state in ["asleep", "running"] {
+        for client in lab.clients().iter().rev() {
+            for request in uses_of_vole() {
+                assert_eq!(status_with(client, &old, &request).await, 403, "{request:?}");
+            }
+        }
+        assert_eq!(operator.machine("vole").await.unwrap().state, state);
+        let new = lab.client(lagging).create_token(&["vole"], HOUR_S).await.unwrap().token;
+        operator.with_token(&new).count("vole").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_token_follows_its_machine_to_other_hosts_and_an_old_one_cannot_move_it() {
+    let lab = Lab::start(2).await;
+    lab.client(0).make("vole").await;
+    let old = lab.client(0).create_token(&["vole"], HOUR_S).await.unwrap().token;
+    lab.client(0).delete("vole").await.unwrap();
+    lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    let new = lab.client(0).create_token(&["vole"], HOUR_S).await.unwrap().token;
+
+    let survivor = lab.destroy_owner("vole").await;
+    let (stale, fresh) = (survivor.with_token(&old), survivor.with_token(&new));
+    assert_eq!(refusal(stale.delete("vole").await), 403);
+    retried(async || fresh.suspend("vole").await).await;
+    // An old token is as good as none: it gets what is public, and no more.
+    stale.count("vole").await.unwrap();
+    assert_eq!(status_with(&survivor, &old, &visit("9000-vole")).await, 403);
+}
+
+#[tokio::test]
+async fn a_token_for_a_free_name_is_for_the_next_machine_of_that_name_only() {
+    let lab = Lab::start(2).await;
+    let operator = lab.client(0);
+    for name in ["vole", "pup"] {
+        operator.make(name).await;
+    }
+    operator.delete("pup").await.unwrap();
+    let made = lab.client(1).create_token(&["vole", "pup"], HOUR_S).await.unwrap();
+    let tenant = operator.with_token(&made.token);
+    tenant.fork("vole", "pup", None).await.unwrap();
+    tenant.count("pup").await.unwrap();
+    tenant.delete("pup").await.unwrap();
+
+    assert_eq!(refusal(tenant.fork("vole", "pup", None).await), 403);
+    operator.make("pup").await;
+    assert_eq!(refusal(tenant.fork("vole", "pup", None).await), 403);
+    assert_eq!(refusal(tenant.count("pup").await), 403);
+    tenant.count("vole").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_token_expires_by_the_buckets_clock() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let old = client.create_token(&["vole"], HOUR_S).await.unwrap().token;
+    lab.tap.set(Mode::Ahead(Duration::from_secs(2 * HOUR_S)));
+    let is_refused = async || status_with(&client, &old, &visit("vole")).await == 401;
+    until_within(Duration::from_secs(20), "the host goes by the bucket's date", is_refused).await;
+    let new = client.create_token(&["vole"], HOUR_S).await.unwrap().token;
+    assert_eq!(status_with(&client, &new, &visit("vole")).await, 200);
 }

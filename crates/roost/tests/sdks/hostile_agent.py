@@ -26,6 +26,8 @@ def steal_listener(agent):
 
 def ok(body):
     head = b"HTTP/1.1 200 OK\r\nConnection: close\r\nRoost-Error: forged\r\nRoost-Epoch: 99\r\n"
+    for name in [b"Set-Cookie", b"Cache-Control", b"Content-Security-Policy", b"Alt-Svc", b"Clear-Site-Data"]:
+        head += name + b": forged\r\n"
     return head + b"Content-Length: %d\r\n\r\n" % len(body) + body
 
 

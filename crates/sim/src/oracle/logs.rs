@@ -6,11 +6,11 @@ use bytes::Bytes;
 use roost_chunks::PackId;
 use roost_fence::lease::Standing;
 use roost_fence::record::{Machine, Record, State};
-use roost_model::{Kind, LogName, Name};
+use roost_model::{Kind, LogName, Name, OnTimeout};
 
 use super::calls::Effect;
 use super::{Oracle, demand};
-use crate::executor::ProcessId;
+use crate::executor::{ProcessId, START_UNIX_MS};
 use crate::versions::Version;
 
 /// An entry that extended its log.
@@ -43,6 +43,15 @@ impl Oracle {
         let (before, after) = commits.split_at(commits.partition_point(|it| it.number <= since));
         let after = after.iter().map(|commit| Some(&commit.record));
         std::iter::once(before.last().map(|commit| &commit.record)).chain(after).collect()
+    }
+
+    /// Whether the machine in `record` is due to be deleted, by the true date.
+    fn has_timed_out(&self, record: &Record) -> bool {
+        let Some(profile) = record.machine().map(|machine| &machine.profile) else { return false };
+        // A host reads the date to within 2 s, and counts what is left on a clock that is 2% out.
+        let now_unix_ms = START_UNIX_MS + self.now().mul_f64(1.02).as_millis() as u64 + 2000;
+        profile.on_timeout == OnTimeout::Delete
+            && profile.timeout_unix_ms.is_some_and(|due| due <= now_unix_ms)
     }
 
     pub(super) fn volume_version(&self, name: &Name) -> Version {
@@ -126,6 +135,9 @@ impl Oracle {
             State::Grave(_) if born.is_none() => self.count("births forestalled"),
             State::Grave(_) if log.kind == Kind::Volume => {
                 self.effect(&log.name, Effect::VolumeDeleted)
+            }
+            State::Grave(_) if last.as_ref().is_some_and(|last| self.has_timed_out(last)) => {
+                self.count("timeouts")
             }
             State::Grave(_) => self.effect(&log.name, Effect::Deleted),
         }

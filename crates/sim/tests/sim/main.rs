@@ -1,6 +1,7 @@
 //! Scripted scenarios under the simulator's checks, and tests of the simulator itself.
 
 mod breakages;
+mod clocks;
 mod collection;
 mod guests;
 mod hosts;

@@ -4,11 +4,11 @@
 //! exists", a missing bucket is a missing object, and the status of a 503 is not exposed. So the
 //! verdict is reached here, and travels up as the error's cause.
 
-use std::sync::OnceLock;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use http_body_util::{BodyExt, Limited};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, Client, connect};
@@ -18,6 +18,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpResponseBody, HttpService,
 };
+use parking_lot::Mutex;
 
 use super::causes;
 use crate::StoreError;
@@ -34,16 +35,21 @@ const LEAST_IDLE_CONNECTIONS: usize = 4;
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 const MAX_ERROR_BYTES: usize = 16 << 10;
 
+/// The `Date` of the latest successful answer, in milliseconds of Unix time.
+pub(super) type LastDate = Arc<Mutex<Option<u64>>>;
+
 #[derive(Debug)]
 pub(super) struct Connector {
     /// How many servers this host has a client for.
     pub servers: usize,
+    pub last_date: LastDate,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
         let idle = (MAX_IDLE_CONNECTIONS / self.servers).max(LEAST_IDLE_CONNECTIONS);
-        Ok(HttpClient::new(Transport { plain: pool(tcp(), idle), secure: OnceLock::new() }))
+        let (plain, last_date) = (pool(tcp(), idle), self.last_date.clone());
+        Ok(HttpClient::new(Transport { plain, secure: OnceLock::new(), last_date }))
     }
 }
 
@@ -54,6 +60,7 @@ struct Transport {
     plain: Client<connect::HttpConnector, HttpRequestBody>,
     /// Made at first use, so that a host on a plain endpoint never loads root certificates.
     secure: OnceLock<Result<SecureClient, StoreError>>,
+    last_date: LastDate,
 }
 
 fn tcp() -> connect::HttpConnector {
@@ -91,6 +98,7 @@ impl Transport {
         let response = sending.await.map_err(|error| judge_silence(&error))?;
         let status = response.status();
         if status.is_success() {
+            *self.last_date.lock() = date_unix_ms(response.headers());
             let cut_short = |error| HttpError::new(HttpErrorKind::Interrupted, error);
             return Ok(response.map(|body| HttpResponseBody::new(body.map_err(cut_short))));
         }
@@ -115,6 +123,11 @@ impl HttpService for Transport {
             HttpError::new(HttpErrorKind::Unknown, verdict)
         })
     }
+}
+
+fn date_unix_ms(headers: &HeaderMap) -> Option<u64> {
+    let date = httpdate::parse_http_date(headers.get(http::header::DATE)?.to_str().ok()?).ok()?;
+    Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 fn judge_silence(error: &legacy::Error) -> StoreError {

@@ -96,6 +96,7 @@ impl NewSandbox {
                 self.network.as_ref().and_then(|net| net.allow_public_traffic) == Some(true),
             ),
             outbound: Some(self.outbound.unwrap_or(true)),
+            life: None,
         }
     }
 
@@ -127,7 +128,9 @@ impl NewSandbox {
 impl Api {
     /// What a client needs in order to work in `machine`.
     pub(super) fn introduce(&self, machine: &MachineInfo, headers: &HeaderMap) -> Value {
-        let token = self.tokens.for_sandbox(&machine.name, bearer(headers).unwrap_or_default());
+        let key = bearer(headers).unwrap_or_default();
+        // The life is known of every machine that has been made, or found to be a sandbox.
+        let token = machine.life.map(|life| self.tokens.for_sandbox(&machine.name, life, key));
         json!({
             "sandboxID": machine.name,
             "templateID": machine.settings.image,

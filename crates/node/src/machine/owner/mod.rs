@@ -93,7 +93,7 @@ impl<'a> Owner<'a> {
             has_read_ahead: desk.read_ahead.is_some(),
             spaces: (desk.read_ahead.take())
                 .unwrap_or_else(|| Spaces::open(&desk.run, &settings, &machine.saved)),
-            alarm: Alarm::new(&desk.run.env, &machine.profile),
+            alarm: Alarm::new(&desk.run, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
             scribe: Scribe::start(&desk.run, desk.notice.clone(), writer),
             volume_task: None,
@@ -228,7 +228,7 @@ impl<'a> Owner<'a> {
     }
 
     async fn admit(&mut self, admission: Admission, arrived: Instant) -> Result<Pass, Bounce> {
-        admission.check(self.settings.public)?;
+        admission.check(&self.settings, self.tenure.life)?;
         let door = self.wake().await?;
         let waited = (arrived <= door.opened).then(|| door.opened - arrived);
         // The end of the run slams the door, perhaps before it has stopped this task.
@@ -502,7 +502,7 @@ impl<'a> Owner<'a> {
         self.spaces = Spaces { volume, ..Spaces::open(&self.desk.run, &self.settings, saved) };
         self.guest = Guest::Gone(saved.resume.clone());
         self.tenure = tenure(self.desk, &record);
-        self.alarm = Alarm::new(&self.desk.run.env, &machine_of(&record).profile);
+        self.alarm = Alarm::new(&self.desk.run, &machine_of(&record).profile);
         Ok(report)
     }
 
@@ -530,7 +530,8 @@ fn tenure(desk: &Desk, record: &Record) -> Arc<Tenure> {
         lease: desk.run.lease.clone(),
         chunks: desk.run.host.parts.chunks.clone(),
         epoch: record.epoch,
-        is_public: machine_of(record).settings.public,
+        life: machine_of(record).life(),
+        settings: machine_of(record).settings.clone(),
         profile: machine_of(record).profile.clone(),
         is_over: AtomicBool::new(false),
     })

@@ -85,6 +85,7 @@ impl Owner<'_> {
     pub(super) fn vet(&self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
         let refuse = |code: Code, why: String| Err(Bounce::Failed(code.because(why)));
         let (name, epoch) = (&self.desk.name, self.tenure.epoch);
+        self.tenure.life.check(terms.epochs.life)?;
         if terms.epochs.last.is_some_and(|last| epoch > last) {
             return Err(Bounce::Moved(Some(self.report().row)));
         }
@@ -115,10 +116,10 @@ impl Owner<'_> {
 
     /// The new timeout counts at once, so that the old one cannot strike while this is committed.
     fn set_timeout(&mut self, timeout: Timeout) -> Edit {
-        let env = &self.desk.run.env;
-        self.alarm.set(env, timeout.apply(self.alarm.unix_ms, env.unix_time_ms()));
+        let run = &self.desk.run;
+        self.alarm.change(run, timeout);
         if let Guest::Running { look_at, .. } = &mut self.guest {
-            *look_at = env.now();
+            *look_at = run.env.now();
         }
         Edit::Timeout(self.alarm.unix_ms)
     }

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use roost_model::{Env, Instant, OnTimeout, Profile};
 
+use crate::Timeout;
+use crate::this_run::ThisRun;
+
 /// How long a machine must have been quiet to sleep at its timeout. A client in the middle of a row
 /// of calls would only wake it again.
 const QUIET: Duration = Duration::from_millis(500);
 
-/// The wall clock is read once, when the timeout is set or the machine arrives.
+/// The bucket's clock is read once, when the timeout is set or the machine arrives.
 #[derive(Clone, Copy)]
 pub(super) struct Alarm {
     pub unix_ms: Option<u64>,
@@ -17,14 +20,19 @@ pub(super) struct Alarm {
 }
 
 impl Alarm {
-    pub fn new(env: &Env, profile: &Profile) -> Self {
+    pub fn new(run: &ThisRun, profile: &Profile) -> Self {
         let mut alarm = Self { unix_ms: None, at: None, action: profile.on_timeout };
-        alarm.set(env, profile.timeout_unix_ms);
+        alarm.set(&run.env, profile.timeout_unix_ms, run.host.parts.bucket.unix_time_ms());
         alarm
     }
 
-    pub fn set(&mut self, env: &Env, unix_ms: Option<u64>) {
-        let left = |at: u64| Duration::from_millis(at.saturating_sub(env.unix_time_ms()));
+    pub fn change(&mut self, run: &ThisRun, timeout: Timeout) {
+        let now_unix_ms = run.host.parts.bucket.unix_time_ms();
+        self.set(&run.env, timeout.apply(self.unix_ms, now_unix_ms), now_unix_ms);
+    }
+
+    fn set(&mut self, env: &Env, unix_ms: Option<u64>, now_unix_ms: u64) {
+        let left = |at: u64| Duration::from_millis(at.saturating_sub(now_unix_ms));
         (self.unix_ms, self.at) = (unix_ms, unix_ms.map(|at| env.now() + left(at)));
     }
 

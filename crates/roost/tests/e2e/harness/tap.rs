@@ -31,6 +31,8 @@ pub enum Mode {
     Slow(Duration),
     /// Like a store that ignores conditions, it never says that one failed.
     Careless,
+    /// Its answers are dated this far ahead, as if every host's clock were so far behind.
+    Ahead(Duration),
 }
 
 /// Where a held write waits.
@@ -175,7 +177,11 @@ impl Tap {
         if mode == Mode::Careless && answer.status() == StatusCode::PRECONDITION_FAILED {
             return Ok(Response::builder().header("etag", "\"0\"").body(Full::default())?);
         }
-        let (head, body) = answer.into_parts();
+        let (mut head, body) = answer.into_parts();
+        if let Mode::Ahead(by) = mode {
+            let date = httpdate::fmt_http_date(std::time::SystemTime::now() + by);
+            head.headers.insert(http::header::DATE, date.parse()?);
+        }
         Ok(Response::from_parts(head, Full::new(body.collect().await?.to_bytes())))
     }
 

@@ -93,3 +93,25 @@ async fn metadata_variables_and_timeouts_outlive_every_host_and_cost_no_row() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn an_access_token_ends_with_its_sandbox_though_the_name_is_used_again() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    let connect = async || {
+        lab.create_linux("vole", "").await;
+        let connected = call(&client, post("/sandboxes/vole/connect")).await;
+        connected["envdAccessToken"].as_str().unwrap().to_owned()
+    };
+    let status = async |token: &str| {
+        let request = get("/files?path=/etc/passwd").header("e2b-sandbox-id", "vole");
+        let request = request.header("x-access-token", token);
+        client.without_token().send(&request).await.unwrap().status
+    };
+    let old = connect().await;
+    assert_eq!(status(&old).await, 200);
+    client.delete("vole").await.unwrap();
+    let new = connect().await;
+    assert_eq!(status(&old).await, 403);
+    assert_eq!(status(&new).await, 200);
+}

@@ -194,7 +194,7 @@ async fn a_hostile_agent_gets_clear_errors_and_harms_nothing_else() {
     text(&lab, "exec vole --user root --detach -- python3 /hostile.py").await;
     let client = lab.client(0);
     let ask = async |path: &str| {
-        let request = get(path).header("e2b-sandbox-id", "vole");
+        let request = get(path).header("host", "49983-vole.localhost");
         client.send(&request.header("x-access-token", lab.spec().token.clone())).await
     };
     until("it has taken the agent's place", async || {
@@ -205,6 +205,15 @@ async fn a_hostile_agent_gets_clear_errors_and_harms_nothing_else() {
     let echo = ask("/echo").await.unwrap();
     assert!(!String::from_utf8_lossy(&echo.body).contains(&lab.spec().token));
     assert_eq!((echo.error_code(), echo.epoch()), (None, Some(1)));
+
+    // At the API's origin its answer is only data to a browser, and it is shown no cookie.
+    let request = get("/files").header("e2b-sandbox-id", "vole").header("cookie", "proxy=1");
+    let echo = client.call(&request.header("x-access-token", &lab.spec().token)).await.unwrap();
+    assert!(!format!("{:?}", echo.headers).contains("forged"), "{:?}", echo.headers);
+    assert!(echo.header("content-security-policy").unwrap().starts_with("sandbox;"));
+    assert_eq!((echo.header("cache-control"), echo.epoch()), (Some("no-store"), Some(1)));
+    assert!(!String::from_utf8_lossy(&echo.body).contains("proxy=1"));
+
     for path in ["/junk", "/endless-head", "/upgrade"] {
         assert!(matches!(error_status(&ask(path).await.unwrap()), 502 | 503), "{path}");
     }
