@@ -12,6 +12,7 @@ use crate::manifest::{Layer, Layout};
 use crate::map::overlay;
 use crate::node::{Entry, Node};
 use crate::pack::{Chunk, Extent, PackNumber, SIDE_PACK_CHUNKS};
+use crate::references::References;
 use crate::working_set::WorkingSet;
 use crate::{Manifest, PackId, Page, ReadError};
 
@@ -100,7 +101,7 @@ pub async fn audit(bucket: &Bucket, manifest: &Manifest) -> Result<Audit, StoreE
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
-    references: u64,
+    references: References,
     live: u64,
     missing: u64,
     damaged: u64,
@@ -141,7 +142,7 @@ impl Auditor<'_> {
         self.malformed |= chunks.iter().any(|chunk| layout.pack(chunk.place).is_err());
         chunks.retain(|chunk| layout.pack(chunk.place).is_ok());
         for chunk in &chunks {
-            self.tallies.entry(chunk.place.pack).or_default().references += 1;
+            self.tallies.entry(chunk.place.pack).or_default().references.add(chunk.place.slot);
         }
         chunks.sort_unstable();
         chunks.dedup();
@@ -185,7 +186,7 @@ impl Auditor<'_> {
             if tally.damaged > 0 {
                 audit.problems.push(Problem::Damaged { pack: id(), chunks: tally.damaged });
             }
-            if whole_map && tally.references != u64::from(pack.references) {
+            if whole_map && tally.references != pack.references {
                 audit.problems.push(Problem::Miscounted(id()));
             }
         }

@@ -16,6 +16,7 @@ use crate::map::{Found, MapReader, overlay};
 use crate::node::Entry;
 use crate::pack::{Chunk, Place};
 use crate::packer::Packer;
+use crate::references::reconcile;
 use crate::working_set::WorkingSet;
 use crate::{Draft, DraftError, Frozen, Manifest, Page, ReadError};
 
@@ -115,7 +116,8 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
     counter!("roost_chunks_changed_bytes_total").increment((changed * PAGE_BYTES) as u64);
     counter!("roost_chunks_carried_bytes_total").increment((carried * PAGE_BYTES) as u64);
     let hot = commit.hot.iter().filter_map(|hot| hot.chunk).collect();
-    Ok(Outcome { hot, ..commit.finish(changed).await })
+    commit.recount(&moving);
+    Ok(Outcome { hot, ..commit.finish(changed).await? })
 }
 
 struct Commit<'a> {
@@ -124,8 +126,8 @@ struct Commit<'a> {
     map: MapReader<'a>,
     /// Sorted.
     hot: Vec<Hot>,
-    /// The old chunks of the hot pages and the written ones.
-    seen: Vec<Chunk>,
+    /// The hot pages and the written ones that were not zero, with their old chunks.
+    seen: Vec<(u64, Chunk)>,
     /// The new entries. A page that is yet to be stored stands here as zero.
     delta: BTreeMap<u64, Option<Chunk>>,
     superseded: Vec<Hash>,
@@ -146,7 +148,8 @@ impl Commit<'_> {
         let written = frozen.unsaved.iter().map(|(page, _)| *page);
         let pages: Vec<u64> = hot.iter().copied().chain(written).collect();
         let found = self.map.find(&pages).await?;
-        self.seen = found.iter().filter_map(|found| found.chunk).collect();
+        self.seen =
+            pages.iter().zip(&found).filter_map(|(&page, it)| Some((page, it.chunk?))).collect();
         let mut found = found.into_iter();
         let hot = hot.into_iter().zip(&mut found);
         self.hot = hot.map(|(page, old)| Hot { page, old, chunk: old.chunk }).collect();
@@ -204,7 +207,7 @@ impl Commit<'_> {
         // No pack lists its pages. But a young pack's are in the young layers, and its count of
         // references tells when all have been found.
         let packs = plan.emptied.iter().filter_map(|number| self.packer.layout.packs.get(number));
-        let references: usize = packs.map(|pack| pack.references as usize).sum();
+        let references: usize = packs.map(|pack| pack.references.count as usize).sum();
         let known = (old.layers[..plan.layers].iter().flat_map(Layer::places))
             .chain(old.working_set.iter().chain(moving.values()).map(|chunk| chunk.place));
         let mut unfound = references.saturating_sub(known.filter(|&place| emptied(place)).count());
@@ -264,12 +267,16 @@ impl Commit<'_> {
         let stays = |chunk: &Chunk| {
             !plan.emptied.contains(&chunk.place.pack)
                 && !plan.gathers(chunk.place)
-                && self.packer.layout.pack(chunk.place).is_ok_and(|pack| pack.references > 0)
+                && self
+                    .packer
+                    .layout
+                    .pack(chunk.place)
+                    .is_ok_and(|pack| !pack.references.is_unused())
         };
         let mut keys: Vec<u64> = items.iter().map(|item| item.hash.prefix()).collect();
         keys.sort_unstable();
         let may_recur = |chunk: &Chunk| keys.binary_search(&chunk.hash.prefix()).is_ok();
-        let seen = self.seen.iter().copied().filter(may_recur).filter(stays);
+        let seen = self.seen.iter().map(|(_, chunk)| *chunk).filter(may_recur).filter(stays);
         let mut stored: BTreeMap<Hash, Chunk> = seen.map(|chunk| (chunk.hash, chunk)).collect();
         self.packer.expect(items.len());
         for Item { page, hash, bytes } in items {
@@ -331,7 +338,19 @@ impl Commit<'_> {
         Ok(())
     }
 
-    async fn finish(mut self, changed: usize) -> Outcome {
+    /// Checks the packer's counts against what the old map said and the new one says.
+    fn recount(&mut self, moving: &Moving) {
+        let mut old = std::mem::take(&mut self.seen);
+        old.extend(moving.pages.iter().copied().zip(moving.chunks.iter().copied()));
+        old.sort_by_key(|(page, _)| *page);
+        old.dedup_by_key(|(page, _)| *page);
+        let replaced = old.iter().filter(|(page, _)| self.delta.contains_key(page));
+        let added = self.delta.values().flatten().map(|chunk| chunk.place);
+        let removed = replaced.map(|(_, chunk)| chunk.place);
+        reconcile(self.source.layout, &mut self.packer.layout, added, removed);
+    }
+
+    async fn finish(mut self, changed: usize) -> Result<Outcome, DraftError> {
         // A merge writes many nodes again just as they were, and pages may share a chunk.
         let pages = self.hot.iter().map(|hot| hot.chunk).chain(self.delta.values().copied());
         let needed = pages.flatten().map(|chunk| chunk.hash).chain(self.packer.pushed.clone());
@@ -344,7 +363,11 @@ impl Commit<'_> {
         let mut layout = self.packer.finish().await;
         layout.wake_reads = compaction::wake_reads(&layout, hot_places, hot_pages);
         layout.allowance = compaction::settle(layout.allowance, changed as u64, written, hot_pages);
+        // Nobody could read the record that held it, and the old packs would be deleted.
+        if !layout.is_sound() {
+            return Err(ReadError::Malformed.into());
+        }
         let manifest = Manifest(Arc::new(layout));
-        Outcome::new(manifest, changed > 0, superseded.into_iter().collect())
+        Ok(Outcome::new(manifest, changed > 0, superseded.into_iter().collect()))
     }
 }

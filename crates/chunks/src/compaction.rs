@@ -94,7 +94,9 @@ impl Survey<'_> {
 
     fn own_packs(&self) -> impl Iterator<Item = (PackNumber, &Pack)> {
         let packs = self.layout.packs.iter().map(|(&number, pack)| (number, pack));
-        packs.filter(|(_, pack)| pack.references > 0 && pack.id.log == *self.log)
+        // Emptying a leaked pack would not let it go.
+        let can_empty = |pack: &Pack| !pack.references.is_unused() && pack.references.is_counted();
+        packs.filter(move |(_, pack)| can_empty(pack) && pack.id.log == *self.log)
     }
 
     /// How many chunks stay in the bucket only because this space refers to the pack.

@@ -177,7 +177,7 @@ mod tests {
             let (stored, frames) = pack(plain.clone(), Offset { chunks: start, bytes: before });
             let object = [&vec![7; before], &stored[..]].concat();
             let id = PackId::parse("machines/vole/00000001-000000000001").unwrap();
-            let mut pack = Pack { id, start, slots: plain.len() as u32, references: 1, frames };
+            let mut pack = Pack { id, start, slots: plain.len() as u32, references: Default::default(), frames };
             let [a, b] = ends.map(|end| end.index(plain.len()));
             let slots = start + a.min(b) as u32..start + a.max(b) as u32 + 1;
             let Range { start: from, end: to } = pack.bytes_of(&slots);

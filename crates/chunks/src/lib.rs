@@ -27,6 +27,7 @@ mod map;
 mod node;
 mod pack;
 mod packer;
+mod references;
 mod space;
 mod working_set;
 

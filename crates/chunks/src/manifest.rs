@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::frames::Frames;
 use crate::hash::Hash;
 use crate::pack::{Chunk, Extent, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::references::References;
 use crate::{PackId, ReadError};
 
 /// One space as committed. The default is all zeros. Cloning it is cheap.
@@ -49,15 +50,14 @@ pub(crate) struct Pack {
     /// How many chunks of other spaces come first in the object.
     pub start: u32,
     pub slots: u32,
-    /// How many pages, map nodes and working set lists are in it. Pages may share a slot.
-    pub references: u32,
+    pub references: References,
     pub frames: Option<Arc<Frames>>,
 }
 
 impl Pack {
     /// The slots in use, or more if pages share some.
     pub fn live(&self) -> u32 {
-        self.references.min(self.slots)
+        self.references.count.min(self.slots)
     }
 }
 
@@ -91,7 +91,8 @@ impl Layout {
         pack.ok_or(ReadError::Malformed)
     }
 
-    fn is_sound(&self) -> bool {
+    /// Whether all that it names lies in its packs. A manifest that is not sound cannot be decoded.
+    pub fn is_sound(&self) -> bool {
         let holds = |extent: &Extent| {
             let pack = self.packs.get(&extent.pack);
             extent.count > 0 && pack.is_some_and(|pack| extent.slots().end <= pack.slots)
@@ -124,6 +125,7 @@ struct StoredLayout {
     allowance: i64,
 }
 
+/// `released` is how far the references' checksum falls short of a pack's that is all in use.
 #[derive(Serialize, Deserialize)]
 enum StoredPack {
     Vacant,
@@ -134,14 +136,20 @@ enum StoredPack {
         start: u32,
         slots: u32,
         references: u32,
+        released: i64,
     },
     /// The full side pack written after the one before it here. A gibibyte takes 256 of these.
     NextSide {
         unreferenced: i64,
+        released: i64,
     },
 }
 
-fn next_side(previous: &Pack, references: u32) -> Option<Pack> {
+fn references_of(slots: u32, count: u32, released: i64) -> References {
+    References { count, checksum: References::to_all(slots).checksum.wrapping_sub_signed(released) }
+}
+
+fn next_side(previous: &Pack, references: References) -> Option<Pack> {
     let id = PackId { side: Some(previous.id.side?.wrapping_add(1)), ..previous.id.clone() };
     Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references, frames: None })
 }
@@ -155,16 +163,19 @@ impl From<&Layout> for Stored {
             packs.resize_with(number as usize, || StoredPack::Vacant);
             let Pack { ref id, start, slots, references, .. } = *pack;
             let expected = previous.replace(pack).and_then(|it| next_side(it, references));
+            let References { count: references, checksum } = references;
+            let released = References::to_all(slots).checksum.wrapping_sub(checksum).cast_signed();
             packs.push(
                 if expected.is_some_and(|it| (&it.id, it.start, it.slots) == (id, start, slots)) {
-                    StoredPack::NextSide { unreferenced: i64::from(slots) - i64::from(references) }
+                    let unreferenced = i64::from(slots) - i64::from(references);
+                    StoredPack::NextSide { unreferenced, released }
                 } else {
                     let log = logs.iter().position(|log| *log == id.log).unwrap_or_else(|| {
                         logs.push(id.log.clone());
                         logs.len() - 1
                     });
                     let (position, side) = (id.position, id.side);
-                    StoredPack::Named { log, position, side, start, slots, references }
+                    StoredPack::Named { log, position, side, start, slots, references, released }
                 },
             );
         }
@@ -196,13 +207,16 @@ impl Stored {
         for (number, pack) in (0..).zip(stored) {
             let pack = match pack {
                 StoredPack::Vacant => continue,
-                StoredPack::Named { log, position, side, start, slots, references } => {
+                StoredPack::Named { log, position, side, start, slots, references, released } => {
+                    let references = references_of(slots, references, released);
                     let id = PackId { log: logs.get(log)?.clone(), position, side };
                     Pack { id, start, slots, references, frames: None }
                 }
-                StoredPack::NextSide { unreferenced } => {
-                    let references = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;
-                    next_side(packs.last_key_value()?.1, references.try_into().ok()?)?
+                StoredPack::NextSide { unreferenced, released } => {
+                    let count = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;
+                    let references =
+                        references_of(SIDE_PACK_CHUNKS, count.try_into().ok()?, released);
+                    next_side(packs.last_key_value()?.1, references)?
                 }
             };
             packs.insert(number, pack);

@@ -7,6 +7,7 @@ use crate::hash::{Hash, hash_pages};
 use crate::manifest::{Layer, Layout, Pack};
 use crate::node::{Entry, FANOUT, Node};
 use crate::pack::{Chunk, Extent, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::references::References;
 use crate::{Draft, DraftError, Page};
 
 pub(crate) struct Packer<'a> {
@@ -50,13 +51,13 @@ impl<'a> Packer<'a> {
             id: self.draft.entry.clone(),
             start: 0,
             slots: 0,
-            references: 0,
+            references: References::default(),
             frames: None,
         };
         let pack = self.layout.packs.entry(self.open).or_insert_with(empty);
         let place = Place { pack: self.open, slot: pack.slots };
         pack.slots += 1;
-        pack.references += 1;
+        pack.references.add(place.slot);
         self.batch.pages.extend_from_slice(std::slice::from_ref(bytes));
         self.batch.hashes.push(hash);
         self.batch.novel.extend((!self.released.contains(&hash.prefix())).then_some(hash));
@@ -66,14 +67,19 @@ impl<'a> Packer<'a> {
 
     /// Adds a reference to a chunk that is stored already.
     pub fn share(&mut self, chunk: Chunk) -> Chunk {
-        self.layout.packs.entry(chunk.place.pack).and_modify(|pack| pack.references += 1);
+        let pack = self.layout.packs.get_mut(&chunk.place.pack);
+        pack.expect("only a chunk that is in use is shared").references.add(chunk.place.slot);
         chunk
     }
 
     /// Drops a reference, and says whether it was to one of this log's own packs.
     pub fn release(&mut self, chunk: Chunk) -> bool {
-        let Some(pack) = self.layout.packs.get_mut(&chunk.place.pack) else { return false };
-        pack.references = pack.references.saturating_sub(1);
+        let Some(pack) = self.layout.packs.get_mut(&chunk.place.pack) else {
+            // The page could not be read, and overwriting it is the only cure.
+            tracing::error!(entry = %self.draft.entry, "the page map names a pack that it lacks");
+            return false;
+        };
+        pack.references.remove(chunk.place.slot);
         let is_own = pack.id.log == self.draft.entry.log;
         self.released.extend(is_own.then(|| chunk.hash.prefix()));
         is_own
@@ -114,7 +120,7 @@ impl<'a> Packer<'a> {
                 .entry(self.open)
                 .and_modify(|pack| (pack.start, pack.frames) = placed);
         }
-        self.layout.packs.retain(|_, pack| pack.references > 0);
+        self.layout.packs.retain(|_, pack| !pack.references.is_unused());
         self.layout
     }
 }

@@ -261,3 +261,34 @@ proptest! {
         });
     }
 }
+
+/// The count is in the stored manifest, right after the pack's size. Too low, it reaches zero while
+/// a page is still there, and it never goes below zero on the way.
+#[test]
+fn a_wrong_count_of_references_never_lets_a_live_page_go() {
+    for error in [-1, -30, 1] {
+        run(async {
+            let mut rig = Rig::new();
+            let host = rig.host();
+            let space = Space::open(&host, Manifest::default(), PAGES);
+            fill(&space, 0..80, 1);
+            let manifest = rig.commit(&host, "vole", &space).await.manifest;
+            let pack = manifest.packs().next().unwrap();
+            let mut stored = postcard::to_stdvec(&manifest).unwrap();
+            let size = stored.windows(2).position(|pair| pair == [81, 81]).unwrap();
+            stored[size + 1] = 81u8.strict_add_signed(error);
+
+            let space = Space::open(&host, postcard::from_bytes(&stored).unwrap(), PAGES);
+            fill(&space, 1..80, 1000);
+            // Someone waits and the cache is empty, so compaction cannot carry the last page out.
+            let (cold, frozen) = (rig.host(), space.freeze());
+            rig.class = Class::Waiting;
+            let manifest = rig.commit_all(&cold, "vole", &[frozen]).await.remove(0).manifest;
+
+            let elsewhere = Space::open(&rig.host(), manifest.clone(), PAGES);
+            assert_eq!(read(&elsewhere, &one(0)).await, page(1), "with an error of {error}");
+            let problems = audit(&rig.bucket, &manifest).await.unwrap().problems;
+            assert_eq!(problems, [Problem::Miscounted(pack)]);
+        });
+    }
+}
