@@ -109,3 +109,6 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A guest was passed Roost's tokens** in `X-API-Key`, `Authorization`, cookies and any other header but `Roost-Token`. `hostile_guests::a_guest_is_passed_its_applications_credentials_and_none_of_roosts`.
 - **Idle connections with no token locked a host,** over HTTP/2, as WebSockets, and on the peer port. `floods::idle_http2_connections_with_no_token_cannot_lock_a_host` and the two tests after it.
 - **One host's wrong wall clock could delete sandboxes early and collect everyone's tokens.** Found by reading; see [clocks.md](clocks.md). `a_timeout_comes_on_time_whichever_hosts_clock_is_wrong`, `hosts_whose_clocks_jump_ahead_collect_no_token_before_its_time`.
+- **A deleted machine's environment stayed in the bucket for ever,** in its fence entries, in the entries that its forks read, and in the shard snapshots of a fleet that had shrunk. So did the list of machines in a revoked token. The simulator did not look inside objects, and now does. See [redaction.md](redaction.md). In `crates/sim`, `nothing_of_a_deleted_machine_stays_whatever_its_history` and the tests beside it.
+- **A sleep wrote every checkpoint's manifest again,** 250 kB with 256 of them. `a_sleep_writes_no_more_with_many_checkpoints_and_forks`.
+- **A count of references that was too low would have had a live pack deleted.** Found by reading; no such count has been seen. The pack is now kept, and reported. In `crates/chunks`, `a_wrong_count_of_references_never_lets_a_live_page_go`.
