@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use crate::takeover::LeaseEnd;
 use crate::{Fence, FenceError};
 
 /// How long a lease must be seen unchanged before it counts as having run out.
@@ -73,7 +74,8 @@ pub struct Glimpse {
 pub type Roll = BTreeMap<RunId, Glimpse>;
 
 impl Fence {
-    /// Every run that has a lease in the bucket, whatever its standing.
+    /// The runs that a listing shows to have a lease, whatever its standing. That a run is not
+    /// among them proves nothing: only [`Fence::lease_end`] does.
     pub async fn leases(&self, class: Class) -> Result<Vec<RunId>, FenceError> {
         Ok(self.roll(&Roll::new(), class).await?.into_keys().collect())
     }
@@ -99,18 +101,29 @@ impl Fence {
     ) -> Result<Option<Sighting>, FenceError> {
         let key = format!("{PREFIX}{run}");
         let object = match self.bucket.get(&key, Part::Whole, class).await {
-            Err(StoreError::NotFound) => return Ok(None),
+            Err(StoreError::NotFound) => {
+                self.seen_ends.insert(run);
+                return Ok(None);
+            }
             object => object?,
         };
         match parse(&object.bytes) {
-            Ok(record) => Ok(Some(Sighting { record, etag: object.etag })),
+            Ok(record) => Ok(Some(self.sighting(record, object.etag))),
             Err(cause) => Err(FenceError::Unreadable { key, cause }),
         }
     }
 
-    /// Removes the lease of a run that is known to have ended.
-    pub async fn remove_ended_lease(&self, run: RunId) -> Result<(), FenceError> {
-        Ok(self.bucket.delete(&[format!("{PREFIX}{run}")], Class::Background).await?)
+    /// Every version that this host reads or writes passes through here.
+    fn sighting(&self, record: LeaseRecord, etag: ETag) -> Sighting {
+        if record.standing == Standing::Ended {
+            self.seen_ends.insert(record.run.id);
+        }
+        Sighting { record, etag }
+    }
+
+    /// Removes a lease. That takes proof of its end, because a missing lease counts as ended.
+    pub async fn remove_lease(&self, end: LeaseEnd) -> Result<(), FenceError> {
+        Ok(self.bucket.delete(&[format!("{PREFIX}{}", end.run())], Class::Background).await?)
     }
 
     /// Changes a lease's standing, if it is still as it was `seen`.
@@ -127,7 +140,7 @@ impl Fence {
         let key = format!("{PREFIX}{}", record.run.id);
         let body = serde_json::to_vec(&record).expect("a lease is plain data");
         let etag = self.bucket.put(&key, vec![body.into()], condition, Class::Lease).await?;
-        Ok(Sighting { record, etag })
+        Ok(self.sighting(record, etag))
     }
 
     /// Begins a new run of `host`, trying until the bucket answers.
@@ -262,7 +275,7 @@ impl Lease {
         }
     }
 
-    /// Completes once the lease has been found revoked, or has been given up.
+    /// Completes once the bucket has shown the lease to be ended, by its holder or by another host.
     pub async fn over(&self) {
         self.0.over.cancelled().await;
     }
@@ -302,6 +315,11 @@ impl Lease {
                 Err(StoreError::Refused) => match fence.read_lease(held.run.id, Class::Lease).await
                 {
                     Ok(Some(found)) if found.record.standing == Standing::Held => current = found,
+                    // Resigning spares the others from waiting out the term.
+                    Ok(Some(found)) if found.record.standing == Standing::Revoked => {
+                        current = found;
+                        held.resigning.cancel();
+                    }
                     Ok(_) => break,
                     Err(error) => tracing::debug!(%error, "cannot read the lease back"),
                 },

@@ -4,7 +4,7 @@
 //! | key | what | module |
 //! | --- | --- | --- |
 //! | `fleet.json` | whose prefix this is, and in which format | [`fleet`] |
-//! | `leases/<run>` | one run of one host; stops stale *answers* | [`lease`], [`watch`] |
+//! | `leases/<run>` | one run of one host; stops stale *answers* | [`lease`], [`watch`], [`takeover`] |
 //! | `<kind>s/<name>/<position>` | an entry of a numbered log; stops stale *writes* | [`log`] |
 //! | `index/<x>/<y>/<kind>.<name>.<position>` | something was, or is being, born there | [`index`] |
 //! | `registers/<xy>` | the rows of one shard of the index, lately | [`register`] |
@@ -22,8 +22,10 @@ pub mod lease;
 pub mod log;
 pub mod record;
 pub mod register;
+pub mod takeover;
 pub mod watch;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_model::codec::DecodeError;
@@ -35,12 +37,13 @@ use roost_store::{Bucket, StoreError};
 pub struct Fence {
     env: Env,
     bucket: Bucket,
+    seen_ends: Arc<takeover::SeenEnds>,
 }
 
 impl Fence {
     /// The leases and logs in `bucket`.
     pub fn new(env: Env, bucket: Bucket) -> Self {
-        Self { env, bucket }
+        Self { env, bucket, seen_ends: Arc::default() }
     }
 
     /// Waits before trying the bucket again, for longer after more `failures`.

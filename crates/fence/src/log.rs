@@ -227,9 +227,23 @@ impl Log {
 
     /// Becomes the log's writer by sealing it after `last`, the record that was read as its tail.
     ///
-    /// The caller must know that any earlier writer has stopped answering. Like every write here,
-    /// this returns only once the outcome is certain, however long the bucket is away.
+    /// Like every write here, this returns only once the outcome is certain, however long the
+    /// bucket is away.
+    ///
+    /// # Panics
+    /// If a machine lives in `last`. Its owner may still be answering, so it takes [`Log::take_over`].
     pub async fn claim(
+        &self,
+        last: Option<&Record>,
+        epoch: Epoch,
+        state: State,
+        class: Class,
+    ) -> Result<Writer, Fenced> {
+        assert!(last.and_then(Record::machine).is_none(), "a machine is claimed with a vacancy");
+        self.write_claim(last, epoch, state, class).await
+    }
+
+    pub(crate) async fn write_claim(
         &self,
         last: Option<&Record>,
         epoch: Epoch,

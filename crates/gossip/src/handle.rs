@@ -169,7 +169,8 @@ impl Gossip {
         self.0.step(|protocol, now| protocol.announce(run, Fate::Ended, now));
     }
 
-    /// Whether the run is known to have ended, or to be retired.
+    /// Whether some host has said that the run has ended, or is retired. This is a hint for routing:
+    /// whoever takes one of its machines reads its lease first.
     pub fn has_ended(&self, run: RunId) -> bool {
         self.0.read().fates.get(run).is_some()
     }

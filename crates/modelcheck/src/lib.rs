@@ -8,7 +8,7 @@
 //! | here | models |
 //! | --- | --- |
 //! | `record`, `bucket` | `roost_fence::{record, log, collect}` |
-//! | `lease` | `roost_fence::{lease, watch}` |
+//! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::coroner` |
 //! | `host::arrival` | `roost_node::{machine::arrival, volumes}`, `roost_fence::{index, fork}` |
 //! | `host::owner` | `roost_node::machine::{owner, scribe, disks}` |
 //! | `host::collect` | `roost_node::chores::{shares, audit}` |

@@ -20,6 +20,16 @@ pub enum Safeguard {
     LeaseCheck,
     /// A machine is taken only from an owner whose lease has ended.
     AwaitLeaseEnd,
+    /// The taker reads that end itself, whatever gossip or a listing says.
+    TakerReadsTheLease,
+    /// So does whoever removes a lease.
+    RemoverReadsTheLease,
+    /// A term counts from a listing only if the lease is still the version that was listed.
+    ListedVersionMatches,
+    /// It counts from when the listing came back, and not from when it was sent.
+    CountFromListingsAnswer,
+    /// The crash monitor ends a lease only once its holder's process has exited.
+    MonitorAwaitsExit,
     /// A revoked lease is watched for a whole term before it is ended.
     WaitOutRevocation,
     /// The holder counts its term from before the renewal was sent.

@@ -94,6 +94,9 @@ pub struct World {
     pub hosts: Vec<Role>,
     /// Their clocks.
     pub clocks: Clocks,
+    /// Whether mortal leases are also listed, rumoured to have ended, removed, and ended by a crash
+    /// monitor.
+    pub has_shortcuts: bool,
     /// How many writes of entries may time out.
     pub timeouts: u8,
     /// What must be seen to happen.
@@ -219,7 +222,9 @@ impl Model for World {
         let (term, mortal_hosts) = self.term_and_mortal_hosts();
         for (id, lease) in (0..mortal_hosts).zip(&fleet.leases) {
             let can_happen = |&event: &Event| { *lease }.apply(self, term, event).is_some();
-            actions.extend(Event::ALL.into_iter().filter(can_happen).map(|e| Action::Lease(id, e)));
+            let shortcuts = Event::SHORTCUTS.into_iter().filter(|_| self.has_shortcuts);
+            let events = Event::USUAL.into_iter().chain(shortcuts);
+            actions.extend(events.filter(can_happen).map(|e| Action::Lease(id, e)));
         }
         actions.extend((mortal_hosts > 0).then_some(Action::Tick));
     }

@@ -221,16 +221,17 @@ impl ThisRun {
         let _ = self.env.timeout(GOSSIP_POLL, self.lookout.verdicts.notified()).await;
     }
 
-    /// Whether `peer` is known to have ended, asking the bucket if gossip has not said so.
+    /// Whether the bucket shows that the lease of `peer` has ended. If so, the fleet is told.
     pub async fn has_ended(&self, peer: RunId, class: Class) -> Result<bool, FenceError> {
-        if !self.gossip().has_ended(peer) {
-            let lease = self.fence.read_lease(peer, class).await?;
-            if lease.is_some_and(|lease| lease.record.standing != Standing::Ended) {
-                return Ok(false);
-            }
-            self.gossip().announce_ended(peer);
-        }
-        Ok(true)
+        let end = self.fence.lease_end(peer, class).await?;
+        Ok(end.inspect(|end| self.gossip().announce_ended(end.run())).is_some())
+    }
+
+    /// Every run that may hold a lease: those in a fresh listing, and any that gossip knows of.
+    pub async fn lease_holders(&self) -> Result<BTreeSet<RunId>, FenceError> {
+        let listed = self.fence.leases(Class::Waiting).await?;
+        let heard = self.gossip().members().into_iter().map(|member| member.run.id);
+        Ok(listed.into_iter().chain(heard).collect())
     }
 
     async fn watch(self: Arc<Self>, peer: RunId) {
@@ -394,7 +395,7 @@ impl ThisRun {
         {
             return Ok(census.clone());
         }
-        let leases = self.fence.leases(Class::Waiting).await?;
+        let leases = self.lease_holders().await?;
         let mut answers = stream::iter(leases)
             .map(|peer| async move { (peer, self.roll_call(peer).await) })
             .buffered(PINGS_AT_ONCE);

@@ -112,7 +112,6 @@ impl Node {
 
             let (lease, watched) = take_lease(&self.host.config, &self.host.parts).await;
             self.host.gossip.begin_run(lease.run().clone());
-            // Whatever the bucket says of its term, that run has stopped answering.
             self.host.gossip.announce_ended(run.id());
             let next = ThisRun::new(self.host.clone(), lease, true);
             watched.get_or_init(|| Arc::downgrade(&next));

@@ -123,14 +123,18 @@ impl Placement<'_> {
     /// Waits until the unanswered offers can have no more effect. They would know the grave of a
     /// machine that this call made, but not of one that a repeat made, and bring that back.
     async fn outlive_offers(&self, run: &Arc<ThisRun>) -> Result<(), Bounce> {
-        while let Some(&peer) = self.unanswered.iter().find(|&&it| !run.gossip().has_ended(it)) {
-            if run.env.now() >= self.deadline {
-                return Err(Bounce::Failed(Code::Interrupted.because("its host did not answer")));
+        let outlive = async {
+            for &peer in &self.unanswered {
+                while !run.gossip().has_ended(peer)
+                    || run.has_ended(peer, Class::Waiting).await != Ok(true)
+                {
+                    run.suspect(peer);
+                    run.await_verdict().await;
+                }
             }
-            run.suspect(peer);
-            run.await_verdict().await;
-        }
-        Ok(())
+        };
+        let late = |_| Bounce::Failed(Code::Interrupted.because("its host did not answer"));
+        run.env.timeout_at(self.deadline, outlive).await.map_err(late)
     }
 }
 
@@ -159,7 +163,7 @@ impl ThisRun {
             let answer = self.call_on(&host, Call::Vacancy, deadline).await;
             Ok::<_, FenceError>(Some((host, answer)))
         };
-        let leases = self.fence.leases(Class::Waiting).await?;
+        let leases = self.lease_holders().await?;
         let mut answers = stream::iter(leases).map(&ask).buffered(SURVEYED_AT_ONCE);
         while let Some(answer) = answers.next().await {
             match answer? {

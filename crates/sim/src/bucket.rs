@@ -173,6 +173,10 @@ impl Backend for Remote {
         let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
         self.call(prefix, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
+            let unlisted_percent = *world.unlisted_lease_percent.lock();
+            if owned == "leases/" && unlisted_percent > 0 {
+                page.objects.retain(|_| !world.chance.percent(unlisted_percent));
+            }
             if page.objects.len() > MANY_PAGES * world.setup.listing_page {
                 world.oracle().listing_is_long(&owned);
             }

@@ -34,6 +34,7 @@ enum Blow {
     Lossy,
     BucketAway,
     BucketFlaky,
+    UnlistedLeases,
     Cache,
     CrashGuest,
     HangGuest,
@@ -59,6 +60,7 @@ impl Nemesis {
             (Blow::Lossy, 2),
             (Blow::BucketAway, 4),
             (Blow::BucketFlaky, 6),
+            (Blow::UnlistedLeases, 2),
             (Blow::CrashGuest, 2),
             (Blow::HangGuest, 1),
             (Blow::BusyGuest, 2),
@@ -121,6 +123,11 @@ impl Striker<'_> {
             }
             Blow::BucketAway | Blow::BucketFlaky => {
                 self.hold(world.break_bucket(self.bucket_fault(blow, &host))).await;
+            }
+            Blow::UnlistedLeases => {
+                *world.unlisted_lease_percent.lock() = chance.within(5..50);
+                self.hold(()).await;
+                *world.unlisted_lease_percent.lock() = 0;
             }
             Blow::Cache => self.spoil_cache(&host).await,
             Blow::CrashGuest | Blow::HangGuest => {

@@ -9,7 +9,8 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use roost_chunks::{Cache, Chunks, MemoryMedium};
 use roost_fence::Fence;
-use roost_model::{Env, HostName, LogName, Name, Runtime, Safeguard};
+use roost_gossip::Gossip;
+use roost_model::{Env, HostName, LogName, Name, Run, RunId, Runtime, Safeguard};
 use roost_node::{Config, Node, Parts};
 use roost_store::{Bucket, Class, MemoryBackend};
 use tokio::sync::oneshot;
@@ -123,6 +124,9 @@ pub struct Shared {
     pub store: MemoryBackend,
     /// The bucket's limit on calls.
     pub throttle: Mutex<Throttle>,
+    /// How many leases a listing leaves out. No store may do that, but nothing about a lease rests
+    /// on a listing, so this excuses nothing.
+    pub unlisted_lease_percent: Mutex<u64>,
     pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
     /// Told of the next process that sends a write other than a lease.
@@ -175,6 +179,7 @@ impl World {
             executor,
             store,
             throttle: Mutex::default(),
+            unlisted_lease_percent: Mutex::default(),
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),
             ambush: Mutex::default(),
@@ -316,6 +321,24 @@ impl World {
         if fence.end_lease_of_dead(run).await.is_ok() {
             self.oracle().count("coroners");
         }
+    }
+
+    /// Has a bystander tell the fleet by gossip that the lease of `host` has ended, which is false.
+    pub async fn slander(&self, host: &Host) {
+        let id = host.node().expect("it has a lease").run_id();
+        let victim = Run { id, host: host.name.clone(), address: host.address() };
+        let address = SocketAddr::from((Ipv4Addr::BROADCAST, 7000));
+        let port = Port { world: self.clone(), process: self.process.clone(), address };
+        let env = Env::new(self.process.clone()).scoped();
+        let bystander = Run { id: RunId(env.random()), address, ..victim.clone() };
+        let gossip = Gossip::start(env.clone(), Arc::new(port), bystander);
+        let tell = async move {
+            assert!(gossip.catch_up(&[victim]).await);
+            gossip.announce_ended(id);
+        };
+        self.process.run(tell).await;
+        self.pass_ms(500).await;
+        env.cancel();
     }
 
     fn end(&self, host: &Host) {

@@ -14,7 +14,11 @@ impl Turn<'_> {
     /// None until the owner's lease has ended. That is final, so waiting is as good as asking.
     pub(super) fn claim_machine(&mut self, tail: Record) -> Option<Task> {
         let machine = tail.machine()?;
-        let has_ended = |owner| owner == self.id || self.leases[usize::from(owner)].has_ended();
+        let has_ended = |owner| {
+            owner == self.id
+                || self.leases[usize::from(owner)]
+                    .counts_as_ended(self.world, Safeguard::TakerReadsTheLease)
+        };
         if !machine.owner.is_none_or(has_ended) && self.world.upholds(Safeguard::AwaitLeaseEnd) {
             return None;
         }

@@ -64,7 +64,7 @@ pub enum AfterRead {
     /// Judge the holder named in this tail of the volume.
     JudgeHolder(Want, Record),
     ClaimVolume,
-    Forestall,
+    Forestall(Name),
     /// Free the volume of this deleted machine.
     Detach(Birth),
     Audit(Key),
@@ -123,7 +123,7 @@ impl<'a> Turn<'a> {
             }
             Op::DeleteVolume => read(Name::Volume, AfterRead::FindHolder(Want::Delete)),
             Op::AuditVolume => read(Name::Volume, AfterRead::Audit(*self.bucket.markers.first()?)),
-            Op::Forestall(name) => read(name, AfterRead::Forestall),
+            Op::Forestall(name) => read(name, AfterRead::Forestall(name)),
             Op::ClearGrave(name) => self.clear_grave(name)?,
             _ => self.obey(op)?,
         };
@@ -174,7 +174,7 @@ impl<'a> Turn<'a> {
             AfterRead::FindHolder(want) => self.find_holder(tail?, want),
             AfterRead::JudgeHolder(want, volume) => self.judge_holder(tail, volume, want),
             AfterRead::ClaimVolume => self.claim_volume(tail?),
-            AfterRead::Forestall => self.forestall(tail?.key.log, tail, AfterWrite::Nothing),
+            AfterRead::Forestall(log) => self.forestall(log, tail, AfterWrite::Nothing),
             AfterRead::Detach(birth) => self.detach(tail?, birth),
             AfterRead::Audit(marker) => self.audit(tail?, marker),
         }

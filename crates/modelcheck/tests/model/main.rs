@@ -19,6 +19,7 @@ macro_rules! every_promise_holds {
 
 every_promise_holds! {
     leases,
+    lease_shortcuts,
     failover,
     rival_takers,
     stale_volume_owners,
@@ -66,6 +67,11 @@ without! {
 
     the_lease_check: LeaseCheck in leases breaks OneAnsweringOwner;
     awaiting_the_leases_end: AwaitLeaseEnd in leases breaks OneAnsweringOwner;
+    the_takers_own_read: TakerReadsTheLease in lease_shortcuts breaks OneAnsweringOwner;
+    the_removers_own_read: RemoverReadsTheLease in lease_shortcuts breaks OneAnsweringOwner;
+    comparing_the_listed_version: ListedVersionMatches in lease_shortcuts breaks OneAnsweringOwner;
+    counting_from_the_listings_answer: CountFromListingsAnswer in lease_shortcuts breaks OneAnsweringOwner;
+    the_monitors_wait: MonitorAwaitsExit in lease_shortcuts breaks OneAnsweringOwner;
     waiting_out_a_revocation: WaitOutRevocation in leases breaks OneAnsweringOwner;
     counting_from_the_send: CountFromSend in leases breaks OneAnsweringOwner;
     conditional_renewals: ConditionalRenewal in leases breaks OneAnsweringOwner;

@@ -11,7 +11,14 @@ fn host(name: Name, first: &'static [Op], count: u8, ops: &'static [Op]) -> Role
 
 /// With wrong clocks, and one write that times out.
 fn world(hosts: &[Role], sights: &'static [Sight]) -> World {
-    World { hosts: hosts.to_vec(), clocks: Clocks::Wrong, timeouts: 1, sights, without: None }
+    World {
+        hosts: hosts.to_vec(),
+        clocks: Clocks::Wrong,
+        has_shortcuts: false,
+        timeouts: 1,
+        sights,
+        without: None,
+    }
 }
 
 /// Two leases in fine time, and a machine that passes from one holder to the next.
@@ -23,6 +30,12 @@ pub fn leases() -> World {
         timeouts: 0,
         ..world(&hosts, &[Rescue])
     }
+}
+
+/// One lease in fine time, which is also listed, slandered by gossip, removed, and ended by its
+/// crash monitor, while two hosts want its machine.
+pub fn lease_shortcuts() -> World {
+    World { clocks: Clocks::Good { term: 3, mortal_hosts: 1 }, has_shortcuts: true, ..leases() }
 }
 
 /// Lease, fence, takeover, volume and collection at once: an owner at work, and two who want its

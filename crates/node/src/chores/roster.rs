@@ -65,9 +65,11 @@ impl Roster {
         let before = run.lookout.roll.lock().clone();
         let leases = Arc::new(run.fence.roll(&before, self.class()).await?);
         *run.lookout.roll.lock() = leases.clone();
-        for gone in authors.into_iter().filter(|author| !leases.contains_key(author)) {
-            gossip.announce_ended(gone);
-            gossip.retire(gone);
+        // A listing is only a hint: each lease that it lacks is read before anyone is told.
+        for unlisted in authors.into_iter().filter(|author| !leases.contains_key(author)) {
+            if run.has_ended(unlisted, self.class()).await? {
+                gossip.retire(unlisted);
+            }
         }
         self.strangers.retain(|id, _| leases.contains_key(id) && !gossip.has_ended(*id));
         self.ended_since.retain(|id, _| leases.contains_key(id));
@@ -113,8 +115,9 @@ impl Roster {
         if now - *self.ended_since.entry(id).or_insert(now) > MOURN_FOR
             && gossip.is_first(&id.to_string())
             && gossip.rows_by(id).is_empty()
+            && let Some(end) = self.run.fence.lease_end(id, Class::Background).await?
         {
-            self.run.fence.remove_ended_lease(id).await?;
+            self.run.fence.remove_lease(end).await?;
             gossip.retire(id);
         }
         Ok(())

@@ -188,15 +188,23 @@ impl Desk {
         mail: &Mail,
         needs_slot: bool,
     ) -> Result<Result<Writer, Fenced>, Bounce> {
-        let run = self.run.clone();
-        let tail = log.tail(self.class_for(mail)).await?.ok_or(Bounce::Moved(None))?;
+        let (run, class) = (self.run.clone(), self.class_for(mail));
+        // The replica usually names the owner, so its lease can be read beside the log.
+        let read_lease = async {
+            let owner = run.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
+            if let Some(owner) = owner.filter(|&owner| run.gossip().has_ended(owner)) {
+                let _ = run.fence.lease_end(owner, class).await;
+            }
+        };
+        let (tail, ()) = futures::join!(log.tail(class), read_lease);
+        let tail = tail?.ok_or(Bounce::Moved(None))?;
         let last = &tail.record;
         let moved = || Bounce::Moved(Some(run.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
-        if let Some(owner) = machine.owner.as_ref().filter(|owner| owner.id != run.id())
-            && !run.has_ended(owner.id, self.class_for(mail)).await?
-        {
-            return Err(moved());
+        let vacancy = run.fence.vacancy(last, &run.lease, self.class_for(mail)).await?;
+        let vacancy = vacancy.ok_or_else(moved)?;
+        if let Some(owner) = machine.owner.as_ref().filter(|owner| owner.id != run.id()) {
+            run.gossip().announce_ended(owner.id);
         }
         // The owner checks too, but a refusal should leave the machine where it is.
         mail.check_token(machine).inspect_err(|_| drop(moved()))?;
@@ -212,7 +220,7 @@ impl Desk {
         let (owner, saved) = (Some(run.lease.run().clone()), machine.saved.usable());
         let read_ahead = self.read_ahead_for(mail, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
-        let claimed = log.claim(Some(last), last.epoch.next(), state, self.class_for(mail)).await;
+        let claimed = log.take_over(vacancy, state, self.class_for(mail)).await;
         if let Ok(writer) = &claimed {
             self.read_ahead = read_ahead;
             run.host.bin.discard(strays(log.name(), writer.last(), &tail.objects));

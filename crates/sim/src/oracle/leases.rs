@@ -69,9 +69,8 @@ impl Oracle {
     pub(super) fn lease_was_deleted(&mut self, run: RunId) {
         let Some(seen) = self.leases.get_mut(&run) else { return };
         seen.is_removed = true;
-        // Its holder may know better than the bucket that it has stopped answering.
-        let was_held = std::mem::replace(&mut seen.standing, Standing::Ended) == Standing::Held;
-        demand!(self, !was_held, "one-host", "the lease of {run} was deleted while it was held");
+        let has_ended = seen.standing == Standing::Ended;
+        demand!(self, has_ended, "one-host", "the lease of {run} was deleted before it had ended");
     }
 
     /// How many leases are in the bucket.

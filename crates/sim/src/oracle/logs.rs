@@ -164,14 +164,8 @@ impl Oracle {
         let is_in_order = record.epoch > last_epoch || record.epoch == last_epoch && !has_new_owner;
         demand!(self, is_in_order, "epoch-order", "{name} has epoch {} again", record.epoch);
         if let Some(owner) = owner_before.filter(|_| has_new_owner) {
-            let is_held = self.leases[&owner.id].standing == Standing::Held;
-            demand!(
-                self,
-                !is_held,
-                "no-false-takeover",
-                "{name} was taken from live {}",
-                owner.host
-            );
+            let has_ended = self.leases[&owner.id].standing == Standing::Ended;
+            demand!(self, has_ended, "one-host", "{name} was taken from live {}", owner.host);
         }
         if before.is_none() {
             let is_twin = |other: &Machine| other.receipt.request == machine.receipt.request;

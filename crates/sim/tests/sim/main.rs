@@ -7,6 +7,7 @@ mod guests;
 mod hosts;
 mod itself;
 mod large_fleets;
+mod lease_hints;
 mod placement;
 mod regressions;
 mod script;

@@ -10,6 +10,10 @@ async fn a_store_with_broken_conditions_is_refused_and_cleaned_up() {
         (Fault::IgnoresAbsent, "several writers create"),
         (Fault::IgnoresMatches, "several writers replace"),
         (Fault::ChecksThenWrites, "several writers create"),
+        (Fault::MatchesMissingKeys, "deleted object back"),
+        (Fault::CachesListings, "lacked an object"),
+        (Fault::ListsBackwards, "ascending order"),
+        (Fault::IgnoresStartAfter, "start-after"),
     ] {
         let store = Distant::new(1);
         store.weather().fault = fault;

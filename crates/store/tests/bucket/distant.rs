@@ -1,5 +1,6 @@
 //! A store in memory, behind a delay, a limit on calls, and faults.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,12 @@ pub enum Fault {
     IgnoresMatches,
     /// Conditions are checked, and the write follows a little later.
     ChecksThenWrites,
+    /// `If-Match` holds for a key that has no object.
+    MatchesMissingKeys,
+    /// A listing gets the answer that the first of its prefix got.
+    CachesListings,
+    ListsBackwards,
+    IgnoresStartAfter,
 }
 
 #[derive(Default)]
@@ -40,6 +47,7 @@ pub struct Weather {
     /// The key of every call that arrived.
     pub arrivals: Vec<String>,
     pub slow_downs: usize,
+    first_listings: BTreeMap<String, Page>,
 }
 
 #[derive(Clone)]
@@ -115,6 +123,11 @@ impl Distant {
                 self.env.sleep(ms(50)).await;
                 Condition::None
             }
+            (Fault::MatchesMissingKeys, Condition::Matches(_))
+                if self.objects.get(key, Part::Whole).await.is_err() =>
+            {
+                Condition::None
+            }
             (_, asked) => asked,
         };
         self.objects.put(key, body, condition).await
@@ -133,7 +146,17 @@ impl Backend for Distant {
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
-        self.call(prefix, ms(25), self.objects.list(prefix, after)).await
+        let fault = self.weather().fault.clone();
+        let after = after.filter(|_| !matches!(fault, Fault::IgnoresStartAfter));
+        let mut page = self.call(prefix, ms(25), self.objects.list(prefix, after)).await?;
+        match fault {
+            Fault::CachesListings => {
+                page = self.weather().first_listings.entry(prefix.into()).or_insert(page).clone();
+            }
+            Fault::ListsBackwards => page.objects.reverse(),
+            _ => {}
+        }
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
