@@ -325,3 +325,26 @@ async fn a_host_that_is_out_of_touch_does_not_call_the_fleet_full() {
     .await;
     assert_eq!(refusal(client.create(&sleepless("vole")).await), 503);
 }
+
+#[tokio::test]
+async fn a_listing_that_lacks_a_live_lease_costs_its_holder_nothing() {
+    let lab = Lab::start(2).await;
+    let mut before = Vec::new();
+    for name in (0..16).map(|number| format!("vole{number}")) {
+        lab.client(0).make(&name).await;
+        before.push((lab.client(0).status(&name).await.unwrap(), name));
+    }
+    lab.tap.set(Mode::OmitsALease);
+    lab.tap.take_calls("");
+    // Each host lists the leases every 15 s or so, so by the fourth listing both have acted on one.
+    let mut listings = 0;
+    until_within(Duration::from_secs(90), "the hosts list the leases", async || {
+        listings += lab.tap.take_calls("leases/").iter().filter(|it| it.key == "leases/").count();
+        for (((status, answer), name), host) in before.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let (now, again) = lab.client(host).status(name).await.unwrap();
+            assert_eq!((&now.boot_id, again.epoch()), (&status.boot_id, answer.epoch()));
+        }
+        listings >= 4
+    })
+    .await;
+}

@@ -33,6 +33,8 @@ pub enum Mode {
     Careless,
     /// Its answers are dated this far ahead, as if every host's clock were so far behind.
     Ahead(Duration),
+    /// Every listing of the leases lacks the first of them.
+    OmitsALease,
 }
 
 /// Where a held write waits.
@@ -183,6 +185,17 @@ impl Tap {
             head.headers.insert(http::header::DATE, date.parse()?);
         }
         Ok(Response::from_parts(head, Full::new(body.collect().await?.to_bytes())))
+        let mut body = body.collect().await?.to_bytes();
+        if mode == Mode::OmitsALease && call.key == "leases/" {
+            let listing = std::str::from_utf8(&body)?;
+            if let Some((before, _)) = listing.split_once("<Contents>")
+                && let Some((_, after)) = listing.split_once("</Contents>")
+            {
+                body = [before, after].concat().into();
+                head.headers.remove(http::header::CONTENT_LENGTH);
+            }
+        }
+        Ok(Response::from_parts(head, Full::new(body)))
     }
 
     fn key(&self, uri: &http::Uri) -> String {
