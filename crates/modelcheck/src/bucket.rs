@@ -1,6 +1,6 @@
 //! The bucket, and `roost_fence::log` as steps of one bucket call each.
 
-use crate::record::{Birth, Key, Name, Record};
+use crate::record::{Birth, Key, Name, Record, State};
 use crate::{Safeguard, World};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -14,6 +14,8 @@ pub struct Bucket {
     pub late: Vec<Record>,
     /// Keys that someone has decided to delete. A delete may land at any time, and more than once.
     pub bin: Vec<Key>,
+    /// Entries that someone has read in order to redact them. Each write may land at any time.
+    pub redactions: Vec<Record>,
     pub timeouts: u8,
 }
 
@@ -70,6 +72,25 @@ impl Bucket {
         }
     }
 
+    /// `Fence::end_life`: begins to redact the entries that stay of the life that `grave` ends.
+    pub fn redact_life(&mut self, grave: &Record, birth: Birth) {
+        for entry in &self.entries {
+            let is_of_it = entry.machine().is_some() && (birth.key..grave.key).contains(&entry.key);
+            if is_of_it && (entry.seals || !self.bin.contains(&entry.key)) {
+                insert(&mut self.redactions, *entry);
+            }
+        }
+    }
+
+    /// The write of `Fence::redact`, with `If-Match`. None if it is refused.
+    pub fn redact(&mut self, read: Record) -> Option<()> {
+        let redacted = read.redacted()?;
+        (self.get(read.key) == Some(read)).then(|| {
+            self.delete(read.key);
+            insert(&mut self.entries, redacted);
+        })
+    }
+
     /// What `Writer::append` returns: bins the packs that `before` needed and `after` does not.
     pub fn discard_dropped(&mut self, world: &World, before: &Record, after: &Record) {
         let entry = (!before.seals || !world.upholds(Safeguard::SealsStay)).then_some(before.key);
@@ -100,6 +121,11 @@ impl Read {
             },
             Self::Get(key) => match bucket.get(key) {
                 None => Self::List(key.log),
+                Some(Record { state: State::Redacted(_), .. })
+                    if world.upholds(Safeguard::RedactedIsNoTail) =>
+                {
+                    Self::List(key.log)
+                }
                 Some(found)
                     if found.seals
                         && key != Key::first(key.log)
@@ -163,7 +189,11 @@ impl Write {
     /// Makes one call. Gives whether the entry counts as written, once that is known.
     pub fn step(&mut self, world: &World, bucket: &mut Bucket) -> Option<bool> {
         let key = self.record.key;
-        let is_ours = |found: Record| found == self.record || !world.upholds(Safeguard::Nonce);
+        let is_ours = |found: Record| {
+            found == self.record
+                || Some(found) == self.record.redacted()
+                || !world.upholds(Safeguard::Nonce)
+        };
         self.next = match self.next {
             Call::Put if bucket.create(world, self.record) => Call::Confirm,
             Call::Put if world.upholds(Safeguard::ReadBack) => Call::ReadBack,

@@ -152,7 +152,7 @@ fn no_needed_pack_is_deleted(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
 
 fn one_birth_per_call(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
     let is_birth = |entry: &&Record| {
-        entry.machine().is_some_and(|it| it.birth.is_copy && it.birth.key == entry.key)
+        entry.birth().is_some_and(|birth| birth.is_copy && birth.key == entry.key)
     };
     bucket.entries.iter().filter(is_birth).count() <= 1
 }
@@ -199,6 +199,8 @@ pub enum Sight {
     FreedVolume,
     /// An audit has found the volume's grave, and removed the marker.
     AuditedVolume,
+    /// An entry has been redacted.
+    Redaction,
 }
 
 impl Sight {
@@ -265,6 +267,9 @@ impl Sight {
             }),
             Self::AuditedVolume => ("an audited volume", |_, Fleet { bucket, ledger, .. }| {
                 ledger.told_of_the_volumes_grave && bucket.markers.is_empty()
+            }),
+            Self::Redaction => ("a redaction", |_, Fleet { bucket, .. }| {
+                bucket.entries.iter().any(|entry| matches!(entry.state, State::Redacted(_)))
             }),
         };
         Property::sometimes(name, condition)

@@ -48,6 +48,8 @@ pub enum State {
     Grave(Option<Machine>),
     Machine(Machine),
     Volume(Volume),
+    /// An entry of a deleted machine, of which collection has left only the birth.
+    Redacted(Birth),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -130,6 +132,20 @@ impl Record {
         if let State::Machine(machine) = self.state { Some(machine) } else { None }
     }
 
+    /// The birth of the machine that lives here, or did when the entry was written.
+    pub fn birth(&self) -> Option<Birth> {
+        match self.state {
+            State::Machine(machine) => Some(machine.birth),
+            State::Redacted(birth) => Some(birth),
+            State::Grave(_) | State::Volume(_) => None,
+        }
+    }
+
+    /// `Record::redacted`, of a machine's entry.
+    pub fn redacted(self) -> Option<Self> {
+        Some(Self { state: State::Redacted(self.machine()?.birth), ..self })
+    }
+
     pub fn volume(&self) -> Option<Volume> {
         if let State::Volume(volume) = self.state { Some(volume) } else { None }
     }
@@ -138,6 +154,7 @@ impl Record {
     fn born_at(&self) -> Key {
         match self.state {
             State::Machine(machine) | State::Grave(Some(machine)) => machine.birth.key,
+            State::Redacted(birth) => birth.key,
             State::Volume(_) | State::Grave(None) => Key::first(self.key.log),
         }
     }

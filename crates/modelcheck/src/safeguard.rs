@@ -88,4 +88,8 @@ pub enum Safeguard {
     GraveKeepsShares,
     /// And so is its own pin, while one of those needs an ancestor's pack.
     GraveKeepsItsPin,
+    /// A redacted entry is never taken for the end of its log.
+    RedactedIsNoTail,
+    /// It still tells whose it was, so that the pin of a deleted fork holds for that fork's forks.
+    RedactionKeepsTheBirth,
 }

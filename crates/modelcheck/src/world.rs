@@ -97,6 +97,8 @@ pub struct World {
     /// Whether mortal leases are also listed, rumoured to have ended, removed, and ended by a crash
     /// monitor.
     pub has_shortcuts: bool,
+    /// Whether clearing a grave redacts the entries that stay.
+    pub redacts: bool,
     /// How many writes of entries may time out.
     pub timeouts: u8,
     /// What must be seen to happen.
@@ -123,6 +125,7 @@ pub enum Action {
     VolumeCall(HostId, Luck),
     LateWriteLands(usize),
     DeleteLands(Key),
+    RedactionLands(usize),
     Lease(HostId, Event),
     Tick,
 }
@@ -168,6 +171,10 @@ impl World {
                 fleet.bucket.create(self, record).then_some(())?;
             }
             Action::DeleteLands(key) => fleet.bucket.delete(key),
+            Action::RedactionLands(which) => {
+                let read = fleet.bucket.redactions.remove(which);
+                fleet.bucket.redact(read)?;
+            }
             Action::Lease(id, event) => fleet.leases[usize::from(id)].apply(self, term, event)?,
             Action::Tick => fleet.leases[..mortal_hosts.into()].iter_mut().for_each(Lease::tick),
         }
@@ -217,6 +224,7 @@ impl Model for World {
             }
         }
         actions.extend((0..bucket.late.len()).map(Action::LateWriteLands));
+        actions.extend((0..bucket.redactions.len()).map(Action::RedactionLands));
         let deletes = bucket.bin.iter().filter(|&&key| bucket.get(key).is_some());
         actions.extend(deletes.map(|&key| Action::DeleteLands(key)));
         let (term, mortal_hosts) = self.term_and_mortal_hosts();

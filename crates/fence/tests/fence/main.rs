@@ -134,7 +134,12 @@ impl Host {
     }
 
     async fn take_over(&self) -> Writer {
-        self.claim(Some(&self.tail().await)).await.expect("no rival")
+        let last = self.tail().await;
+        let claimed = match self.fence.vacancy(&last, &self.lease().await, CLASS).await {
+            Ok(Some(vacancy)) => self.log.take_over(vacancy, last.state.clone(), CLASS).await,
+            _ => self.claim(Some(&last)).await,
+        };
+        claimed.expect("no rival")
     }
 
     /// Deletes all that may be deleted, as of `record`.

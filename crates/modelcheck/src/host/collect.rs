@@ -29,7 +29,10 @@ impl Turn<'_> {
     pub(super) fn judge_pin(&mut self, record: Record, mut pins: Vec<Pin>) -> Task {
         let pin = pins.remove(0);
         let holds = match self.bucket.get(pin.child.key) {
-            Some(found) => found.machine().is_some_and(|child| child.birth == pin.child),
+            Some(found) => {
+                let reads_redacted = self.world.upholds(Safeguard::RedactionKeepsTheBirth);
+                found.birth() == Some(pin.child) && (reads_redacted || found.machine().is_some())
+            }
             None => self.world.upholds(Safeguard::UnbornForksCount),
         };
         if holds {
@@ -61,7 +64,21 @@ impl Turn<'_> {
         {
             self.bucket.pins.retain(|pin| pin.child != machine.birth);
         }
-        machine.has_volume.then(|| read(Name::Volume, AfterRead::Detach(machine.birth)))
+        let is_done = self.bucket.get(machine.birth.key).is_some_and(|it| it.machine().is_none());
+        if machine.has_volume && !is_done {
+            return Some(read(Name::Volume, AfterRead::Detach(machine.birth)));
+        }
+        self.redact_life(machine.birth);
+        None
+    }
+
+    fn redact_life(&mut self, birth: Birth) {
+        let ends_it = |it: &&Record| matches!(it.state, State::Grave(Some(m)) if m.birth == birth);
+        if let Some(&grave) =
+            self.bucket.entries.iter().find(ends_it).filter(|_| self.world.redacts)
+        {
+            self.bucket.redact_life(&grave, birth);
+        }
     }
 
     /// `Fence::detach_volume`.
@@ -82,6 +99,7 @@ impl Turn<'_> {
     pub(super) fn finish_grave(&mut self, last: &Record, birth: Birth) {
         self.sweep(last);
         self.ledger.cleared_holder = Some(birth);
+        self.redact_life(birth);
     }
 
     /// `Audit::look`. The deleter may never tell anyone, so only this tells the replicas.

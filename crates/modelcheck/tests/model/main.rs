@@ -28,6 +28,8 @@ every_promise_holds! {
     a_grave_frees_its_volume,
     a_volume_is_deleted,
     stray_creates,
+    tombstones,
+    tombstones_of_ancestors,
     checkpoints,
     a_fork_races_its_parent,
     a_fork_grows_up,
@@ -102,5 +104,7 @@ without! {
     counting_unborn_forks: UnbornForksCount in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
     unpinning_last: UnpinLast in a_fork_grows_up breaks NoNeededPackIsDeleted;
     a_graves_shares: GraveKeepsShares in three_generations breaks NoNeededPackIsDeleted;
+    passing_over_a_redacted_entry: RedactedIsNoTail in tombstones breaks NothingAcknowledgedIsLost;
+    a_redacted_entrys_birth: RedactionKeepsTheBirth in tombstones_of_ancestors breaks NoNeededPackIsDeleted;
     a_graves_pin: GraveKeepsItsPin in three_generations breaks NoNeededPackIsDeleted;
 }

@@ -15,6 +15,7 @@ fn world(hosts: &[Role], sights: &'static [Sight]) -> World {
         hosts: hosts.to_vec(),
         clocks: Clocks::Wrong,
         has_shortcuts: false,
+        redacts: false,
         timeouts: 1,
         sights,
         without: None,
@@ -116,6 +117,27 @@ pub fn stray_creates() -> World {
         host(A, &[], 1, &[Forestall(A)]),
     ];
     world(&hosts, &[ReusedName, ForestalledBirth])
+}
+
+/// A machine is deleted and its entries redacted, under hosts that were paused while they read its
+/// log to take it over, to use its name, or to get its volume.
+pub fn tombstones() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume, Flush], 2, &[Delete, ClearGrave(A)]),
+        host(A, &[], 2, &[TakeOver, Create, Flush]),
+        host(A, &[], 1, &[CreateWithVolume, Forestall(A)]),
+    ];
+    World { redacts: true, ..world(&hosts, &[Redaction, ReusedName, DoomedClaim]) }
+}
+
+/// The entries of a fork and of its parent are redacted while the fork's own fork reads their packs.
+pub fn tombstones_of_ancestors() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share], 2, &[Delete, ClearGrave(A)]),
+        host(B, &[Fork, Sleep, Share], 2, &[Delete, ClearGrave(B)]),
+        host(C, &[], 3, &[Fork, Delete, ClearGrave(C)]),
+    ];
+    World { redacts: true, ..world(&hosts, &[Redaction, OrphanedFork, CollectedShare]) }
 }
 
 /// Checkpoints, restores and lost guests, under a changing volume and a takeover.
