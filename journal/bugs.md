@@ -112,3 +112,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A deleted machine's environment stayed in the bucket for ever,** in its fence entries, in the entries that its forks read, and in the shard snapshots of a fleet that had shrunk. So did the list of machines in a revoked token. The simulator did not look inside objects, and now does. See [redaction.md](redaction.md). In `crates/sim`, `nothing_of_a_deleted_machine_stays_whatever_its_history` and the tests beside it.
 - **A sleep wrote every checkpoint's manifest again,** 250 kB with 256 of them. `a_sleep_writes_no_more_with_many_checkpoints_and_forks`.
 - **A count of references that was too low would have had a live pack deleted.** Found by reading; no such count has been seen. The pack is now kept, and reported. In `crates/chunks`, `a_wrong_count_of_references_never_lets_a_live_page_go`.
+- **One wrong listing gave a lasting split brain.** A host took a lease that a listing lacked for ended, gossiped that, and others took its holder's machines without reading the lease. The holder kept renewing and answering. A takeover, and the removal of a lease, now need a proof that only the host's own read or write of the lease can make ([takeover-proof.md](takeover-proof.md)). `rescue::a_listing_that_lacks_a_live_lease_costs_its_holder_nothing`, and `lease_hints` in `crates/sim`.

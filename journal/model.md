@@ -102,6 +102,19 @@ The owner has to delete the machine itself, with a write on its way.
 Reading the code in order to model it found more than the search did: see [bugs.md](bugs.md). Those
 bugs were all where the model does not look.
 
+## Catching up with the code
+
+The code had ways to end a lease that the model lacked, and one of them gave a split brain
+([takeover-proof.md](takeover-proof.md)). Three worlds and seven safeguards were added. No promise was broken in them.
+
+| world | what races | safeguards, each with a counterexample |
+| --- | --- | --- |
+| `lease_shortcuts` | false rumours, removal, a term counted from a listing, and the crash monitor | the taker's own read; the remover's own read; comparing the listed version; counting from the listing's answer; the monitor's wait for the exit |
+| `tombstones` | a deleted machine's entries are redacted under paused takers and creators | a redacted entry is never taken for the end of the log |
+| `tombstones_of_ancestors` | the same, under a fork of a fork | a redacted entry keeps its birth, so that its pin holds |
+
+A tombstone can now also be put in a log that has no entry yet, as in the code.
+
 ## What it leaves out
 
 - **Deadlines, and progress.** It checks that nothing bad is stored or answered. A call that acts long
@@ -111,6 +124,8 @@ bugs were all where the model does not look.
   ascending listing is the true last when its final page is read, so pages add nothing to finding a tail,
   and nor does beginning at a position that the log has reached.
   The sweep after a claim uses a fresh listing, where the code uses the one from before the claim.
+- **A store that breaks its rules,** except for listings of leases. [docs/store.md](../docs/store.md) has the rules.
+- **Entries that name an earlier one for their checkpoints,** and the redaction of a tombstone itself.
 - **Most markers, side packs and leaks.** It shows that no needed pack goes. That every other one does, it
   shows only for a deleted machine's volume. The only markers are those of a volume's delete, and
   an audit that reads one is taken to have told everyone. The simulator found a bug behind that assumption.

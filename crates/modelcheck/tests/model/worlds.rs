@@ -123,7 +123,7 @@ pub fn stray_creates() -> World {
 /// log to take it over, to use its name, or to get its volume.
 pub fn tombstones() -> World {
     let hosts = [
-        host(A, &[CreateWithVolume, Flush], 2, &[Delete, ClearGrave(A)]),
+        host(A, &[CreateWithVolume], 3, &[Flush, Delete, ClearGrave(A)]),
         host(A, &[], 2, &[TakeOver, Create, Flush]),
         host(A, &[], 1, &[CreateWithVolume, Forestall(A)]),
     ];

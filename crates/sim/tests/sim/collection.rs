@@ -124,10 +124,10 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
         // The length of the record is in the entry's last eight bytes, before the mark.
         let record_bytes_of_a_sleep = async || {
             ask(world, Ask::Request(Work::Count), &machine).await;
-            let commits = world.oracle().counted("commits");
+            let position = world.oracle().tail(&log).expect("it lives").next();
             ask(world, Ask::Suspend, &machine).await;
-            assert_eq!(world.oracle().counted("commits"), commits + 1);
-            let position = world.oracle().tail(&log).expect("it lives").position;
+            let last = world.oracle().tail(&log).expect("it lives").position;
+            assert_eq!(last, position, "a sleep is one entry");
             let key = format!("{}{position}", log.prefix());
             let (_, entry) = world.store.contents().into_iter().find(|it| it.0 == key).unwrap();
             u32::from_le_bytes(entry[entry.len() - 8..][..4].try_into().unwrap())
