@@ -184,7 +184,6 @@ impl Tap {
             let date = httpdate::fmt_http_date(std::time::SystemTime::now() + by);
             head.headers.insert(http::header::DATE, date.parse()?);
         }
-        Ok(Response::from_parts(head, Full::new(body.collect().await?.to_bytes())))
         let mut body = body.collect().await?.to_bytes();
         if mode == Mode::OmitsALease && call.key == "leases/" {
             let listing = std::str::from_utf8(&body)?;
