@@ -11,4 +11,4 @@ One file for each decision: the problem, the options with their numbers, and wha
 | guests | [paging](paging.md), [starting guests](starting-guests.md), [Linux guests](linux-guests.md), [E2B](e2b.md) |
 | speed | [measuring](measuring.md), [the baseline](baseline.md), [warm wakes](warm-wakes.md), [cold wakes](cold-wakes.md), [hops](hops.md), [overload](overload.md), [scale](scale.md) |
 | checking | [the model](model.md), [the simulator](simulator.md), [end-to-end tests](end-to-end-tests.md), [checking records](checking-records.md), [trials](trials.md), [reviews](reviews.md), [every bug found](bugs.md) |
-| running it | [tokens](tokens.md), [dates and clocks](clocks.md), [keeping strangers out](strangers.md), [watching a fleet](watching.md), [a host's memory](memory.md) |
+| running it | [the fleet record and formats](fleet-record.md), [tokens](tokens.md), [dates and clocks](clocks.md), [keeping strangers out](strangers.md), [watching a fleet](watching.md), [a host's memory](memory.md) |

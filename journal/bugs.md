@@ -113,3 +113,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A sleep wrote every checkpoint's manifest again,** 250 kB with 256 of them. `a_sleep_writes_no_more_with_many_checkpoints_and_forks`.
 - **A count of references that was too low would have had a live pack deleted.** Found by reading; no such count has been seen. The pack is now kept, and reported. In `crates/chunks`, `a_wrong_count_of_references_never_lets_a_live_page_go`.
 - **One wrong listing gave a lasting split brain.** A host took a lease that a listing lacked for ended, gossiped that, and others took its holder's machines without reading the lease. The holder kept renewing and answering. A takeover, and the removal of a lease, now need a proof that only the host's own read or write of the lease can make ([takeover-proof.md](takeover-proof.md)). `rescue::a_listing_that_lacks_a_live_lease_costs_its_holder_nothing`, and `lease_hints` in `crates/sim`.
+- **A host with another cluster key joined the fleet's prefix and reported that it was healthy,** and so did one that could not read the fleet's formats. Nothing in the bucket said whose it was; see [fleet-record.md](fleet-record.md). E2e `fleet::a_host_with_another_cluster_key_says_so_and_exits_before_it_writes_anything`, `fleet::data_with_no_fleet_record_or_with_one_that_cannot_be_read_is_not_adopted`.
+- **A fleet that was started on a copy of a running fleet's prefix merged with it,** because the copied leases gave the original's addresses and the key was the same. The peers' keys now depend on the fleet's identity and prefix. E2e `fleet::a_fleet_on_a_copy_of_a_running_fleets_prefix_does_not_gossip_with_it`.

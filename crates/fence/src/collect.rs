@@ -198,7 +198,8 @@ impl Fence {
                 object => break object?,
             }
         };
-        let (record, trailer_bytes) = match entry::parse(&object.bytes) {
+        let (log, formats) = (&entry.log, self.env.formats());
+        let (record, trailer_bytes) = match entry::parse(log, &object.bytes, formats.max()) {
             Ok(Suffix::Record(record, trailer_bytes)) => (record, trailer_bytes),
             Err(cause @ DecodeError::Version { .. }) => {
                 return Err(FenceError::Unreadable { key, cause });
@@ -214,7 +215,7 @@ impl Fence {
             return Ok(());
         }
         let chunks = object.bytes.slice(..object.bytes.len() - trailer_bytes);
-        let body = vec![chunks, entry::trailer(&redacted)];
+        let body = vec![chunks, entry::trailer(log, &redacted, formats.current())];
         match self.bucket.put(&key, body, Condition::Matches(object.etag), class).await {
             Ok(_) => metrics::counter!("roost_entries_redacted_total").increment(1),
             Err(StoreError::Refused) => {}

@@ -8,20 +8,53 @@
 //! and a reader fetches it at the same time as the rest of a long record.
 
 use bytes::Bytes;
-use roost_model::Position;
 use roost_model::codec::{DecodeError, Format};
+use roost_model::{FleetFormat, LogName, Position};
 
 use crate::record::{Base, Machine, Record, State};
 
 /// Holds a usual record whole, and stops short of the pages before it.
 pub const FIRST_READ_BYTES: u64 = 2048;
 
-/// The record's hash, its length, and a mark.
-const FOOTER_BYTES: usize = blake3::OUT_LEN + size_of::<u32>() + MARK.len();
-const MARK: &[u8; 4] = b"ROO1";
-const MARK_WITH_BASE: &[u8; 4] = b"ROOB";
+/// The record's hash, its length, a mark, and the footer's version as a digit.
+const FOOTER_BYTES: usize = blake3::OUT_LEN + size_of::<u32>() + MARK.len() + 1;
+const MARK: &[u8; 3] = b"ROO";
+const MARK_WITH_BASE: &[u8; 3] = b"ROB";
 /// The base's generation, index, nonce and length, as little-endian 64-bit numbers.
 const BASE_BYTES: usize = 4 * size_of::<u64>();
+
+/// The versions of the footer.
+#[derive(Clone, Copy, PartialEq)]
+enum Footer {
+    /// Its hash covers the record.
+    Plain = 1,
+    /// Its hash also covers the log's name, which the record does not hold. So an entry that was
+    /// copied or restored under another name is not taken for that name's state.
+    Named = 2,
+}
+
+impl Footer {
+    fn of(format: FleetFormat) -> Self {
+        if format >= FleetFormat::NAMED_ENTRIES { Self::Named } else { Self::Plain }
+    }
+
+    /// The footer with this digit, if a format up to `max` has it.
+    fn parse(digit: u8, max: FleetFormat) -> Result<Self, DecodeError> {
+        match (digit.wrapping_sub(b'0'), Self::of(max) as u8) {
+            (1, _) => Ok(Self::Plain),
+            (2, 2..) => Ok(Self::Named),
+            (found, known) => Err(DecodeError::Version { what: "an entry's footer", found, known }),
+        }
+    }
+
+    fn hash(self, log: &LogName, record: &[u8]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        if self == Self::Named {
+            hasher.update(log.prefix().as_bytes());
+        }
+        hasher.update(record).finalize()
+    }
+}
 
 /// What a suffix of an entry turned out to hold.
 #[derive(Debug, PartialEq)]
@@ -35,21 +68,27 @@ pub enum Suffix {
 /// The base of an ordinary entry that has `state` and follows `last`, if it should have one.
 ///
 /// A record that one read gets is written whole, so that a base never costs a round trip.
-pub fn base_after(last: &Record, state: &State) -> Option<Base> {
+pub fn base_after(
+    log: &LogName,
+    last: &Record,
+    state: &State,
+    format: FleetFormat,
+) -> Option<Base> {
     let (Some(old), State::Machine(new)) = (last.machine(), state) else { return None };
     let has_lists = !new.checkpoints.is_empty() || !new.shares.is_empty();
     if !has_lists || old.checkpoints != new.checkpoints || old.shares != new.shares {
         return None;
     }
     last.base.or_else(|| {
-        let bytes = trailer(last).len() as u64;
+        let bytes = trailer(log, last, format).len() as u64;
         let base = Base { position: last.position, nonce: last.nonce, bytes };
         (bytes > FIRST_READ_BYTES).then_some(base)
     })
 }
 
 /// The bytes that follow the pack.
-pub fn trailer(record: &Record) -> Bytes {
+pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
+    let footer = Footer::of(format);
     let (mut bytes, mark) = match record.base {
         None => (record.encode(), MARK),
         Some(Base { position, nonce, bytes }) => {
@@ -63,17 +102,19 @@ pub fn trailer(record: &Record) -> Bytes {
         }
     };
     let length = u32::try_from(bytes.len()).expect("everything in a record is bounded");
-    let hash = blake3::hash(&bytes);
+    let hash = footer.hash(log, &bytes);
     bytes.extend_from_slice(hash.as_bytes());
     bytes.extend_from_slice(&length.to_le_bytes());
     bytes.extend_from_slice(mark);
+    bytes.push(b'0' + footer as u8);
     bytes.into()
 }
 
-/// Reads the record from the last bytes of an entry.
-pub fn parse(suffix: &[u8]) -> Result<Suffix, DecodeError> {
+/// Reads the record from the last bytes of an entry of `log`, written in any format up to `max`.
+pub fn parse(log: &LogName, suffix: &[u8], max: FleetFormat) -> Result<Suffix, DecodeError> {
     let malformed = || DecodeError::Malformed(Record::NAME);
-    let (rest, mark) = suffix.split_last_chunk().ok_or_else(malformed)?;
+    let (&digit, rest) = suffix.split_last().ok_or_else(malformed)?;
+    let (rest, mark) = rest.split_last_chunk().ok_or_else(malformed)?;
     let (rest, length) = rest.split_last_chunk().ok_or_else(malformed)?;
     let (rest, hash) = rest.split_last_chunk::<{ blake3::OUT_LEN }>().ok_or_else(malformed)?;
     let (end, base) = match mark {
@@ -84,11 +125,12 @@ pub fn parse(suffix: &[u8]) -> Result<Suffix, DecodeError> {
         }
         _ => return Err(malformed()),
     };
+    let footer = Footer::parse(digit, max)?;
     let length = u32::from_le_bytes(*length) as usize;
     let Some(start) = rest.len().checked_sub(length) else {
         return Ok(Suffix::Needs((length + FOOTER_BYTES) as u64, base));
     };
-    if blake3::hash(&rest[start..]) != *hash {
+    if footer.hash(log, &rest[start..]) != *hash {
         return Err(malformed());
     }
     let record = Record::decode(rest.get(start..end).ok_or_else(malformed)?)?;

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use roost_model::codec::DecodeError;
-use roost_model::{Env, HostName, Instant, Run, RunId, Safeguard};
+use roost_model::{Env, FleetFormat, HostName, Instant, Run, RunId, Safeguard};
 use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -28,7 +28,7 @@ pub const RENEW_EVERY: Duration = Duration::from_millis(600);
 const RETRY_AFTER: Duration = Duration::from_millis(60);
 
 const PREFIX: &str = "leases/";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// A lease as stored. It is JSON, for an operator who wants to see who is there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub struct LeaseRecord {
     renewals: u64,
     /// Where it stands.
     pub standing: Standing,
+    /// The newest format that its holder reads. The fleet's does not rise above it.
+    pub max_format: FleetFormat,
 }
 
 /// Where a lease stands. It only ever moves down this list, and is then deleted.
@@ -172,7 +174,8 @@ impl Fence {
     /// loses its answers would be left with a lease for every attempt.
     async fn create_lease(&self, run: Run) -> Result<Sighting, StoreError> {
         let id = run.id;
-        let record = LeaseRecord { version: VERSION, run, renewals: 0, standing: Standing::Held };
+        let (standing, max_format) = (Standing::Held, self.env.formats().max());
+        let record = LeaseRecord { version: VERSION, run, renewals: 0, standing, max_format };
         let doubt = match self.write_lease(record, Condition::Absent).await {
             Err(doubt @ StoreError::Unknown(_)) => doubt,
             outcome => return outcome,

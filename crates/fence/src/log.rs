@@ -193,8 +193,8 @@ impl Log {
             Err(StoreError::NotFound) => return Ok(None),
             object => object?,
         };
-        let suffix =
-            entry::parse(&object.bytes).map_err(|cause| FenceError::Unreadable { key, cause })?;
+        let suffix = entry::parse(&self.name, &object.bytes, self.fence.env.formats().max())
+            .map_err(|cause| FenceError::Unreadable { key, cause })?;
         let is_sound = match &suffix {
             Suffix::Record(record, _) => record.position == position,
             Suffix::Needs(more, _) => *more > bytes && *more <= object.size,
@@ -272,7 +272,7 @@ impl Log {
     ) -> Result<(), Fenced> {
         let key = self.entry(record.position).key();
         let mut body = pack;
-        body.push(entry::trailer(record));
+        body.push(entry::trailer(&self.name, record, self.fence.env.formats().current()));
         let fenced = self.fence.env.upholds(Safeguard::Fence);
         let condition = if fenced { Condition::Absent } else { Condition::None };
         let mut failures = 0;
@@ -357,7 +357,8 @@ impl Writer {
         let position = self.last.next();
         let stamp = if epoch == self.last.epoch { self.last.stamp } else { position };
         let nonce = self.log.fence.env.random();
-        let base = entry::base_after(&self.last, &state);
+        let format = self.log.fence.env.formats().current();
+        let base = entry::base_after(&self.log.name, &self.last, &state, format);
         let record = Record { position, nonce, seals: false, stamp, epoch, state, base };
 
         let name = &self.log.name;

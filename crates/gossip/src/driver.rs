@@ -110,8 +110,8 @@ impl Driver {
     pub async fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {
         let reply = match Request::decode(request) {
             Ok(Request::Page(versions)) => {
-                let driver = self.clone();
-                self.env.offload(move || driver.page(&versions)).await
+                let (driver, format) = (self.clone(), self.env.formats().current());
+                self.env.offload(move || driver.page(&versions).compress(format)).await
             }
             Ok(Request::Join(newcomer)) => self.step(|protocol, now| {
                 protocol.on_members(vec![newcomer], now);
@@ -152,7 +152,8 @@ impl Driver {
         let request = request.encode();
         self.meters.sent_bytes.increment(request.len() as u64);
         let reply = self.network.call(to, Service::Gossip, request.into(), deadline).await.ok()?;
-        Reply::decode(&reply).inspect_err(|_| self.state.write().protocol.skipped += 1).ok()
+        let reply = Reply::read(&reply, self.env.formats().max());
+        reply.inspect_err(|_| self.state.write().protocol.skipped += 1).ok()
     }
 
     /// Copies members and rows from one of `peers` that has caught up itself.

@@ -1,8 +1,8 @@
 //! What hosts send each other.
 
 use bytes::Bytes;
-use roost_model::codec::Format;
-use roost_model::{MAX_DATAGRAM_BYTES, Run, RunId};
+use roost_model::codec::{DecodeError, Format};
+use roost_model::{FleetFormat, MAX_DATAGRAM_BYTES, Run, RunId};
 use serde::{Deserialize, Serialize};
 
 use crate::fates::Fact;
@@ -131,6 +131,40 @@ pub enum Reply {
     Fleet(Fleet),
     /// Entries, and whether more would have followed.
     Page { deltas: Vec<Delta>, more: bool },
+    /// Another reply, under LZ4. It is sent from [`FleetFormat::COMPRESSED_PAGES`] on.
+    Compressed { length: u32, bytes: Bytes },
+}
+
+impl Reply {
+    /// The reply as it is sent in `format`.
+    pub fn compress(self, format: FleetFormat) -> Self {
+        if format < FleetFormat::COMPRESSED_PAGES {
+            return self;
+        }
+        let plain = self.encode();
+        let bytes = Bytes::from(lz4_flex::compress(&plain));
+        match u32::try_from(plain.len()) {
+            Ok(length) if bytes.len() < plain.len() => Self::Compressed { length, bytes },
+            _ => self,
+        }
+    }
+
+    /// Reads a reply that was sent in any format up to `max`.
+    pub fn read(bytes: &[u8], max: FleetFormat) -> Result<Self, DecodeError> {
+        /// LZ4 cannot expand more, so a longer length is a lie and gets no memory.
+        const MAX_RATIO: usize = 255;
+        let malformed = DecodeError::Malformed(Self::NAME);
+        match Self::decode(bytes)? {
+            Self::Compressed { length, bytes } => {
+                let length = length as usize;
+                if max < FleetFormat::COMPRESSED_PAGES || length > bytes.len() * MAX_RATIO {
+                    return Err(malformed);
+                }
+                Self::decode(&lz4_flex::decompress(&bytes, length).map_err(|_| malformed)?)
+            }
+            reply => Ok(reply),
+        }
+    }
 }
 
 impl Format for Reply {

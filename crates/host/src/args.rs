@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use roost_model::{HostName, Name};
+use roost_model::{FleetFormat, HostName, Name};
 use roost_wire::Keys;
 
 use crate::access::Tokens;
@@ -60,6 +60,10 @@ pub struct Args {
     /// How many machines this host may own, awake or asleep
     #[arg(long, env = "ROOST_SLOTS", value_name = "N", default_value_t = 1000)]
     pub(crate) slots: u32,
+    /// The newest format to read or write. While one host has this, the fleet's format stays at or
+    /// below it, so that an upgrade can still be rolled back
+    #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
+    pub(crate) max_format: FleetFormat,
     /// How Linux guests are run
     #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
     pub(crate) accel: roost_qemu::Accel,
@@ -108,11 +112,9 @@ pub struct Secrets {
 impl Secrets {
     /// Reads them, and names the first that is missing or unfit.
     pub fn from_environment() -> anyhow::Result<Self> {
-        let key = secret("ROOST_CLUSTER_KEY")?;
-        Keys::new(&key, &[]).context("ROOST_CLUSTER_KEY")?;
+        let (keys, key) = (cluster_keys()?, secret("ROOST_CLUSTER_KEY")?);
         let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
         let also: Vec<_> = also.lines().collect();
-        let keys = Keys::new(&key, &also).context("ROOST_CLUSTER_KEY_ALSO")?;
         let operator = secret("ROOST_TOKEN")?;
         if operator.len() < ADVISED_TOKEN_BYTES {
             tracing::warn!("ROOST_TOKEN is short enough to be guessed; try `openssl rand -hex 32`");
@@ -122,6 +124,14 @@ impl Secrets {
         secret("AWS_SECRET_ACCESS_KEY")?;
         Ok(Self { keys, tokens })
     }
+}
+
+/// The key that this host sends with, and the others that it accepts.
+pub fn cluster_keys() -> anyhow::Result<Keys> {
+    let key = secret("ROOST_CLUSTER_KEY")?;
+    Keys::new(&key, &[]).context("ROOST_CLUSTER_KEY")?;
+    let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
+    Keys::new(&key, &also.lines().collect::<Vec<_>>()).context("ROOST_CLUSTER_KEY_ALSO")
 }
 
 /// A variable that must be set.

@@ -10,12 +10,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use roost_fence::Fence;
 use roost_guest::ProbeDriver;
 use roost_model::{Env, SystemRuntime};
 use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
 
-use crate::args::{Secrets, check_advertised, resolve, secret};
+use crate::args::{Secrets, check_advertised, cluster_keys, resolve, secret};
 use crate::process::raise_descriptor_limit;
 
 /// Half are for clients' connections, and a running guest takes several.
@@ -245,8 +246,15 @@ async fn bucket(url: &str, endpoint: Option<&str>) -> Finding {
         Err(error) => return Broken.because(error),
     };
     let key = format!("selftest/{:016x}", env.random());
+    let keys = cluster_keys().ok();
     let examined = async {
-        // Its errors say what to do.
+        // These errors say what to do. Without a key, which is reported apart, the rest is checked.
+        let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
+        let fleet = Fence::new(env.clone(), bucket.clone()).check_fleet(fingerprints).await;
+        // If it is the bucket that failed, the checks below say more about why.
+        if let Some(refusal) = fleet.err().filter(|error| !error.is_transient()) {
+            return Err(Broken.because(refusal));
+        }
         bucket.test_conditions().await.map_err(|error| Broken.because(error))?;
         check_listing(&bucket, &key).await.map_err(|error| {
             Broken

@@ -7,6 +7,7 @@
 //! | `ingress` | carries requests to guests, and their answers back |
 //! | `coroner` | outlives a crash, to end the lease at once |
 //! | `doctor` | says beforehand whether all that would work on this computer |
+//! | `fleet` | shows the fleet record, and replaces a lost cluster key |
 //! | `api` | everything else that a client can ask, in Roost's API or in E2B's |
 
 mod access;
@@ -17,6 +18,7 @@ mod connections;
 mod coroner;
 pub mod doctor;
 mod drivers;
+pub mod fleet;
 mod front;
 mod ingress;
 mod linger;

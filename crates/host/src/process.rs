@@ -8,11 +8,14 @@ use anyhow::Context;
 use bytes::Bytes;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
+use roost_fence::Fence;
+use roost_fence::FenceError;
+use roost_fence::fleet::{FleetError, FleetMember};
 use roost_model::{Env, Instant, Service, SystemRuntime};
 use roost_node::{Config, Node, Parts};
 use roost_qemu::Policy;
 use roost_store::{Bucket, ConditionsError};
-use roost_wire::{Handler, Message, PeerPort, Wire};
+use roost_wire::{Handler, Keys, Message, PeerSockets, Wire};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -85,16 +88,16 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     // Each may need one more to reach its guest. The rest are for peers, guests and the bucket.
     let max_connections = MAX_CLIENT_CONNECTIONS.min(raise_descriptor_limit() / 8 * 3) as usize;
     let metrics = meters::install()?;
-    let env = Env::new(SystemRuntime::current().with_aside(aside));
+    let env = Env::new(SystemRuntime::current().with_aside(aside)).with_max_format(args.max_format);
     let files = args.tls_cert.clone().zip(args.tls_key.clone());
     let tls = files.map(|(chain, key)| crate::tls::acceptor(&env, chain, key)).transpose()?;
     let clients = roost_wire::socket::listen(args.listen)
         .with_context(|| format!("cannot listen on {} (--listen)", args.listen))?;
-    let port = PeerPort::bind(env.clone(), &secrets.keys, args.peer_listen, args.peer_advertise)
+    let sockets = PeerSockets::bind(args.peer_listen, args.peer_advertise)
         .with_context(|| format!("cannot listen on {} (--peer-listen)", args.peer_listen))?;
     let policy = Arc::new(outbound_policy(&args));
-    let parts = assemble(&args, &env, port.wire(), policy.clone()).await?;
-    tracing::info!(host = %args.name, listen = %clients.local_addr()?, peers = %port.address(), "starting");
+    let (bucket, chunks, driver) = assemble(&args, &env, policy.clone()).await?;
+    tracing::info!(host = %args.name, listen = %clients.local_addr()?, peers = %sockets.address(), "starting");
 
     let tokens = Arc::new(secrets.tokens);
     let api = Arc::new(Api::new(env.clone(), args.domain.clone(), tokens.clone(), metrics.clone()));
@@ -111,11 +114,21 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         tokio::spawn(listener::serve(clients, tls, front.clone(), max_connections, stop.clone()));
     env.spawn(keep_pulse(front.clone()));
 
+    let unusable = || format!("cannot use {}", args.bucket);
+    let fleet = tokio::select! {
+        fleet = join(&env, &bucket, &secrets.keys) => fleet.with_context(unusable)?,
+        () = signals.next() => return Ok(()),
+    };
+    let keys = secrets.keys.for_fleet(fleet.fleet_id(), &roost_store::prefix_of(&args.bucket)?);
+    let port = sockets.with_keys(env.clone(), &keys)?;
+    let network = port.wire();
+    let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };
     let starts_at_once = (2 * cores()).min(MAX_STARTS_AT_ONCE);
     let config =
         Config { host: args.name, address: port.address(), slots: args.slots, starts_at_once };
     let node = tokio::select! {
-        node = join(config, parts) => node.with_context(|| format!("cannot use {}", args.bucket))?,
+        node = Node::start(config, parts) => node,
+        refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
         () = signals.next() => return Ok(()),
     };
     let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), port.wire(), tokens));
@@ -129,6 +142,8 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         coroner.appoint(node.run_id());
         tokio::select! {
             () = env.doze(TENDING) => {}
+            // It has lost its lease and may not take another, so it has nothing to hand over.
+            refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
             () = signals.next() => break,
         }
     }
@@ -147,33 +162,51 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
 async fn assemble(
     args: &Args,
     env: &Env,
-    network: Arc<Wire>,
     policy: Arc<Policy>,
-) -> anyhow::Result<Parts> {
+) -> anyhow::Result<(Bucket, Chunks, Arc<HostDrivers>)> {
     let connect = || roost_store::connect(env, &args.bucket, args.bucket_endpoint.as_deref());
     let bucket = Bucket::new(env.clone(), connect()?).with_leases_through(connect()?);
     let cache = Cache::on_disk(&args.cache, u64::from(args.cache_mib.get()) << 20)
         .with_context(|| format!("cannot keep a cache in {}", args.cache.display()))?;
     let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
     let driver = Arc::new(HostDrivers::new(args, policy).await?);
-    Ok(Parts { env: env.clone(), bucket, network, chunks, driver })
+    Ok((bucket, chunks, driver))
 }
 
-/// Tests the bucket, and takes a lease in it.
-async fn join(config: Config, parts: Parts) -> anyhow::Result<Node> {
-    let Parts { env, bucket, .. } = &parts;
+/// Joins the fleet, waiting for a bucket that is only just starting.
+async fn join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
     let give_up = env.now() + BUCKET_PATIENCE;
     let mut has_warned = false;
-    while let Err(error) = bucket.test_conditions().await {
-        if matches!(error, ConditionsError::Unfit(_)) || env.now() >= give_up {
-            return Err(error.into());
+    loop {
+        let error = match try_join(env, bucket, keys).await {
+            Ok(fleet) => return Ok(fleet),
+            Err(error) => error,
+        };
+        let is_away = matches!(error.downcast_ref(), Some(ConditionsError::Unavailable(_)));
+        if !is_away || env.now() >= give_up {
+            return Err(error);
         }
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(%error, "waiting for the bucket");
         }
         env.sleep(env.jitter(BUCKET_RETRY)).await;
     }
-    Ok(Node::start(config, parts).await)
+}
+
+/// Writes nothing to another fleet's prefix, and leaves nothing in a store that fails its test.
+async fn try_join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
+    let fence = Fence::new(env.clone(), bucket.clone());
+    fence.check_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?;
+    bucket.test_conditions().await?;
+    fence.join_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)
+}
+
+/// Gives a failed call to the bucket the message that says which settings to check.
+fn with_advice(error: FleetError) -> anyhow::Error {
+    match error {
+        FleetError::Fence(FenceError::Store(error)) => ConditionsError::Unavailable(error).into(),
+        error => error.into(),
+    }
 }
 
 async fn keep_pulse(front: Arc<Front>) {

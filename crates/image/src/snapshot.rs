@@ -56,7 +56,10 @@ impl Builder {
         let cache = Cache::on_disk(scratch.join("cache"), CACHE_BYTES)?;
         let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
         let Settings { image: name, memory_mib, disk_mib, .. } = &settings;
-        let writer = Fence::new(env, bucket).begin_image(name, *memory_mib, *disk_mib).await;
+        let fence = Fence::new(env, bucket);
+        // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
+        fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+        let writer = fence.begin_image(name, *memory_mib, *disk_mib).await;
         let writer = writer.context("cannot use the bucket")?.with_context(|| {
             format!("there is already an image {name}; `roost image rm {name}` harms no machine")
         })?;

@@ -35,7 +35,7 @@ pub trait Format: Serialize + DeserializeOwned {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     /// Written by another version of Roost.
-    #[error("{what} has format version {found}, and this build of Roost reads only {known}")]
+    #[error("{what} has format version {found}, and the newest that this process reads is {known}")]
     Version {
         /// The format's name.
         what: &'static str,

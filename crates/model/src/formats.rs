@@ -16,7 +16,12 @@ impl FleetFormat {
     /// The oldest format that this build can write, and so of a fleet that it can join.
     pub const OLDEST: Self = Self(1);
     /// The newest format that this build knows.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self(2);
+
+    /// From here on a log entry's checksum covers the name of its log.
+    pub const NAMED_ENTRIES: Self = Self(2);
+    /// From here on the pages of the replica that a new host copies are compressed.
+    pub const COMPRESSED_PAGES: Self = Self(2);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

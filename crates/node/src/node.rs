@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use roost_chunks::Chunks;
 use roost_fence::Fence;
 use roost_fence::collect::Bin;
+use roost_fence::fleet::FleetMember;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_guest::Driver;
@@ -47,6 +48,8 @@ pub struct Parts {
     pub env: Env,
     /// The bucket.
     pub bucket: Bucket,
+    /// Its standing with the fleet record, which it has already joined.
+    pub fleet: FleetMember,
     /// Its peers.
     pub network: Arc<dyn Network>,
     /// Its cache, and the way to the chunks in the bucket.
@@ -216,7 +219,8 @@ async fn take_lease(config: &Config, parts: &Parts) -> (Lease, Arc<OnceLock<Weak
         }
     };
     let fence = Fence::new(parts.env.clone(), parts.bucket.clone());
-    let lease = fence.acquire_lease(config.host.clone(), config.address, pulse).await;
+    let acquire = fence.acquire_lease(config.host.clone(), config.address, pulse);
+    let lease = parts.fleet.take_lease(acquire).await;
     tracing::info!(host = %config.host, run = %lease.run().id, "took a lease");
     (lease, watched)
 }

@@ -31,6 +31,9 @@ enum Command {
     Host(roost_host::Args),
     /// Check that this computer can run a host, and say how to fix what is wrong
     Doctor(roost_host::doctor::Args),
+    /// Look at a fleet's record in its bucket, or replace a lost cluster key
+    #[command(subcommand)]
+    Fleet(roost_host::fleet::Command),
     Fsck(roost_fsck::Args),
     #[command(flatten)]
     Call(client::Call),
@@ -69,6 +72,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bucket(args) => roost_bucket::run(args),
         Command::Host(args) => roost_host::run(args),
         Command::Doctor(args) => roost_host::doctor::run(args),
+        Command::Fleet(command) => roost_host::fleet::run(command),
         Command::Fsck(args) => roost_fsck::run(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {

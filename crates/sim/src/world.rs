@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use roost_chunks::{Cache, Chunks, MemoryMedium};
 use roost_fence::Fence;
+use roost_fence::fleet::FleetMember;
 use roost_gossip::Gossip;
 use roost_model::{Env, HostName, LogName, Name, Run, RunId, Runtime, Safeguard};
 use roost_node::{Config, Node, Parts};
@@ -282,19 +283,18 @@ impl World {
         let bucket =
             Bucket::new(env.clone(), Arc::new(Remote { world: world.clone(), process: id }));
         let cache = Cache::in_memory(medium.clone(), self.setup.cache_pages << 12);
-        let parts = Parts {
-            env: env.clone(),
-            chunks: Chunks::new(env.clone(), bucket.clone(), cache),
-            bucket,
-            network: Arc::new(port.clone()),
-            driver: Arc::new(SimDriver { world, env: env.clone(), process: id }),
-        };
+        let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
+        let network = Arc::new(port.clone());
+        let driver = Arc::new(SimDriver { world, env: env.clone(), process: id });
         let config =
             Config { host: name.clone(), address, slots: self.setup.slots, starts_at_once: 8 };
         let (leaving, node) = Default::default();
         let host = Arc::new(Host { name, process, medium, env, port, leaving, node });
         let started = host.clone();
         host.env.spawn(async move {
+            let env = started.env.clone();
+            let fleet = join_fleet(&env, &bucket).await;
+            let parts = Parts { env, bucket, fleet, network, chunks, driver };
             let node = Node::start(config, parts).await;
             started.node.get_or_init(|| node);
         });
@@ -413,4 +413,16 @@ impl World {
 /// Every way from one of `from` to one of `to`.
 pub fn ways(from: &[Arc<Host>], to: &[Arc<Host>]) -> Vec<(SocketAddr, SocketAddr)> {
     from.iter().flat_map(|from| to.iter().map(|to| (from.address(), to.address()))).collect()
+}
+
+/// Waits for the bucket, as a supervisor does by starting the host again.
+async fn join_fleet(env: &Env, bucket: &Bucket) -> FleetMember {
+    let fence = Fence::new(env.clone(), bucket.clone());
+    loop {
+        match fence.join_fleet(|_| vec!["the only key".into()]).await {
+            Ok(member) => return member,
+            Err(error) => assert!(error.is_transient(), "{error}"),
+        }
+        env.sleep(env.jitter(Duration::from_millis(200))).await;
+    }
 }

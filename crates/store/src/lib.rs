@@ -25,7 +25,7 @@ pub use bucket::Bucket;
 pub use budget::Class;
 pub use conditions::ConditionsError;
 pub use memory::MemoryBackend;
-pub use s3::{ConnectError, S3Backend};
+pub use s3::{ConnectError, S3Backend, prefix_of};
 pub use sluice::{Sluice, Swamped, Turn, Widths};
 
 /// Makes a client for an `s3://` URL at an endpoint, or at Amazon's if none is given.

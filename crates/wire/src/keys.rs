@@ -1,7 +1,10 @@
 //! The cluster key, and the TLS identity and datagram key that follow from it.
 
+use std::num::NonZero;
 use std::sync::Arc;
 
+use ::ring::pbkdf2;
+use parking_lot::Mutex;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
@@ -15,6 +18,8 @@ use rustls::{
 };
 
 const MIN_KEY_CHARS: usize = 32;
+/// Whoever can read the bucket sees the fingerprints, and each guess at a key costs them this much.
+const FINGERPRINT_ROUNDS: NonZero<u32> = NonZero::new(100_000).expect("it is not zero");
 
 /// What PKCS #8 puts before the seed of an Ed25519 key (RFC 8410, section 7).
 const ED25519_PKCS8_PREFIX: &[u8] =
@@ -32,6 +37,8 @@ pub struct Keys {
     /// One for each key. The first of these, and of `identities`, is the one to send with.
     pub(crate) datagram_secrets: Vec<[u8; 32]>,
     identities: Vec<Arc<CertifiedKey>>,
+    /// The fleet that was last asked about, and its fingerprints, which are slow to compute.
+    fingerprints: Mutex<Option<(String, Vec<String>)>>,
 }
 
 impl Keys {
@@ -41,11 +48,38 @@ impl Keys {
         if keys.iter().any(|key| key.chars().count() < MIN_KEY_CHARS) {
             return Err(KeyError);
         }
-        let secret = |key: &&str| blake3::derive_key("roost peer datagrams v1", key.as_bytes());
-        Ok(Self {
-            datagram_secrets: keys.iter().map(secret).collect(),
-            identities: keys.iter().map(|key| identity(key)).collect(),
-        })
+        Ok(Self::derive(&keys))
+    }
+
+    fn derive(keys: &[impl AsRef<[u8]>]) -> Self {
+        let keys = keys.iter().map(AsRef::as_ref);
+        let secret = |key| blake3::derive_key("roost peer datagrams v1", key);
+        Self {
+            datagram_secrets: keys.clone().map(secret).collect(),
+            identities: keys.map(identity).collect(),
+            fingerprints: Mutex::default(),
+        }
+    }
+
+    /// The keys that the hosts of one fleet use, which no other fleet accepts even if it has the
+    /// same cluster key. The prefix counts too, because a copy of a fleet has its identity.
+    pub fn for_fleet(&self, fleet_id: &str, prefix: &str) -> Self {
+        let fleet = format!("fleet {fleet_id} at {prefix}");
+        let within = |secret| *blake3::keyed_hash(secret, fleet.as_bytes()).as_bytes();
+        Self::derive(&self.datagram_secrets.iter().map(within).collect::<Vec<_>>())
+    }
+
+    /// What the fleet record shows of each key: PBKDF2, salted with the fleet's identity.
+    pub fn fingerprints(&self, fleet_id: &str) -> Vec<String> {
+        let fingerprint = |secret: &[u8; 32]| {
+            let (mut out, salt) = ([0; 8], fleet_id.as_bytes());
+            pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, FINGERPRINT_ROUNDS, salt, secret, &mut out);
+            format!("{:016x}", u64::from_be_bytes(out))
+        };
+        let compute = || (fleet_id.into(), self.datagram_secrets.iter().map(fingerprint).collect());
+        let mut last = self.fingerprints.lock();
+        last.take_if(|(id, _)| id != fleet_id);
+        last.get_or_insert_with(compute).1.clone()
     }
 
     pub(crate) fn client_config(&self) -> Arc<ClientConfig> {
@@ -86,8 +120,8 @@ fn provider() -> Arc<CryptoProvider> {
 
 /// Every host derives the same key pair, and shows its public half bare (RFC 7250). A certificate
 /// would add only dates, and so a need for wall clocks.
-fn identity(cluster_key: &str) -> Arc<CertifiedKey> {
-    let seed = blake3::derive_key("roost peer identity v1", cluster_key.as_bytes());
+fn identity(cluster_key: &[u8]) -> Arc<CertifiedKey> {
+    let seed = blake3::derive_key("roost peer identity v1", cluster_key);
     let pkcs8 = [ED25519_PKCS8_PREFIX, &seed].concat();
     let key = ring::sign::any_eddsa_type(&pkcs8.into()).expect("any 32 bytes are a seed");
     let public = key.public_key().expect("an Ed25519 key has a public half").to_vec();

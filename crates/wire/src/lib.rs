@@ -28,4 +28,4 @@ pub use client::Wire;
 pub use keys::{KeyError, Keys};
 pub use line::WINDOW_BYTES;
 pub use message::{Broken, Content, Flow, MAX_WHOLE_BYTES, Message, Parcel, Piece};
-pub use server::{Handler, PeerPort};
+pub use server::{Handler, PeerPort, PeerSockets};

@@ -63,23 +63,47 @@ pub struct PeerPort {
     udp: UdpSocket,
 }
 
-impl PeerPort {
+/// A peer port that is bound, for a host that has yet to learn its fleet and so its keys.
+pub struct PeerSockets {
+    address: SocketAddr,
+    tcp: TcpListener,
+    udp: std::net::UdpSocket,
+}
+
+impl PeerSockets {
     /// Listens on `listen`, for a host that the others know by `advertise` if that differs.
+    pub fn bind(listen: SocketAddr, advertise: Option<SocketAddr>) -> io::Result<Self> {
+        let attempts = if listen.port() == 0 { MAX_BIND_ATTEMPTS } else { 1 };
+        let (tcp, udp) = (1..attempts)
+            .fold(bind_both(listen), |bound, _| bound.or_else(|_| bind_both(listen)))?;
+        udp.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&udp, RECEIVE_BUFFER_BYTES)?;
+        Ok(Self { address: advertise.unwrap_or(tcp.local_addr()?), tcp, udp })
+    }
+
+    /// The address that other hosts know this one by.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The port, which speaks only to holders of `keys`.
+    pub fn with_keys(self, env: Env, keys: &Keys) -> io::Result<PeerPort> {
+        let Self { address, tcp, udp } = self;
+        let wire = Arc::new(Wire::new(env, keys, udp.try_clone()?, address));
+        let tls = keys.server_config().into();
+        Ok(PeerPort { wire, address, tls, tcp, udp: UdpSocket::from_std(udp)? })
+    }
+}
+
+impl PeerPort {
+    /// [`PeerSockets::bind`] and [`PeerSockets::with_keys`] in one step.
     pub fn bind(
         env: Env,
         keys: &Keys,
         listen: SocketAddr,
         advertise: Option<SocketAddr>,
     ) -> io::Result<Self> {
-        let attempts = if listen.port() == 0 { MAX_BIND_ATTEMPTS } else { 1 };
-        let (tcp, udp) = (1..attempts)
-            .fold(bind_both(listen), |bound, _| bound.or_else(|_| bind_both(listen)))?;
-        udp.set_nonblocking(true)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&udp, RECEIVE_BUFFER_BYTES)?;
-        let address = advertise.unwrap_or(tcp.local_addr()?);
-        let wire = Arc::new(Wire::new(env, keys, udp.try_clone()?, address));
-        let tls = keys.server_config().into();
-        Ok(Self { wire, address, tls, tcp, udp: UdpSocket::from_std(udp)? })
+        PeerSockets::bind(listen, advertise)?.with_keys(env, keys)
     }
 
     /// The address that other hosts know this one by.

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "the tests run on tokio's paused clock")]
 
 mod collection;
+mod fleet;
 mod leases;
 
 use std::sync::Arc;

@@ -3,6 +3,7 @@
 
 mod audit;
 mod balance;
+mod format;
 mod moves;
 mod registers;
 mod rescue;
@@ -30,6 +31,7 @@ pub(crate) fn start(node: &Node, run: &Arc<ThisRun>) {
     run.env.spawn(balance::keep(run.clone()));
     run.env.spawn(audit::keep(run.clone()));
     run.env.spawn(shares::let_go(run.clone()));
+    run.env.spawn(format::raise(run.clone()));
     run.env.spawn(tell_who_is_awake(run.clone()));
 }
 

@@ -49,13 +49,15 @@ async fn of_hosts_racing_to_create_one_name_exactly_one_wins() {
     lab.converged(30).await;
 }
 
-/// Hosts with different cluster keys cannot talk, so only the bucket can decide between them.
+/// Each host advertises a port that nobody listens on, so only the bucket can decide between them.
 #[tokio::test]
 async fn a_name_is_unique_even_among_hosts_that_cannot_hear_each_other() {
-    let lab = Lab::start(1).await;
-    let mut stranger = HostSpec::default();
-    stranger.process.env.push(("ROOST_CLUSTER_KEY".into(), "another key ".repeat(3)));
-    lab.add_host(stranger).await.unwrap();
+    let lab = Lab::start(0).await;
+    for port in [1, 2] {
+        let mut host = HostSpec::default();
+        host.process.args = vec![format!("--peer-advertise=127.0.0.1:{port}")];
+        lab.add_host(host).await.unwrap();
+    }
     for round in 0..20 {
         let machine = sleepless(&format!("vole-{round}"));
         let results = join_all(lab.clients().iter().map(|host| host.create(&machine))).await;

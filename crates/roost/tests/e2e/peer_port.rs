@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use roost_model::{Env, Network, RunId, Service, SystemRuntime};
+use roost_store::prefix_of;
 use roost_wire::{Keys, PeerPort};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
@@ -41,9 +42,12 @@ async fn a_call_without_the_cluster_key_does_nothing() {
     let lab = Lab::start(1).await;
     let (client, port, key) = (lab.client(0), lab.peer_addr(0), &lab.spec().cluster_key);
     let drain = drain_call(&lab).await;
-    // The forger accepts the host's key, so it is the host that must refuse.
+    let (fleet, prefix) = (crate::fleet::record(&lab).await, prefix_of(&lab.bucket_location().1));
+    let (fleet, prefix) = (fleet["id"].as_str().unwrap(), prefix.unwrap());
+    // The forger knows the fleet and accepts the host's key, so it is the host that must refuse.
     let drain_with = async |sending: &str| {
         let (env, keys) = (Env::new(SystemRuntime::current()), Keys::new(sending, &[key]).unwrap());
+        let keys = keys.for_fleet(fleet, &prefix);
         let own = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
         let deadline = env.now() + Duration::from_secs(9);
         own.wire().call(port, Service::Node, drain.clone().into(), deadline).await.is_ok()

@@ -1,0 +1,38 @@
+//! Raises the fleet's format once every host can read the next one. See `docs/formats.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_fence::fleet::Raise;
+
+use crate::this_run::ThisRun;
+
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+
+/// Ends once the fleet is at the newest format that this host reads, so it costs nothing between
+/// upgrades. One host tries to raise the format, and the others look whether it has.
+pub async fn raise(run: Arc<ThisRun>) {
+    let (fleet, formats) = (&run.host.parts.fleet, run.env.formats());
+    let mut last_outcome = None;
+    while formats.current() < formats.max() {
+        run.env.doze(run.env.jitter(CHECK_EVERY)).await;
+        let outcome = if run.gossip().is_first("format") {
+            let members = run.gossip().members().into_iter().map(|member| member.run.id);
+            fleet.raise_format(&members.collect::<Vec<_>>()).await
+        } else {
+            fleet.follow_format().await.map(|()| Raise::Reached(formats.current()))
+        };
+        match &outcome {
+            _ if last_outcome.as_ref() == Some(&outcome) => {}
+            Ok(Raise::Reached(_)) => {}
+            Ok(Raise::HeldBackBy(host)) => {
+                tracing::info!(%host, "a host does not read the next format, so the fleet waits");
+            }
+            Err(error) if error.is_transient() => {
+                tracing::debug!(%error, "cannot raise the format")
+            }
+            Err(error) => tracing::warn!(%error, "cannot raise the fleet's format"),
+        }
+        last_outcome = Some(outcome);
+    }
+}
