@@ -61,8 +61,10 @@ fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls
         let (_swamped, before) = (world.trouble(Trouble::Shortage), world.now());
         let calls_before = world.oracle().counted("calls on leases");
         restart_all(world);
-        world.pass_ms(100).await;
+        // A host takes no request until its four calls to the bucket, of up to 60 ms each, are over.
         let hosts = world.hosts();
+        let have_started = || hosts.iter().all(|host| host.node().is_some());
+        assert!(world.until(seconds(1) / 4, have_started).await);
         let ask = |(number, host)| {
             traffic(world, std::slice::from_ref(host), &names[number % 4 * 64..][..64], seconds(1))
         };
