@@ -115,3 +115,6 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **One wrong listing gave a lasting split brain.** A host took a lease that a listing lacked for ended, gossiped that, and others took its holder's machines without reading the lease. The holder kept renewing and answering. A takeover, and the removal of a lease, now need a proof that only the host's own read or write of the lease can make ([takeover-proof.md](takeover-proof.md)). `rescue::a_listing_that_lacks_a_live_lease_costs_its_holder_nothing`, and `lease_hints` in `crates/sim`.
 - **A host with another cluster key joined the fleet's prefix and reported that it was healthy,** and so did one that could not read the fleet's formats. Nothing in the bucket said whose it was; see [fleet-record.md](fleet-record.md). E2e `fleet::a_host_with_another_cluster_key_says_so_and_exits_before_it_writes_anything`, `fleet::data_with_no_fleet_record_or_with_one_that_cannot_be_read_is_not_adopted`.
 - **A fleet that was started on a copy of a running fleet's prefix merged with it,** because the copied leases gave the original's addresses and the key was the same. The peers' keys now depend on the fleet's identity and prefix. E2e `fleet::a_fleet_on_a_copy_of_a_running_fleets_prefix_does_not_gossip_with_it`.
+- **A host that paused for 0.8 s in every 1.15 s refused everything after 9 s.** A stall counted as over only after three undisturbed beats, so each one inherited the start of the first. Requests are now dated by when their own socket was last known to be empty; see [deadlines.md](deadlines.md). `pauses::a_host_that_keeps_pausing_keeps_serving`.
+- **A host in a minority said that no host had a free slot.** Routing gave that reason whenever it found no taker. It, and a create, now tell apart a minority, hosts out of reach, draining hosts, hosts that cannot run the image, and a full fleet. `placement::a_request_for_an_orphan_in_a_minority_is_told_the_cause` and its two neighbours.
+- **An answer that had begun stayed open for ever when its owner froze,** because the stopped host's kernel kept TCP alive. So did a quiet one whose owner had lost the bucket and its lease. And a broken answer to a client of HTTP/1.0 ended in an orderly close, which there means that it is complete. The checker saw none of this, since a message that got no echo was not recorded; it now checks `stream-ends`. See [deadlines.md](deadlines.md). `pauses::answers_that_have_begun_are_broken_off_when_their_owner_freezes_and_not_before`, `pauses::a_quiet_answer_is_broken_off_when_its_owner_has_lost_the_bucket_and_its_lease`.

@@ -44,19 +44,47 @@ up, between hosts whose clocks are nine days apart.
 ## In the first host's kernel
 
 A stopped process still has its connections accepted and its bytes acknowledged. When it runs again
-they look new. Kernel receive timestamps are on the wall clock, and `TCP_INFO` gives only the age of the
-*last* bytes. So the host watches its own pulse: a timer every 200 ms. A gap over 700 ms is a stall. What
-is read before the late beat, or in the three beats after it, counts as having arrived when the stall
-began. After a stall of 9 s or more, then, some fresh requests get a 503 too, for about 0.6 s. That is
-retryable, and the other mistake is not. At first this refused the API's reads too, while `/healthz` said
-200, and a test that waited for a thawed host to be ready tripped over it. Now reads are answered, and
-`/healthz` says 503 for as long as requests are being refused.
+they look new. The promise needs a time before which a request cannot have arrived.
+
+| option | what is wrong with it |
+| --- | --- |
+| the kernel's receive timestamps | they are on the wall clock, and TCP keeps the latest when it joins segments |
+| `TCP_INFO` | it gives the age of the *last* bytes, so one HTTP/2 ping makes every older request look new |
+| a timer that notices stalls, and a guess at how long the backlog takes to drain | see below |
+| remember when each socket was last known to be empty | it needs to know how far the runtime's polling has got |
+
+The third came first. What was read within three beats of 200 ms after a stall was dated from that stall's start.
+A host that was stopped for 0.8 s in every 1.15 s never had three such beats, so after 9 s it refused everything. A
+shorter guess would only have moved the mistake to the unsafe side.
+
+We now take the last. A socket is empty when a read finds nothing, and stays so until the runtime wakes its reader.
+Five times a second the host makes a socket of its own readable and waits to be told. epoll reports sockets in the order
+in which they became ready, so whatever was readable before has been reported by then. When a reader is woken, its
+bytes are newer than the last such round. A new connection inherits its listener's bound, which is kept in the same way.
+A socket that is too busy ever to be found empty is asked how much it holds, and its bound advances once that much is read.
+
+A request that may have waited under 700 ms counts as new. One that was sent during a stall is dated from the start
+of that stall, so after a stall of 9 s some that were fresh enough get a 503 too. That is retryable, and the other mistake
+is not. The API's reads are answered however old they are.
 
 ## At the owner
 
 The deadline is 9 s. The spare second covers stalls too short to be noticed. It is checked once more
 just before the write to the guest. At most 128 requests are inside a guest without having begun their
 answers; the rest wait in the host, where their deadlines still count.
+
+## After the answer has begun
+
+An answer has no deadline, and may be quiet for hours. But when its owner was stopped it stayed open for ever, since
+the owner's kernel went on acknowledging. Two things now end it.
+
+- A connection between hosts that carries a stream pings a peer that has said nothing for a second, and ends after five
+  silent seconds. That is longer than a lease's term. Each hop does this for itself, so it covers a stopped relay and a cut between just
+  two hosts, where the owner's lease lives on. Gossip's verdict would have missed those, and it also calls healthy hosts dead.
+- The host that the client reached breaks a quiet answer off when it hears that the owner's lease has ended. That covers an owner
+  that has lost only the bucket: it answers pings, and cannot read its own lease.
+
+The price is that a stream between two hosts no longer outlasts a partition of more than five seconds. It used to have a minute.
 
 ## What is left
 

@@ -13,11 +13,13 @@ use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
 use http::Extensions;
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::access::Caller;
+use crate::body::Body;
 
 /// Every open connection of a listener.
 pub struct Connections {
@@ -91,6 +93,17 @@ impl Connection {
         {
             connection.has_shown_token.store(true, Relaxed);
         }
+    }
+
+    /// Makes the connection end in a reset if `body` breaks off. This is for a client of HTTP/1.0, to
+    /// which an orderly close says that the answer is complete.
+    pub fn reset_if_broken(self: Arc<Self>, body: Body) -> Body {
+        let reset = move |error| {
+            self.socket.lock().iter().for_each(|(stream, _)| drop(stream.set_zero_linger()));
+            self.close();
+            error
+        };
+        body.map_err(reset).boxed_unsync()
     }
 
     /// Frees its descriptor now.

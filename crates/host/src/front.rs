@@ -16,7 +16,7 @@ use crate::body::{Body, boxed, whole};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
 use crate::logbook::{Logbook, Subject};
 use crate::refusal::{Reason, refusal};
-use crate::stall::Stalls;
+use crate::stall::PollClock;
 
 /// When a request counts as having arrived.
 #[derive(Clone, Copy)]
@@ -26,7 +26,7 @@ pub struct Arrival(pub Instant);
 pub struct Front {
     pub env: Env,
     pub domain: String,
-    pub stalls: Stalls,
+    pub poll_clock: Arc<PollClock>,
     pub logbook: Logbook,
     pub api: Router,
     pub ingress: OnceLock<Arc<Ingress>>,
@@ -34,8 +34,7 @@ pub struct Front {
 
 impl Front {
     /// Answers any request.
-    pub async fn answer(&self, request: Request<Incoming>) -> Response<Body> {
-        let arrived = self.stalls.arrival(self.env.now());
+    pub async fn answer(&self, request: Request<Incoming>, arrived: Instant) -> Response<Body> {
         let may_dawdle = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
         let mut response = self.sort(request, arrived).await;
         if response.extensions().get::<Reason>().is_some() {

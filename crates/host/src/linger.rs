@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep};
 
 use crate::connections::Connection;
+use crate::stall::SocketAge;
 use crate::unread::Tab;
 
 /// How long a client has to finish sending, and to hang up.
@@ -34,6 +35,7 @@ static LINGERING: Semaphore = Semaphore::const_new(256);
 /// A connection that, once dropped, goes on discarding what its client sends for a while.
 pub struct Lingering {
     connection: Arc<Connection>,
+    age: Arc<SocketAge>,
     tab: Arc<Tab>,
     /// Whether the client was the last to say something.
     is_owed_answer: bool,
@@ -44,8 +46,8 @@ pub struct Lingering {
 }
 
 impl Lingering {
-    pub fn new(connection: Arc<Connection>, tab: Arc<Tab>) -> Self {
-        Self { connection, tab, is_owed_answer: false, is_backed_up: false, half_closed: None }
+    pub fn new(connection: Arc<Connection>, age: Arc<SocketAge>, tab: Arc<Tab>) -> Self {
+        Self { connection, age, tab, is_owed_answer: false, is_backed_up: false, half_closed: None }
     }
 
     /// Each write puts the end off, so that a long answer is not cut short. The timer is moved and
@@ -104,7 +106,11 @@ impl AsyncRead for Lingering {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(self.connection.poll_read(cx, |stream, cx| stream.poll_read(cx, buffer)))?;
+        ready!(self.connection.poll_read(cx, |stream, cx| self.age.poll_read(
+            stream.get_mut(),
+            cx,
+            buffer
+        )))?;
         if buffer.filled().len() > before {
             self.is_owed_answer = true;
         } else if self.is_owed_answer || self.half_closed.is_some() || self.tab.is_answering() {

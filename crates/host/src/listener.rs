@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::task::Context;
 use std::time::{Duration, Instant};
 
+use http::{Request, Version};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -21,6 +23,7 @@ use crate::connections::{Connection, Connections, if_anonymous};
 use crate::front::Front;
 use crate::ingress::MAX_HEAD_BYTES;
 use crate::linger::Lingering;
+use crate::stall::SocketAge;
 use crate::stir::unstirred;
 use crate::unread::{Tab, UNREAD};
 
@@ -45,9 +48,8 @@ pub async fn serve(
     let http = Arc::new(http_settings());
     let (tasks, mut line) = (TaskTracker::new(), Line::default());
     let mut connections = Connections::new(max_connections);
-    while let Some((stream, _)) =
-        stop.run_until_cancelled(roost_wire::socket::accept(&listener)).await
-    {
+    let unaccepted = SocketAge::of_listener(&front.poll_clock);
+    while let Some((stream, age)) = stop.run_until_cancelled(unaccepted.accept(&listener)).await {
         // A connection that finishes when it is asked to loses no answer, so that is tried first.
         if connections.count() >= max_connections / 8 * 7 {
             line.dismiss_oldest();
@@ -57,16 +59,17 @@ pub async fn serve(
             continue;
         };
         let tab = UNREAD.open_tab();
-        let (stream, http) = (Lingering::new(connection.clone(), tab.clone()), http.clone());
+        let (stream, http) =
+            (Lingering::new(connection.clone(), age.clone(), tab.clone()), http.clone());
         let (front, place) = (front.clone(), line.join(&connection, &stop, tasks.len()));
         match &tls {
-            None => tasks.spawn(converse(stream, connection, http, front, place, tab)),
+            None => tasks.spawn(converse(stream, connection, http, front, place, tab, age)),
             Some(tls) => {
                 let handshake = tokio::time::timeout(HANDSHAKE, tls.accept(stream));
                 tasks.spawn(async move {
                     match place.token().run_until_cancelled(handshake).await {
                         Some(Ok(Ok(stream))) => {
-                            converse(stream, connection, http, front, place, tab).await;
+                            converse(stream, connection, http, front, place, tab, age).await;
                         }
                         _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
                     }
@@ -144,15 +147,24 @@ async fn converse(
     front: Arc<Front>,
     place: DropGuard,
     tab: Arc<Tab>,
+    age: Arc<SocketAge>,
 ) {
     let stop = place.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
-    let service = service_fn(|mut request: http::Request<_>| {
+    let service = service_fn(|mut request: Request<_>| {
         socket.attach(request.extensions_mut());
         used.store(true, Relaxed);
         let (front, tab) = (front.clone(), tab.clone());
-        async move { Ok::<_, Infallible>(tab.meter(front.answer(request).await)) }
+        let arrived = age.arrival();
+        let unframed = (request.version() < Version::HTTP_11).then(|| socket.clone());
+        async move {
+            let mut answer = front.answer(request, arrived).await;
+            if let Some(socket) = unframed {
+                answer = answer.map(|body| socket.reset_if_broken(body));
+            }
+            Ok::<_, Infallible>(tab.meter(answer))
+        }
     });
     let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
     let ever_used = async {
@@ -163,13 +175,18 @@ async fn converse(
         }
         ever_used
     };
+    // Each poll hands every request that it has parsed to `service` before it returns.
+    let poll = |connection: Pin<&mut _>, context: &mut Context<'_>| {
+        age.begin_batch();
+        Future::poll(connection, context).map(drop)
+    };
     tokio::select! {
         biased;
-        _ = tab.unless_cut(unstirred(poll_fn(|context| connection.as_mut().poll(context).map(drop)))) => {}
+        _ = tab.unless_cut(unstirred(poll_fn(|context| poll(connection.as_mut(), context)))) => {}
         ever_used = ever_used => if ever_used {
             connection.as_mut().graceful_shutdown();
             // How a client's connection ends is the client's business.
-            drop(tab.unless_cut(connection).await);
+            tab.unless_cut(poll_fn(|context| poll(connection.as_mut(), context))).await;
         },
     }
 }

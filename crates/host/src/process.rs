@@ -28,7 +28,7 @@ use crate::drivers::{HostDrivers, outbound_policy};
 use crate::front::Front;
 use crate::ingress::Ingress;
 use crate::logbook::Logbook;
-use crate::stall::{BEAT, Stalls};
+use crate::stall::PollClock;
 use crate::{api, listener, meters};
 
 /// Handing work to another thread costs more than most requests do, so more would be slower.
@@ -91,6 +91,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     let env = Env::new(SystemRuntime::current().with_aside(aside)).with_max_format(args.max_format);
     let files = args.tls_cert.clone().zip(args.tls_key.clone());
     let tls = files.map(|(chain, key)| crate::tls::acceptor(&env, chain, key)).transpose()?;
+    let poll_clock = PollClock::start(&env)?;
     let clients = roost_wire::socket::listen(args.listen)
         .with_context(|| format!("cannot listen on {} (--listen)", args.listen))?;
     let sockets = PeerSockets::bind(args.peer_listen, args.peer_advertise)
@@ -104,7 +105,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     let front = Arc::new(Front {
         env: env.clone(),
         domain: args.domain,
-        stalls: Stalls::new(env.now()),
+        poll_clock,
         logbook: Logbook::new(env.clone()),
         api: api::router(api.clone()),
         ingress: OnceLock::new(),
@@ -112,7 +113,6 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     let stop = CancellationToken::new();
     let serving =
         tokio::spawn(listener::serve(clients, tls, front.clone(), max_connections, stop.clone()));
-    env.spawn(keep_pulse(front.clone()));
 
     let unusable = || format!("cannot use {}", args.bucket);
     let fleet = tokio::select! {
@@ -206,13 +206,6 @@ fn with_advice(error: FleetError) -> anyhow::Error {
     match error {
         FleetError::Fence(FenceError::Store(error)) => ConditionsError::Unavailable(error).into(),
         error => error.into(),
-    }
-}
-
-async fn keep_pulse(front: Arc<Front>) {
-    loop {
-        front.env.doze(BEAT).await;
-        front.stalls.beat(front.env.now());
     }
 }
 

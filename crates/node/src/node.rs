@@ -20,7 +20,7 @@ use roost_store::Bucket;
 use crate::api::Hints;
 use crate::images::KnownImages;
 use crate::machine::{Admission, Pass};
-use crate::route::Bounce;
+use crate::route::{Bounce, LAST_ANSWERS};
 use crate::this_run::ThisRun;
 use crate::tokens::TokenLookups;
 use crate::{calls, chores};
@@ -186,6 +186,17 @@ impl Node {
     /// if need be.
     pub async fn admit(&self, name: &Name, admission: Admission) -> Result<Pass, Bounce> {
         self.this_run().admit(name, admission).await
+    }
+
+    /// Completes once this host has heard that the lease of `run` has ended, and no sooner than a
+    /// moment from now: what a host sent just before it ended its own lease may be on its way.
+    pub async fn lease_ended(&self, run: RunId) {
+        loop {
+            self.env().doze(LAST_ANSWERS).await;
+            if self.host.gossip.has_ended(run) {
+                return;
+            }
+        }
     }
 
     /// Takes a datagram from a peer.

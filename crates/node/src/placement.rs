@@ -52,15 +52,20 @@ impl Node {
                     run.env.sleep(run.env.jitter(RETRY_AFTER)).await;
                 }
                 Err(Bounce::Later(error) | Bounce::Failed(error)) => break error,
-                Err(_) => break Code::FleetFull.because("no host has a free slot"),
+                Err(_) => break Code::FleetFull.because(run.why_no_room(create.settings.needs())),
             }
         };
         Err(if placement.unanswered.is_empty() { refusal } else { refusal.after_possible_effect() })
     }
 }
 
-fn out_of_reach() -> Bounce {
-    Bounce::Later(Code::Unavailable.because("no host with a free slot can be reached"))
+const OUT_OF_REACH: &str = "this host cannot reach the hosts that may have a free slot";
+const IN_MINORITY: &str =
+    "this host lost its lease, and takes no machine until it can reach a majority of the fleet";
+
+fn out_of_reach(run: &ThisRun) -> Bounce {
+    let why = if run.machines.is_on_probation() { IN_MINORITY } else { OUT_OF_REACH };
+    run.check_lease().err().unwrap_or_else(|| Bounce::Later(Code::Unavailable.because(why)))
 }
 
 impl Placement<'_> {
@@ -77,12 +82,18 @@ impl Placement<'_> {
         }
 
         let survey = run.env.timeout_at(self.deadline, run.survey()).await;
-        let survey = survey.map_err(|_| out_of_reach())??;
+        let too_slow =
+            Code::Unavailable.because("the bucket or the other hosts did not answer in time");
+        let survey = survey.map_err(|_| Bounce::Later(too_slow))??;
         let vacancies = survey.vacancies.iter().filter(|(_, drivers)| drivers.covers(needs));
         let vacancies: Vec<_> = vacancies.map(|(host, _)| host.clone()).collect();
-        let is_full = vacancies.is_empty() && survey.is_whole && run.lease.is_live();
+        let (is_full, is_certain) = (vacancies.is_empty(), survey.is_whole && run.lease.is_live());
         match self.offer(run, vacancies).await {
-            Err(Bounce::Full) if !is_full => Err(out_of_reach()),
+            Err(Bounce::Full) if !is_certain => Err(out_of_reach(run)),
+            Err(Bounce::Full) if !is_full => {
+                let why = "the last free slots are being taken, or their hosts are stopping";
+                Err(Bounce::Later(Code::Unavailable.because(why)))
+            }
             outcome => outcome,
         }
     }
@@ -115,7 +126,7 @@ impl Placement<'_> {
                 Err(Bounce::Unreachable | Bounce::Moved(_)) => run.suspect(host.id),
                 Ok(_) | Err(Bounce::Unanswered) => self.unanswered.push(host.id),
             }
-            outcome = out_of_reach();
+            outcome = out_of_reach(run);
         }
         Err(outcome)
     }
@@ -148,6 +159,39 @@ pub(crate) struct Survey {
 }
 
 impl ThisRun {
+    /// Why no host takes the orphan `name`, for its client. `missed_one` says that a host which
+    /// seemed to have room could not be reached.
+    pub fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str {
+        let is_silent = |id| !self.gossip().has_ended(id) && self.is_silent(id);
+        if self.machines.is_on_probation() {
+            IN_MINORITY
+        } else if missed_one
+            || !self.gossip().missing().is_empty()
+            || self.gossip().members().iter().any(|member| is_silent(member.run.id))
+        {
+            OUT_OF_REACH
+        } else {
+            self.why_no_room(self.needs_of(name))
+        }
+    }
+
+    /// Why hosts that can all be reached have no slot for a machine that `needs` these drivers.
+    fn why_no_room(&self, needs: Drivers) -> &'static str {
+        let mut roomy = self.gossip().members();
+        roomy.retain(|it| has_room(&it.summary) && !self.gossip().has_ended(it.run.id));
+        let mut able = roomy.iter().filter(|it| it.summary.drivers.covers(needs)).peekable();
+        if roomy.is_empty() {
+            "no host has a free slot"
+        } else if able.peek().is_none() {
+            "no host with a free slot can run this machine's image"
+        } else if able.all(|member| member.summary.draining) {
+            "the only hosts with a free slot are draining"
+        } else {
+            // Gossip has yet to tell that they have filled up.
+            "no host has a free slot"
+        }
+    }
+
     /// A survey that began no earlier than now. Callers that wait together share one, so a full
     /// fleet that is asked for machines by the thousand makes one at a time on each host.
     async fn survey(self: &Arc<Self>) -> Result<Arc<Survey>, FenceError> {

@@ -20,7 +20,7 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 /// How often to look again while a forward stays unanswered and gossip finds nothing wrong.
 const SUSPECT_AGAIN_EVERY: Duration = Duration::from_secs(10);
 /// A host that ends its own lease still answers what it was asked, within this time.
-const LAST_ANSWERS: Duration = Duration::from_secs(1);
+pub(crate) const LAST_ANSWERS: Duration = Duration::from_secs(1);
 /// How often one request may ask the bucket where its machine is.
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ pub struct Route {
     /// A third host that passes the request on.
     pub via: Option<SocketAddr>,
     /// The run that is meant.
-    pub(crate) run: RunId,
+    pub run: RunId,
 }
 
 impl Route {
@@ -154,6 +154,8 @@ struct Search {
     stranger: Option<Run>,
     /// Hosts that could not take the orphan.
     declined: Vec<RunId>,
+    /// Whether one of them could not be reached.
+    missed_taker: bool,
     held: Option<Held>,
     no_slot_since: Option<Instant>,
     doubts_replica: bool,
@@ -174,6 +176,7 @@ impl Search {
             followed: None,
             stranger: None,
             declined: Vec::new(),
+            missed_taker: false,
             held: None,
             no_slot_since: None,
             doubts_replica: false,
@@ -230,6 +233,8 @@ impl Search {
             // Gossip may bring the row meanwhile. A flood is refused rather than held.
             if known.is_none() && !std::mem::replace(&mut self.awaits_lookup, true) {
                 run.allow_lookup()?;
+                let why = "this host has yet to learn where the machine is, and lookups are queued";
+                self.last_error = Some(Code::Unavailable.because(why));
             }
             return Ok(known);
         }
@@ -312,10 +317,12 @@ impl Search {
             None if !self.needs_slot && !self.declined.contains(&run.id()) => Ok(Some(Hop::Here)),
             None => {
                 let now = run.env.now();
+                let why = run.why_no_taker(name, std::mem::take(&mut self.missed_taker));
+                let error = Code::Unavailable.because(format!("machine {name} is safe, but {why}"));
                 if now - *self.no_slot_since.get_or_insert(now) > AWAIT_SLOT_FOR {
-                    let why = format!("machine {name} is safe, but no host has a free slot for it");
-                    return Err(Code::Unavailable.because(why));
+                    return Err(error);
                 }
+                self.last_error = Some(error);
                 self.declined.clear();
                 Ok(None)
             }
@@ -331,9 +338,12 @@ impl Search {
             }
             (Bounce::Full, Hop::Here) => self.declined.push(run.id()),
             (
-                Bounce::Full | Bounce::Unreachable | Bounce::Unanswered,
+                bounce @ (Bounce::Full | Bounce::Unreachable | Bounce::Unanswered),
                 Hop::There { peer, is_owner: false, .. },
-            ) => return self.declined.push(*peer),
+            ) => {
+                self.missed_taker |= bounce != Bounce::Full;
+                return self.declined.push(*peer);
+            }
             (Bounce::Unreachable | Bounce::Unanswered, Hop::There { peer, route, .. }) => {
                 self.hold(run, *peer);
                 self.go_round = route.via.is_none();

@@ -161,9 +161,13 @@ impl ThisRun {
 
     /// The hosts that could run the machine `name` if they had room, best first.
     pub fn willing(&self, name: &Name) -> impl Iterator<Item = Member> {
+        self.willing_with(name, self.needs_of(name))
+    }
+
+    /// The drivers that the machine `name` needs, going by the replica.
+    pub fn needs_of(&self, name: &Name) -> Drivers {
         let row = self.gossip().get(&LogName::machine(name));
-        let needs = row.and_then(|row| Some(row.machine()?.settings.needs()));
-        self.willing_with(name, needs.unwrap_or_default())
+        row.and_then(|row| Some(row.machine()?.settings.needs())).unwrap_or_default()
     }
 
     /// The hosts that seem alive, not draining, and to have these drivers, in `name`'s rendezvous order.

@@ -200,6 +200,7 @@ impl Exchange {
     fn note_flow(&mut self) {
         if !std::mem::replace(&mut self.has_flow, true) {
             self.handle.line.state.lock().flows += 1;
+            self.handle.line.new_flow.notify_one();
         }
     }
 }

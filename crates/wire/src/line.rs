@@ -34,6 +34,12 @@ const WANTED_FOR: Duration = Duration::from_secs(1);
 /// A ping may be queued behind megabytes of questions. So a host that has read this much of them in
 /// silence answers as if it had been pinged.
 const PONG_EVERY_BYTES: usize = 64 << 10;
+/// How often a line that carries a flow pings a peer that has said nothing.
+const KEEPALIVE_EVERY: Duration = Duration::from_secs(1);
+/// The line ends when the peer has been silent through this many of those intervals. That is longer
+/// than a lease's term, so a pause that a host's lease survives does not break its answers. They are
+/// counted rather than timed, so that a stall of this host is not held against the peer.
+const MAX_SILENT_INTERVALS: u32 = 5;
 /// With this many exchanges, tasks that are ready to run get to add their frames to a write.
 const BUSY_EXCHANGES: usize = 8;
 /// A line that has nothing to do keeps buffers of this size.
@@ -44,6 +50,8 @@ pub struct Line {
     pub state: Mutex<State>,
     /// Tells that the peer has been heard after a ping, or that the line has ended.
     pub news: Notify,
+    /// Tells that an exchange has begun a flow.
+    pub new_flow: Notify,
 }
 
 #[derive(Default)]
@@ -205,7 +213,7 @@ impl Line {
     /// A line that this host has dialled, if it is given the peer's `clock`, or else accepted.
     pub fn new(env: Env, clock: Option<PeerClock>) -> Arc<Self> {
         let state = Mutex::new(State { clock, heard: env.now(), ..State::default() });
-        Arc::new(Self { env, state, news: Notify::new() })
+        Arc::new(Self { env, state, news: Notify::new(), new_flow: Notify::new() })
     }
 
     /// Carries the line's frames until `stream` ends, or the line has retired.
@@ -222,9 +230,32 @@ impl Line {
             biased;
             outcome = self.read(reader, on_question) => outcome,
             outcome = self.write(writer, patience) => outcome,
+            () = self.silence() => Err(io::Error::other("the peer does not answer pings")),
         };
         if let Err(error) = outcome {
             tracing::debug!(%error, "a connection to a peer ended");
+        }
+    }
+
+    /// Completes when the peer has stopped answering while this end waits for its flows. A flow has
+    /// no deadline and may be quiet for any time, and the kernel of a stopped host keeps TCP alive.
+    async fn silence(&self) {
+        let mut silent_intervals = 0;
+        while silent_intervals < MAX_SILENT_INTERVALS {
+            let is_waiting = |state: &State| state.flows > 0 && state.clock.is_some();
+            while !is_waiting(&self.state.lock()) {
+                silent_intervals = 0;
+                self.new_flow.notified().await;
+            }
+            let began = self.env.now();
+            self.env.sleep(KEEPALIVE_EVERY).await;
+            let mut state = self.state.lock();
+            if state.heard >= began {
+                silent_intervals = 0;
+            } else {
+                silent_intervals += 1;
+                self.ping(&mut state);
+            }
         }
     }
 

@@ -22,6 +22,8 @@ const PATIENT_MS: u32 = 60_000;
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(45);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 4096;
+/// The most connections that a listener holds until they are accepted. Linux allows one extra.
+pub const MAX_UNACCEPTED: usize = BACKLOG as usize + 1;
 /// The pause after a failed accept, which nearly always means that descriptors have run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -37,8 +39,13 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// The next connection, however many attempts that takes.
 pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    accept_with(|context| listener.poll_accept(context)).await
+}
+
+/// The same as [`accept`], for a caller that polls the listener in its own way.
+pub async fn accept_with<T>(mut poll: impl FnMut(&mut Context<'_>) -> Poll<io::Result<T>>) -> T {
     loop {
-        match listener.accept().await {
+        match std::future::poll_fn(&mut poll).await {
             Ok(accepted) => return accepted,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

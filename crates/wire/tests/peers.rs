@@ -289,6 +289,31 @@ async fn a_conversation_passes_through_a_relay_and_a_crash_is_not_taken_for_its_
 }
 
 #[tokio::test]
+async fn an_answer_is_broken_off_when_its_sender_or_its_relay_falls_silent_and_not_when_it_is_quiet()
+ {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let ((silent_b, b_valve), (silent_relay, relay_valve)) =
+        (delay_line(b.address).await, delay_line(relay.address).await);
+    let (also_silent_b, other_b_valve) = delay_line(b.address).await;
+    let begin = async |to, via| {
+        let (head, parcel) = (Bytes::new(), Content::Flow(stream::pending().boxed()).into());
+        let answer = a.wire.forward(to, via, &head, &parcel, a.env.now() + AMPLE).await;
+        answer.unwrap().content.into_flow()
+    };
+    let mut quiet = begin(b.address, Some(relay.address)).await;
+    let doomed = [
+        begin(silent_b, None).await,
+        begin(also_silent_b, Some(relay.address)).await,
+        begin(b.address, Some(silent_relay)).await,
+    ];
+    let _closed = (b_valve.write().await, other_b_valve.write().await, relay_valve.write().await);
+    let ends = join_all(doomed.map(async |mut flow| flow.try_next().await));
+    let ends = tokio::time::timeout(Duration::from_secs(10), ends).await.unwrap();
+    assert!(ends.iter().all(Result::is_err), "{ends:?}");
+    tokio::time::timeout(Duration::from_secs(2), quiet.try_next()).await.unwrap_err();
+}
+
+#[tokio::test]
 async fn an_answer_that_nobody_reads_is_held_back_and_holds_up_no_other() {
     let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
     let unread = a.forward(b.address, "pour", AMPLE).await.unwrap();

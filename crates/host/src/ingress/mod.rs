@@ -19,13 +19,14 @@ mod visit;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 use roost_model::codec::Format;
-use roost_model::{CallError, Code, Env, Instant, Name, Result, TraceId};
+use roost_model::{CallError, Code, Env, Instant, Name, Result, RunId, TraceId};
 use roost_node::{Bounce, Credential, Errand, Node, PATIENCE, Route};
-use roost_wire::{Content, Message, Parcel, Wire};
+use roost_wire::{Broken, Content, Flow, Message, Parcel, Wire};
 use tokio::sync::Semaphore;
 
 pub use self::headers::{TOKEN, machine_addressed};
@@ -200,6 +201,23 @@ struct Journey<'a> {
 }
 
 impl Journey<'_> {
+    /// Breaks `answer` off if the lease of `owner` ends while more of it is awaited. An owner that
+    /// has lost the bucket cannot read that for itself, and would keep a quiet stream open.
+    fn within_lease(&self, mut answer: Answer, owner: RunId) -> Answer {
+        let Content::Flow(flow) = answer.content else { return answer };
+        let next = move |(mut flow, node): (Flow, Node)| async move {
+            let piece = tokio::select! {
+                biased;
+                piece = flow.try_next() => piece?,
+                () = node.lease_ended(owner) => return Err(Broken),
+            };
+            Ok(piece.map(|piece| (piece, (flow, node))))
+        };
+        answer.content =
+            Content::Flow(stream::try_unfold((flow, self.ingress.node.clone()), next).boxed());
+        answer
+    }
+
     /// A bounce that had no effect is final too, if part of a streamed body went with it.
     fn judge(&self, bounce: Bounce) -> Bounce {
         tracing::debug!(request = %self.ticket.id, ?bounce, "bounced");
@@ -219,6 +237,7 @@ impl Errand for Journey<'_> {
     async fn here(&mut self) -> Result<Answer, Bounce> {
         let Ingress { env, node, .. } = self.ingress;
         let outcome = visit(env, node, &self.ticket, &self.parcel, self.deadline).await;
+        let outcome = outcome.map(|answer| self.within_lease(answer, node.run_id()));
         outcome.map_err(|bounce| self.judge(bounce))
     }
 
@@ -230,7 +249,8 @@ impl Errand for Journey<'_> {
             CallError::NotDelivered => Bounce::Unreachable,
             CallError::Unanswered => Bounce::Unanswered,
         });
-        outcome.and_then(ticket::unpack).map_err(|bounce| self.judge(bounce))
+        let outcome = outcome.and_then(ticket::unpack).map_err(|bounce| self.judge(bounce));
+        outcome.map(|answer| self.within_lease(answer, route.run))
     }
 
     fn may_repeat(&self) -> bool {

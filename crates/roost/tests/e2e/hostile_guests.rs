@@ -16,6 +16,16 @@ fn descriptors(pid: u32) -> Vec<OwnedFd> {
 /// Sends `request` to the machine, and answers with `forged` in its guest's place. Gives what the
 /// guest was sent, and what the client got.
 async fn impersonate(client: &Client, request: Request, forged: &str) -> (String, Answer) {
+    let (seen, answer) = forge_answer(client, client.send(&request), forged).await;
+    (seen, answer.unwrap())
+}
+
+/// The same for any way of `asking` for `POST /forge`.
+pub async fn forge_answer<T>(
+    client: &Client,
+    asking: impl Future<Output = T>,
+    forged: &str,
+) -> (String, T) {
     // This leaves a kept connection to the guest, which the next request takes.
     let pid = client.status("vole").await.unwrap().0.pid;
     processes::freeze(pid).await;
@@ -33,9 +43,9 @@ async fn impersonate(client: &Client, request: Request, forged: &str) -> (String
             is_it
         })
     });
-    let (answer, ()) = tokio::join!(client.send(&request), answer_it);
+    let (answer, ()) = tokio::join!(asking, answer_it);
     processes::signal(pid, Signal::CONT);
-    (seen, answer.unwrap())
+    (seen, answer)
 }
 
 fn forge() -> Request {

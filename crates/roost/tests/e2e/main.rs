@@ -31,6 +31,7 @@ mod linux;
 mod moves;
 mod odd_clients;
 mod overload;
+mod pauses;
 mod peer_port;
 mod rescue;
 mod secrets;

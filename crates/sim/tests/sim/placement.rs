@@ -1,7 +1,7 @@
 //! Slots: who gets a new machine, and when the fleet may be called full.
 
 use roost_model::{Code, Epoch, Kind};
-use roost_sim::{Ask, Call, NetworkFault, Setup, name, ways};
+use roost_sim::{Ask, Call, Failure, NetworkFault, Reply, Setup, name, ways};
 
 use crate::script::*;
 
@@ -74,5 +74,64 @@ fn a_fleet_whose_hosts_are_all_leaving_is_not_called_full() {
             world.call_at(&hosts[0], create(0).of(&name("more"))).await
         });
         assert!(refused.is_err() && code(&refused) != Some(Code::FleetFull), "{refused:?}");
+    });
+}
+
+fn message(outcome: Result<Reply, Failure>) -> String {
+    match outcome {
+        Err(Failure::Error(error)) => error.message,
+        other => panic!("it was not refused: {other:?}"),
+    }
+}
+
+#[test]
+fn a_host_in_a_minority_says_so_and_does_not_blame_the_slots() {
+    scenario(hosts(3), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, machine);
+        let _split = split(world, std::slice::from_ref(&owner), &others);
+        traffic(world, &others, std::slice::from_ref(machine), seconds(20)).await;
+        assert!(!is_on(world, machine, &owner));
+        let why = message(world.call_at(&owner, create(0).of(&name("more"))).await);
+        assert!(why.contains("majority"), "{why}");
+    });
+}
+
+#[test]
+fn a_request_for_an_orphan_in_a_minority_is_told_the_cause() {
+    scenario(Setup { slots: 1, is_crowded: true, ..hosts(3) }, async |world| {
+        let names = populate(world, "m", 3, 0).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let _split = split(world, std::slice::from_ref(&owner), &others);
+        traffic(world, &others, &names[..1], seconds(20)).await;
+        let why = message(count_at(world, &owner, &names[0]).await);
+        assert!(why.contains("majority"), "{why}");
+    });
+}
+
+#[test]
+fn an_orphan_is_said_to_lack_a_slot_only_if_no_host_has_one() {
+    scenario(crowded(2, 1), async |world| {
+        let orphan = &populate(world, "m", 2, 0).await[0];
+        let (owner, full) = owner_and_others(world, orphan);
+        let roomy = [world.add_host()];
+        world.gather().await;
+        world.drain(&roomy[0], true).await;
+        world.kill(&owner);
+        world.pass_ms(10_000).await;
+        let why = message(count_at(world, &full[0], orphan).await);
+        assert!(why.contains("draining"), "{why}");
+        let why = message(world.call_at(&full[0], create(0).of(&name("more"))).await);
+        assert!(why.contains("draining"), "{why}");
+
+        let _split = split(world, &full, &roomy);
+        world.pass_ms(10_000).await;
+        let why = message(count_at(world, &full[0], orphan).await);
+        assert!(why.contains("cannot reach"), "{why}");
+
+        world.kill(&roomy[0]);
+        world.pass_ms(20_000).await;
+        let why = message(count_at(world, &full[0], orphan).await);
+        assert!(why.contains("no host has a free slot"), "{why}");
     });
 }

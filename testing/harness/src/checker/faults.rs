@@ -71,6 +71,16 @@ impl<'r> Faults<'r> {
             })
     }
 
+    /// Whether a stream that entered at `via` may stay open in silence. A stopped host ends nothing,
+    /// and an answer waits at its owner while the bucket is away or slow.
+    pub fn may_hold_stream(&self, via: &str, from_us: u64, to_us: u64) -> bool {
+        self.during(from_us, to_us).any(|fault| match fault.kind {
+            FaultKind::Pause => fault.hits(via),
+            FaultKind::BucketDown | FaultKind::BucketSlow | FaultKind::Unknown => true,
+            _ => false,
+        })
+    }
+
     /// Whether `host` may have been restarted, and so be a new host with an old name.
     pub fn may_restart(&self, host: &str, from_us: u64, to_us: u64) -> bool {
         self.during(from_us, to_us).any(|fault| match fault.kind {

@@ -32,6 +32,7 @@ promises! {
     EpochOrder "epoch-order" "once an epoch has answered, no lower one does",
     StreamFenced "stream-fenced" "nor does a lower one answer on a WebSocket that was already open",
     StreamIntact "stream-intact" "a WebSocket carries each message whole, once and in order",
+    StreamEnds "stream-ends" "a WebSocket whose owner has failed is ended within 10 s",
     NothingLost "nothing-lost" "within an epoch nothing is lost, not even memory",
     BackOnlyOnCrash "back-only-on-crash" "state goes back only on a crash, a fence or a restore",
     VolumeDurable "volume-durable" "a volume keeps every acknowledged write",

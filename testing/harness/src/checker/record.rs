@@ -148,19 +148,22 @@ pub struct Answer {
     pub pages: Vec<Content>,
 }
 
-/// A message sent on a WebSocket, and answered. The socket's opening is an [`Exchange`].
+/// A message sent on a WebSocket, and what became of it. The socket's opening is an [`Exchange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Echo {
     /// Taken before the first byte was sent.
     pub sent_us: u64,
-    /// Taken after the last byte came.
+    /// Taken after the last byte came, the socket ended, or the client gave up.
     pub done_us: u64,
+    /// The host that the socket was opened at.
+    #[serde(default)]
+    pub via: String,
     /// The machine that the socket leads to.
     pub machine: String,
     /// The `Roost-Epoch` with which the socket was opened.
     pub epoch: u64,
-    /// Whether what came back is what was sent.
-    pub intact: bool,
+    /// Whether what came back is what was sent. None if nothing came back.
+    pub intact: Option<bool>,
 }
 
 /// Something done to the fleet, and for how long.

@@ -179,8 +179,9 @@ impl Script {
             sent_us,
             done_us,
             machine: self.name.into(),
+            via: "entry".into(),
             epoch,
-            intact,
+            intact: Some(intact),
         });
         self.record.echoes.last_mut().expect("just added")
     }

@@ -1,6 +1,6 @@
 //! Messages on WebSockets.
 
-use roost_harness::checker::record::Role;
+use roost_harness::checker::record::{FaultKind, Role};
 use roost_harness::checker::{Promise, SECOND_US};
 
 use crate::script::{Script, tells_apart};
@@ -21,6 +21,17 @@ fn a_message_comes_back_as_it_was_sent() {
     tells_apart(Promise::StreamIntact, |bad| {
         let mut s = Script::new(Role::Other, false);
         s.echo(1, !bad);
+        s
+    });
+}
+
+#[test]
+fn only_a_pause_of_the_host_that_it_entered_at_excuses_a_silent_websocket() {
+    tells_apart(Promise::StreamEnds, |bad| {
+        let mut s = Script::new(Role::Other, false);
+        let echo = s.echo(1, true);
+        (echo.intact, echo.done_us) = (None, echo.sent_us + 12 * SECOND_US);
+        s.fault(FaultKind::Pause, if bad { "owner" } else { "entry" }, 12);
         s
     });
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::checker::call::{Call, Op};
+use crate::checker::faults::{BOUND_US, Faults, TRANSIT_US};
 use crate::checker::history::Name;
 use crate::checker::record::{Echo, seconds};
 use crate::checker::{Promise, Report, Violation};
@@ -69,15 +70,27 @@ pub(super) fn check(name: &Name<'_>, echoes: &[&Echo], report: &mut Report) {
 
 /// `highest` is the highest epoch that had answered before the message was sent.
 fn check_echo(echo: &Echo, highest: Option<(u64, &Op<'_>)>, report: &mut Report) {
-    let Echo { machine, epoch, sent_us, .. } = echo;
+    let Echo { machine, epoch, sent_us, intact: Some(intact), .. } = echo else { return };
     let what =
         || format!("epoch {epoch} of {machine} echoed a message of {:.3} s", seconds(*sent_us));
-    report.judge(Promise::StreamIntact, echo.intact, || {
+    report.judge(Promise::StreamIntact, *intact, || {
         Violation::at(echo.done_us, format!("{}, but not as it was sent", what()))
     });
     if let Some((high, earlier)) = highest {
         report.judge(Promise::StreamFenced, *epoch >= high, || {
             Violation::shown_by(what(), &[earlier])
+        });
+    }
+}
+
+/// A message on a WebSocket is echoed in time, or else the socket is ended.
+pub(super) fn check_stream_ends(echo: &Echo, faults: &Faults<'_>, report: &mut Report) {
+    if !faults.may_hold_stream(&echo.via, echo.sent_us, echo.done_us) {
+        let is_timely = echo.done_us.saturating_sub(echo.sent_us) <= BOUND_US + TRANSIT_US;
+        report.judge(Promise::StreamEnds, is_timely, || {
+            let (machine, sent) = (&echo.machine, seconds(echo.sent_us));
+            let what = format!("a WebSocket to {machine} stayed open and silent from {sent:.3} s");
+            Violation::at(echo.done_us, what)
         });
     }
 }

@@ -26,6 +26,7 @@ pub(crate) fn run_all(history: &History<'_>, report: &mut Report) {
     answers::check(history, report);
     let mut echoes: BTreeMap<&str, Vec<_>> = BTreeMap::new();
     for echo in history.echoes {
+        epochs::check_stream_ends(echo, &history.faults, report);
         echoes.entry(&echo.machine).or_default().push(echo);
     }
     for name in &names {

@@ -82,9 +82,11 @@ impl Listener {
                 socket.send(message.clone()).await.ok()?;
                 socket.next().await?.ok().filter(|it| !it.is_close())
             });
-            let intact = self.caller.stop.run_until_cancelled(echoed).await?.ok()?? == message;
+            let echoed = self.caller.stop.run_until_cancelled(echoed).await?.ok().flatten();
+            let (intact, via) = (echoed.map(|it| it == message), recorder.host_name(entry.addr()));
             let (done_us, machine) = (recorder.now_us(), self.name.clone());
-            recorder.add(Entry::Echo(Echo { sent_us, done_us, machine, epoch, intact }));
+            recorder.add(Entry::Echo(Echo { sent_us, done_us, via, machine, epoch, intact }));
+            intact?;
             sleep(Duration::from_millis(rand::random_range(0..600))).await;
         }
         socket.close(None).await.ok()
