@@ -9,7 +9,7 @@
 //! | `files` | reads, writes, lists and watches |
 //! | `accounts` | the guest's users |
 //!
-//! It checks no token: the host does, and nothing else can reach it from outside the guest. It has
+//! It checks no token: the host does, and the agent takes connections from nobody else. It has
 //! no timer while nobody is attached, so an idle guest changes no memory on its account.
 
 mod accounts;
@@ -18,10 +18,8 @@ mod files;
 pub mod protocol;
 mod server;
 
-use std::net::Ipv4Addr;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 
-use roost_model::Settings;
 use tokio::io::unix::AsyncFd;
 
 /// The first argument with which a guest's init starts the agent.
@@ -43,11 +41,17 @@ fn run() -> std::io::Result<std::convert::Infallible> {
     if !std::path::Path::new(commands::AWAKE_LOCK).exists() {
         return Err(std::io::Error::other("this is not one of Roost's guests"));
     }
+    // Or commands that fill the memory would push the agent's code out of it.
+    roost_init::keep_code_resident()?;
+    // Init owns the port, so that it stays taken while there is no agent.
+    let listener = std::net::TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+    listener.set_nonblocking(true)?;
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    runtime.enable_all().max_blocking_threads(MAX_FILE_THREADS).build()?.block_on(async {
-        let address = (Ipv4Addr::UNSPECIFIED, Settings::AGENT_PORT);
-        Ok(server::serve(tokio::net::TcpListener::bind(address).await?).await)
-    })
+    runtime
+        .enable_all()
+        .max_blocking_threads(MAX_FILE_THREADS)
+        .build()?
+        .block_on(async { Ok(server::serve(tokio::net::TcpListener::from_std(listener)?).await) })
 }
 
 #[allow(unsafe_code)]

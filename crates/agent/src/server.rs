@@ -17,6 +17,7 @@ use http_body_util::{BodyExt, Full, Limited, StreamBody};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use roost_init::protocol::HOST;
 use roost_model::Pairs;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -46,14 +47,19 @@ struct Agent {
     watchers: Watchers,
 }
 
-/// Answers whoever connects.
+/// Answers the host, and hangs up on anyone else.
 pub async fn serve(listener: TcpListener) -> Infallible {
     let agent = Arc::new(Agent::default());
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, peer)) = listener.accept().await else {
             tokio::time::sleep(SHORTAGE_PAUSE).await;
             continue;
         };
+        // Whoever may call the agent is root. A process in the guest cannot connect from the host's
+        // address unless it is root already.
+        if peer.ip() != HOST {
+            continue;
+        }
         drop(stream.set_nodelay(true));
         let agent = agent.clone();
         tokio::spawn(async move {

@@ -14,11 +14,16 @@ use crate::protocol::{BOOTED, Call, GUEST, HOST, PARKS, PORT, Refresh, Reply, Re
 use crate::setup::AWAKE_LOCK;
 use crate::{kernel, parking};
 
-/// Starts to answer, and tells the host that the guest has booted.
-pub fn serve() -> io::Result<()> {
+/// Takes init's port, on which only the host is heard.
+pub fn listen() -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind((GUEST, PORT))?;
     // From here on the kernel drops what anyone else sends.
     socket.connect((HOST, PORT))?;
+    Ok(socket)
+}
+
+/// Starts to answer, and tells the host that the guest has booted.
+pub fn serve(socket: UdpSocket) -> io::Result<()> {
     let (random, awake) = (File::open("/dev/urandom")?, File::open(AWAKE_LOCK)?);
 
     // A sync may take long, and must not hold up the refresh after a sleep that cut it short.

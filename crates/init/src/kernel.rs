@@ -7,6 +7,8 @@ use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::os::fd::AsRawFd;
 
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
 const RNDADDENTROPY: libc::Ioctl = 0x4008_5203;
 const RNDRESEEDCRNG: libc::Ioctl = 0x5207;
 const EXT4_IOC_RESIZE_FS: libc::Ioctl = 0x4008_6610;
@@ -49,11 +51,30 @@ pub fn outrank_all() -> io::Result<()> {
 
 /// Keeps each page of this process in memory once it has been used.
 pub fn keep_resident() -> io::Result<()> {
+    lock_memory(libc::MCL_CURRENT | libc::MCL_FUTURE)
+}
+
+/// Does the same for what is mapped already, so that the heap can still give memory back. With no
+/// swap, only pages of files can be dropped anyway.
+pub fn keep_code_resident() -> io::Result<()> {
+    lock_memory(libc::MCL_CURRENT)
+}
+
+fn lock_memory(which: libc::c_int) -> io::Result<()> {
     // SAFETY: it takes only flags.
-    match unsafe { libc::mlockall(libc::MCL_CURRENT | libc::MCL_FUTURE | libc::MCL_ONFAULT) } {
+    match unsafe { libc::mlockall(which | libc::MCL_ONFAULT) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// Kills a process and frees its memory now. Among many busy ones it might not run, and exit, for long.
+pub fn kill_and_free(pid: Pid) -> io::Result<()> {
+    let process = pidfd_open(pid, PidfdFlags::empty())?;
+    pidfd_send_signal(&process, Signal::KILL)?;
+    // SAFETY: it takes a descriptor and flags. If it fails, the memory is freed when the process exits.
+    unsafe { libc::syscall(libc::SYS_process_mrelease, process.as_raw_fd(), 0) };
+    Ok(())
 }
 
 /// Grows the mounted ext4 filesystem that `directory` is on.

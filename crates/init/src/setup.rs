@@ -23,17 +23,19 @@ const VOLUME: &str = "/volume";
 const USER: &str = "user";
 const FIRST_USER_ID: u32 = 1000;
 
+/// Files in memory cannot be dropped or killed, so together they must leave room for programs.
 const FILESYSTEMS: [(&str, &str, &CStr); 7] = [
     ("proc", "/proc", c""),
     ("sysfs", "/sys", c""),
-    ("cgroup2", "/sys/fs/cgroup", c""),
+    // Without this option, each command waits for the kernel's next grace period to enter its cgroup.
+    ("cgroup2", "/sys/fs/cgroup", c"favordynmods"),
     ("devtmpfs", "/dev", c""),
     ("devpts", "/dev/pts", c"gid=5,mode=620,ptmxmode=666"),
-    ("tmpfs", "/dev/shm", c"mode=1777"),
-    ("tmpfs", "/run", c"mode=755"),
+    ("tmpfs", "/dev/shm", c"mode=1777,size=50%"),
+    ("tmpfs", "/run", c"mode=755,size=10%"),
 ];
 
-const KERNEL_SETTINGS: [(&str, &str); 5] = [
+const KERNEL_SETTINGS: [(&str, &str); 6] = [
     // The host connects to 127.0.0.1, and so reaches servers that listen only there.
     ("net/ipv4/conf/all/route_localnet", "1"),
     ("net/ipv4/ip_unprivileged_port_start", "0"),
@@ -42,6 +44,8 @@ const KERNEL_SETTINGS: [(&str, &str); 5] = [
     ("vm/dirty_writeback_centisecs", "200"),
     // Or others would be given a turn while init is parked.
     ("kernel/sched_rt_runtime_us", "-1"),
+    // Listing every process on the console would stall the guest for seconds at each kill.
+    ("vm/oom_dump_tasks", "0"),
 ];
 
 /// Makes the system ready for its first process.
@@ -49,6 +53,8 @@ pub fn system() -> anyhow::Result<()> {
     for (kind, path, options) in FILESYSTEMS {
         mount(kind, kind, path, MountFlags::NOSUID, options)?;
     }
+    // The kernel has made this filesystem already, so only a remount changes its size.
+    rustix::mount::mount_remount("/dev", MountFlags::NOSUID, c"size=1m").context("/dev")?;
     for (link, target) in [("fd", ""), ("stdin", "/0"), ("stdout", "/1"), ("stderr", "/2")] {
         symlink(format!("/proc/self/fd{target}"), format!("/dev/{link}"))?;
     }

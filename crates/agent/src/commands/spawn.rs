@@ -78,6 +78,8 @@ pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, 
     command.env("PATH", PATH).env("HOME", &user.home).env("SHELL", &user.shell);
     command.env("USER", &user.name).env("LOGNAME", &user.name).env("LANG", "C.UTF-8");
     command.envs(environment).envs(&program.envs);
+    roost_init::limits::confine(command.as_std_mut())
+        .map_err(|error| Fault::of("cannot make a command's cgroup", error))?;
     become_on_exec(&mut command, user, start.pty.is_some());
     let pipes = match start.pty {
         Some(terminal) => on_terminal(&mut command, terminal.size, user),

@@ -36,6 +36,7 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// How many connections and name look-ups a guest may have going outward.
 const MAX_OUTBOUND: usize = 256;
 const READ_BYTES: usize = 128 << 10;
+const INITS_END: SocketAddrV4 = SocketAddrV4::new(GUEST, PORT);
 const NAME_SERVER: SocketAddrV4 = SocketAddrV4::new(HOST, 53);
 
 #[derive(Clone, Default)]
@@ -90,7 +91,10 @@ impl Network {
     fn take(&self, frame: &[u8], errands: &mut JoinSet<()>) {
         let outbound = self.0.outbound.get().filter(|_| errands.len() < MAX_OUTBOUND);
         match link::parse(frame) {
-            Some(Packet::Udp { to: HOSTS_END, payload, .. }) => self.take_reply(payload),
+            // Any process in the guest can send to this port, but only init from its own.
+            Some(Packet::Udp { from: INITS_END, to: HOSTS_END, payload }) => {
+                self.take_reply(payload)
+            }
             Some(Packet::Udp { from, to: NAME_SERVER, payload }) => match outbound {
                 Some(outbound) => {
                     errands.spawn(outbound.clone().resolve(self.clone(), from, payload.to_vec()));
@@ -151,7 +155,7 @@ impl Network {
         self.0.calls.lock().push((number, sender));
         loop {
             let request = Request { number, call: call() }.encode();
-            self.send_datagram(HOSTS_END, SocketAddrV4::new(GUEST, PORT), &request);
+            self.send_datagram(HOSTS_END, INITS_END, &request);
             if let Ok(value) = tokio::time::timeout(CALL_AGAIN_AFTER, &mut reply).await {
                 return value.unwrap_or(0);
             }

@@ -39,6 +39,20 @@ async fn qemu_has_no_privilege_no_secret_no_network_and_none_of_the_hosts_files(
     assert!(fs::write(root.join("usr/roost-test"), "").is_err());
 }
 
+#[tokio::test]
+async fn only_the_host_reaches_the_agent_and_no_other_process_takes_its_port() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let script = r#"python3 -c "$0" >/tmp/report 2>&1; echo finished >>/tmp/report"#;
+    let mut intruder = lab.cli("exec vole --user nobody --cwd / --detach -- sh -c");
+    succeeds(intruder.args([script, include_str!("intruder.py")])).await;
+    lab.sh("vole", "until [ -e /tmp/ready ]; do sleep 0.1; done").await;
+    let mut kill = lab.cli("exec vole --user root -- sh -c");
+    kill.arg("kill -9 $PPID").output().await.unwrap();
+    let report = "touch /tmp/done; until grep -q finished /tmp/report; do sleep 0.1; done";
+    assert_eq!(lab.sh("vole", &format!("{report}; cat /tmp/report")).await, "finished");
+}
+
 /// The whole test runs again in namespaces of its own, where it can make an internet. That also
 /// runs its hosts without root.
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod console;
 mod e2b;
+mod exhaustion;
 mod images;
 mod isolation;
 mod state;
