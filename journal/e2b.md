@@ -101,3 +101,24 @@ The first command after a start takes nine times as long as the second. We think
 emulator translating bash and the kernel anew, and pages coming in; we have not profiled it.
 
 `roost cp` put 400 MiB into that guest in 15 s. The agent's memory peaked at 10.7 MiB.
+
+## Telling a crash from a pause
+
+When a call breaks, both SDKs ask `/health`, and take a 502 to mean that the sandbox was killed. Roost gave that for
+any machine that was not running. But a machine is also asleep after a rescue, and since no wake is written to the
+bucket, its new owner cannot tell whether it was running before.
+
+| option | what is wrong with it |
+| --- | --- |
+| `/health` wakes the machine, or says yes for any that exists | a pause cuts streams too, so the SDK would undo it, or `is_running` would never be false |
+| write every wake to the bucket | it doubles the writes for each sleep |
+| end a broken stream with an error that the SDKs do not follow up | the host would have to parse the agent's answers, and it does nothing for `is_running` or for a crash of that host |
+| wake every rescued machine whose timeout has not come | a host's death would start all its guests at once |
+| use the evidence that there is | chosen |
+
+There are two pieces of evidence. A pause removes the timeout, so a sandbox that still has one was not paused. And the
+host that carried a call knows that it broke. Either counts unless the owner says that a client has suspended the machine
+in this epoch. A machine with no timeout, whose owner was also the client's host, leaves neither.
+
+The first test for a machine with no timeout passed on the old code, because the SDK asked while the machine was still
+listed as running. It now waits for the rescue.

@@ -48,6 +48,9 @@ pub struct MachineInfo {
     pub settings: Settings,
     /// What it is doing.
     pub state: MachineState,
+    /// Whether its owner says that a client has suspended it in this epoch. A machine is also asleep
+    /// after a crash or a move, though nobody wanted that.
+    pub was_suspended: bool,
     /// Its owner, or its last one, if that is known.
     pub host: Option<HostName>,
     /// Its epoch.
@@ -305,6 +308,7 @@ fn from_report(report: Report) -> Option<MachineInfo> {
         name: report.row.name().clone(),
         settings: report.row.machine()?.settings.clone(),
         state: if report.is_awake { MachineState::Running } else { MachineState::Asleep },
+        was_suspended: report.was_suspended,
         host: report.host,
         epoch: report.epoch,
         life: report.life,
@@ -404,6 +408,7 @@ impl ThisRun {
             name,
             settings,
             state,
+            was_suspended: false,
             host,
             epoch: machine.epoch,
             life: None,

@@ -289,7 +289,15 @@ mod tests {
         let row = Row { key, stamp: Position::default(), value };
         let detail = Detail::Profile(Arc::default());
         let life = Some(Life(epoch));
-        let report = Report { row, epoch, life, host: "host".parse().ok(), is_awake: true, detail };
+        let report = Report {
+            row,
+            epoch,
+            life,
+            host: "host".parse().ok(),
+            is_awake: true,
+            was_suspended: false,
+            detail,
+        };
         let request = roost_fence::record::RequestId([1; 16]);
         let create =
             Create { request, call: 1, life, settings, profile: Arc::default(), forked: None };

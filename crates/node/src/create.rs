@@ -184,6 +184,7 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         name: name.clone(),
         settings,
         state: MachineState::Asleep,
+        was_suspended: false,
         host: Some(receipt.host),
         epoch: receipt.epoch,
         life: Some(Life(receipt.epoch)),

@@ -25,7 +25,7 @@ use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 use roost_model::codec::Format;
 use roost_model::{CallError, Code, Env, Instant, Name, Result, RunId, TraceId};
-use roost_node::{Bounce, Credential, Errand, Node, PATIENCE, Route};
+use roost_node::{Bounce, Credential, Errand, Node, PATIENCE, Route, Target};
 use roost_wire::{Broken, Content, Flow, Message, Parcel, Wire};
 use tokio::sync::Semaphore;
 
@@ -52,6 +52,7 @@ pub struct Ingress {
     wire: Arc<Wire>,
     tokens: Arc<Tokens>,
     holds: Holds,
+    interruptions: agent::Interruptions,
     forwarded_bytes: Semaphore,
     waits: Waits,
 }
@@ -60,7 +61,8 @@ impl Ingress {
     /// The ingress of the host that `node` decides for.
     pub fn new(env: Env, node: Node, wire: Arc<Wire>, tokens: Arc<Tokens>) -> Self {
         let (holds, forwarded_bytes) = (Holds::default(), Semaphore::new(MAX_FORWARDED_BYTES));
-        Self { env, node, wire, tokens, holds, forwarded_bytes, waits: Waits::register() }
+        let (interruptions, waits) = (agent::Interruptions::default(), Waits::register());
+        Self { env, node, wire, tokens, holds, interruptions, forwarded_bytes, waits }
     }
 
     /// What decides for this host.
@@ -96,12 +98,14 @@ impl Ingress {
     ) -> Result<Response<Body>> {
         let (deadline, (mut request, body)) = (arrived + PATIENCE, request.into_parts());
         let credential = self.authorize(machine, port, &request, deadline).await?;
-        if port == agent::PORT && request.uri.path() == "/health" {
-            return Box::pin(agent::health(&self.node, machine, credential)).await;
-        }
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
         let hold = self.holds.take(machine)?;
+        if port == agent::PORT && request.uri.path() == "/health" {
+            let Self { env, node, interruptions, .. } = self;
+            let target = Target { life: credential.life(), ..machine.into() };
+            return Box::pin(agent::health(env, node, interruptions, target, deadline)).await;
+        }
         let (head, framing) = headers::write_request(&request, upload::length(&body))?;
         if self.env.now() >= deadline {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
@@ -129,7 +133,11 @@ impl Ingress {
             is_safe,
             deadline,
         };
-        let answer = self.node.dispatch(machine, deadline, &mut journey).await?;
+        let mut outcome = self.node.dispatch(machine, deadline, &mut journey).await;
+        if port == agent::PORT {
+            outcome = self.interruptions.watch(&self.env, machine, outcome);
+        }
+        let answer = outcome?;
         let waited = self.env.now() - arrived;
         self.waits.record(answer.receipt.wake, waited);
         release(answer, waited, hold, upgrade)

@@ -138,6 +138,7 @@ pub(crate) struct Report {
     pub host: Option<HostName>,
     /// False only if the guest is gone and its state is in the bucket.
     pub is_awake: bool,
+    pub was_suspended: bool,
     pub detail: Detail,
 }
 

@@ -69,6 +69,8 @@ pub(super) struct Notice {
     pub is_starting: AtomicBool,
     /// Whether a large commit is being uploaded.
     pub is_uploading: AtomicBool,
+    /// The last epoch in which a client asked for a suspend.
+    pub suspended_in: Mutex<Option<Epoch>>,
     pub console: Console,
 }
 
@@ -157,6 +159,7 @@ impl Notice {
             life: record.machine().map(Machine::life),
             host: record.machine().and_then(|m| m.owner.as_ref()).map(|owner| owner.host.clone()),
             is_awake: !self.is_asleep(),
+            was_suspended: *self.suspended_in.lock() == Some(record.epoch),
             detail,
         }
     }

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 use super::{profile_of, refuse_any, snapshots, unsupported};
 use crate::api::Api;
 use crate::api::extract::{Call, IdempotencyKey, Input, MachineCall, Reply, bearer};
+use crate::ingress::agent::counts_as_running;
 use crate::refusal::refusal_as;
 
 /// The SDKs choose their features by this version of E2B's own agent.
@@ -146,7 +147,7 @@ impl Api {
 
     /// All that E2B shows of a sandbox, but its token.
     pub(super) fn detail(&self, machine: &MachineInfo, profile: &Profile) -> Value {
-        let MachineInfo { name, settings, state, .. } = machine;
+        let MachineInfo { name, settings, .. } = machine;
         let date = |unix_ms: u64| {
             let date = DateTime::from_timestamp_millis(unix_ms.cast_signed()).unwrap_or_default();
             date.to_rfc3339_opts(SecondsFormat::Millis, true)
@@ -163,7 +164,7 @@ impl Api {
             "cpuCount": 1,
             "memoryMB": settings.memory_mib,
             "diskSizeMB": settings.disk_mib,
-            "state": state_name(*state),
+            "state": self.state_name(machine),
             "startedAt": date(profile.created_unix_ms),
             "endAt": date(profile.timeout_unix_ms.unwrap_or_else(|| self.env.unix_time_ms())),
             "metadata": profile.labels,
@@ -175,13 +176,11 @@ impl Api {
             "expiresAt": null,
         })
     }
-}
 
-pub fn state_name(state: MachineState) -> &'static str {
-    // E2B has no word for a state that is not known, and `paused` would say that it has been saved.
-    match state {
-        MachineState::Running | MachineState::Unknown => "running",
-        MachineState::Asleep | MachineState::Orphaned => "paused",
+    pub(super) fn state_name(&self, machine: &MachineInfo) -> &'static str {
+        // E2B has no word for a state that is not known, and `paused` would say that it has been saved.
+        let is_unknown = machine.state == MachineState::Unknown;
+        if is_unknown || counts_as_running(&self.env, machine) { "running" } else { "paused" }
     }
 }
 
@@ -266,16 +265,21 @@ pub struct Pause {
     memory: Option<bool>,
 }
 
-pub async fn pause(call: MachineCall, Input(pause): Input<Pause>) -> Reply<Response> {
+pub async fn pause(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    Input(pause): Input<Pause>,
+) -> Reply<Response> {
     refuse_any([(pause.memory == Some(false), "pausing without memory")])?;
     let machine = find(&call.node, call.target()).await?;
+    let was_running = counts_as_running(&api.env, &machine);
     // As in E2B, a paused sandbox is kept until it is killed, whatever its timeout would have done.
     if profile_of(&machine)?.timeout_unix_ms.is_some() {
         call.node.set_timeout(call.target(), Timeout::Never).await?;
     }
     call.node.suspend(call.target()).await?;
     Ok(match machine.state {
-        MachineState::Asleep => {
+        MachineState::Asleep if !was_running => {
             refusal_as(StatusCode::CONFLICT, "paused", "it is paused already", false)
                 .into_response()
         }

@@ -13,7 +13,6 @@ use roost_node::{MachineInfo, Node, PATIENCE};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::sandboxes::state_name;
 use super::{profile_of, refuse_any, snapshots};
 use crate::api::Api;
 use crate::api::extract::{Call, Reply};
@@ -98,7 +97,7 @@ pub async fn sandboxes(State(api): State<Arc<Api>>, call: Call, uri: Uri) -> Rep
     let search = Search::read(&uri)?;
     let (labels, started_after) = (search.labels()?, search.started_after_unix_ms()?);
     let show = |machine: &MachineInfo, profile: &Profile| {
-        let has_state = |wanted: &String| wanted.split(',').any(|s| s == state_name(machine.state));
+        let has_state = |wanted: &String| wanted.split(',').any(|s| s == api.state_name(machine));
         let fits = !matches!(profile.purpose, Purpose::SnapshotOf(_))
             && labels.iter().all(|(name, value)| profile.labels.get(name) == Some(value))
             && search.state.as_ref().is_none_or(has_state)

@@ -49,7 +49,10 @@ impl Owner<'_> {
                 Edit::None
             }
             Order::Suspend => match self.sleep(by).await {
-                Ok(()) => Edit::None,
+                Ok(()) => {
+                    *self.desk.notice.suspended_in.lock() = Some(self.tenure.epoch);
+                    Edit::None
+                }
                 Err(why) => return self.fail_to_save(why, reply).await,
             },
             Order::Flush => return self.flush(by, reply).await,

@@ -1,7 +1,9 @@
 //! E2B's SDKs at work on three hosts, and what of their state outlives a host.
 
 use std::path::Path;
+use std::process::Stdio;
 
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
 use crate::harness::*;
@@ -10,16 +12,21 @@ const SDKS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sdks");
 /// Where `scripts/test` installs them.
 const TOOLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools");
 
-async fn run_sdk(program: &str, script: &str, arguments: &[&str]) {
+fn sdk(lab: &Lab, program: &str, script: &str, arguments: &[&str]) -> Command {
     let program = Path::new(TOOLS).join("venv/bin").join(program);
     assert!(program.exists(), "run scripts/test once, which installs the SDKs");
-    let lab = Lab::with_linux(3).await;
     let url = |host| format!("http://{}", lab.client(host).addr());
     let mut command = Command::new(program);
     command.arg(Path::new(SDKS).join(script)).args(arguments).env_clear().kill_on_drop(true);
     command.env("NODE_PATH", Path::new(TOOLS).join("sdks/node_modules"));
     command.env("E2B_API_URL", url(0)).env("E2B_SANDBOX_URL", url(1)).env("OTHER_URL", url(2));
-    assert!(command.env("E2B_API_KEY", &lab.spec().token).status().await.unwrap().success());
+    command.env("E2B_API_KEY", &lab.spec().token);
+    command
+}
+
+async fn run_sdk(program: &str, script: &str, arguments: &[&str]) {
+    let lab = Lab::with_linux(3).await;
+    assert!(sdk(&lab, program, script, arguments).status().await.unwrap().success());
 }
 
 async fn python(class: &str) {
@@ -49,6 +56,39 @@ async fn python_sees_machines_sleep_and_stay_awake_by_the_rules() {
 #[tokio::test]
 async fn javascript_does_the_same() {
     run_sdk("node", "node_sdk.cjs", &[]).await;
+}
+
+/// Runs a script that asks for hosts to be crashed. It prints the name of a host, and is answered
+/// with a line once that host is dead; it prints an empty line to have the host started again.
+async fn run_sdk_with_crashes(program: &str, script: &str) {
+    let lab = Lab::with_linux(3).await;
+    let hosts = (0..3).map(|host| (lab.name(host), json!(lab.client(host).addr().to_string())));
+    let mut command = sdk(&lab, program, script, &[]);
+    command.env("HOSTS", Value::Object(hosts.collect()).to_string());
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut requests = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut dead = None;
+    while let Some(name) = requests.next_line().await.unwrap() {
+        if let Some(host) = dead.take() {
+            lab.spawn(host).unwrap();
+            lab.wait_ready(host).await.unwrap();
+            lab.acquainted().await;
+        } else {
+            lab.kill(*dead.insert(lab.index_of(&name).unwrap())).await;
+        }
+        child.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
+    }
+    assert!(child.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox() {
+    run_sdk_with_crashes("python", "python_crashes.py").await;
+}
+
+#[tokio::test]
+async fn javascript_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox() {
+    run_sdk_with_crashes("node", "node_crashes.cjs").await;
 }
 
 async fn call(client: &Client, request: Request) -> Value {
