@@ -38,12 +38,21 @@ install_packages() {
     as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
 }
 
+qemu_is_recent() {
+    [[ $(qemu-system-x86_64 --version 2>/dev/null) =~ version\ (9|[1-9][0-9])\. ]]
+}
+
+# Whether this user may install packages. If sudo wants a password, it asks for it here.
+may_install() {
+    have apt-get && { [[ $EUID == 0 ]] || sudo true 2>/dev/null; }
+}
+
 # What Linux guests and their images need. Debian 12's own QEMU is too old, so there it comes from
 # the backports, which this adds to apt's sources.
 need_qemu() {
     need fakeroot:fakeroot mke2fs:e2fsprogs mmdebstrap:mmdebstrap
     [[ $EUID == 0 ]] || need newuidmap:uidmap
-    qemu-system-x86_64 --version 2>/dev/null | grep -Eq 'version (9|[1-9][0-9])\.' && return
+    qemu_is_recent && return
     if grep -qs '^VERSION_CODENAME=bookworm' /etc/os-release; then
         if ! grep -rqs bookworm-backports /etc/apt/sources.list /etc/apt/sources.list.d; then
             # From the mirror that this system already uses.

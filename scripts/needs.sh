@@ -1,0 +1,117 @@
+# What some checks need of the computer, and how those that it cannot run are reported as skipped.
+# The scripts beside it source it, after lib.sh.
+# shellcheck shell=bash
+#
+# To add a need, write a function has_NAME and say in TESTS_NEEDING which tests have it. The function
+# fails if the computer lacks something, and prints what. It asks the system and never Roost, so that
+# a bug in Roost cannot pass for a reason to skip. It changes nothing.
+
+# Each need, and the nextest filter of the tests that have it.
+TESTS_NEEDING=(
+    'chromium              test(/^dashboard::/)'
+    'linux_guests          test(/^linux::/)'
+    'linux_guests_as_user  test(/^linux::/) & test(an_image_that_is_made_without_root)'
+    'user_namespaces       test(/^linux::/) & (test(memory_from_another_qemu) | test(reaches_only_the_internet))'
+    'virtual_networks      test(/^linux::/) & test(reaches_only_the_internet)'
+)
+
+lack() {
+    echo "$*"
+    return 1
+}
+
+# works WHAT COMMAND...  Tries COMMAND. If it fails, its own complaint is part of the reason.
+works() {
+    local complaint
+    complaint=$("${@:2}" 2>&1) || lack "$1 (${complaint##*$'\n'})"
+}
+
+has_programs() {
+    local program
+    for program in "$@"; do
+        have "$program" || lack "$program is not installed" || return
+    done
+}
+
+has_chromium() { has_programs chromium; }
+
+has_promtool() { has_programs promtool; }
+
+# These three take a command that becomes another user, or nothing for this one.
+has_user_namespaces() {
+    works "the user $("$@" id -un) cannot make user namespaces" \
+        "$@" unshare --map-root-user --mount --net mount -t tmpfs none /tmp
+}
+
+has_fuse() {
+    # Opening a missing file for writing would create it.
+    [[ -c /dev/fuse ]] || lack "there is no /dev/fuse" || return
+    works "the user $("$@" id -un) cannot use FUSE" "$@" sh -c ': <>/dev/fuse'
+}
+
+has_qemu_jail() {
+    has_fuse "$@" || return
+    if [[ $("$@" id -u) != 0 ]]; then
+        has_user_namespaces "$@"
+    else
+        works "root cannot make namespaces" unshare --mount --net mount -t tmpfs none /tmp
+    fi
+}
+
+has_linux_guests() {
+    has_qemu_jail && has_programs fakeroot mke2fs mmdebstrap || return
+    qemu_is_recent || lack "QEMU 9 or later is not installed" || return
+    # mmdebstrap installs packages as several users.
+    [[ $EUID == 0 ]] || works "the user $(id -un) needs newuidmap, and a range in /etc/subuid and /etc/subgid" \
+        unshare --map-root-user --map-auto true
+}
+
+# Under root, the test becomes the user nobody.
+has_linux_guests_as_user() {
+    [[ $EUID != 0 ]] || has_qemu_jail setpriv --reuid 65534 --regid 65534 --clear-groups
+}
+
+has_virtual_networks() {
+    has_programs ip nft nsenter || return
+    local as_root=(--map-root-user)
+    [[ $EUID != 0 ]] || as_root=()
+    works "the user $(id -un) cannot make network namespaces with veth, bridges and nftables" \
+        unshare "${as_root[@]}" --net --mount sh -c 'mount -t tmpfs none /run && ip netns add x &&
+        ip link add hub type bridge && ip link add h0 type veth peer name h1 && nft add table ip t'
+}
+
+# skipped WHAT REASON  Says so now, and in the summary of scripts/test if that is running.
+skipped() {
+    echo "SKIPPED $1: $2" | tee -a "${SKIPPED_LOG:-/dev/null}"
+}
+
+# can_run WHAT NEED  Succeeds if the computer has NEED, and otherwise reports WHAT as skipped.
+can_run() {
+    local reason
+    reason=$("has_$2") && return
+    skipped "$1" "$reason"
+    return 1
+}
+
+# run_tests FILTER [COMMAND...]  Runs the tests that FILTER selects, under COMMAND if there is one.
+# Each that the computer cannot run is left out, and reported by its name.
+run_tests() {
+    local filter="($1)" entry need needing reason tests test
+    shift
+    for entry in "${TESTS_NEEDING[@]}"; do
+        read -r need needing <<<"$entry"
+        reason=$("has_$need") && continue
+        tests=$(list_tests "$filter & ($needing)")
+        for test in $tests; do skipped "$test" "$reason"; done
+        filter+=" & not ($needing)"
+    done
+    # A filter that selects nothing is a mistake, unless its tests were skipped.
+    local if_none=fail
+    [[ -z ${test:-} ]] || if_none=pass
+    "$@" cargo nextest run --locked --workspace --no-tests "$if_none" -E "$filter"
+}
+
+list_tests() {
+    cargo nextest list --locked --workspace --cargo-quiet --message-format oneline -E "$1" |
+        awk '{ print $2 }'
+}
