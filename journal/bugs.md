@@ -118,3 +118,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A host that paused for 0.8 s in every 1.15 s refused everything after 9 s.** A stall counted as over only after three undisturbed beats, so each one inherited the start of the first. Requests are now dated by when their own socket was last known to be empty; see [deadlines.md](deadlines.md). `pauses::a_host_that_keeps_pausing_keeps_serving`.
 - **A host in a minority said that no host had a free slot.** Routing gave that reason whenever it found no taker. It, and a create, now tell apart a minority, hosts out of reach, draining hosts, hosts that cannot run the image, and a full fleet. `placement::a_request_for_an_orphan_in_a_minority_is_told_the_cause` and its two neighbours.
 - **An answer that had begun stayed open for ever when its owner froze,** because the stopped host's kernel kept TCP alive. So did a quiet one whose owner had lost the bucket and its lease. And a broken answer to a client of HTTP/1.0 ended in an orderly close, which there means that it is complete. The checker saw none of this, since a message that got no echo was not recorded; it now checks `stream-ends`. See [deadlines.md](deadlines.md). `pauses::answers_that_have_begun_are_broken_off_when_their_owner_freezes_and_not_before`, `pauses::a_quiet_answer_is_broken_off_when_its_owner_has_lost_the_bucket_and_its_lease`.
+- **Memory pressure left a Linux machine running and unreachable,** through a suspend and in its forks, and a full `/dev/shm`, `/run` and `/dev` made its kernel panic. Nothing kept commands from the memory that the agent needs; see [guest-limits.md](guest-limits.md). The tests in `linux::exhaustion`.
+- **Any process in a Linux guest could read or write any file as root,** by a plain request to the agent, and could take the agent's port while it restarted. The agent now answers only the host, and init holds the port. The host also took replies to its calls from any UDP port of the guest; no test holds that. `only_the_host_reaches_the_agent_and_no_other_process_takes_its_port`.
+- **A host's crash made E2B's SDKs report that the sandbox was killed.** They ask `/health` when a call breaks, and a machine that had not been woken since its rescue answered as a paused one does; see [e2b.md](e2b.md#telling-a-crash-from-a-pause). `python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`, and the same for JavaScript.
+- **`scripts/test` failed where only root may open `/dev/fuse`,** because one test becomes another user. `scripts/needs.sh` now asks the system what it allows, and the summary names what was skipped and why.
