@@ -122,3 +122,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **Any process in a Linux guest could read or write any file as root,** by a plain request to the agent, and could take the agent's port while it restarted. The agent now answers only the host, and init holds the port. The host also took replies to its calls from any UDP port of the guest; no test holds that. `only_the_host_reaches_the_agent_and_no_other_process_takes_its_port`.
 - **A host's crash made E2B's SDKs report that the sandbox was killed.** They ask `/health` when a call breaks, and a machine that had not been woken since its rescue answered as a paused one does; see [e2b.md](e2b.md#telling-a-crash-from-a-pause). `python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`, and the same for JavaScript.
 - **`scripts/test` failed where only root may open `/dev/fuse`,** because one test becomes another user. `scripts/needs.sh` now asks the system what it allows, and the summary names what was skipped and why.
+- **A reboot lost what a healthy Linux guest had written in its last seconds,** on the root disk and the volume, because those writes were still in the guest's cache. The guest now has 2 s to write them out. Found by the first test of a reboot on Linux, `what_a_healthy_guest_has_not_synced_is_kept_and_a_full_disk_boots`.

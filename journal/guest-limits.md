@@ -21,7 +21,8 @@ All figures are from emulated guests, on a computer that was busy with other wor
 - **Init kills before the kernel would.** It waits on `memory.events`, so an idle guest has no timer. When the commands are at
   their limit with less than a twelfth of it left for the page cache, it kills the largest processes of the largest command.
   The kernel would choose the largest process of all, and in the test that is the server which should survive. While sixty
-  Pythons started, a new command took 120 to 380 ms.
+  Pythons started, a new command took 120 to 380 ms. During `make -j` on 100 C files it took 170 ms to 1.5 s, since the
+  compiler needs more page cache than is left. No test runs a compiler, because the base image has none.
 
 These were weighed and not built:
 

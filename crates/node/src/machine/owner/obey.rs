@@ -17,6 +17,9 @@ use crate::route::Bounce;
 /// How long before a call's deadline the wait for its guest ends, so that the refusal is in time.
 const REFUSE_AHEAD: Duration = Duration::from_millis(250);
 
+/// How long a guest has to write its caches to its disks before a reboot. A hung one never does.
+const SYNC_BEFORE_REBOOT: Duration = Duration::from_secs(2);
+
 impl Owner<'_> {
     pub(super) async fn obey(&mut self, order: Order, terms: Terms, reply: Reply<Report>) -> Step {
         if let Err(refusal) = self.accept(&order, &terms).await {
@@ -144,6 +147,11 @@ impl Owner<'_> {
     }
 
     async fn reboot(&mut self, reply: Reply<Report>) -> Step {
+        if let Guest::Running { door, .. } = &self.guest {
+            // Whatever comes of this, the reboot goes ahead.
+            let writing = self.desk.run.env.timeout(SYNC_BEFORE_REBOOT, door.guest.flush_caches());
+            let _ = self.unless_overtaken(Urgency::Reboot, writing).await;
+        }
         self.stop_answering().await;
         // The reboot's own commit has every page of the root disk that these would have saved.
         self.scribe.cancel_waiting();

@@ -5,6 +5,7 @@ mod e2b;
 mod exhaustion;
 mod images;
 mod isolation;
+mod reboot;
 mod state;
 mod trouble;
 mod working;

@@ -1,0 +1,60 @@
+//! `reboot`, on guests that are well and on guests that run nothing any more.
+
+use std::time::Duration;
+
+use super::*;
+
+async fn start_with_volume(lab: &Lab) {
+    succeeds(&mut lab.cli("volume create data --size-mib 32")).await;
+    lab.create_linux("vole", "--volume data").await;
+    retried(async || lab.client(0).wake("vole").await).await;
+}
+
+/// Reboots `vole`, and checks that it has a new epoch, fresh memory, and `word` on both disks.
+async fn reboot_keeps(lab: &Lab, word: &str) {
+    let client = lab.client(0);
+    let epoch = client.machine("vole").await.unwrap().epoch;
+    let answer = client.call(&post("/v1/machines/vole/reboot")).await.unwrap();
+    assert!(answer.epoch().unwrap() > epoch);
+    retried(async || client.wake("vole").await).await;
+    let kept = lab.sh("vole", "cat file /volume/file; ls /dev/shm").await;
+    assert_eq!(kept, format!("{word}\n{word}"));
+}
+
+/// Writes `word` everywhere. Then a process takes the processor from all others, init included.
+async fn write_and_wedge(lab: &Lab, word: &str) {
+    lab.sh("vole", &format!("echo {word} | tee file /volume/file /dev/shm/file; sync")).await;
+    let mut spin = lab.cli("exec vole --user root --detach -- sh -c");
+    succeeds(spin.arg("sleep 1; exec chrt --fifo 99 sh -c 'while :; do :; done'")).await;
+    let client = lab.client(0).with_timeout(Duration::from_secs(3));
+    let request = get("/files?path=/proc/uptime").header("e2b-sandbox-id", "vole");
+    let request = request.header("x-access-token", lab.spec().token.clone());
+    until("its agent no longer answers", async || client.send(&request).await.is_err()).await;
+}
+
+#[tokio::test]
+async fn a_wedged_machine_is_revived_with_its_disks() {
+    let lab = Lab::with_linux(1).await;
+    start_with_volume(&lab).await;
+    write_and_wedge(&lab, "running").await;
+    reboot_keeps(&lab, "running").await;
+
+    // A suspend saves the guest as it is, so the next wake waits for an init that never answers.
+    write_and_wedge(&lab, "waking").await;
+    lab.client(0).suspend("vole").await.unwrap();
+    let impatient = lab.client(0).with_timeout(Duration::from_secs(2));
+    assert!(impatient.wake("vole").await.is_err());
+    reboot_keeps(&lab, "waking").await;
+}
+
+#[tokio::test]
+async fn what_a_healthy_guest_has_not_synced_is_kept_and_a_full_disk_boots() {
+    let lab = Lab::with_linux(1).await;
+    start_with_volume(&lab).await;
+    let fill =
+        "echo old >file; sudo fallocate --length 10G /full; sudo sh -c 'cat /dev/zero >/rest'
+        sync; echo 0 | sudo tee /proc/sys/vm/dirty_writeback_centisecs";
+    lab.sh("vole", fill).await;
+    lab.sh("vole", "echo new 1<>file; echo new | tee /volume/file /dev/shm/file").await;
+    reboot_keeps(&lab, "new").await;
+}
