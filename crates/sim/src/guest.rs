@@ -272,6 +272,11 @@ impl SimGuest {
         self.scope.cancel();
     }
 
+    /// Tells the oracle that its host may end it, as if it had crashed.
+    pub fn excuse_its_end(&self) {
+        self.body.world.oracle().guest_failed(self.id);
+    }
+
     /// Fails its next `count` captures, as when its host is out of descriptors. It stays well.
     pub fn run_short(&self, count: u64) {
         *self.shortages.lock() = count;

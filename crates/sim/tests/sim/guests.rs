@@ -238,3 +238,46 @@ fn captures_wait_while_too_many_bytes_are_queued_for_the_bucket() {
         world.call(Ask::Checkpoint.of(name)).await.expect("there is room again");
     });
 }
+
+#[test]
+fn a_host_that_must_exit_saves_the_disk_of_a_guest_that_never_pauses_and_says_so() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        let (guest, began) = (world.guests().remove(0), world.now());
+        guest.hang();
+        let node = owner.node().expect("it is up");
+        let leaving = owner.process.run(async move { node.shut_down().await });
+        let (outcome, ()) = futures::join!(leaving, async {
+            world.pass_ms(50_000).await;
+            assert!(guest.is_alive());
+            // From now on the oracle lets it lose its memory, but still not its disk.
+            guest.excuse_its_end();
+        });
+        let complaint = outcome.expect("it is up").expect_err("memory was lost").to_string();
+        assert!(complaint.contains("their disks are saved"), "{complaint}");
+        assert!(world.now() - began < seconds(80));
+        world.kill(&owner);
+        assert!(count(world, name).await.expect("the other host has it").epoch > Epoch(1));
+    });
+}
+
+#[test]
+fn a_busy_guest_is_left_running_by_every_save_and_sleeps_when_it_is_done() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 500).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        let (guest, _busy) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        guest.keep_busy(seconds(70));
+        world.pass_ms(10).await;
+        let fork = Ask::Fork { child: roost_sim::name("child"), checkpoint: None };
+        for ask in [Ask::Suspend, Ask::Checkpoint, fork] {
+            assert_eq!(code(&world.call(ask.of(name)).await), Some(Code::Unavailable));
+        }
+        world.drain(&owner, true).await;
+        world.pass_ms(30_000).await;
+        assert!(guest.is_alive() && epoch(world, name) == Epoch(1));
+        assert!(world.until(seconds(30), || !is_on(world, name, &owner)).await);
+        count(world, name).await.expect("it has moved with all that it had");
+    });
+}

@@ -66,19 +66,29 @@ impl<'r> Faults<'r> {
                     hit(fault) && meanwhile.any(|other| other.kind == FaultKind::BucketDown)
                 }
                 FaultKind::Unknown => true,
-                FaultKind::Cache | FaultKind::Drain => false,
+                FaultKind::Cache | FaultKind::Drain | FaultKind::StopGuest => false,
                 FaultKind::BucketDown | FaultKind::BucketSlow => false,
             })
     }
 
     /// Whether a stream that entered at `via` may stay open in silence. A stopped host ends nothing,
-    /// and an answer waits at its owner while the bucket is away or slow.
-    pub fn may_hold_stream(&self, via: &str, from_us: u64, to_us: u64) -> bool {
+    /// a stopped guest says nothing, and an answer waits at its owner while the bucket is away or slow.
+    pub fn may_hold_stream(&self, machine: &str, via: &str, from_us: u64, to_us: u64) -> bool {
         self.during(from_us, to_us).any(|fault| match fault.kind {
             FaultKind::Pause => fault.hits(via),
+            FaultKind::StopGuest => fault.machine.as_deref() == Some(machine),
             FaultKind::BucketDown | FaultKind::BucketSlow | FaultKind::Unknown => true,
             _ => false,
         })
+    }
+
+    /// Whether guests were killed about then, and nothing befell their hosts, which therefore kept
+    /// every write to a root disk.
+    pub fn hit_only_guests(&self, from_us: u64, to_us: u64) -> bool {
+        use FaultKind::{Drain, KillGuest, StopGuest};
+        let kinds = || self.around(from_us, to_us).map(|fault| fault.kind);
+        kinds().any(|kind| kind == KillGuest)
+            && kinds().all(|kind| matches!(kind, KillGuest | StopGuest | Drain))
     }
 
     /// Whether `host` may have been restarted, and so be a new host with an old name.
@@ -97,9 +107,11 @@ impl Fault {
     }
 
     /// Whether a machine may be left without a live owner that can be reached, for as long as this
-    /// lasts. A kill is not such a fault: the fleet has 10 s to get over it.
+    /// lasts, or without a guest that answers. A kill is not such a fault: the fleet has 10 s to
+    /// get over it.
     pub(crate) fn may_block(&self) -> bool {
         use FaultKind::{BucketCut, BucketDown, BucketSlow, Partition, Pause, Unknown};
         matches!(self.kind, Pause | Partition | BucketCut | BucketDown | BucketSlow | Unknown)
+            || self.kind == FaultKind::StopGuest
     }
 }

@@ -200,6 +200,8 @@ pub enum FaultKind {
     Drain,
     /// A guest got SIGKILL, or all that descends from a host did.
     KillGuest,
+    /// A guest was stopped with SIGSTOP, and so seemed busy. That excuses no loss of state.
+    StopGuest,
     /// A host's cache was wiped, damaged, rolled back or filled up.
     Cache,
     /// Links between hosts were cut.

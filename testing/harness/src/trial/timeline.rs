@@ -108,7 +108,7 @@ impl Chart {
         let legend: BTreeMap<_, _> = faults.iter().map(|fault| style(fault.kind)).collect();
         self.heading("Faults", &Vec::from_iter(legend));
         let lanes_of = |fault: &Fault| match fault.kind {
-            FaultKind::KillGuest => vec!["guests".to_owned()],
+            FaultKind::KillGuest | FaultKind::StopGuest => vec!["guests".to_owned()],
             FaultKind::Unknown => vec!["outside".to_owned()],
             _ if fault.hosts.is_empty() => vec!["bucket".to_owned()],
             // A host that comes back as `host-3-a7f` keeps the lane of `host-3`.
@@ -242,7 +242,7 @@ fn outcome(exchange: &Exchange) -> &'static str {
 fn style(kind: FaultKind) -> (&'static str, &'static str) {
     match kind {
         FaultKind::Kill | FaultKind::KillGuest => ("killed", "#111827"),
-        FaultKind::Pause => ("stopped", "#7c3aed"),
+        FaultKind::Pause | FaultKind::StopGuest => ("stopped", "#7c3aed"),
         FaultKind::Terminate | FaultKind::Drain => ("SIGTERM or drain", "#16a34a"),
         FaultKind::Cache => ("cache", "#db2777"),
         FaultKind::Partition => ("partition", "#a9cdf7"),

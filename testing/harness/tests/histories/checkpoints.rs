@@ -69,13 +69,14 @@ fn only_other_hosts_may_show_the_epoch_before_a_restore() {
 
 #[test]
 fn a_machine_that_was_said_to_be_asleep_loses_nothing_in_a_crash() {
-    for (lawful_state, guest_killed) in [("running", false), ("asleep", true)] {
+    let faults = [None, Some(FaultKind::KillGuest), Some(FaultKind::Partition)];
+    for (lawful_state, fault) in ["running", "running", "unknown"].into_iter().zip(faults) {
         tells_apart(Promise::DiskFlushed, |bad| {
             let mut s = Script::new(Role::Witness, false);
             let before = s.guest.clone();
             s.work(&[("disk", 16)]);
-            if guest_killed && !bad {
-                s.fault(FaultKind::KillGuest, s.host, 0);
+            if let Some(fault) = fault {
+                s.fault(fault, s.host, 0);
             }
             status(&mut s, if bad { "asleep" } else { lawful_state }, 1);
             s.crashes(s.booted(&before));
@@ -83,4 +84,17 @@ fn a_machine_that_was_said_to_be_asleep_loses_nothing_in_a_crash() {
             s
         });
     }
+}
+
+#[test]
+fn a_running_machine_whose_owner_is_cut_off_is_not_asleep() {
+    tells_apart(Promise::SuspendSleeps, |bad| {
+        let mut s = Script::new(Role::Witness, false);
+        s.work(&[]);
+        s.fault(FaultKind::Partition, s.host, 5);
+        status(&mut s, if bad { "asleep" } else { "unknown" }, 1);
+        s.wake = "none";
+        s.work(&[]);
+        s
+    });
 }

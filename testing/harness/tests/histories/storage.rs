@@ -324,3 +324,17 @@ fn a_replay_is_given_up_only_under_unknown_faults_and_the_report_says_so() {
         assert_eq!(report.unreplayed, given_up);
     }
 }
+
+#[test]
+fn a_root_disk_goes_back_with_a_host_but_not_with_a_guest_alone() {
+    tells_apart(Promise::DiskFlushed, |bad| {
+        let mut s = witness();
+        let before = s.guest.clone();
+        s.work(DISK);
+        s.fault(if bad { FaultKind::KillGuest } else { FaultKind::Kill }, s.host, 0);
+        s.epoch += 1;
+        s.guest = s.booted(&before);
+        s.work(&[]);
+        s
+    });
+}

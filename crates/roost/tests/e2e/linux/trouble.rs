@@ -159,3 +159,33 @@ async fn a_guest_that_panics_fills_its_disk_or_talks_nonsense_harms_only_itself(
     let (after, answer) = ask(&client, "neighbour", Method::POST).await;
     assert_eq!((after.count, after.identity, answer.epoch()), (2, before.identity, Some(1)));
 }
+
+#[tokio::test]
+async fn a_guest_that_cannot_pause_is_refused_every_save_and_carries_on_or_is_rebooted() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    start_counter(&lab, "vole", "").await;
+    lab.sh("vole", "echo disk >file; sync; touch /dev/shm/memory").await;
+    let (before, _) = ask(&client, "vole", Method::POST).await;
+    let stopped = qemus(&lab, 0);
+    for &qemu in &stopped {
+        processes::freeze(qemu).await;
+    }
+    assert_eq!(refusal(client.flush("vole").await), 503);
+    assert_eq!(refusal(client.checkpoint("vole").await), 503);
+    stopped.iter().for_each(|&qemu| processes::signal(qemu, Signal::CONT));
+    assert_eq!(ask(&client, "vole", Method::POST).await.0.count, before.count + 1);
+    retried(async || client.suspend("vole").await).await;
+    let (after, answer) = ask(&client, "vole", Method::POST).await;
+    assert_eq!((after.count, answer.epoch()), (before.count + 2, Some(1)));
+
+    lab.sh("vole", "echo more >>file; sync").await;
+    let stopped = qemus(&lab, 0);
+    stopped.iter().for_each(|&qemu| processes::signal(qemu, Signal::STOP));
+    succeeds(&mut lab.cli("reboot vole")).await;
+    for spare in stopped.into_iter().filter(|&qemu| processes::is_alive(qemu)) {
+        processes::signal(spare, Signal::CONT);
+    }
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(lab.sh("vole", "cat file; ls /dev/shm").await, "disk\nmore");
+}

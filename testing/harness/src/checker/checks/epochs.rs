@@ -85,7 +85,7 @@ fn check_echo(echo: &Echo, highest: Option<(u64, &Op<'_>)>, report: &mut Report)
 
 /// A message on a WebSocket is echoed in time, or else the socket is ended.
 pub(super) fn check_stream_ends(echo: &Echo, faults: &Faults<'_>, report: &mut Report) {
-    if !faults.may_hold_stream(&echo.via, echo.sent_us, echo.done_us) {
+    if !faults.may_hold_stream(&echo.machine, &echo.via, echo.sent_us, echo.done_us) {
         let is_timely = echo.done_us.saturating_sub(echo.sent_us) <= BOUND_US + TRANSIT_US;
         report.judge(Promise::StreamEnds, is_timely, || {
             let (machine, sent) = (&echo.machine, seconds(echo.sent_us));

@@ -46,19 +46,26 @@ pub(super) fn check(lives: &[Life<'_>], faults: &Faults<'_>, report: &mut Report
     }
 }
 
-/// The request after a suspend has to wake the machine, unless a stray one got there first. A
-/// move or a rescue leaves it asleep. But during a fault the request itself may wake it on one host
-/// and be served on the next.
+/// The request after a suspend, or after a status of `asleep`, has to wake the machine, unless a stray
+/// one got there first. A move or a rescue leaves it asleep. But during a fault the request itself may
+/// wake it on one host and be served on the next.
 fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
     let mut stray_until_us = 0;
     for pair in life.ops.windows(2) {
         let [suspend, next] = pair else { continue };
         let is_undisturbed = || faults.during(next.sent_us(), next.done_us()).next().is_none();
+        let is_asleep = match suspend.call {
+            Call::Status => {
+                let machine = suspend.json();
+                machine["state"] == "asleep" && machine["epoch"].as_u64() == next.epoch()
+            }
+            Call::Suspend => suspend.epoch() == next.epoch() || is_undisturbed(),
+            _ => false,
+        };
         if !suspend.is_done() {
             stray_until_us = stray_until_us.max(faults.deadline_us(suspend).max(suspend.done_us()));
-        } else if matches!(suspend.call, Call::Suspend)
+        } else if is_asleep
             && stray_until_us < suspend.sent_us()
-            && (suspend.epoch() == next.epoch() || is_undisturbed())
             && let Some(answer) = next.exchange.success().filter(|_| next.is_to_guest())
         {
             report.judge(Promise::SuspendSleeps, answer.wake.as_deref() != Some("none"), || {
@@ -167,14 +174,13 @@ impl<'a, 'h> Replay<'a, 'h> {
         can_go_on
     }
 
-    /// Whether a status says that all that the guest has answered is in the bucket. A guest that
-    /// has crashed is gone as well, and a host that cannot reach the owner does not know.
+    /// Whether a status says that all that the guest has answered is in the bucket. No fault excuses
+    /// saying so untruly.
     fn fell_asleep(&self, status: &Op<'_>) -> bool {
         let (machine, last) = (status.json(), self.last_answer);
         machine["state"] == "asleep"
             && machine["epoch"].as_u64().is_some_and(|epoch| last.epoch() == Some(epoch))
             && last.epoch() == self.epoch
-            && !self.faults.may_lose(self.life.name, last.host(), 0, [last, status])
     }
 
     fn save(&mut self, op: &Op<'_>) {
@@ -203,13 +209,17 @@ impl<'a, 'h> Replay<'a, 'h> {
         // Before the first answer there may have been any number of epochs.
         let risen = self.epoch.map_or(u64::MAX, |last| epoch.saturating_sub(last));
         let testing = self.epoch.is_some() && self.at_stake.is_empty();
+        let keeps_disk = faults.hit_only_guests(since_us, op.done_us());
         for _ in 0..risen.min(1 + self.pending.len() as u64) {
             let mut next = Vec::new();
             for restore in self.pending.clone() {
                 next.extend(self.restored(restore));
             }
             // An unlawful world is kept only to be recognised, so it need not crash again.
-            for world in worlds {
+            for mut world in worlds {
+                if keeps_disk {
+                    self.moments.flush(&mut world);
+                }
                 match world.charge {
                     None => next.extend(self.moments.crash(&world, since_us, self.volume)),
                     Some(_) => next.push(world),

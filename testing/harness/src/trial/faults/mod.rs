@@ -50,6 +50,8 @@ pub enum Harm {
     Drain,
     /// kill -9 of busy guests
     KillGuests,
+    /// SIGSTOP of guests, for longer than a save waits for them
+    StopGuests,
     /// A running host's cache is deleted
     CacheWipe,
     /// Files in a running host's cache are overwritten, cut short or deleted
@@ -177,6 +179,7 @@ impl Rig {
             Harm::Terminate => self.terminate(victim).await,
             Harm::Drain => self.drain(victim, sleep(lasts)).await,
             Harm::KillGuests => self.kill_guests(lasts).await,
+            Harm::StopGuests => self.stop_guests(lasts).await,
             Harm::CacheWipe => self.wipe_cache(victim),
             Harm::CacheDamage => self.damage_cache(victim, &mut rng),
             Harm::CacheRollback => self.roll_back_cache(victim, lasts).await,

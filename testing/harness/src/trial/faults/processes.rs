@@ -1,5 +1,6 @@
 //! Faults of hosts and guests.
 
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use crate::checker::Promise;
@@ -11,7 +12,7 @@ use rand::seq::IndexedRandom;
 use roost_client::probe::Status;
 use roost_client::{Method, Request};
 use roost_launcher::Signal;
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, PidfdFlags, pidfd_open, pidfd_send_signal};
 use tokio::time::{Instant, sleep};
 
 use super::family::{Family, parent_of};
@@ -204,38 +205,54 @@ impl Rig {
         Ok(result)
     }
 
+    /// A guest that has just answered: its machine's name, and its process.
+    fn busy_guest(&self) -> Option<(String, OwnedFd)> {
+        let recent: Vec<Status> = self.recorder.read(|record| {
+            let answers = record.exchanges.iter().rev().take(20).filter_map(|it| it.success());
+            answers.filter_map(|answer| serde_json::from_str(&answer.body).ok()).collect()
+        });
+        let Status { name, pid, .. } = recent.choose(&mut rand::rng()).cloned()?;
+        let process = pidfd_open(Pid::from_raw(pid.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
+        // The id is only the guest's word. Nothing is signalled that is not below one of our hosts.
+        let hosts: Vec<_> = self.hosts().iter().filter_map(|it| self.fleet.pid(*it)).collect();
+        let mut ancestors = std::iter::successors(parent_of(pid), |pid| parent_of(*pid));
+        ancestors.any(|ancestor| hosts.contains(&ancestor)).then_some((name, process))
+    }
+
+    fn record_guest_fault(&self, kind: FaultKind, name: String, start_us: u64, signal: &str) {
+        let (end_us, note) = (self.recorder.now_us(), format!("{signal} {name}"));
+        let (hosts, machine) = (Vec::new(), Some(name));
+        self.recorder.add(Entry::Fault(Fault { start_us, end_us, kind, hosts, machine, note }));
+    }
+
     /// Kills, four times a second, a guest that has just answered.
     pub(super) async fn kill_guests(&self, lasts: Duration) -> anyhow::Result<()> {
         let began = Instant::now();
         while began.elapsed() < lasts {
             sleep(Duration::from_millis(250)).await;
-            let recent: Vec<Status> = self.recorder.read(|record| {
-                let answers = record.exchanges.iter().rev().take(20).filter_map(|it| it.success());
-                answers.filter_map(|answer| serde_json::from_str(&answer.body).ok()).collect()
-            });
-            let Some(Status { name, pid, .. }) = recent.choose(&mut rand::rng()).cloned() else {
-                continue;
-            };
-            // The id is only the guest's word. Nothing is killed that is not below one of our hosts.
-            let hosts: Vec<_> = self.hosts().iter().filter_map(|it| self.fleet.pid(*it)).collect();
-            let mut ancestors = std::iter::successors(parent_of(pid), |pid| parent_of(*pid));
-            let ours = ancestors.any(|ancestor| hosts.contains(&ancestor));
             let start_us = self.recorder.now_us();
-            if let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw).filter(|_| ours)
-                && kill_process(pid, Signal::KILL).is_ok()
+            if let Some((name, process)) = self.busy_guest()
+                && pidfd_send_signal(process, Signal::KILL).is_ok()
             {
-                let (end_us, kind) = (self.recorder.now_us(), FaultKind::KillGuest);
-                let (hosts, note, machine) = (Vec::new(), format!("kill -9 {name}"), Some(name));
-                self.recorder.add(Entry::Fault(Fault {
-                    start_us,
-                    end_us,
-                    kind,
-                    hosts,
-                    machine,
-                    note,
-                }));
+                self.record_guest_fault(FaultKind::KillGuest, name, start_us, "kill -9");
             }
         }
+        Ok(())
+    }
+
+    /// Stops eight guests that have just answered, one after another and each for `lasts`.
+    pub(super) async fn stop_guests(&self, lasts: Duration) -> anyhow::Result<()> {
+        let stop = async |turn: u32| {
+            sleep(Duration::from_millis(250) * turn).await;
+            let (start_us, (name, process)) = (self.recorder.now_us(), self.busy_guest()?);
+            pidfd_send_signal(&process, Signal::STOP).ok()?;
+            sleep(lasts).await;
+            // It may have been deleted or restored meanwhile.
+            let _ = pidfd_send_signal(&process, Signal::CONT);
+            self.record_guest_fault(FaultKind::StopGuest, name, start_us, "SIGSTOP");
+            Some(())
+        };
+        join_all((0..8).map(stop)).await;
         Ok(())
     }
 }
