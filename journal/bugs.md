@@ -123,3 +123,8 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A host's crash made E2B's SDKs report that the sandbox was killed.** They ask `/health` when a call breaks, and a machine that had not been woken since its rescue answered as a paused one does; see [e2b.md](e2b.md#telling-a-crash-from-a-pause). `python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`, and the same for JavaScript.
 - **`scripts/test` failed where only root may open `/dev/fuse`,** because one test becomes another user. `scripts/needs.sh` now asks the system what it allows, and the summary names what was skipped and why.
 - **A reboot lost what a healthy Linux guest had written in its last seconds,** on the root disk and the volume, because those writes were still in the guest's cache. The guest now has 2 s to write them out. Found by the first test of a reboot on Linux, `what_a_healthy_guest_has_not_synced_is_kept_and_a_full_disk_boots`.
+- **A busy guest was killed as hung,** and its machine went back, if a checkpoint, fork, suspend, drain, SIGTERM or idle sleep found it at work for over 4 s. The simulator's oracle excused any loss by a guest that hung. A capture that is late is now abandoned; see [busy-guests.md](busy-guests.md). `a_busy_guest_keeps_its_state_through_every_kind_of_save` and `a_drain_and_a_sigterm_wait_for_a_busy_guest`.
+- **A Linux guest that took 25 s to answer after a resume lost its saved memory,** and a flush answered 200 after 2 s whether or not the guest had written its cache out. Found by reading, beside the last bug. The guest is now kept, which no test holds, and the flush gets 503: `a_guest_that_cannot_pause_is_refused_every_save_and_carries_on_or_is_rebooted`.
+- **A suspend answered 200 after throwing the guest's state away,** when the guest hung or crashed meanwhile, and a guest's crash dropped root disk writes that its host still held. `a_suspend_that_its_guests_crash_cuts_short_fails_and_the_disk_is_kept`, and in the checker `a_root_disk_goes_back_with_a_host_but_not_with_a_guest_alone`.
+- **Status said `asleep` between a guest's crash and the next epoch, and for a running machine whose owner was out of reach.** The checker excused both, and a simulator scenario demanded the second. `a_machine_whose_guest_has_crashed_is_not_asleep_until_its_disk_is_in_the_bucket`, `a_running_machine_whose_owner_cannot_be_asked_is_not_said_to_be_asleep`, and in the checker `a_running_machine_whose_owner_is_cut_off_is_not_asleep`.
+- **Concurrent checkpoints of one machine could fill its host's memory, and a delete waited behind them all.** The queue of commits was bounded in entries, and each entry held a capture. `captures_wait_while_too_many_bytes_are_queued_for_the_bucket` and `a_flood_of_checkpoints_is_captured_a_few_times_and_a_delete_goes_first`.

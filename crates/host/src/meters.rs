@@ -9,7 +9,8 @@ use roost_node::Wake;
 
 const WAIT: &str = "roost_request_wait_seconds";
 const WAKES: [Wake; 4] = [Wake::None, Wake::Warm, Wake::Cold, Wake::Boot];
-const RARE_EVENTS: [&str; 7] = [
+const RARE_EVENTS: [&str; 8] = [
+    "roost_captures_abandoned_total",
     "roost_connections_refused_total",
     "roost_host_stalls_total",
     "roost_lease_lapses_total",
