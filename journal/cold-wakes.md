@@ -72,7 +72,7 @@ ever had the pages that had been asked for, so none of 75 wakes was warm.
 
 The first table says when whole packs win: they cost about four rounds. So the host does both. Each
 miss earns some bytes, and once the earnings cover the map or all the live data, that is fetched in the
-background (`gleaning.rs`). At first a miss earned 32 MiB and the first one nothing. Now the first earns 2 MiB,
+background (`prefetch/background.rs`). At first a miss earned 32 MiB and the first one nothing. Now the first earns 2 MiB,
 which is the map, and each earns 64 from then on. A space of 4 MiB is simply read whole.
 
 | cold p50, p99 in reads | no gleaning | at first | now |

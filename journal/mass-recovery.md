@@ -32,7 +32,7 @@ So the lost leases of the large run were not reproduced here: this bucket lets s
 job. When 400 hosts each want one copy of the same object, each has one read in flight, and it takes 6 s.
 That is very likely why a fork's first wake was once refused for two minutes.
 
-**A host remembers what lay at the places that it has read** (`landing.rs`). A cold wake reads by place, before
+**A host remembers what lay at the places that it has read** (`prefetch/wake.rs`). A cold wake reads by place, before
 it has the map, so it could not tell that a parent's pack was in the cache already. Now it leaves out the slots
 whose chunks are cached, and joins reads that are under way. That takes 8 bytes a slot, and 2 MiB at the most.
 

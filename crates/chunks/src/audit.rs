@@ -12,8 +12,8 @@ use crate::manifest::{Layer, Layout};
 use crate::map::overlay;
 use crate::node::{Entry, Node};
 use crate::pack::{Chunk, Extent, PackNumber, SIDE_PACK_CHUNKS};
+use crate::prefetch::PageList;
 use crate::references::References;
-use crate::working_set::WorkingSet;
 use crate::{Manifest, PackId, Page, ReadError};
 
 const PARALLEL_READS: usize = 8;
@@ -81,7 +81,7 @@ pub async fn audit(bucket: &Bucket, manifest: &Manifest) -> Result<Audit, StoreE
     let mut auditor = Auditor { bucket, layout, tallies: BTreeMap::new(), malformed: false };
     let mut list = Vec::new();
     auditor.check(layout.working_set.clone(), |bytes| list.push(*bytes)).await?;
-    auditor.malformed |= WorkingSet::decode(&list, u64::MAX).is_err();
+    auditor.malformed |= PageList::decode(&list, u64::MAX).is_err();
 
     let (mut view, mut whole_map) = (Vec::new(), true);
     for layer in &layout.layers {

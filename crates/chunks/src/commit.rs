@@ -16,8 +16,8 @@ use crate::map::{Found, MapReader, overlay};
 use crate::node::Entry;
 use crate::pack::{Chunk, Place};
 use crate::packer::Packer;
+use crate::prefetch::PageList;
 use crate::references::reconcile;
-use crate::working_set::WorkingSet;
 use crate::{Draft, DraftError, Frozen, Manifest, Page, ReadError};
 
 pub(crate) struct Outcome {
@@ -75,7 +75,7 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
         None if frozen.unsaved.is_empty() => return Ok(unchanged),
         None => {
             let list = source.load_all(&base.0.working_set).await?;
-            Arc::new(WorkingSet::decode(&list, frozen.space.pages())?)
+            Arc::new(PageList::decode(&list, frozen.space.pages())?)
         }
     };
     let list = working_set.encode();

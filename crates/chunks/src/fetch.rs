@@ -11,24 +11,21 @@ use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use roost_model::{Env, PAGE_BYTES};
-use roost_store::{Bucket, Class, Inflow, Sluice, StoreError};
+use roost_store::{Bucket, Class, Inflow, StoreError};
 use tokio::sync::oneshot;
 
 use crate::cache::Admission;
-use crate::gleaning::Allowance;
 use crate::hash::{Hash, INLINE_PAGES, hash_pages};
 use crate::hedge::Hedger;
-use crate::landing::{Atlas, WAKE_CHUNKS};
 use crate::manifest::{Layout, Pack};
 use crate::pack::{Chunk, Extent};
+use crate::prefetch::Prefetcher;
 use crate::{Cache, PackId, Page, ReadError};
 
 /// The longest read (2 MiB). Longer ranges arrive sooner as several reads.
 pub(crate) const READ_CHUNKS: u32 = 512;
 /// One read spans this many unwanted chunks (64 KiB) rather than become two.
 pub(crate) const GAP_CHUNKS: u32 = 16;
-/// Gleaning leaves holes where the guest has been, and spans them up to this size (512 KiB).
-const GLEANING_GAP_CHUNKS: u32 = 128;
 /// A miss brings this many chunks on each side too. Packs are sorted by page, so they are its
 /// neighbours in the space, and they add little to the time of a read.
 const NEIGHBOUR_CHUNKS: u32 = 8;
@@ -48,11 +45,8 @@ pub(crate) struct Parts {
     pub env: Env,
     pub bucket: Bucket,
     pub cache: Cache,
-    pub gleaning: Allowance,
+    pub prefetcher: Prefetcher,
     hedger: Hedger,
-    /// Cold wakes take turns here, weighed in chunks.
-    pub landing: Sluice,
-    pub atlas: Mutex<Atlas>,
     flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
 }
 
@@ -108,12 +102,10 @@ impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
         Self(Arc::new(Parts {
-            landing: bucket.sluice(WAKE_CHUNKS),
-            atlas: Mutex::default(),
+            prefetcher: Prefetcher::new(&bucket),
             env,
             bucket,
             cache,
-            gleaning: Allowance::default(),
             hedger: Hedger::new(),
             flights: Mutex::default(),
         }))
@@ -121,7 +113,7 @@ impl Chunks {
 
     /// Whether the bucket keeps up with this host's cold wakes, with room to spare.
     pub fn is_calm(&self) -> bool {
-        self.0.landing.is_calm()
+        self.0.prefetcher.wake_limit.is_calm()
     }
 
     /// Does work on that many pages, on another thread if they are many.
@@ -168,7 +160,7 @@ impl Chunks {
         self.0.env.spawn(async move {
             let fetched = chunks.fetch(pack, &wanted, class, admission).await;
             if let Ok(fetched) = &fetched {
-                chunks.0.atlas.lock().note(&id, fetched.first, &fetched.hashes);
+                chunks.0.prefetcher.recent_reads.lock().note(&id, fetched.first, &fetched.hashes);
             }
             let mut all = chunks.0.flights.lock();
             if let Some(flights) = all.get_mut(&id) {
@@ -259,20 +251,6 @@ impl Source<'_> {
     pub async fn warm(&self, mut chunks: Vec<Chunk>) -> Result<(), ReadError> {
         self.chunks.0.cache.retain_absent(&mut chunks, |chunk| chunk.hash);
         self.fetch(chunks.into_iter().map(|chunk| (chunk, 0)).collect(), |_, _| {}).await
-    }
-
-    /// Like [`Source::warm`], for many chunks that may never be read: those that are cached do not
-    /// count as used.
-    pub async fn glean(&self, chunks: Vec<Chunk>) -> Result<(), ReadError> {
-        let (cache, count) = (self.chunks.0.cache.clone(), chunks.len());
-        let sift = move || {
-            let absent = chunks.into_iter().filter(|chunk| !cache.holds(chunk.hash));
-            let mut places: Vec<_> = absent.map(|chunk| chunk.place).collect();
-            places.sort_unstable();
-            let cover = Extent::cover(places, READ_CHUNKS, |_| GLEANING_GAP_CHUNKS);
-            cover.into_iter().map(|(extent, _)| extent).collect::<Vec<_>>()
-        };
-        self.warm_extents(&self.chunks.compute(count, sift).await, Admission::OnTrial).await
     }
 
     /// Brings whole extents into the cache, where their chunks name themselves by their hashes.

@@ -18,18 +18,17 @@ mod draft;
 mod error;
 mod fetch;
 mod frames;
-mod gleaning;
 mod hash;
 mod hedge;
-mod landing;
 mod manifest;
 mod map;
 mod node;
 mod pack;
 mod packer;
+mod pages;
+pub mod prefetch;
 mod references;
 mod space;
-mod working_set;
 
 pub use audit::{Audit, PackUse, Problem, audit};
 pub use cache::{Cache, MemoryMedium};
@@ -38,8 +37,8 @@ pub use error::{DraftError, ReadError};
 pub use fetch::Chunks;
 pub use manifest::Manifest;
 pub use pack::PackId;
+pub use pages::{PageRun, PageSet, runs_of};
 pub use space::{Frozen, Space};
-pub use working_set::PageRun;
 
 /// The bytes of a page, and so of a chunk.
 type Page = [u8; roost_model::PAGE_BYTES];

@@ -10,26 +10,25 @@ use roost_model::PAGE_BYTES;
 use roost_store::Class;
 
 use crate::fetch::Source;
-use crate::gleaning::Misses;
 use crate::map::{Found, MapReader, Memo};
 use crate::pack::Chunk;
-use crate::working_set::WorkingSet;
+use crate::prefetch::{Background, PageList};
 use crate::{Chunks, Manifest, Page, PageRun, ReadError, ZERO_PAGE};
 
 /// A machine's memory, its root disk, or a volume. Clones share it.
 #[derive(Clone)]
-pub struct Space(Arc<Shared>);
+pub struct Space(pub(crate) Arc<Shared>);
 
-struct Shared {
-    chunks: Chunks,
+pub(crate) struct Shared {
+    pub chunks: Chunks,
     pages: u64,
     state: Mutex<State>,
     memo: Memo,
     fetches: AtomicU64,
     /// Each read under way holds a clone.
     readers: Arc<()>,
-    warming: AtomicBool,
-    misses: Mutex<Misses>,
+    pub is_warming: AtomicBool,
+    pub background: Mutex<Background>,
 }
 
 #[derive(Default)]
@@ -41,7 +40,7 @@ struct State {
     /// The manifest holds every write up to this one.
     saved_writes: u64,
     /// None until it is set, or read from the manifest.
-    working_set: Option<Arc<WorkingSet>>,
+    working_set: Option<Arc<PageList>>,
 }
 
 /// A page's bytes, or none if it is zero.
@@ -54,7 +53,7 @@ pub struct Frozen {
     pub(crate) writes: u64,
     /// Sorted by page.
     pub(crate) unsaved: Arc<[(u64, Contents)]>,
-    pub(crate) working_set: Option<Arc<WorkingSet>>,
+    pub(crate) working_set: Option<Arc<PageList>>,
 }
 
 /// The part of a read that unsaved writes do not answer.
@@ -74,8 +73,8 @@ impl Space {
             memo: Memo::default(),
             fetches: AtomicU64::new(0),
             readers: Arc::default(),
-            warming: AtomicBool::new(false),
-            misses: Mutex::default(),
+            is_warming: AtomicBool::new(false),
+            background: Mutex::default(),
         }))
     }
 
@@ -103,7 +102,7 @@ impl Space {
         self.0.chunks.0.cache.notice_loss();
         loop {
             let Remainder { manifest, pages, buffers } = self.read_unsaved(runs, out)?;
-            let source = self.source(&manifest, Class::Waiting);
+            let source = self.source(&manifest);
             let outcome = async {
                 let found = MapReader::new(source, &self.0.memo).find(&pages).await?;
                 let (chunks, mut buffers) = fill_zeros(found, buffers);
@@ -130,7 +129,7 @@ impl Space {
         let Ok(Remainder { manifest, pages, buffers }) = self.read_unsaved(runs, out) else {
             return false;
         };
-        let source = self.source(&manifest, Class::Waiting);
+        let source = self.source(&manifest);
         let Ok(Some(found)) = MapReader::new(source, &self.0.memo).find_cached(&pages) else {
             return false;
         };
@@ -159,38 +158,26 @@ impl Space {
 
     /// The pages to install ahead, sorted. A freshly opened space knows them after `prefetch`.
     pub fn working_set(&self) -> Vec<PageRun> {
-        self.0.state.lock().working_set.as_ref().map_or(Vec::new(), |set| set.runs().to_vec())
+        self.page_list().map_or(Vec::new(), |set| set.runs().to_vec())
     }
 
     /// Whether [`Space::working_set`] is known without a [`Space::prefetch`]. Like that, it first
     /// looks whether the cache's file is still there.
     pub fn knows_working_set(&self) -> bool {
         self.0.chunks.0.cache.notice_loss();
-        self.0.state.lock().working_set.is_some()
+        self.page_list().is_some()
     }
 
     /// Sets the pages that the next wake should have ready. The next commit saves them.
     pub fn set_working_set(&self, runs: Vec<PageRun>) {
-        let set = Arc::new(WorkingSet::new(runs, self.0.pages));
+        let set = Arc::new(PageList::new(runs, self.0.pages));
         self.0.state.lock().working_set = Some(set);
-    }
-
-    /// Brings the working set, and the map of it, into the cache.
-    pub async fn prefetch(&self) -> Result<(), ReadError> {
-        self.0.chunks.0.cache.notice_loss();
-        loop {
-            let manifest = self.manifest();
-            let outcome = self.prefetch_from(self.source(&manifest, Class::Waiting)).await;
-            if !self.was_overtaken(&manifest, &outcome) {
-                return outcome;
-            }
-        }
     }
 
     /// Brings pages into the cache, for a reader that is waiting for the first and will want the rest.
     pub async fn warm(&self, run: PageRun) -> Result<(), ReadError> {
         let (_counted, manifest) = (self.0.readers.clone(), self.manifest());
-        let source = self.source(&manifest, Class::Waiting);
+        let source = self.source(&manifest);
         let found = MapReader::new(source, &self.0.memo).find(&Vec::from_iter(run.pages())).await?;
         source.warm(found.iter().filter_map(|found| found.chunk).collect()).await
     }
@@ -229,37 +216,21 @@ impl Space {
     /// The machine sleeps: drops what the cache or the bucket can give back.
     pub fn rest(&self) {
         self.0.memo.clear();
-        *self.0.misses.lock() = Misses::default();
+        *self.0.background.lock() = Background::default();
     }
 
-    /// Fetches the rest in the background if there is room, for a guest that is sure to stray.
-    pub fn expect_misses(&self) {
-        self.note_misses(Misses::MANY, &self.manifest());
-    }
-
-    /// A reader has begun to wait for the bucket.
-    fn note_misses(&self, misses: u64, manifest: &Manifest) {
-        let host = &self.0.chunks.0;
-        if !host.landing.is_calm() {
-            return;
-        }
-        let earned = self.0.misses.lock().add(misses, manifest, &host.cache, &host.gleaning);
-        let Some(gleaning) = earned else { return };
-        let (chunks, manifest) = (self.0.chunks.clone(), manifest.clone());
-        host.env.spawn(async move {
-            let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
-            gleaning
-                .run(Source { chunks: &chunks, layout, class: Class::Background, fetches })
-                .await;
-        });
-    }
-
-    fn source<'a>(&'a self, manifest: &'a Manifest, class: Class) -> Source<'a> {
+    /// The chunks of `manifest`, for a reader that is waiting.
+    pub(crate) fn source<'a>(&'a self, manifest: &'a Manifest) -> Source<'a> {
+        let class = Class::Waiting;
         Source { chunks: &self.0.chunks, layout: &manifest.0, class, fetches: &self.0.fetches }
     }
 
     /// Whether a read failed only because a later commit let one of its packs be collected.
-    fn was_overtaken(&self, read_from: &Manifest, outcome: &Result<(), ReadError>) -> bool {
+    pub(crate) fn was_overtaken(
+        &self,
+        read_from: &Manifest,
+        outcome: &Result<(), ReadError>,
+    ) -> bool {
         matches!(outcome, Err(ReadError::Missing(_)))
             && !Arc::ptr_eq(&read_from.0, &self.0.state.lock().manifest.0)
     }
@@ -290,45 +261,14 @@ impl Space {
         Ok(Remainder { manifest: state.manifest.clone(), pages, buffers })
     }
 
-    async fn prefetch_from(&self, source: Source<'_>) -> Result<(), ReadError> {
-        let layout = source.layout;
-        let mut map = MapReader::new(source, &self.0.memo);
-        let known = self.0.state.lock().working_set.clone();
+    /// The working set, if it has been set or read.
+    pub(crate) fn page_list(&self) -> Option<Arc<PageList>> {
+        self.0.state.lock().working_set.clone()
+    }
 
-        // Without the map nobody can say what else is missing, so take all that the manifest names.
-        let mut keys = if known.is_some() { Vec::new() } else { layout.working_set.clone() };
-        keys.extend(layout.layers.first().map(|layer| layer.root()).transpose()?);
-        source.chunks.0.cache.retain_absent(&mut keys, |chunk| chunk.hash);
-        let mut has_had_turn = !keys.is_empty();
-        if has_had_turn {
-            source.warm_for_wake().await?;
-        }
-
-        let set = match known {
-            Some(set) => set,
-            None => {
-                let list = source.load_all(&layout.working_set).await?;
-                let set = Arc::new(WorkingSet::decode(&list, self.0.pages)?);
-                self.0.state.lock().working_set.get_or_insert(set).clone()
-            }
-        };
-        let pages = set.pages();
-        let found = match map.find_cached(&pages)? {
-            Some(found) => found,
-            None => {
-                if !std::mem::replace(&mut has_had_turn, true) {
-                    source.warm_for_wake().await?;
-                }
-                map.find(&pages).await?
-            }
-        };
-        let mut absent: Vec<Chunk> = found.iter().filter_map(|found| found.chunk).collect();
-        source.chunks.0.cache.retain_absent(&mut absent, |chunk| chunk.hash);
-        let _turn = match has_had_turn || absent.is_empty() {
-            true => None,
-            false => Some(source.turn_to_wake(absent.len() as u64).await?),
-        };
-        source.warm(absent).await
+    /// Takes `stored` for the working set unless one has been set meanwhile, and returns that.
+    pub(crate) fn page_list_or(&self, stored: PageList) -> Arc<PageList> {
+        self.0.state.lock().working_set.get_or_insert(stored.into()).clone()
     }
 
     pub(crate) fn memo(&self) -> &Memo {
@@ -347,34 +287,6 @@ impl Space {
         state.manifest = manifest;
         state.saved_writes = state.saved_writes.max(writes);
         state.unsaved.retain(|_, (write, _)| *write > writes);
-    }
-
-    /// Counts `hot` chunks as used, for the margins of a working set are never read until the wake
-    /// that needs them. If only a few are not cached, they would make that wake cold: fetches them.
-    pub(crate) fn keep_cached(&self, manifest: Manifest, mut hot: Vec<Chunk>) {
-        let all = hot.len();
-        self.0.chunks.0.cache.retain_absent(&mut hot, |chunk| chunk.hash);
-        if (1..=all / 4).contains(&hot.len()) {
-            self.warm_later(manifest, hot);
-        }
-    }
-
-    /// Fetches chunks in the background, so that a later commit or wake finds them in the cache.
-    pub(crate) fn warm_later(&self, manifest: Manifest, mut chunks: Vec<Chunk>) {
-        if self.0.warming.swap(true, Ordering::AcqRel) {
-            return;
-        }
-        let space = self.clone();
-        self.0.chunks.0.env.spawn(async move {
-            let fetches = &AtomicU64::new(0);
-            let source = Source { fetches, ..space.source(&manifest, Class::Background) };
-            if let Err(error) = source.warm(chunks.clone()).await {
-                tracing::debug!(%error, "could not read chunks ahead");
-            }
-            // They came in on trial, with their neighbours. This earns them their place.
-            source.chunks.0.cache.retain_absent(&mut chunks, |chunk| chunk.hash);
-            space.0.warming.store(false, Ordering::Release);
-        });
     }
 }
 

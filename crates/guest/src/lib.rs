@@ -6,12 +6,8 @@
 mod console;
 mod crew;
 mod driver;
-mod pages;
 mod probe;
-mod working_set;
 
 pub use console::Console;
 pub use driver::{Disk, DiskError, Driver, Gate, Guest, GuestError, Io, Launch, Stream};
-pub use pages::PageSet;
 pub use probe::ProbeDriver;
-pub use working_set::{History, WorkingSet};

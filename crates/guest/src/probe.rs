@@ -21,6 +21,7 @@ mod supervisor;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use roost_chunks::prefetch::{History, WorkingSet};
 use roost_chunks::{ReadError, Space};
 use roost_model::Settings;
 use roost_model::codec::Format;
@@ -34,7 +35,6 @@ use self::nursery::{Blank, Nursery};
 use self::pager::Pager;
 use self::preload::Preload;
 use self::spares::Spares;
-use crate::working_set::{History, WorkingSet};
 use crate::{DiskError, Driver, Guest, GuestError, Launch};
 
 /// Runs `probe` guests. It needs Linux 6.7, and no privilege.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use roost_chunks::PageRun;
-use roost_guest::{Disk, GuestError, PageSet};
+use roost_chunks::{PageRun, PageSet};
+use roost_guest::{Disk, GuestError};
 use roost_model::{PAGE_BYTES, PAGES_PER_MIB};
 
 use crate::memory::batches;

@@ -13,7 +13,7 @@ use roost_model::PAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::SetOnce;
 
-use crate::nearby::Nearby;
+use crate::readahead::ReadaheadTasks;
 
 const GREETING: &[u8] = b"NBDMAGICIHAVEOPT\x00\x03";
 const OPTION_REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
@@ -58,7 +58,7 @@ impl Export {
             Some((self.read_request(&mut input).await, input))
         });
         let mut requests = std::pin::pin!(requests);
-        let (nearby, mut in_flight) = (Nearby::default(), FuturesUnordered::new());
+        let (readahead, mut in_flight) = (ReadaheadTasks::default(), FuturesUnordered::new());
         loop {
             tokio::select! {
                 Some(reply) = in_flight.next() => {
@@ -67,7 +67,7 @@ impl Export {
                 }
                 Some(request) = requests.next(), if in_flight.len() < MAX_IN_FLIGHT => {
                     let (cookie, request) = request?;
-                    in_flight.push(self.answer(cookie, request, &nearby));
+                    in_flight.push(self.answer(cookie, request, &readahead));
                 }
             }
         }
@@ -132,7 +132,12 @@ impl Export {
         Ok((cookie, request))
     }
 
-    async fn answer(&self, cookie: u64, request: Request, nearby: &Nearby) -> io::Result<Vec<u8>> {
+    async fn answer(
+        &self,
+        cookie: u64,
+        request: Request,
+        readahead: &ReadaheadTasks,
+    ) -> io::Result<Vec<u8>> {
         let mut reply = [&REPLY_MAGIC.to_be_bytes()[..], &[0; 4], &cookie.to_be_bytes()].concat();
         // QEMU flushes whenever it stops a guest, even one that has never had a disk to write to.
         if matches!(request, Request::Flush) && self.disk.get().is_none() {
@@ -148,7 +153,7 @@ impl Export {
                     std::task::Poll::Ready(outcome) => outcome,
                     std::task::Poll::Pending => {
                         let disk = disk.clone();
-                        nearby.warm(run.first, disk.pages(), |run, mut out| async move {
+                        readahead.warm(run.first, disk.pages(), |run, mut out| async move {
                             let _ = disk.read(&[run], &mut out).await;
                         });
                         read.await

@@ -1,7 +1,8 @@
 //! What is saved of a guest besides its memory and disks.
 
 use bytes::Bytes;
-use roost_guest::{GuestError, History};
+use roost_chunks::prefetch::History;
+use roost_guest::GuestError;
 use roost_model::codec::Format;
 use serde::{Deserialize, Serialize};
 

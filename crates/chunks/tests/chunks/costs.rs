@@ -224,7 +224,7 @@ fn a_working_set_that_jumps_about_is_not_chased_at_any_price() {
     let costs = run(measure(Workload { image_pages: 16_384, slides: 0, jumps: 16, ..REFERENCE }));
     // Gathering it at every sleep would write 128 more pages for each 25 that change.
     assert!(costs.written_per_changed <= 3.25 && costs.worst_stored_per_live <= 2.0);
-    // Each run that jumped would cost a round or two, if the rest were not gleaned.
+    // Each run that jumped would cost a round or two, if the rest were not prefetched.
     assert!(costs.most_packs <= 75 && costs.cold_rounds <= 7.0);
 }
 

@@ -17,16 +17,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_chunks::prefetch::WorkingSet;
 use roost_model::PAGE_BYTES;
 use rustix::fs::MemfdFlags;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::working_set::MAX_PAGES;
-
-const FILE_BYTES: usize = MAX_PAGES * PAGE_BYTES;
+const FILE_BYTES: usize = WorkingSet::MAX_PAGES * PAGE_BYTES;
 /// The most that is kept for later wakes: 128 MiB, in 96 files.
-const IDLE_PAGES: usize = 2 * MAX_PAGES;
+const IDLE_PAGES: usize = 2 * WorkingSet::MAX_PAGES;
 const IDLE_FILES: usize = 96;
 /// This often, idle files are freed down to 8 MiB, unless they have been lent since the last time.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
@@ -63,7 +62,7 @@ impl Mapping {
         let at =
             unsafe { rustix::mm::mmap(anywhere, FILE_BYTES, access, MapFlags::SHARED, &file, 0)? };
         let mapping = Self { read_only, address: at as usize };
-        mapping.advise(0..MAX_PAGES, Advice::LinuxNoHugepage);
+        mapping.advise(0..WorkingSet::MAX_PAGES, Advice::LinuxNoHugepage);
         Ok(mapping)
     }
 
@@ -200,7 +199,7 @@ impl FramePool {
     /// Room for a working set, to be filled in pieces of `piece_pages`. Until then a piece may hold
     /// another machine's pages.
     pub fn lend(self: &Arc<Self>, pages: usize, piece_pages: usize) -> io::Result<Frames> {
-        assert!(pages <= MAX_PAGES);
+        assert!(pages <= WorkingSet::MAX_PAGES);
         let mut stock = self.take(pages)?;
         stock.fit(pages);
         stock.lent_since_sweep = true;
@@ -212,7 +211,7 @@ impl FramePool {
     fn disown(&self) {
         let filled = std::mem::take(&mut *self.filled.lock());
         for mapping in filled.iter().filter_map(Weak::upgrade) {
-            mapping.advise(0..MAX_PAGES, Advice::LinuxDontNeed);
+            mapping.advise(0..WorkingSet::MAX_PAGES, Advice::LinuxDontNeed);
         }
     }
 

@@ -14,15 +14,13 @@ use linux_raw_sys::general::{
     UFFDIO_COPY_MODE_WP, page_region, pm_scan_arg, uffdio_copy, uffdio_range, uffdio_writeprotect,
 };
 use linux_raw_sys::ioctl::{TIOCOUTQ, UFFDIO_COPY, UFFDIO_WAKE, UFFDIO_WRITEPROTECT};
-use roost_chunks::PageRun;
+use roost_chunks::prefetch::Placement;
+use roost_chunks::{PageRun, PageSet};
 use roost_model::PAGE_BYTES;
 use roost_probe::channel::Birth;
 use rustix::io::Errno;
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, ReadBuf};
-
-use crate::pages::PageSet;
-use crate::working_set::Placement;
 
 const PAGE: u64 = PAGE_BYTES as u64;
 const PAGEMAP_SCAN: u32 = rustix::ioctl::opcode::read_write::<pm_scan_arg>(b'f', 16);

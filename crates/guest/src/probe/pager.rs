@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use roost_chunks::{PageRun, ReadError, Space};
+use roost_chunks::prefetch::{History, Placement, Readahead};
+use roost_chunks::{PageRun, PageSet, ReadError, Space, runs_of};
 use roost_model::PAGE_BYTES;
 
 use super::Failure;
@@ -17,15 +18,9 @@ use super::buffers::{BATCH_PAGES, Buffer, Buffers};
 use super::kernel::{Fault, GuestMemory};
 use super::preload::Preload;
 use crate::crew;
-use crate::pages::{PageSet, runs_of};
-use crate::working_set::{History, Placement};
 
-/// Pages brought in around a fault that follows no pattern. They cost a fraction of the fault.
-const AROUND_PAGES: u64 = 8;
 /// Scanning this many empty page-table entries costs about as much as another system call.
 const SCAN_GAP_PAGES: u64 = 64;
-/// The most that is fetched ahead of a guest that sweeps through its memory (16 MiB).
-const MAX_AHEAD_PAGES: u64 = 4096;
 /// A fault that comes this soon after the last is part of a burst.
 const BURST_GAP: Duration = Duration::from_micros(200);
 /// The pause before a read that failed for a passing reason is made again.
@@ -41,50 +36,19 @@ struct Ledger {
     given: PageSet,
     /// The pages that it is known to have used, beyond those that its page tables now show.
     used: PageSet,
-    /// The pages brought in for the last fault.
-    window: Range<u64>,
-    /// Those, and the pages of all the faults that led up to them without a gap.
-    sweep: Range<u64>,
+    readahead: Readahead,
 }
 
 impl Ledger {
-    /// The pages that the guest is heading for, if a fault on `page` carries on a sweep: as many
-    /// again as it has covered.
-    fn ahead_of(&self, page: u64, memory_pages: u64) -> Option<Range<u64>> {
-        let reach = (self.sweep.end - self.sweep.start).min(MAX_AHEAD_PAGES);
-        if page == self.sweep.end {
-            Some(page..memory_pages.min(page + reach))
-        } else {
-            (page + 1 == self.sweep.start).then(|| (page + 1).saturating_sub(reach)..page + 1)
-        }
+    fn window_for(&self, page: u64, memory_pages: u64) -> Range<u64> {
+        const { assert!(Readahead::MAX_WINDOW_PAGES <= BATCH_PAGES as u64) };
+        self.readahead.window_for(page, &self.given, memory_pages)
     }
 
     fn note_fault(&mut self, page: u64, window: Range<u64>) {
         self.given.insert(window.clone());
         self.used.insert(page..page + 1);
-        self.sweep = match &self.sweep {
-            sweep if sweep.end == window.start => sweep.start..window.end,
-            sweep if sweep.start == window.end => window.start..sweep.end,
-            _ => window.clone(),
-        };
-        self.window = window;
-    }
-
-    /// The pages to bring in for a fault on `page`: some around it, and twice as many each time
-    /// that the guest runs off their end. None but `page` itself has been given before.
-    fn window_for(&self, page: u64, memory_pages: u64) -> Range<u64> {
-        let doubled = (2 * (self.window.end - self.window.start)).clamp(1, BATCH_PAGES as u64);
-        let (below, above) = if page == self.window.end {
-            (0, doubled.max(AROUND_PAGES) - 1)
-        } else if page + 1 == self.window.start {
-            (doubled.max(AROUND_PAGES) - 1, 0)
-        } else {
-            (0, AROUND_PAGES - 1)
-        };
-        let missing = |page: &u64| !self.given.contains(*page);
-        let below = (page.saturating_sub(below)..page).rev().take_while(missing).count();
-        let above = (page + 1..memory_pages.min(page + 1 + above)).take_while(missing).count();
-        page - below as u64..page + 1 + above as u64
+        self.readahead.advance(window);
     }
 }
 
@@ -158,11 +122,9 @@ impl Pager {
         if self.space.read_cached(&all, buffer.pages(count)) {
             return Ok((window.clone(), buffer));
         }
-        // In a long sweep the guest will want it all, so it waits once for much and not often for little.
-        let ahead = self.ledger.lock().ahead_of(page, self.space.pages());
-        let ahead = ahead.filter(|ahead| ahead.end - ahead.start > 2 * AROUND_PAGES);
-        if let Some(Range { start, end }) = ahead
-            && self.space.warm(PageRun { first: start, count: (end - start) as u32 }).await.is_ok()
+        let ahead = self.ledger.lock().readahead.ahead_of(page, self.space.pages());
+        if let Some(ahead) = ahead
+            && self.space.warm(ahead).await.is_ok()
             && self.space.read_cached(&all, buffer.pages(count))
         {
             return Ok((window.clone(), buffer));

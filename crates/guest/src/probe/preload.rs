@@ -3,15 +3,14 @@
 use std::sync::{Arc, LazyLock};
 
 use metrics::{Counter, counter};
-use roost_chunks::{PageRun, ReadError, Space};
+use roost_chunks::prefetch::{History, Placement, WorkingSet};
+use roost_chunks::{PageRun, PageSet, ReadError, Space, runs_of};
 use roost_model::PAGE_BYTES;
 use roost_probe::channel::Layout;
 
 use super::buffers::{BATCH_PAGES, Buffers};
 use super::frames::{FramePool, Frames};
 use crate::crew;
-use crate::pages::{PageSet, runs_of};
-use crate::working_set::{History, Placement, WorkingSet};
 
 /// Pages read and checked in one go: they stay in the core's cache between the two. Fewer
 /// would leave the hash's lanes empty, and more would give work to fewer threads.

@@ -110,7 +110,7 @@ pub async fn a_sweep_of_a_large_memory_survives_a_sleep() {
 }
 
 pub async fn a_cold_sweep_is_fetched_in_few_reads() {
-    // Too large to be gleaned whole, and to become the working set.
+    // Too large to be prefetched whole, and to become the working set.
     const PAGES: u64 = 45_000;
     let mut machine = Machine::new(16 + PAGES).await;
     let (guest, mut client) = machine.wake().await;

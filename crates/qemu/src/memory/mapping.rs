@@ -4,8 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use roost_chunks::Space;
-use roost_guest::PageSet;
+use roost_chunks::{PageSet, Space};
 use roost_model::PAGE_BYTES;
 
 use super::{BATCH_PAGES, MEMORY, batches};

@@ -15,7 +15,7 @@ use roost_model::PAGE_BYTES;
 
 pub use self::files::{Files, INITRD, KERNEL, MEMORY, STATE};
 pub use self::mapping::Mapping;
-use crate::nearby::Nearby;
+use crate::readahead::ReadaheadTasks;
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How many pages are handled in one step.
@@ -24,18 +24,18 @@ const BATCH_PAGES: u64 = 64;
 /// Where a running guest's pages come from.
 pub struct Source {
     pub space: Space,
-    nearby: Nearby,
+    readahead: ReadaheadTasks,
 }
 
 impl Source {
     pub fn new(space: Space) -> Arc<Self> {
-        Arc::new(Self { space, nearby: Nearby::default() })
+        Arc::new(Self { space, readahead: ReadaheadTasks::default() })
     }
 
     /// Reads pages that are not in the cache. While the bucket is away the guest stalls.
     async fn fetch(&self, run: PageRun) -> Result<Vec<u8>, ReadError> {
         let space = self.space.clone();
-        self.nearby.warm(run.first, space.pages(), |run, mut out| async move {
+        self.readahead.warm(run.first, space.pages(), |run, mut out| async move {
             let _ = space.read(&[run], &mut out).await;
         });
         let mut pages = vec![0; run.count as usize * PAGE_BYTES];

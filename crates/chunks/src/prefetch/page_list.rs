@@ -1,8 +1,6 @@
-//! The working set: the pages that the last wake touched, and how that list is stored.
+//! The list of a working set's pages, as a space keeps and stores it.
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Page, ReadError, ZERO_PAGE};
+use crate::{Page, PageRun, ReadError, ZERO_PAGE};
 
 /// A working set is cut off here (256 MiB). The pages beyond come on demand.
 const MAX_PAGES: u64 = 65_536;
@@ -10,32 +8,11 @@ const MAX_PAGES: u64 = 65_536;
 const MARGIN_PAGES: u64 = 1;
 const VERSION: u8 = 1;
 
-/// Neighbouring pages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PageRun {
-    /// The first page's number.
-    pub first: u64,
-    /// How many there are.
-    pub count: u32,
-}
-
-impl PageRun {
-    /// The page after the last.
-    pub fn end(&self) -> u64 {
-        self.first.saturating_add(self.count.into())
-    }
-
-    /// The pages' numbers.
-    pub fn pages(&self) -> std::ops::Range<u64> {
-        self.first..self.end()
-    }
-}
-
 /// Sorted runs that neither touch nor overlap, within the space and within [`MAX_PAGES`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct WorkingSet(Vec<PageRun>);
+pub(crate) struct PageList(Vec<PageRun>);
 
-impl WorkingSet {
+impl PageList {
     pub fn new(mut runs: Vec<PageRun>, space_pages: u64) -> Self {
         runs.sort_unstable();
         let mut kept: Vec<PageRun> = Vec::with_capacity(runs.len());
@@ -125,9 +102,9 @@ mod tests {
         ) {
             let runs: Vec<_> = runs.iter().map(|&(first, count)| PageRun { first, count }).collect();
             let pages: BTreeSet<_> = runs.iter().flat_map(PageRun::pages).collect();
-            let set = WorkingSet::new(runs, 1 << 40);
+            let set = PageList::new(runs, 1 << 40);
             prop_assert!(set.pages().iter().eq(pages.range(..1 << 40)));
-            prop_assert_eq!(WorkingSet::decode(&set.encode(), 1 << 40).unwrap(), set);
+            prop_assert_eq!(PageList::decode(&set.encode(), 1 << 40).unwrap(), set);
         }
 
         #[test]
@@ -135,7 +112,7 @@ mod tests {
             let mut chunk = ZERO_PAGE;
             chunk[0] = VERSION;
             chunk[1..=junk.len()].copy_from_slice(&junk);
-            if let Ok(set) = WorkingSet::decode(&[chunk], u64::MAX) {
+            if let Ok(set) = PageList::decode(&[chunk], u64::MAX) {
                 prop_assert!(set.pages().len() as u64 <= MAX_PAGES);
             }
         }

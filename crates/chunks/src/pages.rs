@@ -1,13 +1,34 @@
-//! A set of page numbers, whose cost follows what is in it and not the size of the memory.
+//! Runs and sets of page numbers.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use roost_chunks::PageRun;
+use serde::{Deserialize, Serialize};
 
 const WORD_PAGES: u64 = u64::BITS as u64;
 
-/// A sparse bitmap.
+/// Neighbouring pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageRun {
+    /// The first page's number.
+    pub first: u64,
+    /// How many there are.
+    pub count: u32,
+}
+
+impl PageRun {
+    /// The page after the last.
+    pub fn end(&self) -> u64 {
+        self.first.saturating_add(self.count.into())
+    }
+
+    /// The pages' numbers.
+    pub fn pages(&self) -> std::ops::Range<u64> {
+        self.first..self.end()
+    }
+}
+
+/// A sparse bitmap, whose cost follows what is in it and not the size of the memory.
 #[derive(Clone, Debug, Default)]
 pub struct PageSet(BTreeMap<u64, u64>);
 

@@ -1,4 +1,4 @@
-//! A cold wake's reads: which of them are needed, and when they may go.
+//! Prefetching for a wake: which reads it needs, and when they may go.
 //!
 //! A cold wake reads by place, before it has the map that would say which hashes lie there. So a
 //! host remembers what it found at the places that it has read. The forks of one parent, or the
@@ -12,15 +12,17 @@ use futures::FutureExt;
 use metrics::counter;
 use roost_store::{Turn, Widths};
 
+use super::{PageList, plan_reads};
 use crate::cache::Admission;
-use crate::fetch::{Arrival, READ_CHUNKS, STOPPING, Source};
+use crate::fetch::{Arrival, STOPPING, Source};
 use crate::hash::Hash;
 use crate::manifest::Layout;
-use crate::pack::{Extent, Place};
-use crate::{PackId, ReadError};
+use crate::map::MapReader;
+use crate::pack::{Chunk, Extent, Place};
+use crate::{PackId, ReadError, Space};
 
-/// Each generation of the [`Atlas`] has up to this many places (1 MiB of memory).
-const ATLAS_PLACES: usize = 131_072;
+/// Each generation of [`RecentReads`] has up to this many places (1 MiB of memory).
+const REMEMBERED_PLACES: usize = 131_072;
 /// A pack's name takes as much memory as this many places.
 const PLACES_PER_NAME: usize = 16;
 /// A space whose packs come to no more than this (8 MiB) is small.
@@ -32,12 +34,12 @@ const KNOWN_GAP_CHUNKS: u32 = 64;
 
 /// How many chunks cold wakes may have on the way: 16 MiB at first, and at most 32. More would only
 /// take memory, and let them evict each other from a small cache.
-pub(crate) const WAKE_CHUNKS: Widths =
+pub(super) const WAKE_CHUNKS: Widths =
     Widths { target: Duration::from_millis(400), narrowest: 256, first: 4096, widest: 8192 };
 
 /// What lay at the places that were read lately, as keys of the cache. It is only a hint.
 #[derive(Default)]
-pub(crate) struct Atlas {
+pub(crate) struct RecentReads {
     /// By slot of the object; 0 where it has not been read.
     young: BTreeMap<PackId, Vec<u64>>,
     young_places: usize,
@@ -45,9 +47,9 @@ pub(crate) struct Atlas {
     old: BTreeMap<PackId, Vec<u64>>,
 }
 
-impl Atlas {
+impl RecentReads {
     pub fn note(&mut self, id: &PackId, first: u32, hashes: &[Hash]) {
-        if self.young_places > ATLAS_PLACES {
+        if self.young_places > REMEMBERED_PLACES {
             (self.old, self.young_places) = (std::mem::take(&mut self.young), 0);
         }
         let (known, slots) = (self.keys(id).len(), first as usize..first as usize + hashes.len());
@@ -80,10 +82,64 @@ impl Wanted {
     }
 }
 
+impl Space {
+    /// Brings the working set, and the map of it, into the cache.
+    pub async fn prefetch(&self) -> Result<(), ReadError> {
+        self.0.chunks.0.cache.notice_loss();
+        loop {
+            let manifest = self.manifest();
+            let outcome = self.prefetch_from(self.source(&manifest)).await;
+            if !self.was_overtaken(&manifest, &outcome) {
+                return outcome;
+            }
+        }
+    }
+
+    async fn prefetch_from(&self, source: Source<'_>) -> Result<(), ReadError> {
+        let layout = source.layout;
+        let mut map = MapReader::new(source, self.memo());
+        let known = self.page_list();
+
+        // Without the map nobody can say what else is missing, so take all that the manifest names.
+        let mut keys = if known.is_some() { Vec::new() } else { layout.working_set.clone() };
+        keys.extend(layout.layers.first().map(|layer| layer.root()).transpose()?);
+        source.chunks.0.cache.retain_absent(&mut keys, |chunk| chunk.hash);
+        let mut has_had_turn = !keys.is_empty();
+        if has_had_turn {
+            source.warm_for_wake().await?;
+        }
+
+        let set = match known {
+            Some(set) => set,
+            None => {
+                let list = source.load_all(&layout.working_set).await?;
+                self.page_list_or(PageList::decode(&list, self.pages())?)
+            }
+        };
+        let pages = set.pages();
+        let found = match map.find_cached(&pages)? {
+            Some(found) => found,
+            None => {
+                if !std::mem::replace(&mut has_had_turn, true) {
+                    source.warm_for_wake().await?;
+                }
+                map.find(&pages).await?
+            }
+        };
+        let mut absent: Vec<Chunk> = found.iter().filter_map(|found| found.chunk).collect();
+        source.chunks.0.cache.retain_absent(&mut absent, |chunk| chunk.hash);
+        let _turn = match has_had_turn || absent.is_empty() {
+            true => None,
+            false => Some(source.turn_to_wake(absent.len() as u64).await?),
+        };
+        source.warm(absent).await
+    }
+}
+
 impl<'a> Source<'a> {
     /// Waits until that many chunks may be read for a wake. A wake that has to wait counts as cold.
-    pub async fn turn_to_wake(&self, chunks: u64) -> Result<Turn<'a>, ReadError> {
-        let mut turn = std::pin::pin!(self.chunks.0.landing.enter(chunks));
+    async fn turn_to_wake(&self, chunks: u64) -> Result<Turn<'a>, ReadError> {
+        let mut turn = std::pin::pin!(self.chunks.0.prefetcher.wake_limit.enter(chunks));
         let turn = match turn.as_mut().now_or_never() {
             Some(turn) => turn,
             None => {
@@ -95,7 +151,7 @@ impl<'a> Source<'a> {
     }
 
     /// Brings in what the manifest says that a wake needs, in its turn.
-    pub async fn warm_for_wake(&self) -> Result<(), ReadError> {
+    async fn warm_for_wake(&self) -> Result<(), ReadError> {
         let mut wanted = self.wanted_for_wake()?;
         if !wanted.reads.is_empty() {
             let mut turn = self.turn_to_wake(wanted.chunks()).await?;
@@ -136,18 +192,17 @@ impl<'a> Source<'a> {
             let pack = self.layout.pack(Place { pack: extent.pack, slot: extent.first })?;
             let in_object = |place: &Place| pack.start + place.slot;
             let mut places: Vec<Place> = extent.places().collect();
-            // In this order: a read is in the atlas before it stops being in flight.
+            // In this order: a read is among the recent ones before it stops being in flight.
             for (slots, arrival) in self.chunks.awaited_reads_of(&pack.id) {
                 let before = places.len();
                 places.retain(|place| !slots.contains(&in_object(place)));
                 wanted.shared.extend((places.len() < before).then_some(arrival));
             }
-            let mut atlas = host.atlas.lock();
-            let keys = atlas.keys(&pack.id);
+            let mut recent = host.prefetcher.recent_reads.lock();
+            let keys = recent.keys(&pack.id);
             let key = |place: &Place| keys.get(in_object(place) as usize).copied().unwrap_or(0);
             host.cache.retain_absent_keys(&mut places, key);
-            let reads = Extent::cover(places, READ_CHUNKS, |_| KNOWN_GAP_CHUNKS);
-            wanted.reads.extend(reads.into_iter().map(|(extent, _)| extent));
+            wanted.reads.extend(plan_reads(places, KNOWN_GAP_CHUNKS));
         }
         Ok(wanted)
     }

@@ -112,15 +112,43 @@ proptest! {
     fn any_saved_hints_give_a_sound_plan(
         runs in vec((prop_oneof![0..600_u64, any::<u64>()], prop_oneof![0..9_u32, any::<u32>()]), 0..9),
         (wakes, drift_wakes) in any::<(u8, u8)>(),
-        standings in vec(any::<u8>(), 0..20),
+        levels in vec(any::<u8>(), 0..20),
         used in vec(0..512_u64, 0..30),
     ) {
         let runs: Vec<_> = runs.into_iter().map(|(first, count)| PageRun { first, count }).collect();
         let fingerprint = WorkingSet::load(&runs, &History::default(), 512).save().1.fingerprint;
-        let set = WorkingSet::load(&runs, &History { wakes, drift_wakes, fingerprint, standings }, 512);
+        let set = WorkingSet::load(&runs, &History { wakes, drift_wakes, fingerprint, levels }, 512);
         for set in [set.learn(&used.into_iter().collect(), 512), set] {
             let pages: Vec<u64> = set.plan().map(|(page, _)| page).collect();
             prop_assert!(pages.is_sorted_by(|a, b| a < b) && pages.iter().all(|&page| page < 512));
         }
     }
+}
+
+/// Returns how many pages were installed, how many more were read, and how many of those were
+/// not even fetched.
+fn wake_unstaged(set: &mut WorkingSet, reads: &BTreeSet<u64>) -> (usize, usize, usize) {
+    let installed: BTreeSet<u64> = set.plan_unstaged().iter().flat_map(PageRun::pages).collect();
+    let fetched = set.plan().map(|(page, _)| page).collect();
+    let around = |page: &u64| installed.range(page / 16 * 16..page / 16 * 16 + 16);
+    let seen = reads.iter().flat_map(around).chain(reads).copied().collect();
+    let (runs, history) = set.learn_unstaged(&seen).save();
+    *set = WorkingSet::load(&runs, &history, 1 << 20);
+    (installed.len(), (reads - &installed).len(), (reads - &fetched).len())
+}
+
+#[test]
+fn neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are_kept() {
+    let (mut set, all) = (WorkingSet::default(), (0..8000).collect());
+    let often: BTreeSet<u64> = (0..8000).step_by(10).collect();
+    let seldom = &often | &(9000..9100).collect();
+    wake_unstaged(&mut set, &(&all | &seldom));
+    let wakes: Vec<_> = (1..=160)
+        .map(|n| wake_unstaged(&mut set, if n % 4 == 0 { &seldom } else { &often }))
+        .collect();
+    for &(installed, faults, _) in &wakes[20..] {
+        assert!(installed <= 900 && faults <= 200, "{installed}, {faults}");
+    }
+    assert!(set.plan().count() <= 900);
+    assert!(wakes[20..].iter().map(|wake| wake.2).sum::<usize>() <= 35 * 100 / 4);
 }

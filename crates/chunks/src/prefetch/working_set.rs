@@ -3,20 +3,26 @@
 //! A page that is *mapped* ahead costs the guest nothing, and gives no sign of being read. A page
 //! that is *staged* costs it a quick fault inside the kernel, and does. So pages that have proved
 //! themselves are mapped, but for a different quarter at each wake, and all others are staged.
-
-mod unstaged;
+//!
+//! For Linux under QEMU nothing can be staged. There the kernel maps a page's installed neighbours
+//! along with it, so they all seem used. Only a page that is left out gives a true sign, at the price
+//! of a slow fault. It is still fetched with the rest, so to be doubted costs it no trip to the bucket.
 
 use std::ops::Range;
 
-use roost_chunks::PageRun;
 use serde::{Deserialize, Serialize};
 
-use crate::pages::PageSet;
+use crate::{PageRun, PageSet, runs_of};
 
 /// The most pages that are brought in ahead: 64 MiB.
-pub const MAX_PAGES: usize = 16_384;
+const MAX_PAGES: usize = 16_384;
 /// A trusted page is staged at one wake in this many.
 const AUDIT_EVERY_WAKES: u64 = 4;
+/// Where nothing can be staged, a trusted page is left out at one wake in this many.
+const UNSTAGED_AUDIT_EVERY_WAKES: u64 = 16;
+/// There a doubted page is forgotten within this many wakes. A kernel's timers use some pages only
+/// now and then, and each that a cold wake lacks is a round trip.
+const FORGET_EVERY_WAKES: u64 = 16;
 /// Neighbours are audited together, which saves system calls.
 const AUDIT_GROUP_PAGES: u64 = 8;
 /// A wake that uses less than one in this many of the staged pages says little about them.
@@ -30,7 +36,7 @@ const DRIFT_PRESUMED_WAKES: u8 = 2;
 
 /// What is known of a page in the working set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Standing {
+enum Confidence {
     /// Not used, but next to a page that was.
     Guess = 0,
     /// Used at the last wake, for the first time.
@@ -46,16 +52,18 @@ enum Standing {
 pub struct History {
     wakes: u8,
     drift_wakes: u8,
-    /// Of the pages that `standings` describes, since those are stored elsewhere.
+    /// Of the pages that `levels` describes, since those are stored elsewhere.
     fingerprint: u64,
     /// Two bits for each page, in order.
-    standings: Vec<u8>,
+    levels: Vec<u8>,
 }
 
 /// How a page is brought in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Placement {
+    /// Into the guest's page tables.
     Mapped,
+    /// Into its memory, to be mapped at its first use.
     Staged,
 }
 
@@ -63,12 +71,15 @@ pub enum Placement {
 #[derive(Clone, Debug, Default)]
 pub struct WorkingSet {
     /// Ascending.
-    pages: Vec<(u64, Standing)>,
+    pages: Vec<(u64, Confidence)>,
     wakes: u8,
     drift_wakes: u8,
 }
 
 impl WorkingSet {
+    /// The most pages that it can have.
+    pub const MAX_PAGES: usize = MAX_PAGES;
+
     /// Puts together what was saved, leaving out whatever does not fit a memory of `memory_pages`.
     pub fn load(runs: &[PageRun], history: &History, memory_pages: u64) -> Self {
         let end = |run: &PageRun| run.end().min(memory_pages);
@@ -77,39 +88,40 @@ impl WorkingSet {
         pages.sort_unstable();
         pages.dedup();
         let known = fingerprint(pages.iter().copied()) == history.fingerprint;
-        let standing = |index: usize| match history.standings.get(index / 4).filter(|_| known) {
-            None => Standing::New,
-            Some(bits) => [Standing::Guess, Standing::New, Standing::Doubted, Standing::Trusted]
-                [usize::from(bits >> (index % 4 * 2) & 3)],
+        let level = |index: usize| match history.levels.get(index / 4).filter(|_| known) {
+            None => Confidence::New,
+            Some(bits) => {
+                [Confidence::Guess, Confidence::New, Confidence::Doubted, Confidence::Trusted]
+                    [usize::from(bits >> (index % 4 * 2) & 3)]
+            }
         };
-        let pages = pages.into_iter().enumerate().map(|(at, page)| (page, standing(at))).collect();
+        let pages = pages.into_iter().enumerate().map(|(at, page)| (page, level(at))).collect();
         Self { pages, wakes: history.wakes, drift_wakes: history.drift_wakes }
     }
 
     /// What [`WorkingSet::load`] takes.
     pub fn save(&self) -> (Vec<PageRun>, History) {
-        let pack = |four: &[(u64, Standing)]| {
-            four.iter().rev().fold(0, |bits, &(_, standing)| bits << 2 | standing as u8)
+        let pack = |four: &[(u64, Confidence)]| {
+            four.iter().rev().fold(0, |bits, &(_, level)| bits << 2 | level as u8)
         };
         let history = History {
             wakes: self.wakes,
             drift_wakes: self.drift_wakes,
             fingerprint: fingerprint(self.pages.iter().map(|(page, _)| *page)),
-            standings: self.pages.chunks(4).map(pack).collect(),
+            levels: self.pages.chunks(4).map(pack).collect(),
         };
-        let runs = self.pages.chunk_by(|a, b| a.0 + 1 == b.0);
-        (runs.map(|run| PageRun { first: run[0].0, count: run.len() as u32 }).collect(), history)
+        (runs_of(self.pages.iter().map(|(page, _)| *page)), history)
     }
 
     /// Every page, ascending, with how to bring it in.
     pub fn plan(&self) -> impl Iterator<Item = (u64, Placement)> {
-        self.pages.iter().map(|&(page, standing)| (page, self.placement(page, standing)))
+        self.pages.iter().map(|&(page, level)| (page, self.placement(page, level)))
     }
 
     /// The set for the next wake, given the pages that were seen to be `used` at this one.
     pub fn learn(&self, used: &PageSet, memory_pages: u64) -> Self {
         let mut pages = self.survivors(used);
-        let believed = self.pages.iter().filter(|(_, standing)| *standing != Standing::Guess);
+        let believed = self.pages.iter().filter(|(_, level)| *level != Confidence::Guess);
         let believed: PageSet = believed.map(|(page, _)| *page).collect();
         let mut fresh = used.clone();
         fresh.subtract(&believed);
@@ -130,7 +142,7 @@ impl WorkingSet {
         fresh.sort_by_key(|run| run.end - run.start);
         for run in fresh {
             if pages.len() as u64 + (run.end - run.start) <= MAX_PAGES as u64 {
-                pages.extend(run.map(|page| (page, Standing::New)));
+                pages.extend(run.map(|page| (page, Confidence::New)));
             }
         }
         if drift_wakes > 0 {
@@ -140,45 +152,73 @@ impl WorkingSet {
         Self { pages, wakes: self.wakes.wrapping_add(1), drift_wakes }
     }
 
-    /// The pages that stay, with their new standings. A guess that was used comes back as new.
-    fn survivors(&self, used: &PageSet) -> Vec<(u64, Standing)> {
+    /// The pages to install in a guest for which nothing can be staged.
+    pub fn plan_unstaged(&self) -> Vec<PageRun> {
+        let installed = self.pages.iter().filter(|&&(page, level)| match level {
+            Confidence::Guess | Confidence::Doubted => false,
+            Confidence::New | Confidence::Trusted => {
+                !self.has_turn(page, UNSTAGED_AUDIT_EVERY_WAKES, 0)
+            }
+        });
+        runs_of(installed.map(|(page, _)| *page))
+    }
+
+    /// Such a guest's set for the next wake, given the pages that seemed to be `used` at this one.
+    pub fn learn_unstaged(&self, used: &PageSet) -> Self {
+        let used_pages = used.runs().into_iter().flatten().map(|page| (page, Confidence::Trusted));
+        // Just before its audit, and so as long as can be after that has made it doubted.
+        let is_kept = |page| !used.contains(page) && !self.has_turn(page, FORGET_EVERY_WAKES, 1);
+        let unused = self.pages.iter().filter(|(page, _)| is_kept(*page));
+        let doubted = unused.map(|&(page, _)| (page, Confidence::Doubted));
+        let mut pages: Vec<_> = used_pages.chain(doubted).take(MAX_PAGES).collect();
+        pages.sort_unstable_by_key(|(page, _)| *page);
+        Self { pages, wakes: self.wakes.wrapping_add(1), drift_wakes: 0 }
+    }
+
+    /// The pages that stay, with their new levels. A guess that was used comes back as new.
+    fn survivors(&self, used: &PageSet) -> Vec<(u64, Confidence)> {
         let staged = || self.plan().filter(|(_, placement)| *placement == Placement::Staged);
         let hits = staged().filter(|(page, _)| used.contains(*page)).count();
         // A health check between two real wakes must not make the machine forget its set.
         let quiet = hits * QUIET_ONE_IN < staged().count();
-        let next = |page, standing| match standing {
-            Standing::Guess => None,
-            _ if used.contains(page) => Some(Standing::Trusted),
-            Standing::Trusted if self.is_audited(page) => Some(Standing::Doubted),
-            Standing::Trusted => Some(Standing::Trusted),
-            Standing::Doubted if quiet && !self.is_audited(page) => Some(Standing::Doubted),
-            Standing::Doubted | Standing::New => None,
+        let next = |page, level| match level {
+            Confidence::Guess => None,
+            _ if used.contains(page) => Some(Confidence::Trusted),
+            Confidence::Trusted if self.is_audited(page) => Some(Confidence::Doubted),
+            Confidence::Trusted => Some(Confidence::Trusted),
+            Confidence::Doubted if quiet && !self.is_audited(page) => Some(Confidence::Doubted),
+            Confidence::Doubted | Confidence::New => None,
         };
         self.pages.iter().filter_map(|&(page, was)| Some((page, next(page, was)?))).collect()
     }
 
-    fn placement(&self, page: u64, standing: Standing) -> Placement {
-        let sure = standing == Standing::Trusted && !self.is_audited(page);
+    fn placement(&self, page: u64, level: Confidence) -> Placement {
+        let sure = level == Confidence::Trusted && !self.is_audited(page);
         if sure { Placement::Mapped } else { Placement::Staged }
     }
 
     fn is_audited(&self, page: u64) -> bool {
+        self.has_turn(page, AUDIT_EVERY_WAKES, 0)
+    }
+
+    /// Whether a page's turn, which comes once in `every` wakes, is so many wakes ahead.
+    fn has_turn(&self, page: u64, every: u64, ahead: u64) -> bool {
         // Scattered, or a set with a regular stride would be audited all at once.
         let turn = scatter(page / AUDIT_GROUP_PAGES) >> 40;
-        (turn + u64::from(self.wakes)).is_multiple_of(AUDIT_EVERY_WAKES)
+        (turn + u64::from(self.wakes) + ahead).is_multiple_of(every)
     }
 }
 
-fn add_neighbours(pages: &mut Vec<(u64, Standing)>, memory_pages: u64) {
+fn add_neighbours(pages: &mut Vec<(u64, Confidence)>, memory_pages: u64) {
     let members: PageSet = pages.iter().map(|(page, _)| *page).collect();
-    let in_use = pages.iter().filter(|(_, standing)| *standing != Standing::Doubted);
+    let in_use = pages.iter().filter(|(_, level)| *level != Confidence::Doubted);
     let runs = in_use.map(|(page, _)| *page).collect::<PageSet>().runs();
     let mut edges: Vec<u64> =
         runs.iter().flat_map(|run| [run.start.wrapping_sub(1), run.end]).collect();
     edges.dedup();
     edges.retain(|&page| page < memory_pages && !members.contains(page));
     edges.truncate(MAX_PAGES - pages.len());
-    pages.extend(edges.into_iter().map(|page| (page, Standing::Guess)));
+    pages.extend(edges.into_iter().map(|page| (page, Confidence::Guess)));
 }
 
 fn scatter(number: u64) -> u64 {

@@ -1,0 +1,59 @@
+//! Prefetching: every decision about which pages to read before a guest asks for them.
+//!
+//! A bucket read takes tens of milliseconds, and a guest waits for one miss at a time. These
+//! policies turn many such waits into few. All of them are hints: a page that they miss or that the
+//! cache loses is read on demand, and is checked against its hash either way.
+//!
+//! | when | what is read | module |
+//! | --- | --- | --- |
+//! | at each sleep | nothing; the pages that the guest used are noted, and saved with the space | `working_set`, `page_list` |
+//! | before a guest runs | that working set, in one round of reads | `wake` |
+//! | when a guest misses | the pages around the miss, and more if it reads in order | `readahead` |
+//! | when it keeps missing, and after a commit | the rest of the space, or what the next wake would lack | `background` |
+//!
+//! The drivers carry out what [`WorkingSet`], [`Readahead`] and [`AlignedWindows`] decide, because
+//! only they can see a guest's faults and put pages into its memory.
+
+mod background;
+mod page_list;
+mod readahead;
+mod wake;
+mod working_set;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_store::{Bucket, Sluice};
+use tokio::sync::Semaphore;
+
+pub(crate) use self::background::Background;
+pub(crate) use self::page_list::PageList;
+pub use self::readahead::{AlignedWindows, Readahead};
+pub use self::working_set::{History, Placement, WorkingSet};
+use crate::fetch::READ_CHUNKS;
+use crate::pack::{Extent, Place};
+
+/// What all of a host's spaces share.
+pub(crate) struct Prefetcher {
+    /// Limits how many chunks cold wakes have on the way.
+    pub wake_limit: Sluice,
+    pub recent_reads: Mutex<wake::RecentReads>,
+    /// Limits how many chunks are being fetched in the background.
+    background_limit: Arc<Semaphore>,
+}
+
+impl Prefetcher {
+    pub fn new(bucket: &Bucket) -> Self {
+        Self {
+            wake_limit: bucket.sluice(wake::WAKE_CHUNKS),
+            recent_reads: Mutex::default(),
+            background_limit: Arc::new(Semaphore::new(2 * background::MOST_CHUNKS as usize)),
+        }
+    }
+}
+
+/// The bucket reads that bring `places`. A read spans up to `gap` unwanted chunks rather than split.
+fn plan_reads(mut places: Vec<Place>, gap: u32) -> Vec<Extent> {
+    places.sort_unstable();
+    Extent::cover(places, READ_CHUNKS, |_| gap).into_iter().map(|(extent, _)| extent).collect()
+}
