@@ -1,6 +1,8 @@
 //! What is left in the bucket of things that were deleted, and what a sleep adds to it.
 
 use futures::future::join_all;
+use roost_fence::record::State;
+use roost_model::codec::Format;
 use roost_model::{LogName, Name, Settings};
 use roost_node::TokenInfo;
 use roost_sim::{Ask, Reply, Setup, Work, World, name};
@@ -118,21 +120,11 @@ fn a_fleet_that_has_shrunk_keeps_no_shard_snapshot_with_a_deleted_machine() {
 
 #[test]
 fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
-    scenario_times(1, hosts(2), async |world| {
+    const BASE_BYTES: usize = 32;
+    scenario_times(4, hosts(2), async |world| {
         let machine = populate(world, "m", 1, 0).await.remove(0);
         let log = LogName::machine(&machine);
-        // The length of the record is in the entry's last eight bytes, before the mark.
-        let record_bytes_of_a_sleep = async || {
-            ask(world, Ask::Request(Work::Count), &machine).await;
-            let position = world.oracle().tail(&log).expect("it lives").next();
-            ask(world, Ask::Suspend, &machine).await;
-            let last = world.oracle().tail(&log).expect("it lives").position;
-            assert_eq!(last, position, "a sleep is one entry");
-            let key = format!("{}{position}", log.prefix());
-            let (_, entry) = world.store.contents().into_iter().find(|it| it.0 == key).unwrap();
-            u32::from_le_bytes(entry[entry.len() - 8..][..4].try_into().unwrap())
-        };
-        let without = record_bytes_of_a_sleep().await;
+        let tail = || world.oracle().tail(&log).expect("it lives").clone();
         let mut ids = Vec::new();
         for number in 0..64 {
             ask(world, Ask::Request(Work::Disk), &machine).await;
@@ -141,9 +133,21 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
             ask(world, fork, &machine).await;
         }
         for _ in 0..2 {
-            let with = record_bytes_of_a_sleep().await;
-            println!("a sleep's record has {with} bytes, and had {without} with no checkpoint");
-            assert!(with < 2 * without);
+            ask(world, Ask::Request(Work::Count), &machine).await;
+            let next = tail().next();
+            ask(world, Ask::Suspend, &machine).await;
+            let mut record = tail();
+            assert_eq!(record.position, next, "a sleep is one entry");
+
+            // The length of the stored record is in the entry's last eight bytes, before the mark.
+            let key = format!("{}{next}", log.prefix());
+            let (_, entry) = world.store.contents().into_iter().find(|it| it.0 == key).unwrap();
+            let stored = u32::from_le_bytes(entry[entry.len() - 8..][..4].try_into().unwrap());
+            let State::Machine(bare) = &mut record.state else { panic!("it lives") };
+            assert_eq!((bare.checkpoints.len(), bare.shares.len()), (64, 64));
+            (bare.checkpoints, bare.shares) = Default::default();
+            assert_eq!(stored as usize, record.encode().len() + BASE_BYTES);
+
             world.pass_ms(5000).await;
             world.oracle().check_bucket();
             change_owner(world, &machine, true).await;
