@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn the_operators_token_is_found_as_a_whole_word_whatever_it_is_made_of() {
-        for token in ["x", "c2VjcmV0+/==", "two words"] {
+        for token in ["x", "e2b_5a5a", "c2VjcmV0+/==", "two words"] {
             let tokens = Tokens::new(token, "key", &[]);
             for value in ["{}", "Bearer {}", "a=1; b={}; c=3", "Token key=\"{}\""] {
                 assert!(tokens.is_in(value.replace("{}", token).as_bytes()), "{token} in {value}");

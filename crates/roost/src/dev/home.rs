@@ -31,8 +31,8 @@ impl Home {
         }
     }
 
-    /// The secret of this name, made on first use and readable only by this user.
-    pub fn secret(&self, name: &str) -> anyhow::Result<String> {
+    /// The secret of this name, made on first use with `prefix`, and readable only by this user.
+    pub fn secret(&self, name: &str, prefix: &str) -> anyhow::Result<String> {
         let path = self.path.join(name);
         match fs::read_to_string(&path) {
             Ok(text) if !text.trim().is_empty() => return Ok(text.trim().to_owned()),
@@ -41,7 +41,7 @@ impl Home {
             }
             _ => {}
         }
-        let secret = hex::encode(rand::random::<[u8; 24]>());
+        let secret = format!("{prefix}{}", hex::encode(rand::random::<[u8; 24]>()));
         // A temporary file has mode 0600 from the start.
         let mut file = NamedTempFile::new_in(&self.path)?;
         writeln!(file, "{secret}")?;

@@ -83,9 +83,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 fn plan(args: &Args, home: &Home, token: Option<String>) -> anyhow::Result<FleetSpec> {
     let mut spec = FleetSpec::new(std::env::current_exe()?, args.hosts.into());
     spec.dir = Some(home.path.clone());
-    spec.token = token.map_or_else(|| home.secret("token"), Ok)?;
-    spec.cluster_key = home.secret("cluster-key")?;
-    spec.secret_access_key = home.secret("bucket-secret")?;
+    // The token is also a key for E2B's tools, so it has the shape that they expect.
+    spec.token = token.map_or_else(|| home.secret("token", "e2b_"), Ok)?;
+    spec.cluster_key = home.secret("cluster-key", "")?;
+    spec.secret_access_key = home.secret("bucket-secret", "")?;
     for (index, host) in (0..).zip(&mut spec.hosts) {
         let port = args.port.checked_add(index).context("--port plus --hosts is past 65535")?;
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
