@@ -311,7 +311,11 @@ fn with_whole_numbers(body: &[u8]) -> Option<Value> {
     let mut fields: Map<String, Value> = serde_json::from_slice(body).ok()?;
     let is_whole = |number: &f64| number.fract() == 0.0 && (0.0..u64::MAX as f64).contains(number);
     let mut has_any = false;
-    for field in fields.values_mut().filter(|field| field.is_f64()) {
+    let items = fields.values_mut().flat_map(|field| match field {
+        Value::Array(items) => items.as_mut_slice(),
+        field => std::slice::from_mut(field),
+    });
+    for field in items.filter(|field| field.is_f64()) {
         if let Some(number) = field.as_f64().filter(is_whole) {
             (*field, has_any) = (Value::from(number as u64), true);
         }
@@ -337,6 +341,7 @@ mod tests {
         assert!(complaint(r#"{"name": "No"}"#).unwrap().starts_with("name: "));
         assert!(complaint(r#"{"memory": 1}"#).unwrap().contains("unknown field `memory`"));
         assert_eq!(complaint(r#"{"memory_mib": 64.0, "disk_mib": 1e3}"#), None);
+        assert_eq!(complaint(r#"{"public_ports": [80.0, 81]}"#), None);
         assert!(complaint(r#"{"memory_mib": 64.0, "port": 1.5}"#).unwrap().starts_with("port: "));
         for junk in [" ", "[]", "null", "{", "{} {}"] {
             assert!(complaint(junk).is_some(), "{junk}");

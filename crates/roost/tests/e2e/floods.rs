@@ -152,7 +152,9 @@ async fn squat(lab: &Lab, client: &Client, address: SocketAddr, opening: &[u8]) 
             let mut stream = TcpStream::connect(address).await.unwrap();
             stream.write_all(opening).await.unwrap();
             if !opening.is_empty() {
-                drop(stream.read(&mut [0; 512]).await);
+                let heard =
+                    tokio::time::timeout(PATIENCE, stream.read(&mut [0; 512])).await.is_ok();
+                assert!(heard, "connection {} was never accepted", squatters.len());
             }
             squatters.push(stream);
         }
