@@ -86,9 +86,11 @@ impl Directory {
     pub fn segment_ids(&self) -> io::Result<Vec<u64>> {
         let mut ids = Vec::new();
         for entry in fs::read_dir(&self.path)? {
-            let name = entry?.file_name();
+            let entry = entry?;
+            let name = entry.file_name();
             let stem = name.to_str().and_then(|name| name.strip_suffix(".segment"));
-            ids.extend(stem.and_then(|stem| stem.parse::<u64>().ok()));
+            let id = stem.and_then(|stem| stem.parse::<u64>().ok());
+            ids.extend(id.filter(|&id| self.path_of(id) == entry.path()));
         }
         Ok(ids)
     }

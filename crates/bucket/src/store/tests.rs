@@ -180,3 +180,12 @@ proptest! {
         prop_assert_eq!(contents(&Store::open(dir.path()).unwrap()), Contents::from(expected));
     }
 }
+
+#[test]
+fn a_file_that_only_resembles_a_segment_is_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let theirs = dir.path().join("7.segment");
+    std::fs::write(&theirs, "not Roost's").unwrap();
+    put(&Store::open(dir.path()).unwrap(), "key", b"body");
+    assert_eq!(std::fs::read(theirs).unwrap(), b"not Roost's");
+}

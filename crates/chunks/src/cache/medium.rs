@@ -3,7 +3,7 @@
 //! The file is read with system calls and never mapped: a mapped file that someone cuts short
 //! kills its reader with SIGBUS.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -22,53 +22,79 @@ pub(super) trait Medium: Send + Sync {
     fn renew_if_lost(&self) -> bool;
 }
 
+/// A cache's file is named with these, and random characters between. Nothing else in its directory
+/// is ever touched.
+const NAME_PREFIX: &str = "roost-chunks-";
+const NAME_SUFFIX: &str = ".cache";
+const NAME_RANDOM_CHARS: usize = 16;
+
 pub(super) struct FileMedium {
-    path: PathBuf,
+    dir: PathBuf,
     /// None while the file cannot be made.
     open: RwLock<Option<Arc<OpenFile>>>,
 }
 
 struct OpenFile {
+    /// It is locked, which tells other hosts with the same directory that it is in use.
     file: File,
+    path: PathBuf,
     /// Its device and inode, which no other file can have while this one is open.
     identity: (u64, u64),
     written_bytes: AtomicU64,
 }
 
 impl OpenFile {
-    fn create(path: &Path) -> io::Result<Self> {
-        if let Some(dir) = path.parent() {
-            fs::create_dir_all(dir)?;
-        }
-        // Whatever has the name goes. If it will not, creating the file reports that.
-        let _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
+    fn create(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        remove_abandoned(dir);
         let mut options = File::options();
         options.read(true).write(true).create_new(true).mode(0o600);
-        let file = options.custom_flags(rustix::fs::OFlags::NOATIME.bits() as i32).open(path)?;
+        options.custom_flags(rustix::fs::OFlags::NOATIME.bits() as i32);
+        let mut namer = tempfile::Builder::new();
+        namer.prefix(NAME_PREFIX).rand_bytes(NAME_RANDOM_CHARS).suffix(NAME_SUFFIX);
+        let (file, path) = namer.make_in(dir, |path| options.open(path))?.keep()?;
+        // Without the lock another host may remove the file, which is noticed like any other loss.
+        let _ = file.try_lock();
         // Neighbouring slots have nothing to do with each other, so reading ahead is a waste.
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         let metadata = file.metadata()?;
         let identity = (metadata.dev(), metadata.ino());
-        Ok(Self { file, identity, written_bytes: AtomicU64::new(0) })
+        Ok(Self { file, path, identity, written_bytes: AtomicU64::new(0) })
     }
 
-    fn is_at(&self, path: &Path) -> bool {
+    fn is_intact(&self) -> bool {
         let written_bytes = self.written_bytes.load(Ordering::Acquire);
-        fs::metadata(path)
+        fs::metadata(&self.path)
             .is_ok_and(|it| (it.dev(), it.ino()) == self.identity && it.len() >= written_bytes)
+    }
+}
+
+/// Removes the cache files in `dir` that no running host has locked.
+fn remove_abandoned(dir: &Path) {
+    let is_cache_name = |name: &str| {
+        let random = name.strip_prefix(NAME_PREFIX).and_then(|it| it.strip_suffix(NAME_SUFFIX));
+        random.is_some_and(|random| random.len() == NAME_RANDOM_CHARS)
+    };
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        if entry.file_name().to_str().is_some_and(is_cache_name)
+            && entry.file_type().is_ok_and(|kind| kind.is_file())
+            && let Ok(file) = File::open(entry.path())
+            && !matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+        {
+            let _ = fs::remove_file(entry.path());
+        }
     }
 }
 
 impl FileMedium {
     pub fn create(dir: PathBuf) -> io::Result<Self> {
-        let path = dir.join("chunks");
         // That may be damage, which must not cost the host; or a slip, which must not cost the file.
         if dir.is_file() {
             tracing::error!(cache = %dir.display(), "not a directory; going without a cache");
-            return Ok(Self { path, open: RwLock::new(None) });
+            return Ok(Self { dir, open: RwLock::new(None) });
         }
-        let open = RwLock::new(Some(Arc::new(OpenFile::create(&path)?)));
-        Ok(Self { path, open })
+        let open = RwLock::new(Some(Arc::new(OpenFile::create(&dir)?)));
+        Ok(Self { dir, open })
     }
 
     fn current(&self) -> Option<Arc<OpenFile>> {
@@ -96,14 +122,17 @@ impl Medium for FileMedium {
     }
 
     fn renew_if_lost(&self) -> bool {
-        if self.current().is_some_and(|open| open.is_at(&self.path)) {
+        if self.current().is_some_and(|open| open.is_intact()) {
             return false;
         }
         let mut open = self.open.write();
-        if open.as_ref().is_some_and(|open| open.is_at(&self.path)) {
+        if open.as_ref().is_some_and(|open| open.is_intact()) {
             return false;
         }
-        let lost = std::mem::replace(&mut *open, OpenFile::create(&self.path).ok().map(Arc::new));
+        if let Some(lost) = &*open {
+            let _ = fs::remove_file(&lost.path);
+        }
+        let lost = std::mem::replace(&mut *open, OpenFile::create(&self.dir).ok().map(Arc::new));
         // Closing a large deleted file takes a while, and must not hold up readers.
         drop(open);
         lost.is_some()

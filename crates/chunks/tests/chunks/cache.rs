@@ -1,7 +1,7 @@
 //! The cache keeps what matters within its bound, and survives anything done to its directory.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, Space};
 use roost_model::PAGE_BYTES;
@@ -27,6 +27,13 @@ async fn wakes_warm(space: &Space, seed: u64) -> bool {
     assert!(bytes.chunks(PAGE_BYTES).zip(seed..).skip(70).all(|(it, seed)| it == page(seed)));
     space.rest();
     space.fetches() == before
+}
+
+/// The cache's file, which must be the only one in `dir`.
+fn file_in(dir: &Path) -> PathBuf {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let [file] = paths.filter(|path| path.is_file()).collect::<Vec<_>>().try_into().unwrap();
+    file
 }
 
 fn pages(count: u64) -> u64 {
@@ -57,7 +64,7 @@ fn whatever_is_done_to_the_directory_costs_one_cold_wake() {
         let space = sleeper(&mut rig, &host, "vole", 1).await;
         for (at, harm) in harms.into_iter().enumerate() {
             assert!(wakes_warm(&space, 1).await, "before harm {at}");
-            harm(&dir, &dir.join("chunks"));
+            harm(&dir, &file_in(&dir));
             assert!(!wakes_warm(&space, 1).await, "after harm {at}");
         }
         assert!(wakes_warm(&space, 1).await);
@@ -118,7 +125,7 @@ fn neither_a_scan_nor_rewriting_evicts_a_sleeping_machine() {
         fill(&bulky, 0..20_000, 1 << 20);
         rig.commit(&host, "bulky", &bulky).await;
         assert!(wakes_warm(&quiet, 1).await && wakes_warm(&busy, 1000).await);
-        assert!(fs::metadata(dir.path().join("chunks")).unwrap().len() <= pages(3000));
+        assert!(fs::metadata(file_in(dir.path())).unwrap().len() <= pages(3000));
     });
 }
 
@@ -227,5 +234,17 @@ fn rescue_forks(unused_pages: u64, most_pages: u64) {
             "{}",
             rig.meter().read_bytes / pages(1)
         );
+    });
+}
+
+#[test]
+fn two_hosts_that_are_given_one_directory_both_stay_warm() {
+    run(async {
+        let (mut rig, dir) = (Rig::new(), tempfile::tempdir().unwrap());
+        let first = rig.host_with(Cache::on_disk(dir.path(), 1 << 24).unwrap());
+        let vole = sleeper(&mut rig, &first, "vole", 1).await;
+        let second = rig.host_with(Cache::on_disk(dir.path(), 1 << 24).unwrap());
+        let wren = sleeper(&mut rig, &second, "wren", 1000).await;
+        assert!(wakes_warm(&vole, 1).await && wakes_warm(&wren, 1000).await);
     });
 }

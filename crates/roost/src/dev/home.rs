@@ -20,7 +20,7 @@ impl Home {
         let unusable = || format!("cannot use {} as the fleet's folder", dir.display());
         fs::create_dir_all(dir).with_context(unusable)?;
         let path = dir.canonicalize().with_context(unusable)?;
-        let lock = File::create(path.join("lock")).with_context(unusable)?;
+        let lock = File::open(&path).with_context(unusable)?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { path, _lock: lock }),
             Err(TryLockError::WouldBlock) => bail!(
@@ -36,17 +36,19 @@ impl Home {
         let path = self.path.join(name);
         match fs::read_to_string(&path) {
             Ok(text) if !text.trim().is_empty() => return Ok(text.trim().to_owned()),
+            Ok(_) => bail!("{} is empty; remove it, or choose another --dir", path.display()),
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 return Err(error).with_context(|| format!("cannot read {}", path.display()));
             }
-            _ => {}
+            Err(_) => {}
         }
         let secret = format!("{prefix}{}", hex::encode(rand::random::<[u8; 24]>()));
         // A temporary file has mode 0600 from the start.
         let mut file = NamedTempFile::new_in(&self.path)?;
         writeln!(file, "{secret}")?;
         file.as_file().sync_all()?;
-        file.persist(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        file.persist_noclobber(&path)
+            .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(secret)
     }
 }

@@ -144,3 +144,26 @@ async fn a_host_keeps_no_file_outside_its_cache() {
         assert!(!file.is_file() || allowed.iter().any(|place| file.starts_with(place)), "{file:?}");
     }
 }
+
+#[tokio::test]
+async fn a_host_leaves_alone_the_files_that_it_did_not_make() {
+    let lab = Lab::start(1).await;
+    assert!(lab.terminate(0, PATIENCE).await.unwrap().success());
+    lab.wipe_cache(0).unwrap();
+    let dir = lab.cache_dir(0);
+    fs::create_dir_all(dir.join("chunks")).unwrap();
+    let theirs = ["chunks/thesis.tex", "notes", "roost-chunks-of-mine"].map(|name| dir.join(name));
+    theirs.iter().for_each(|path| fs::write(path, "not Roost's").unwrap());
+
+    for seed in 1..=2 {
+        lab.restart(0).await.unwrap();
+        let (client, name) = (lab.client(0), format!("vole-{seed}"));
+        client.make(&name).await;
+        client.mark(&name, seed).await;
+        client.suspend(&name).await.unwrap();
+        assert_eq!(client.check_mark(&name, seed).await.wake(), Some(Wake::Warm));
+        lab.kill(0).await;
+    }
+    theirs.iter().for_each(|path| assert_eq!(fs::read(path).unwrap(), b"not Roost's"));
+    assert_eq!(files(&dir).len(), theirs.len() + 1, "a dead host's file was not removed");
+}

@@ -165,3 +165,16 @@ async fn it_fails_if_a_host_does_not_get_to_save_its_machines() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8(output.stderr).unwrap().contains("host-1 ended badly"));
 }
+
+#[tokio::test]
+async fn dev_overwrites_no_file_that_was_in_its_folder() {
+    let (scratch, (_claim, port)) = (TempDir::new().unwrap(), claim_ports());
+    let dir = scratch.path().join("fleet");
+    fs::create_dir(&dir).unwrap();
+    fs::write(dir.join("lock"), "not Roost's").unwrap();
+    fs::write(dir.join("cluster-key"), "\n").unwrap();
+    let complaint = fails(&mut dev(scratch.path(), "fleet", port)).await;
+    assert!(complaint.contains("cluster-key"), "{complaint}");
+    assert_eq!(fs::read(dir.join("lock")).unwrap(), b"not Roost's");
+    assert_eq!(fs::read(dir.join("cluster-key")).unwrap(), b"\n");
+}
