@@ -128,3 +128,9 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A suspend answered 200 after throwing the guest's state away,** when the guest hung or crashed meanwhile, and a guest's crash dropped root disk writes that its host still held. `a_suspend_that_its_guests_crash_cuts_short_fails_and_the_disk_is_kept`, and in the checker `a_root_disk_goes_back_with_a_host_but_not_with_a_guest_alone`.
 - **Status said `asleep` between a guest's crash and the next epoch, and for a running machine whose owner was out of reach.** The checker excused both, and a simulator scenario demanded the second. `a_machine_whose_guest_has_crashed_is_not_asleep_until_its_disk_is_in_the_bucket`, `a_running_machine_whose_owner_cannot_be_asked_is_not_said_to_be_asleep`, and in the checker `a_running_machine_whose_owner_is_cut_off_is_not_asleep`.
 - **Concurrent checkpoints of one machine could fill its host's memory, and a delete waited behind them all.** The queue of commits was bounded in entries, and each entry held a capture. `captures_wait_while_too_many_bytes_are_queued_for_the_bucket` and `a_flood_of_checkpoints_is_captured_a_few_times_and_a_delete_goes_first`.
+- **A copy of a live bucket passed `fsck`, and its volumes were served blank.** Only the seals outlived the copying, and a log that ends with the seal that attached it is a valid empty volume; see [damage.md](damage.md). e2e `damage::a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_blank`, `a_volume_that_is_older_than_its_machines_memory_is_not_served` and `a_machine_that_has_lost_a_pack_is_not_served_in_part`.
+- **`fsck` passed a mistyped prefix, a missing log and a junk lease.** It walked only the logs that it could list. e2e `damage::fsck_fails_on_a_prefix_that_holds_no_fleet` and `fsck_tells_a_missing_log_from_a_creation_that_was_cut_short`.
+- **Nothing with a truncated last entry could be deleted,** because a delete began by reading that entry. e2e `damage::a_machine_whose_last_entry_is_cut_short_can_be_deleted` and `a_volume_a_token_and_an_image_that_are_cut_short_can_be_deleted`.
+- **One junk lease kept every new host unhealthy, silently.** The first lease that could not be read ended the reading of the roster. An entry of no bytes did the same to the rebuilding of the replica, because a read of its end looked like an outage; and a host whose own lease was overwritten never renewed it or took another. e2e `damage::junk_is_reported_and_keeps_no_host_from_starting` and `a_host_whose_own_lease_is_overwritten_takes_another`.
+- **A full or read-only bucket logged no warning.** Every caller logged its retries at the debug level. e2e `damage::a_full_bucket_is_warned_of_once_with_its_reason_and_so_is_its_recovery`.
+- **A host deleted whatever was called `chunks` in its cache's folder,** another host's cache included. `roost dev` emptied a file called `lock`, and `roost bucket` would not start beside a file called `7.segment`. e2e `cache::a_host_leaves_alone_the_files_that_it_did_not_make` and `dev::dev_overwrites_no_file_that_was_in_its_folder`; `two_hosts_that_are_given_one_directory_both_stay_warm`; `a_file_that_only_resembles_a_segment_is_left_alone`.

@@ -18,6 +18,7 @@ use roost_model::{LogName, Name, Position};
 use roost_store::{Class, Condition, Part, StoreError};
 use tokio::sync::mpsc;
 
+use crate::damage::{FILLER, MAY_SEAL_TAG, PROGRESS_TAG};
 use crate::entry::{self, FIRST_READ_BYTES, Suffix};
 use crate::index::Marker;
 use crate::log::{Fenced, Tail};
@@ -69,7 +70,12 @@ impl Bin {
 /// left undeleted, and what failed or late writes left behind.
 pub fn strays(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId> {
     let Some(birth) = record.birth() else { return Vec::new() };
-    unneeded(objects, birth.position, record.position, &record.packs(log))
+    let mut strays = unneeded(objects, birth.position, record.position, &record.packs(log));
+    // A generation's progress marks are of use until its seal shows how far it got.
+    strays.retain(|pack| {
+        pack.side != Some(PROGRESS_TAG) || pack.position.generation < record.next().generation
+    });
+    strays
 }
 
 /// The objects after `birth` and up to the entry at `last` that are neither `kept` nor seals.
@@ -84,6 +90,7 @@ fn unneeded(
     seals.retain(|seal| seal.generation < last.generation);
     let is_fixed = |pack: &PackId| {
         pack.side.is_none() && (pack.position == last || seals.contains(&pack.position))
+            || pack.side == Some(MAY_SEAL_TAG)
     };
     (objects.iter())
         .filter(|pack| pack.position > birth && pack.position <= last)
@@ -92,14 +99,20 @@ fn unneeded(
         .collect()
 }
 
-/// The last entry of each generation: its seal, if it has one yet.
+/// The last entry of each generation: its seal, if it has one yet. Also any damaged entry that may be one.
 pub fn seals(objects: &[PackId]) -> BTreeSet<Position> {
     let entries: BTreeSet<_> =
         objects.iter().filter(|object| object.side.is_none()).map(|entry| entry.position).collect();
     let mut generation = None;
     let is_last =
         |position: &Position| generation.replace(position.generation) != Some(position.generation);
-    entries.into_iter().rev().filter(is_last).collect()
+    let damaged = objects.iter().filter(|object| object.side == Some(MAY_SEAL_TAG));
+    entries.into_iter().rev().filter(is_last).chain(damaged.map(|tag| tag.position)).collect()
+}
+
+/// Whether `object` is one of the empty marks that [`crate::damage`] leaves among a log's side packs.
+pub fn is_mark(object: &PackId) -> bool {
+    matches!(object.side, Some(PROGRESS_TAG | MAY_SEAL_TAG))
 }
 
 /// How far the clearing of a grave got.
@@ -144,6 +157,11 @@ impl Fence {
             }
             self.end_life(&marker.log, birth, position, &tail.objects, &kept).await?;
             cleared.done = pinned.is_empty();
+            if cleared.done {
+                let life = birth.position..position;
+                let objects = tail.objects.iter().filter(|object| life.contains(&object.position));
+                self.log(marker.log.clone()).erase_damaged(objects).await?;
+            }
             // Only now has nobody any more use for its shares and its origin.
             if cleared.done && (grave.origin.is_some() || !grave.shares.is_empty()) {
                 self.redact(PackId { log: marker.log.clone(), position, side: None }).await?;
@@ -166,7 +184,7 @@ impl Fence {
         kept: &BTreeSet<PackId>,
     ) -> Result<(), FenceError> {
         let log = self.log(log.clone());
-        match log.read(birth.position, Class::Background).await?.map(|born| born.state) {
+        match log.read_if_sound(birth.position, Class::Background).await?.map(|born| born.state) {
             Some(State::Redacted(_)) => return Ok(()),
             Some(State::Machine(machine)) => {
                 if let Some(volume) = &machine.settings.volume {
@@ -204,9 +222,10 @@ impl Fence {
             Err(cause @ DecodeError::Version { .. }) => {
                 return Err(FenceError::Unreadable { key, cause });
             }
+            Err(_) if object.bytes == FILLER => return Ok(()),
             // Nobody can tell where its chunks end, and the rest of the life must still be collected.
             Ok(Suffix::Needs(..)) | Err(DecodeError::Malformed(_)) => {
-                tracing::error!(key, "a damaged entry cannot be redacted, and stays as it is");
+                self.warn_of(&key, "it cannot be read, and so cannot be redacted");
                 return Ok(());
             }
         };
@@ -229,7 +248,12 @@ impl Fence {
     async fn detach_volume(&self, name: &Name, birth: Birth) -> Result<(), FenceError> {
         let class = Class::Background;
         let log = self.log(LogName::volume(name));
-        let Some(Tail { mut record, objects }) = log.tail(class).await? else { return Ok(()) };
+        let tail = match log.tail(class).await {
+            // Whoever deletes the volume fences it and collects it.
+            Err(error) if error.is_damage() => None,
+            tail => tail?,
+        };
+        let Some(Tail { mut record, objects }) = tail else { return Ok(()) };
         let is_held = |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == birth);
         if let Some(volume) = record.volume().filter(is_held) {
             let free = State::Volume(Box::new(Volume { holder: None, ..volume.clone() }));
@@ -258,7 +282,7 @@ impl Fence {
         // The name has been used again since.
         let log = self.log(marker.log.clone());
         for &position in seals(&tail.objects).range(marker.position..) {
-            match log.read(position, Class::Background).await? {
+            match log.read_if_sound(position, Class::Background).await? {
                 Some(record) if record.birth().is_none() => return Ok(born_here(&record)),
                 _ => {}
             }

@@ -26,11 +26,15 @@ pub fn share_of(snapshot: &Snapshot, birth: Birth, log: &LogName, id: Position) 
     Share { id, open: true, packs, inherits: !inherited.is_empty() }
 }
 
-fn pins_prefix(LogName { kind, name }: &LogName, share: Position) -> String {
+fn shares_prefix(LogName { kind, name }: &LogName) -> String {
     match kind {
-        Kind::Machine => format!("forks/{name}/{share}/"),
-        _ => format!("forks/{}.{name}/{share}/", kind.as_str()),
+        Kind::Machine => format!("forks/{name}/"),
+        _ => format!("forks/{}.{name}/", kind.as_str()),
     }
+}
+
+fn pins_prefix(parent: &LogName, share: Position) -> String {
+    format!("{}{share}/", shares_prefix(parent))
 }
 
 /// The key of the pin that `child` holds on its `origin`.
@@ -39,7 +43,8 @@ pub fn pin_key(origin: &Origin, child: &Name, birth: Birth) -> String {
     format!("{prefix}{child}.{}.{:016x}", birth.position, birth.nonce)
 }
 
-fn parse_pin(key: &str) -> Option<(Name, Birth)> {
+/// The child that holds the pin at `key`.
+pub fn parse_pin(key: &str) -> Option<(Name, Birth)> {
     let mut parts = key.rsplit('/').next()?.split('.');
     let child = parts.next()?.parse().ok()?;
     let position = Position::parse(parts.next()?)?;
@@ -74,6 +79,16 @@ impl Fence {
         Ok(self.bucket.delete(&[pin_key(origin, child, birth)], Class::Background).await?)
     }
 
+    /// The shares of `parent`, in any of its lives, that have pins.
+    pub(crate) async fn pinned_shares(
+        &self,
+        parent: &LogName,
+        class: Class,
+    ) -> Result<BTreeSet<Position>, FenceError> {
+        let pins = self.bucket.list_all(&shares_prefix(parent), class).await?;
+        Ok(pins.iter().filter_map(|pin| Position::parse(pin.key.split('/').nth(2)?)).collect())
+    }
+
     /// Whether a share of `parent` has any pin at all. This changes nothing.
     pub async fn has_pins(
         &self,
@@ -93,9 +108,21 @@ impl Fence {
         loop {
             let page = self.bucket.list(&pins_prefix(parent, share), None, class).await?;
             for pin in page.objects {
-                let Some((child, birth)) = parse_pin(&pin.key) else { return Ok(true) };
+                let Some((child, birth)) = parse_pin(&pin.key) else {
+                    self.warn_of(&pin.key, "it is not a pin, and is counted as one");
+                    return Ok(true);
+                };
                 let log = self.log(LogName::machine(&child));
-                match log.read(birth.position, class).await? {
+                let born = match log.read(birth.position, class).await {
+                    // The child was damaged, and has been deleted and collected.
+                    Err(error) if error.is_filler() => {
+                        self.bucket.delete(&[pin.key], class).await?;
+                        continue;
+                    }
+                    Err(error) if error.is_damage() => return Ok(true),
+                    born => born?,
+                };
+                match born {
                     Some(record) if record.birth() == Some(birth) => return Ok(true),
                     Some(_) => self.bucket.delete(&[pin.key], class).await?,
                     None => {

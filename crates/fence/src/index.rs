@@ -3,9 +3,12 @@
 //! A marker is written before every birth and removed only when nothing but sealed entries is left
 //! of that life. So listing the index finds every machine and volume, whether or not a replica has
 //! heard of it, and every grave that still has something to collect.
+//!
+//! A marker is empty at first, and is given a body once its birth has landed. That tells a creation
+//! which was cut short from a log which has been lost.
 
 use roost_model::{Epoch, Kind, LogName, Position};
-use roost_store::{Class, Condition};
+use roost_store::{Class, Condition, Part, StoreError};
 
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Grave, Record, State};
@@ -43,7 +46,8 @@ impl Marker {
         format!("{}{}.{name}.{}", self.shard().prefix(), kind.as_str(), self.position)
     }
 
-    fn parse(key: &str) -> Option<Self> {
+    /// Reads what [`Marker::key`] wrote.
+    pub fn parse(key: &str) -> Option<Self> {
         let mut parts = key.rsplit('/').next()?.split('.');
         let word = parts.next()?;
         let kind = Kind::ALL.into_iter().find(|kind| kind.as_str() == word)?;
@@ -70,6 +74,35 @@ impl Fence {
         Ok(())
     }
 
+    /// Notes in a marker, in the background, that its birth has landed.
+    pub(crate) fn note_birth(&self, marker: Marker) {
+        self.leave_evidence(move |fence| {
+            let (key, class) = (marker.key(), Class::Suspend);
+            async move {
+                // The condition keeps a late write from bringing back a marker that was collected.
+                let only =
+                    Condition::Matches(fence.bucket.get(&key, Part::Whole, class).await?.etag);
+                fence.bucket.put(&key, vec!["born".into()], only, class).await.map(drop)
+            }
+        });
+    }
+
+    /// Fails if `marker` says that its birth landed, and the log has no such entry.
+    pub async fn check_birth(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
+        let has_landed = match self.bucket.get(&marker.key(), Part::Whole, class).await {
+            Err(StoreError::NotFound) => false,
+            object => object?.size > 0,
+        };
+        let log = self.log(marker.log.clone());
+        if has_landed && matches!(self.fate(marker, class).await?, Fate::Pending) {
+            return Err(log.incomplete(format!(
+                "its log is missing, though {} shows that it was made",
+                marker.key()
+            )));
+        }
+        Ok(())
+    }
+
     /// The markers of one shard, or of all.
     pub async fn markers(
         &self,
@@ -78,7 +111,14 @@ impl Fence {
     ) -> Result<Vec<Marker>, FenceError> {
         let prefix = shard.map_or_else(|| "index/".to_owned(), Shard::prefix);
         let listed = self.bucket.list_all(&prefix, class).await?;
-        Ok(listed.iter().filter_map(|object| Marker::parse(&object.key)).collect())
+        let markers = listed.iter().filter_map(|object| {
+            let marker = Marker::parse(&object.key);
+            if marker.is_none() {
+                self.warn_of(&object.key, "it is not a marker, and is skipped");
+            }
+            marker
+        });
+        Ok(markers.collect())
     }
 
     /// What became of whichever birth was attempted at `marker`.

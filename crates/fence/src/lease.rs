@@ -111,7 +111,7 @@ impl Fence {
         };
         match parse(&object.bytes) {
             Ok(record) => Ok(Some(self.sighting(record, object.etag))),
-            Err(cause) => Err(FenceError::Unreadable { key, cause }),
+            Err(cause) => Err(self.unreadable(key, cause)),
         }
     }
 
@@ -163,7 +163,7 @@ impl Fence {
             let sent = self.env.now();
             match self.create_lease(run).await {
                 Ok(current) => return Lease::hold(self.clone(), current, sent, pulse),
-                Err(error) => tracing::warn!(%error, "cannot take a lease yet"),
+                Err(error) => tracing::debug!(%error, "cannot take a lease yet"),
             }
             self.back_off(failures).await;
             failures += 1;
@@ -324,6 +324,16 @@ impl Lease {
                         held.resigning.cancel();
                     }
                     Ok(_) => break,
+                    // Nobody else may end a lease that they cannot read, and it may have been revoked
+                    // before it was spoilt. So its holder stops answering, and ends it.
+                    Err(FenceError::Unreadable { .. }) => {
+                        held.live_until_nanos.store(0, SeqCst);
+                        let ended =
+                            LeaseRecord { standing: Standing::Ended, ..current.record.clone() };
+                        if fence.write_lease(ended, Condition::None).await.is_ok() {
+                            break;
+                        }
+                    }
                     Err(error) => tracing::debug!(%error, "cannot read the lease back"),
                 },
                 Err(error) => {

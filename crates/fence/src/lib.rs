@@ -10,9 +10,10 @@
 //! | `registers/<xy>` | the rows of one shard of the index, lately | [`register`] |
 //! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
 //!
-//! [`collect`] removes what none of them needs any longer.
+//! [`collect`] removes what none of them needs any longer, and [`damage`] notices what was lost.
 
 pub mod collect;
+pub mod damage;
 mod entry;
 pub mod fleet;
 pub mod fork;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_model::codec::DecodeError;
-use roost_model::{Code, Env};
+use roost_model::{Code, Env, LogName};
 use roost_store::{Bucket, StoreError};
 
 /// A host's handle on the leases and logs in the bucket.
@@ -38,12 +39,13 @@ pub struct Fence {
     env: Env,
     bucket: Bucket,
     seen_ends: Arc<takeover::SeenEnds>,
+    warnings: Arc<damage::Warnings>,
 }
 
 impl Fence {
     /// The leases and logs in `bucket`.
     pub fn new(env: Env, bucket: Bucket) -> Self {
-        Self { env, bucket, seen_ends: Arc::default() }
+        Self { env, bucket, seen_ends: Arc::default(), warnings: Arc::default() }
     }
 
     /// Waits before trying the bucket again, for longer after more `failures`.
@@ -67,12 +69,24 @@ pub enum FenceError {
         /// What is wrong with it.
         cause: DecodeError,
     },
+    /// The bucket shows that the log had objects which it no longer has.
+    #[error("{log} has lost data: {evidence}")]
+    Incomplete {
+        /// The log.
+        log: LogName,
+        /// What shows it.
+        evidence: String,
+    },
 }
 
 impl From<FenceError> for roost_model::Error {
     fn from(error: FenceError) -> Self {
         match error {
             FenceError::Store(StoreError::Busy) => Code::Overloaded.because(error),
+            FenceError::Unreadable { cause: DecodeError::Malformed(_), .. }
+            | FenceError::Incomplete { .. } => Code::Damaged.because(format!(
+                "{error}. The bucket is damaged, and `roost fsck` says what to do"
+            )),
             _ => Code::Unavailable.because(error),
         }
     }

@@ -17,7 +17,9 @@ use roost_model::codec::{DecodeError, Format};
 use roost_model::{Epoch, LogName, Position, Safeguard};
 use roost_store::{Class, Condition, Part, StoreError};
 
+use crate::damage::{FILLER, IS_FILLER};
 use crate::entry::{self, FIRST_READ_BYTES, Suffix};
+use crate::index::Marker;
 use crate::record::{Base, Record, State};
 use crate::{Fence, FenceError};
 
@@ -31,7 +33,7 @@ const MAX_SEALS_RECALLED: usize = 64;
 /// One name's log.
 #[derive(Clone)]
 pub struct Log {
-    fence: Fence,
+    pub(crate) fence: Fence,
     name: LogName,
 }
 
@@ -80,7 +82,11 @@ impl Log {
     }
 
     /// Whether the entry at `position` is the end of the log.
-    async fn ends_at(&self, position: Position, class: Class) -> Result<bool, FenceError> {
+    pub(crate) async fn ends_at(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<bool, FenceError> {
         Ok(last_entry(&self.objects(position, class).await?) == Some(position))
     }
 
@@ -110,12 +116,20 @@ impl Log {
         from: Position,
         class: Class,
     ) -> Result<Option<Tail>, FenceError> {
+        let mut overtaken = None;
         for _ in 0..TAIL_ATTEMPTS {
             let objects = self.objects(from, class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
             let Some(record) = self.read(last, class).await? else { continue };
-            if matches!(record.state, State::Redacted(_)) {
-                // Since the listing, what lived there has been deleted and collected.
+            // A record is redacted only after its grave, and a side object is written only after the
+            // entry before it. One listing can have missed that later entry, but the next cannot.
+            let beyond = objects.last().filter(|object| object.position > record.next());
+            if beyond.is_some() || matches!(record.state, State::Redacted(_)) {
+                if overtaken.replace(last) == Some(last) {
+                    let later = beyond.map_or("a grave".into(), ToString::to_string);
+                    let evidence = format!("its log ends at {last}, but {later} was written later");
+                    return Err(self.incomplete(evidence));
+                }
                 continue;
             }
             // Since the listing, that entry may have been collected and its position taken by a
@@ -194,7 +208,9 @@ impl Log {
             object => object?,
         };
         let suffix = entry::parse(&self.name, &object.bytes, self.fence.env.formats().max())
-            .map_err(|cause| FenceError::Unreadable { key, cause })?;
+            .map_err(|cause| {
+                self.fence.unreadable(key, if object.bytes == FILLER { IS_FILLER } else { cause })
+            })?;
         let is_sound = match &suffix {
             Suffix::Record(record, _) => record.position == position,
             Suffix::Needs(more, _) => *more > bytes && *more <= object.size,
@@ -204,7 +220,7 @@ impl Log {
 
     fn malformed(&self, position: Position) -> FenceError {
         let cause = DecodeError::Malformed(Record::NAME);
-        FenceError::Unreadable { key: self.entry(position).key(), cause }
+        self.fence.unreadable(self.entry(position).key(), cause)
     }
 
     /// Whether something that `call` gave birth to has been deleted, after `since` and up to `tail`.
@@ -220,7 +236,8 @@ impl Log {
         let is_it = |record: &Record| matches!(&record.state, State::Grave(grave) if grave.birth.is_some_and(|b| b.call() == call));
         let earlier = crate::collect::seals(&tail.objects).into_iter().rev();
         let earlier = earlier.filter(|&seal| since < seal && seal < tail.record.position);
-        let reads = earlier.take(MAX_SEALS_RECALLED).map(|seal| self.read(seal, Class::Waiting));
+        let reads =
+            earlier.take(MAX_SEALS_RECALLED).map(|seal| self.read_if_sound(seal, Class::Waiting));
         let earlier = futures::future::try_join_all(reads).await?;
         Ok(is_it(&tail.record) || earlier.iter().flatten().any(is_it))
     }
@@ -259,11 +276,14 @@ impl Log {
         if last.is_some_and(Record::has_writer) {
             self.confirm_is_last(position, class).await?;
         }
+        if record.birth().is_some_and(|birth| birth.position == position) {
+            self.fence.note_birth(Marker { log: self.name.clone(), position });
+        }
         Ok(Writer { log: self.clone(), last: record, is_hurried: false })
     }
 
     /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
-    async fn create(
+    pub(crate) async fn create(
         &self,
         pack: Vec<Bytes>,
         record: &Record,
@@ -287,11 +307,11 @@ impl Log {
                 Err(StoreError::Refused) => {
                     match self.read_stored(record.position, FIRST_READ_BYTES, class).await {
                         Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
-                        Ok(_) | Err(FenceError::Unreadable { .. }) => {
+                        Err(FenceError::Store(error)) => error,
+                        Ok(_) | Err(_) => {
                             metrics::counter!("roost_fence_refused_total").increment(1);
                             return Err(Fenced);
                         }
-                        Err(FenceError::Store(error)) => error,
                     }
                 }
                 Err(error) => error,
@@ -302,7 +322,11 @@ impl Log {
         }
     }
 
-    async fn confirm_is_last(&self, position: Position, class: Class) -> Result<(), Fenced> {
+    pub(crate) async fn confirm_is_last(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<(), Fenced> {
         let mut failures = 0;
         while self.fence.env.upholds(Safeguard::Fence) {
             match self.ends_at(position, class).await {
@@ -372,7 +396,10 @@ impl Writer {
         self.log.create(pack, &record, class, self.is_hurried).await?;
         let before = std::mem::replace(&mut self.last, record);
         let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
-        Ok(dropped.into_iter().filter(|pack| owns(pack) && !kept.contains(pack)).collect())
+        dropped.retain(|pack| owns(pack) && !kept.contains(pack));
+        let dropped = Vec::from_iter(dropped);
+        self.log.mark_progress(&self.last, &dropped);
+        Ok(dropped)
     }
 
     /// Gives the log up, leaving `state`, which has no writer, as its last word.

@@ -395,6 +395,17 @@ impl Machine {
             || self.snapshots().flat_map(Snapshot::packs).any(|pack| !self.birth.owns(log, &pack))
     }
 
+    /// Fails if `volume`, as it was read after this record, lacks writes that the saved memory has seen.
+    pub fn check_volume(&self, volume: &Volume) -> Result<(), String> {
+        match self.saved.resume.as_ref().map(|resume| resume.volume_writes) {
+            Some(seen) if seen > volume.writes => Err(format!(
+                "it holds {} writes, and its machine was saved after {seen}",
+                volume.writes
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Its tombstone.
     pub fn grave(&self) -> Grave {
         Grave { birth: Some(self.birth), shares: self.shares.clone(), origin: self.origin.clone() }

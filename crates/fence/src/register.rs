@@ -31,7 +31,8 @@ impl Register {
         blake3::hash(&self.encode()).into()
     }
 
-    fn parse(bytes: &[u8]) -> Option<Self> {
+    /// Reads a register as it is stored.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (body, digest) = bytes.split_last_chunk()?;
         (blake3::hash(body) == *digest).then(|| Self::decode(body).ok())?
     }
@@ -48,7 +49,10 @@ impl Fence {
     pub async fn register(&self, shard: Shard) -> Result<Register, FenceError> {
         match self.bucket.get(&key(shard), Part::Whole, Class::Suspend).await {
             Err(StoreError::NotFound) => Ok(Register::default()),
-            object => Ok(Register::parse(&object?.bytes).unwrap_or_default()),
+            object => Ok(Register::parse(&object?.bytes).unwrap_or_else(|| {
+                self.warn_of(&key(shard), "it is not a register, and is skipped");
+                Register::default()
+            })),
         }
     }
 

@@ -76,7 +76,8 @@ impl Watch {
                     (self.seen, self.glimpse) = (None, None);
                 }
                 tracing::debug!(run = %self.run, %error, "cannot look at a lease");
-                self.next_look = now + self.fence.env.jitter(LOOK_AGAIN_AFTER);
+                let pause = if error.is_damage() { TERM } else { LOOK_AGAIN_AFTER };
+                self.next_look = now + self.fence.env.jitter(pause);
                 Verdict::Unknown
             }
         }

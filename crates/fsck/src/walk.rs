@@ -6,16 +6,18 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::{Manifest, PackId, audit};
-use roost_fence::collect::seals;
+use roost_fence::collect::{is_mark, seals};
 use roost_fence::fork::pin_key;
 use roost_fence::index::Marker;
 use roost_fence::log::Tail;
-use roost_fence::record::{Record, Snapshot, State};
+use roost_fence::record::{Record, Snapshot, State, Volume};
 use roost_fence::{Fence, FenceError};
 use roost_model::{Env, Kind, LogName};
 use roost_store::{Bucket, Class, Part, StoreError};
 use serde::Serialize;
 use tokio::sync::OnceCell;
+
+use crate::findings::{self, Problem};
 
 const LOGS_AT_ONCE: usize = 48;
 /// How often to start on a log again when its owner has committed meanwhile.
@@ -37,8 +39,10 @@ pub struct Report {
     pub records: Tally,
     /// What nothing needs, and collection has not removed yet.
     pub garbage: Tally,
-    /// Empty if all is well.
+    /// Empty if all is well. Each says what is wrong, what that means, and what to do.
     pub problems: Vec<String>,
+    /// Logs that changed too fast to be checked.
+    pub unchecked: Vec<String>,
 }
 
 /// A number of objects, and their size.
@@ -66,21 +70,40 @@ pub async fn walk(
         logs.entry(pack.log.clone()).or_default().push(pack.clone());
     }
     let fence = Fence::new(env, bucket.clone());
-    let markers = fence.markers(None, CLASS).await?.into_iter().collect();
+    let mut report = Report::default();
+    let mut markers = BTreeMap::new();
+    for object in bucket.list_all("index/", CLASS).await? {
+        match Marker::parse(&object.key).filter(|marker| marker.key() == object.key) {
+            Some(marker) => {
+                logs.entry(marker.log.clone()).or_default();
+                markers.insert(marker, object.size > 0);
+            }
+            None => report.problems.push(findings::foreign(&object.key)),
+        }
+    }
+    report.problems.extend(findings::outside_logs(&bucket, &fence, CLASS).await?);
     let walker = Walker { bucket, fence, markers, audits: Mutex::default() };
 
-    let mut report = Report::default();
     let mut needed = BTreeSet::new();
-    let mut checks =
-        stream::iter(logs.keys()).map(|log| walker.check(log)).buffered(LOGS_AT_ONCE).enumerate();
-    while let Some((index, checked)) = checks.next().await {
+    let mut checks = stream::iter(logs.keys())
+        .map(|log| walker.check(log))
+        .buffered(LOGS_AT_ONCE)
+        .zip(stream::iter(logs.keys().enumerate()));
+    while let Some((checked, (index, log))) = checks.next().await {
         match checked {
-            Ok(checked) => {
+            Ok(Some(checked)) => {
                 report.count(checked.record.as_ref());
-                report.problems.extend(checked.problems);
+                report.problems.extend(findings::explain(
+                    log,
+                    checked.record.as_ref(),
+                    checked.problems,
+                ));
                 needed.extend(checked.needed);
             }
-            Err(error @ FenceError::Unreadable { .. }) => report.problems.push(error.to_string()),
+            Ok(None) => report.unchecked.push(log.to_string()),
+            Err(error) if error.is_damage() => {
+                report.problems.push(findings::unusable(log, &error))
+            }
             Err(error) => return Err(error),
         }
         progress(index + 1, logs.len());
@@ -91,6 +114,7 @@ pub async fn walk(
             let tally = match pack.side {
                 _ if needed.contains(pack) => &mut report.needed,
                 None if seals.contains(&pack.position) => &mut report.records,
+                _ if is_mark(pack) => &mut report.records,
                 _ => &mut report.garbage,
             };
             tally.objects += 1;
@@ -115,7 +139,8 @@ type SharedAudit = Arc<OnceCell<Vec<String>>>;
 struct Walker {
     bucket: Bucket,
     fence: Fence,
-    markers: BTreeSet<Marker>,
+    /// Each with whether it says that its birth landed.
+    markers: BTreeMap<Marker, bool>,
     audits: Mutex<BTreeMap<[u8; 32], SharedAudit>>,
 }
 
@@ -123,25 +148,69 @@ struct Walker {
 struct Checked {
     record: Option<Record>,
     needed: BTreeSet<PackId>,
-    problems: Vec<String>,
+    problems: Vec<Problem>,
 }
 
 impl Walker {
-    /// A problem counts only if the record that has it is still the log's last afterwards.
-    async fn check(&self, name: &LogName) -> Result<Checked, FenceError> {
+    /// A log's owner may commit, and collect, at any moment. So a problem counts only if it is found
+    /// again in a tail that was read afterwards. None if no attempt could tell.
+    async fn check(&self, name: &LogName) -> Result<Option<Checked>, FenceError> {
         let log = self.fence.log(name.clone());
-        let mut checked = Checked::default();
+        let mut before = Checked::default();
         for _ in 0..ATTEMPTS {
-            let Some(tail) = log.tail(CLASS).await? else { break };
-            if checked.record.as_ref() == Some(&tail.record) {
-                break;
+            let tail = match log.tail(CLASS).await {
+                Err(FenceError::Store(StoreError::Busy)) => continue,
+                tail => tail?,
+            };
+            let end = tail.as_ref().map(|tail| tail.record.position);
+            for (marker, _) in
+                self.markers_of(name).filter(|&(it, &born)| born && Some(it.position) > end)
+            {
+                self.fence.check_birth(marker, CLASS).await?;
             }
-            checked = self.check_tail(name, tail).await?;
-            if checked.problems.is_empty() {
-                break;
+            let Some(tail) = tail else { return Ok(Some(Checked::default())) };
+            let mut checked = self.check_tail(name, tail).await?;
+            let birth = |it: &Checked| it.record.as_ref().map(Record::birth);
+            let is_same_life = birth(&before) == birth(&checked);
+            let is_again = |problem: &Problem| is_same_life && before.problems.contains(problem);
+            if checked.problems.is_empty() || checked.problems.iter().any(is_again) {
+                checked.problems.retain(is_again);
+                return Ok(Some(checked));
             }
+            before = checked;
         }
-        Ok(checked)
+        Ok(None)
+    }
+
+    fn markers_of(&self, log: &LogName) -> impl Iterator<Item = (&Marker, &bool)> {
+        let first = Marker { log: log.clone(), position: Default::default() };
+        self.markers.range(first..).take_while(move |(marker, _)| marker.log == *log)
+    }
+
+    /// Checks that a machine and its volume are from the same time.
+    async fn check_volume(&self, record: &Record) -> Result<Option<Problem>, FenceError> {
+        let Some(machine) = record.machine() else { return Ok(None) };
+        let Some(name) = machine.settings.volume.as_ref().map(LogName::volume) else {
+            return Ok(None);
+        };
+        let tail = match self.fence.log(name.clone()).tail(CLASS).await {
+            // The volume's own check reports that.
+            Err(error) if error.is_damage() => return Ok(None),
+            tail => tail?.map(|tail| tail.record),
+        };
+        let is_held =
+            |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == machine.birth);
+        let held = tail.as_ref().and_then(|it| Some((it.epoch, it.volume().filter(is_held)?)));
+        Ok(match held {
+            None => Some(Problem::VolumeBehind(
+                name,
+                "its log does not show that it was attached".into(),
+            )),
+            Some((epoch, _)) if epoch > record.epoch => Some(Problem::MachineBehind(name, epoch)),
+            Some((_, volume)) => {
+                machine.check_volume(volume).err().map(|why| Problem::VolumeBehind(name, why))
+            }
+        })
     }
 
     async fn check_tail(&self, log: &LogName, tail: Tail) -> Result<Checked, FenceError> {
@@ -149,25 +218,30 @@ impl Walker {
         let mut problems = Vec::new();
         for (what, manifest) in manifests(record) {
             let found = self.audit(manifest).await?;
-            problems.extend(found.iter().map(|problem| format!("{log}, {what}: {problem}")));
+            problems
+                .extend(found.iter().map(|problem| Problem::Chunks(what.clone(), problem.clone())));
         }
         if let Some(birth) = record.birth() {
             let marker = Marker { log: log.clone(), position: birth.position };
-            if !self.markers.contains(&marker) && !self.exists(&marker.key()).await? {
-                problems.push(format!("{log} is not in the index, so a fleet may not find it"));
+            if !self.markers.contains_key(&marker) && !self.exists(&marker.key()).await? {
+                problems.push(Problem::NoMarker(marker.key()));
             }
+            let sealed: BTreeSet<_> = seals(&tail.objects).iter().map(|it| it.generation).collect();
+            let lived = birth.position.generation..record.position.generation;
+            problems.extend(lived.filter(|it| !sealed.contains(it)).take(1).map(Problem::NoSeal));
         }
         if let Some(machine) = record.machine().filter(|machine| machine.inherits(log)) {
             let pin =
                 machine.origin.as_ref().map(|origin| pin_key(origin, &log.name, machine.birth));
-            let is_pinned = match pin {
-                Some(pin) => self.exists(&pin).await?,
+            let is_pinned = match &pin {
+                Some(pin) => self.exists(pin).await?,
                 None => false,
             };
             if !is_pinned {
-                problems.push(format!("{log} reads its parent's packs, but has no pin on them"));
+                problems.push(Problem::NoPin(pin));
             }
         }
+        problems.extend(self.check_volume(record).await?);
         let mut needed = if record.birth().is_some() { record.packs(log) } else { BTreeSet::new() };
         needed.extend(self.kept_for_forks(log, &tail).await?);
         Ok(Checked { record: Some(tail.record), needed, problems })
@@ -175,10 +249,9 @@ impl Walker {
 
     /// The packs of this name's earlier lives that some fork still has a pin on.
     async fn kept_for_forks(&self, log: &LogName, tail: &Tail) -> Result<Vec<PackId>, FenceError> {
-        let first = Marker { log: log.clone(), position: Default::default() };
         let living = tail.record.birth().map(|birth| birth.position);
         let mut kept = Vec::new();
-        for marker in self.markers.range(first..).take_while(|marker| marker.log == *log) {
+        for (marker, _) in self.markers_of(log) {
             if Some(marker.position) != living
                 && let Some((_, _, grave)) = self.fence.find_grave(marker, tail).await?
             {

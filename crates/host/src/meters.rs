@@ -9,7 +9,7 @@ use roost_node::Wake;
 
 const WAIT: &str = "roost_request_wait_seconds";
 const WAKES: [Wake; 4] = [Wake::None, Wake::Warm, Wake::Cold, Wake::Boot];
-const RARE_EVENTS: [&str; 8] = [
+const RARE_EVENTS: [&str; 9] = [
     "roost_captures_abandoned_total",
     "roost_connections_refused_total",
     "roost_host_stalls_total",
@@ -17,6 +17,7 @@ const RARE_EVENTS: [&str; 8] = [
     "roost_leases_ended_total",
     "roost_leases_lost_total",
     "roost_requests_shed_total",
+    "roost_unreadable_objects_total",
     "roost_wakes_refused_total",
 ];
 

@@ -44,6 +44,9 @@ pub enum Code {
     Overloaded,
     /// Something failed midway. The request may or may not have had effect.
     Interrupted,
+    /// The bucket has lost or spoilt something that the request needs. The request had no effect, and
+    /// will succeed only once an operator has repaired that.
+    Damaged,
 }
 
 impl Code {
@@ -63,6 +66,7 @@ impl Code {
             Self::Unavailable => ("unavailable", 503),
             Self::Overloaded => ("overloaded", 503),
             Self::Interrupted => ("interrupted", 502),
+            Self::Damaged => ("damaged", 503),
         }
     }
 

@@ -188,7 +188,18 @@ impl Node {
 
     /// Deletes a machine. Its volume is detached and kept.
     pub async fn delete(&self, target: Target<'_>) -> Result<Epoch> {
-        Ok(self.order(target, Order::Delete).await?.epoch)
+        let deadline = self.env().now() + PATIENCE;
+        match self.order_by(target, Order::Delete, deadline).await {
+            // Neither its epoch nor its life is known, so no condition and no machine's token holds.
+            Err(error)
+                if error.code == Code::Damaged
+                    && target.if_epoch.is_none()
+                    && target.life.is_none() =>
+            {
+                self.this_run().delete_damaged(LogName::machine(target.name), deadline).await
+            }
+            deleted => Ok(deleted?.epoch),
+        }
     }
 
     /// Keeps memory and root disk as they are now.
@@ -329,7 +340,9 @@ impl ThisRun {
             (Ok(record), _) => {
                 (record.row(log), record.machine().map(|it| (it.life(), it.profile.clone())))
             }
-            (Err(error), Some(known)) if error.code != Code::NotFound => (known, None),
+            (Err(error), Some(known)) if !matches!(error.code, Code::NotFound | Code::Damaged) => {
+                (known, None)
+            }
             (Err(error), _) => return Err(error),
         };
         if known.is_none_or(|known| known.stamp != row.stamp) {

@@ -73,7 +73,7 @@ impl Node {
             let names = self.this_run().fence.image_names().await?;
             for name in &names {
                 match self.image(name).await {
-                    Err(error) if error.code == Code::NotFound => {}
+                    Err(error) if matches!(error.code, Code::NotFound | Code::Damaged) => {}
                     image => images.push(image?),
                 }
             }
@@ -94,7 +94,8 @@ impl Node {
             }
             Ok(())
         };
-        self.this_run().see_through(deleted).await
+        let (run, deadline) = (self.this_run(), self.env().now() + PATIENCE);
+        run.or_delete_damaged(run.see_through(deleted).await, LogName::image(name), deadline).await
     }
 
     /// What a new machine with these settings starts from, unless it is a probe.

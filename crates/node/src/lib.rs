@@ -7,7 +7,7 @@
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
 //! | `placement` | which host gets a new machine, and whether the fleet is full |
 //! | `lookout` | whether another host is dead, slow or cut off |
-//! | `api`, `console`, `create`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
+//! | `api`, `console`, `create`, `damaged`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
 //! | `chores` | what nobody is waiting for: rescue, balance, collection |
 
 mod allowance;
@@ -17,6 +17,7 @@ mod calls;
 mod chores;
 mod console;
 mod create;
+mod damaged;
 mod images;
 mod lookout;
 mod machine;

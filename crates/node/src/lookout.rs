@@ -432,7 +432,11 @@ impl ThisRun {
         if let Some(member) = self.gossip().member(peer) {
             return Ok(Some(member.run));
         }
-        let lease = self.fence.read_lease(peer, Class::Waiting).await?.map(|lease| lease.record);
+        let lease = match self.fence.read_lease(peer, Class::Waiting).await {
+            // It names nobody to call, so it has no vote. That does not end it.
+            Err(error) if error.is_damage() => None,
+            lease => lease?.map(|lease| lease.record),
+        };
         Ok(lease.filter(|lease| lease.standing == Standing::Held).map(|lease| lease.run))
     }
 

@@ -83,7 +83,8 @@ pub enum Bounce {
 
 impl From<Error> for Bounce {
     fn from(error: Error) -> Self {
-        if error.code.status() == 503 { Self::Later(error) } else { Self::Failed(error) }
+        let may_pass = error.code.status() == 503 && error.code != Code::Damaged;
+        if may_pass { Self::Later(error) } else { Self::Failed(error) }
     }
 }
 
@@ -91,7 +92,7 @@ impl From<roost_fence::FenceError> for Bounce {
     fn from(error: roost_fence::FenceError) -> Self {
         match error {
             roost_fence::FenceError::Store(_) => Self::Later(error.into()),
-            roost_fence::FenceError::Unreadable { .. } => Self::Failed(error.into()),
+            _ => Self::Failed(error.into()),
         }
     }
 }
@@ -246,7 +247,11 @@ impl Search {
                 Ok(Some(record.row(&self.log)))
             }
             Err(error) if error.code == Code::NotFound => Err(error),
-            Err(error) if error.code == Code::Overloaded && known.is_none() => Err(error),
+            Err(error)
+                if matches!(error.code, Code::Overloaded | Code::Damaged) && known.is_none() =>
+            {
+                Err(error)
+            }
             Err(error) => {
                 self.last_error = Some(error);
                 Ok(known)

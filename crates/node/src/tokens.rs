@@ -68,7 +68,9 @@ impl Node {
     /// Revokes a token, durably. Other hosts hear of it by gossip.
     pub async fn revoke_token(&self, id: &Name) -> Result<()> {
         let run = self.this_run();
-        run.see_through(run.clone().revoke_token(LogName::token(id), Class::Waiting)).await
+        let (log, deadline) = (LogName::token(id), run.env.now() + PATIENCE);
+        let revoked = run.see_through(run.clone().revoke_token(log.clone(), Class::Waiting)).await;
+        run.or_delete_damaged(revoked, log, deadline).await
     }
 
     /// A token and the machines that it is for, as the bucket has them.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use roost_fence::collect::strays;
 use roost_fence::index::{Fate, Marker};
 use roost_fence::log::{Log, Tail, Writer};
-use roost_fence::record::{Birth, Grave, Holder, Record, RequestId, State, Volume};
+use roost_fence::record::{Birth, Grave, Holder, Machine, Record, RequestId, State, Volume};
 use roost_model::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 use roost_store::Class;
 
@@ -88,12 +88,14 @@ impl Node {
     pub async fn delete_volume(&self, name: &Name) -> Result<()> {
         let run = self.this_run();
         let deadline = run.env.now() + PATIENCE;
-        run.see_through(run.clone().delete_volume(LogName::volume(name), deadline)).await
+        let log = LogName::volume(name);
+        let deleted = run.see_through(run.clone().delete_volume(log.clone(), deadline)).await;
+        run.or_delete_damaged(deleted, log, deadline).await
     }
 }
 
 /// Which machine has which volume, going by the replica.
-fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
+pub(crate) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
     let holding =
         |row: roost_model::Row| Some((row.machine()?.settings.volume.clone()?, row.key.name));
     crate::api::machine_rows(gossip, None).filter_map(holding).collect()
@@ -183,6 +185,7 @@ impl ThisRun {
         let log = self.fence.log(LogName::volume(name));
         for _ in 0..CLAIM_ATTEMPTS {
             let (tail, volume) = self.unattached(&log).await.map_err(Bounce::from)?;
+            log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
             let volume = Volume { holder: Some(holder.clone()), ..volume };
             if let Some(writer) = self.seize(&log, &tail, volume, epoch, Class::Waiting).await {
                 return Ok(writer);
@@ -191,22 +194,25 @@ impl ThisRun {
         Err(Bounce::Later(contended(&log)))
     }
 
-    /// Fences the volume of the machine with this `birth`, for that machine's owner in `epoch`.
+    /// Fences the volume of `machine`, for its owner in `epoch`.
     pub async fn claim_volume(
         &self,
         name: &Name,
-        birth: Birth,
+        machine: &Machine,
         epoch: Epoch,
         class: Class,
     ) -> Result<Writer, Bounce> {
         let log = self.fence.log(LogName::volume(name));
         for _ in 0..CLAIM_ATTEMPTS {
-            let Some(tail) = log.tail(class).await? else { break };
+            let missing = || log.incomplete("its log is missing".into());
+            let tail = log.tail(class).await?.ok_or_else(missing)?;
             let is_ours = |volume: &&Volume| {
-                volume.holder.as_ref().is_some_and(|holder| holder.birth == birth)
+                volume.holder.as_ref().is_some_and(|holder| holder.birth == machine.birth)
                     && tail.record.epoch <= epoch
             };
             let Some(volume) = tail.record.volume().filter(is_ours) else { break };
+            machine.check_volume(volume).map_err(|evidence| log.incomplete(evidence))?;
+            log.check_packs(&tail, volume.data.packs(), class).await?;
             if let Some(writer) = self.seize(&log, &tail, volume.clone(), epoch, class).await {
                 return Ok(writer);
             }

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use crate::budget::{Budget, Slot};
 use crate::clock::Clock;
+use crate::health::Health;
 use crate::meters::{Meters, Operation};
 use crate::sluice::Distance;
 use crate::{
@@ -73,6 +74,7 @@ pub struct Bucket {
     meters: Arc<Meters>,
     outage: Arc<Outage>,
     clock: Arc<Clock>,
+    health: Arc<Health>,
 }
 
 /// Tells from the lease calls, which never cease, when the bucket has come back.
@@ -127,11 +129,11 @@ type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
 impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
-        let (meters, outage, clock) = Default::default();
+        let (meters, outage, clock, health) = Default::default();
         let distance = Arc::<Distance>::default();
         let uploads = Arc::new(Sluice::new(env.clone(), UPLOAD_BYTES, distance.clone()));
         let (budget, for_leases) = (Budget::new(env.clone()), backend.clone());
-        Self { budget, uploads, distance, env, backend, for_leases, meters, outage, clock }
+        Self { budget, uploads, distance, env, backend, for_leases, meters, outage, clock, health }
     }
 
     /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep a
@@ -317,6 +319,7 @@ impl Bucket {
                 _ => {}
             }
             meter.called(outcome.as_ref().err(), self.env.now() - sent);
+            self.health.note(call.operation, outcome.as_ref().err(), self.env.now());
             let pause = match &outcome {
                 Ok(_) | Err(StoreError::NotFound | StoreError::Refused) => return outcome,
                 Err(StoreError::Busy) => PAUSE_AFTER_BUSY,

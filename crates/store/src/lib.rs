@@ -8,6 +8,7 @@ mod bucket;
 mod budget;
 mod clock;
 mod conditions;
+mod health;
 mod memory;
 mod meters;
 mod pace;

@@ -132,10 +132,14 @@ fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn
     std::iter::successors(Some(error), |&error| error.source())
 }
 
-/// Digs out the transport's verdict. Without one, nothing is known.
+/// Digs out the transport's verdict.
+fn verdict(error: &object_store::Error) -> Option<&StoreError> {
+    causes(error).find_map(|cause| cause.downcast_ref())
+}
+
+/// Without a verdict, nothing is known.
 fn sort(error: object_store::Error) -> StoreError {
-    let verdict = causes(&error).find_map(|cause| cause.downcast_ref::<StoreError>());
-    verdict.cloned().unwrap_or_else(|| StoreError::Unknown(error.to_string()))
+    verdict(&error).cloned().unwrap_or_else(|| StoreError::Unknown(error.to_string()))
 }
 
 fn etag(tag: Option<String>) -> Result<ETag, StoreError> {
@@ -145,20 +149,33 @@ fn etag(tag: Option<String>) -> Result<ETag, StoreError> {
 #[async_trait]
 impl Backend for S3Backend {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        let is_suffix = matches!(part, Part::Suffix(_));
         let range = match part {
             Part::Whole => None,
             Part::Range(range) => Some(GetRange::Bounded(range)),
             Part::Suffix(length) => Some(GetRange::Suffix(length)),
         };
         let options = GetOptions { range, ..GetOptions::default() };
-        let mut found = self.store.get_opts(&self.path(key)?, options).await.map_err(sort)?;
+        let mut found = match self.store.get_opts(&self.path(key)?, options).await {
+            // An empty object has no suffix. Some stores then answer 416, and others answer 200, which
+            // the client turns into an error of its own.
+            Err(error) if is_suffix && verdict(&error).is_none_or(transport::is_past_the_end) => {
+                let whole = self.get(key, Part::Whole).await?;
+                return if whole.size == 0 { Ok(whole) } else { Err(sort(error)) };
+            }
+            found => found.map_err(sort)?,
+        };
         let (etag, size) = (etag(found.meta.e_tag.take())?, found.meta.size);
         Ok(Object { bytes: found.bytes().await.map_err(sort)?, etag, size })
     }
 
     async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
         let options = GetOptions { range: Some(GetRange::Bounded(range)), ..GetOptions::default() };
-        let found = self.store.get_opts(&self.path(key)?, options).await.map_err(sort)?;
+        let found = match self.store.get_opts(&self.path(key)?, options).await.map_err(sort) {
+            // The object has been cut short. That is damage for the reader to find, and no outage.
+            Err(error) if transport::is_past_the_end(&error) => return Ok(()),
+            found => found?,
+        };
         found.into_stream().map_ok(|piece| to.push(piece)).try_collect().await.map_err(sort)
     }
 

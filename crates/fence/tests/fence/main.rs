@@ -413,3 +413,29 @@ async fn a_commit_that_is_sent_twice_is_one_commit_and_is_fenced_like_any() {
     assert_eq!(commit(&mut writer, 3).await, Err(Fenced));
     assert_eq!(new.tail().await, *taker.last());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_entry_goes_on_fencing_whether_or_not_it_was_a_seal() {
+    for is_seal in [false, true] {
+        let [old, new, operator] = hosts();
+        let mut writers = vec![old.claim(None).await.unwrap()];
+        commit(&mut writers[0], 1).await.unwrap();
+        if is_seal {
+            writers.push(new.take_over().await);
+        }
+        let key = old.log.entry(old.tail().await.position).key();
+        old.link.put(&key, vec!["cut sh".into()], Condition::None).await.unwrap();
+
+        let remains = operator.log.remains(CLASS).await.unwrap().unwrap();
+        let grave = operator.log.delete_damaged(&remains, CLASS).await.unwrap().unwrap();
+        assert!(grave.epoch > Epoch(2));
+        let marker = Marker { log: old.log.name().clone(), position: Position::default() };
+        let tail = operator.log.tail(CLASS).await.unwrap().unwrap();
+        assert!(operator.fence.clear_grave(&marker, &tail).await.unwrap().done);
+
+        for writer in &mut writers {
+            assert_eq!(commit(writer, 99).await, Err(Fenced), "a seal: {is_seal}");
+        }
+        assert_eq!(old.tail().await.position, grave.position);
+    }
+}

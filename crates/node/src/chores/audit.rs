@@ -219,7 +219,8 @@ impl<'a> Audit<'a> {
         let look = |marker: Marker| async move {
             match self.look(&marker).await {
                 Ok(()) => {}
-                Err(error @ FenceError::Unreadable { .. }) => tracing::error!(%error, "skipped"),
+                // The fence has warned of it.
+                Err(error) if error.is_damage() => {}
                 Err(error) => *self.failure.lock() = Some(error),
             }
         };
@@ -230,7 +231,8 @@ impl<'a> Audit<'a> {
     /// only that one left, it would vouch for the row of any host that this one fails to tell.
     async fn clear_what_ended_at(&self, marker: &Marker) -> Result<(), FenceError> {
         let fence = &self.run.fence;
-        let entry = fence.log(marker.log.clone()).read(marker.position, self.class).await?;
+        let entry =
+            fence.log(marker.log.clone()).read_if_sound(marker.position, self.class).await?;
         if let Some(State::Grave(Grave { birth: Some(birth), .. })) = entry.map(|it| it.state) {
             let born = Marker { log: marker.log.clone(), position: birth.position };
             if let Fate::Over(tail) = fence.fate(&born, self.class).await? {
@@ -261,6 +263,7 @@ impl<'a> Audit<'a> {
                 let since =
                     self.left.lock().entry(marker.clone()).or_insert((Left::Pending, now)).1;
                 if now - since > PENDING_FOR {
+                    run.fence.check_birth(marker, self.class).await?;
                     run.fence.forestall(marker, self.class).await?;
                 }
             }

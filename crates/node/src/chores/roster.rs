@@ -1,6 +1,6 @@
 //! The leases in the bucket are the fleet's roster: there is no seed list and no first host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,12 +32,18 @@ struct Roster {
     /// Runs that held a lease when it was last read.
     strangers: BTreeMap<RunId, Run>,
     ended_since: BTreeMap<RunId, Instant>,
+    /// Runs whose leases could not be understood. They have not ended, and cannot be introduced.
+    unreadable: BTreeSet<RunId>,
 }
 
 /// Joins the fleet, and then keeps gossip and the bucket's leases in step.
 pub async fn keep(run: Arc<ThisRun>) {
-    let mut roster =
-        Roster { run: run.clone(), strangers: BTreeMap::new(), ended_since: BTreeMap::new() };
+    let mut roster = Roster {
+        run: run.clone(),
+        strangers: BTreeMap::new(),
+        ended_since: BTreeMap::new(),
+        unreadable: BTreeSet::new(),
+    };
     loop {
         let mut outcome = roster.read().await;
         if outcome.is_ok() && !run.gossip().is_caught_up() {
@@ -73,6 +79,7 @@ impl Roster {
         }
         self.strangers.retain(|id, _| leases.contains_key(id) && !gossip.has_ended(*id));
         self.ended_since.retain(|id, _| leases.contains_key(id));
+        self.unreadable.retain(|id| leases.contains_key(id));
 
         let others = leases.keys().copied().filter(|&id| id != run.id());
         let ended: Vec<_> = others.clone().filter(|&id| gossip.has_ended(id)).collect();
@@ -92,11 +99,15 @@ impl Roster {
         let run = &self.run;
         let mut unread: Vec<_> =
             unknown.iter().filter(|id| !self.strangers.contains_key(id)).collect();
-        let is_settled = unread.is_empty();
-        unread.sort_by_cached_key(|_| run.env.random());
+        let is_settled = unread.iter().all(|id| self.unreadable.contains(id));
+        unread.sort_by_cached_key(|id| (self.unreadable.contains(id), run.env.random()));
         unread.truncate(STRANGERS_READ_AT_ONCE);
         let reads = unread.iter().map(|&&id| run.fence.read_lease(id, self.class()));
         for (&id, lease) in unread.iter().zip(join_all(reads).await) {
+            if lease.as_ref().is_err_and(FenceError::is_damage) {
+                self.unreadable.insert(*id);
+                continue;
+            }
             match lease?.map(|lease| lease.record) {
                 Some(lease) if lease.standing != Standing::Ended => {
                     drop(self.strangers.insert(*id, lease.run))

@@ -208,6 +208,10 @@ impl Desk {
         }
         // The owner checks too, but a refusal should leave the machine where it is.
         mail.check_token(machine).inspect_err(|_| drop(moved()))?;
+        // A restore and a delete have no use for the saved state, and are the ways out if it is damaged.
+        if !matches!(mail, Mail::Order { order: Order::Delete | Order::Restore { .. }, .. }) {
+            log.check_packs(&tail, machine.saved.usable().packs(), self.class_for(mail)).await?;
+        }
         if needs_slot && !run.host.parts.driver.drivers().covers(machine.settings.needs()) {
             drop(moved());
             return Err(Bounce::Full);

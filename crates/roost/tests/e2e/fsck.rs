@@ -6,7 +6,7 @@ use tokio::process::Command;
 use crate::harness::processes::{fails, roost, succeeds};
 use crate::harness::*;
 
-fn fsck(lab: &Lab) -> Command {
+pub fn fsck(lab: &Lab) -> Command {
     let ((endpoint, url), spec) = (lab.bucket_location(), lab.spec());
     let mut fsck = roost(lab.dir(), &format!("fsck --bucket {url} --bucket-endpoint {endpoint}"));
     fsck.env("AWS_ACCESS_KEY_ID", &spec.access_key_id);

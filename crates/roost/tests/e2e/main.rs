@@ -16,6 +16,7 @@ mod checkpoints;
 mod collection;
 mod command_line;
 mod coroner;
+mod damage;
 mod dashboard;
 mod dev;
 mod doctor;

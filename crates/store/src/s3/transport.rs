@@ -135,12 +135,27 @@ fn judge_silence(error: &legacy::Error) -> StoreError {
     if error.is_connect() { StoreError::Unreachable(reason) } else { StoreError::Unknown(reason) }
 }
 
+/// Whether a read failed because its range begins past the end of the object.
+pub(super) fn is_past_the_end(error: &StoreError) -> bool {
+    matches!(error, StoreError::Unreachable(reason) if reason.starts_with("it answered 416"))
+}
+
 /// Believes a bare status only as far as a proxy in front of the store could be believed.
 fn judge_answer(status: StatusCode, body: &[u8]) -> StoreError {
     let body = String::from_utf8_lossy(body);
-    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-    let code = code.map_or("", |(code, _)| code.trim());
-    let reason = || format!("it answered {status} {code:.64}").trim_end().to_owned();
+    let element = |name: &str| {
+        let (_, rest) = body.split_once(&format!("<{name}>"))?;
+        Some(rest.split_once(&format!("</{name}>"))?.0.trim())
+    };
+    let code = element("Code").unwrap_or_default();
+    let reason = || {
+        let reason = format!("it answered {status} {code:.64}").trim_end().to_owned();
+        // Clients may be shown the reason, and the message of a denial names the operator's account.
+        match element("Message").filter(|_| !matches!(status.as_u16(), 401 | 403)) {
+            Some(message) => format!("{reason}: {:.200}", message.replace(char::is_control, " ")),
+            None => reason,
+        }
+    };
     match (status.as_u16(), code) {
         (404, "NoSuchKey") => StoreError::NotFound,
         (412 | 304, _) => StoreError::Refused,

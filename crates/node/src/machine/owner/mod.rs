@@ -382,8 +382,8 @@ impl<'a> Owner<'a> {
         let is_held = self.spaces.volume.is_some();
         if let Some(volume) = self.settings.volume.as_ref().filter(|_| !is_held) {
             let record = self.record();
-            let birth = machine_of(&record).birth;
-            let writer = self.desk.run.claim_volume(volume, birth, record.epoch, class).await?;
+            let machine = machine_of(&record);
+            let writer = self.desk.run.claim_volume(volume, machine, record.epoch, class).await?;
             self.attach(writer);
         }
         Ok(())

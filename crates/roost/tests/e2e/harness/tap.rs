@@ -35,6 +35,8 @@ pub enum Mode {
     Ahead(Duration),
     /// Every listing of the leases lacks the first of them.
     OmitsALease,
+    /// Every write is answered with this status, S3 error code and message.
+    Refusing(u16, &'static str, &'static str),
 }
 
 /// Where a held write waits.
@@ -168,6 +170,10 @@ impl Tap {
         anyhow::ensure!(mode != Mode::Away);
         if let (Mode::Slow(delay), &Method::PUT) = (mode, &call.method) {
             tokio::time::sleep(delay).await;
+        }
+        if let (Mode::Refusing(status, code, why), &Method::PUT) = (mode, &call.method) {
+            let error = format!("<Error><Code>{code}</Code><Message>{why}</Message></Error>");
+            return Ok(Response::builder().status(status).body(Full::from(error))?);
         }
         // The Host header stays as it is, since it is signed.
         head.uri = format!("http://{}{}", self.store, head.uri).parse()?;

@@ -1,0 +1,296 @@
+//! Objects that are junk, cut short or missing, and a store that refuses writes. Hosts say so and
+//! carry on, `roost fsck` says what to do, and what cannot be used can still be deleted.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use futures::future::join_all;
+use roost_store::{Backend, Condition, Part};
+
+use crate::fsck::fsck;
+use crate::harness::processes::{fails, succeeds};
+use crate::harness::*;
+
+const JUNK_LEASE: &str = "leases/00000000deadbeef";
+
+async fn put(lab: &Lab, key: &str, bytes: &[u8]) {
+    lab.store.put(key, vec![bytes.to_vec().into()], Condition::None).await.unwrap();
+}
+
+/// The keys of a log's entries, without its side packs.
+async fn entries(lab: &Lab, prefix: &str) -> Vec<String> {
+    let keys = lab.objects(prefix).await.into_iter().map(|(key, _)| key);
+    keys.filter(|key| !key.contains('.')).collect()
+}
+
+/// Cuts the last entry of a log to the length that `cut` gives, and returns its key.
+async fn truncate_last(lab: &Lab, prefix: &str, cut: impl Fn(usize) -> usize) -> String {
+    let key = entries(lab, prefix).await.pop().unwrap();
+    let bytes = lab.store.get(&key, Part::Whole).await.unwrap().bytes;
+    put(lab, &key, &bytes[..cut(bytes.len())]).await;
+    key
+}
+
+/// What `roost fsck` finds, which must be something.
+async fn problems(lab: &Lab) -> Vec<String> {
+    let output = fsck(lab).arg("--json").output().await.unwrap();
+    assert!(!output.status.success(), "fsck found nothing");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    serde_json::from_value(report["problems"].clone()).unwrap()
+}
+
+#[track_caller]
+fn assert_found(problems: &[String], what: &str) {
+    assert!(problems.iter().any(|it| it.contains(what)), "{what} is not in {problems:#?}");
+}
+
+#[track_caller]
+fn assert_damaged<T: std::fmt::Debug>(result: Result<T, CallError>) {
+    let Err(CallError::Refused(answer)) = result else { panic!("not refused: {result:?}") };
+    assert_eq!((error_status(&answer), answer.error_code()), (503, Some("damaged")), "{answer}");
+}
+
+fn logged(lab: &Lab, text: &str) -> usize {
+    std::fs::read_to_string(lab.log_path(0)).unwrap().matches(text).count()
+}
+
+#[tokio::test]
+async fn junk_is_reported_and_keeps_no_host_from_starting() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    client.make("emptied").await;
+    client.suspend("vole").await.unwrap();
+    lab.kill(0).await;
+    let junk = [JUNK_LEASE, "leases/notes", "index/0/0/notes", "forks/vole/notes", "registers/00"];
+    for key in junk {
+        put(&lab, key, b"junk").await;
+    }
+    let emptied = truncate_last(&lab, "machines/emptied/", |_| 0).await;
+
+    lab.restart(0).await.unwrap();
+    retried(async || client.wake("vole").await).await;
+    client.check_mark("vole", 1).await;
+    assert!(lab.total("roost_unreadable_objects_total").await >= 2.0);
+    assert_eq!((logged(&lab, JUNK_LEASE), logged(&lab, &emptied)), (1, 1));
+    assert_eq!(lab.store.get(JUNK_LEASE, Part::Whole).await.unwrap().bytes, "junk");
+
+    let problems = problems(&lab).await;
+    junk.iter().for_each(|key| assert_found(&problems, key));
+    assert_found(&problems, &emptied);
+}
+
+#[tokio::test]
+async fn a_host_whose_own_lease_is_overwritten_takes_another() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    client.suspend("vole").await.unwrap();
+    let (lease, _) = lab.objects("leases/").await.pop().unwrap();
+    put(&lab, &lease, b"junk").await;
+    until("it has a new lease", async || lab.objects("leases/").await.len() == 2).await;
+    retried(async || client.wake("vole").await).await;
+    client.check_mark("vole", 1).await;
+}
+
+#[tokio::test]
+async fn fsck_fails_on_a_prefix_that_holds_no_fleet() {
+    let lab = Lab::start(0).await;
+    let complaint = fails(&mut fsck(&lab)).await;
+    assert!(complaint.contains("no fleet"), "{complaint}");
+
+    lab.add_host(HostSpec::default()).await.unwrap();
+    succeeds(&mut fsck(&lab)).await;
+    lab.store.delete(&["fleet.json".into()]).await.unwrap();
+    assert_found(&problems(&lab).await, "fleet.json");
+}
+
+#[tokio::test]
+async fn fsck_tells_a_missing_log_from_a_creation_that_was_cut_short() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.make_with_volume("wren", "data").await;
+    client.mark("vole", 1).await;
+    client.suspend("vole").await.unwrap();
+    let hold = lab.tap.hold_writes("machines/unborn/", Stage::Request);
+    let unborn = sleepless("unborn");
+    tokio::select! {
+        _ = client.create(&unborn) => unreachable!("its write is held"),
+        () = hold.caught_one() => {}
+    }
+    succeeds(&mut fsck(&lab)).await;
+
+    for prefix in ["machines/vole/", "volumes/data/"] {
+        let keys: Vec<_> = lab.objects(prefix).await.into_iter().map(|(key, _)| key).collect();
+        lab.store.delete(&keys).await.unwrap();
+    }
+    let problems = problems(&lab).await;
+    assert_found(&problems, "machine vole");
+    assert_found(&problems, "volume data");
+    assert!(problems.iter().all(|it| !it.contains("unborn")), "{problems:#?}");
+}
+
+/// A copy that lists the keys and then reads them has only the objects that outlived the copying.
+#[tokio::test]
+async fn a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_blank() {
+    let (live, copy) = (Lab::start(1).await, Lab::start(0).await);
+    let client = live.client(0);
+    let names = ["a", "b", "c"];
+    for name in names {
+        client.make_with_volume(name, &format!("data-{name}")).await;
+    }
+    let (rounds, is_copied) = (AtomicU64::new(0), AtomicBool::new(false));
+    let writing = async {
+        while !is_copied.load(SeqCst) {
+            let seed = rounds.load(SeqCst) + 1;
+            join_all(names.map(|name| client.fill(name, Volume, 0..1, seed))).await;
+            rounds.store(seed, SeqCst);
+        }
+    };
+    let copying = async {
+        until("the volumes are written", async || rounds.load(SeqCst) > 5).await;
+        succeeds(&mut fsck(&live)).await;
+        let listed = live.objects("").await;
+        let last = entries(&live, "volumes/").await;
+        until("the listed entries are collected", async || {
+            let left = entries(&live, "volumes/").await;
+            left.iter().filter(|key| last.contains(key)).count() == 2 * names.len()
+        })
+        .await;
+        for (key, _) in listed {
+            if let Ok(object) = live.store.get(&key, Part::Whole).await {
+                put(&copy, &key, &object.bytes).await;
+            }
+        }
+        succeeds(&mut fsck(&live)).await;
+        is_copied.store(true, SeqCst);
+    };
+    tokio::join!(writing, copying);
+    // The copied lease gives its address, and a host of the copy would pass requests on to it.
+    live.kill(0).await;
+
+    let problems = problems(&copy).await;
+    names.iter().for_each(|name| assert_found(&problems, &format!("volume data-{name}")));
+
+    let mut host = HostSpec::default();
+    host.process.env = vec![("ROOST_CLUSTER_KEY".into(), live.spec().cluster_key.clone())];
+    let client = copy.client(copy.add_host(host).await.unwrap());
+    for name in names {
+        assert_damaged(client.get_pages(name, Volume, 0, 1).await);
+        let volume = format!("data-{name}");
+        assert_eq!(refusal(client.delete_volume(&volume).await), 409);
+        client.delete(name).await.unwrap();
+        client.delete_volume(&volume).await.unwrap();
+    }
+    succeeds(&mut fsck(&copy)).await;
+}
+
+#[tokio::test]
+async fn a_volume_that_is_older_than_its_machines_memory_is_not_served() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    client.fill("vole", Volume, 0..1, 1).await;
+    client.suspend("vole").await.unwrap();
+    lab.kill(0).await;
+    lab.store.delete(&[entries(&lab, "volumes/data/").await.pop().unwrap()]).await.unwrap();
+
+    assert_found(&problems(&lab).await, "volume data");
+    lab.restart(0).await.unwrap();
+    assert_damaged(client.get_pages("vole", Volume, 0, 1).await);
+}
+
+#[tokio::test]
+async fn a_machine_that_has_lost_a_pack_is_not_served_in_part() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let checkpoint = client.checkpoint("vole").await.unwrap();
+    client.fill("vole", Disk, 0..200, 1).await;
+    client.flush("vole").await.unwrap();
+    let lost = entries(&lab, "machines/vole/").await.pop().unwrap();
+    client.fill("vole", Disk, 500..501, 2).await;
+    client.flush("vole").await.unwrap();
+    lab.kill(0).await;
+    lab.store.delete(&[lost]).await.unwrap();
+
+    lab.restart(0).await.unwrap();
+    assert_damaged(client.get_pages("vole", Disk, 500, 1).await);
+    client.restore("vole", &checkpoint).await.unwrap();
+    client.check("vole", Disk, 0..1, None).await;
+}
+
+#[tokio::test]
+async fn a_machine_whose_last_entry_is_cut_short_can_be_deleted() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make_with_volume("vole", "data").await;
+    client.fill("vole", Volume, 0..1, 7).await;
+    client.mark("vole", 1).await;
+    client.fork("vole", "child", None).await.unwrap();
+    let checkpoint = client.checkpoint("vole").await.unwrap();
+    client.restore("vole", &checkpoint).await.unwrap();
+    let epoch = client.machine("vole").await.unwrap().epoch;
+    lab.kill(0).await;
+    let damaged = truncate_last(&lab, "machines/vole/", |length| length - 9).await;
+    lab.restart(0).await.unwrap();
+
+    assert_found(&problems(&lab).await, &damaged);
+    assert_damaged(client.status("vole").await);
+    assert_damaged(client.machine("vole").await);
+    assert_damaged(client.suspend("vole").await);
+    retried(async || client.delete("vole").await).await;
+    assert_eq!(refusal(client.machine("vole").await), 404);
+
+    let again = NewMachine { volume: Some("data".into()), ..sleepless("vole") };
+    assert!(client.create(&again).await.unwrap().epoch > epoch);
+    client.check("vole", Volume, 0..1, Some(7)).await;
+    client.check("child", Disk, MARKED, Some(1 + (1 << 40))).await;
+    succeeds(&mut fsck(&lab)).await;
+
+    client.delete("child").await.unwrap();
+    until("only the entries that fence are left", async || {
+        lab.objects("machines/vole/").await.iter().all(|(_, size)| *size < 1000)
+    })
+    .await;
+    assert!(entries(&lab, "machines/vole/").await.contains(&damaged));
+}
+
+#[tokio::test]
+async fn a_volume_a_token_and_an_image_that_are_cut_short_can_be_deleted() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    client.create_volume("data", 16).await.unwrap();
+    let token = client.create_token(&["vole"], 600).await.unwrap();
+    truncate_last(&lab, "volumes/data/", |length| length / 2).await;
+    truncate_last(&lab, "tokens/", |length| length / 2).await;
+    put(&lab, "images/base/00000000-000000000000", b"cut sh").await;
+    client.call(&get("/v1/images")).await.unwrap();
+
+    for path in ["volumes/data".into(), format!("tokens/{}", token.id), "images/base".into()] {
+        let path = format!("/v1/{path}");
+        assert_damaged(client.call(&get(&path)).await);
+        client.call(&delete(&path)).await.unwrap();
+        assert_eq!(refusal(client.call(&get(&path)).await), 404);
+    }
+    client.create_volume("data", 16).await.unwrap();
+    succeeds(&mut fsck(&lab)).await;
+}
+
+#[tokio::test]
+async fn a_full_bucket_is_warned_of_once_with_its_reason_and_so_is_its_recovery() {
+    let lab = Lab::start(1).await;
+    lab.tap.set(Mode::Refusing(507, "StorageFull", "No space left on device"));
+    until("the lease has lapsed", async || !lab.client(0).is_healthy().await).await;
+    assert_eq!(logged(&lab, "StorageFull: No space left on device"), 1);
+    lab.tap.set(Mode::Normal);
+    until("it says so", async || logged(&lab, "the bucket takes writes again") == 1).await;
+
+    lab.kill(0).await;
+    lab.tap.set(Mode::Refusing(403, "AccessDenied", "Access Denied"));
+    lab.spawn(0).unwrap();
+    until("a starting host warns", async || logged(&lab, "AccessDenied") > 0).await;
+}
