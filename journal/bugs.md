@@ -134,3 +134,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **One junk lease kept every new host unhealthy, silently.** The first lease that could not be read ended the reading of the roster. An entry of no bytes did the same to the rebuilding of the replica, because a read of its end looked like an outage; and a host whose own lease was overwritten never renewed it or took another. e2e `damage::junk_is_reported_and_keeps_no_host_from_starting` and `a_host_whose_own_lease_is_overwritten_takes_another`.
 - **A full or read-only bucket logged no warning.** Every caller logged its retries at the debug level. e2e `damage::a_full_bucket_is_warned_of_once_with_its_reason_and_so_is_its_recovery`.
 - **A host deleted whatever was called `chunks` in its cache's folder,** another host's cache included. `roost dev` emptied a file called `lock`, and `roost bucket` would not start beside a file called `7.segment`. e2e `cache::a_host_leaves_alone_the_files_that_it_did_not_make` and `dev::dev_overwrites_no_file_that_was_in_its_folder`; `two_hosts_that_are_given_one_directory_both_stay_warm`; `a_file_that_only_resembles_a_segment_is_left_alone`.
+- **A dead host's lease could be ended 0.8 s late,** when a renewal that was on its way landed just after a watcher's first look. Found when other changes shifted the simulator's schedule for `one_request_at_any_host_starts_the_term_of_a_lost_one`. A watch now looks again after 100 ms.

@@ -36,12 +36,22 @@ pub struct Watch {
     seen: Option<(Sighting, Instant)>,
     glimpse: Option<Glimpse>,
     next_look: Instant,
+    /// Set while the look that soon follows the first is still to come.
+    is_second_look_due: bool,
 }
 
 impl Watch {
     /// A watch on `run`, by the holder of `own`.
     pub fn new(fence: Fence, own: Lease, run: RunId) -> Self {
-        Self { fence, own, run, seen: None, glimpse: None, next_look: Instant::default() }
+        Self {
+            fence,
+            own,
+            run,
+            seen: None,
+            glimpse: None,
+            next_look: Instant::default(),
+            is_second_look_due: false,
+        }
     }
 
     /// If the first look finds the version that was glimpsed, the term counts from the glimpse.
@@ -52,6 +62,8 @@ impl Watch {
     /// Takes the next look when it is due, and ends the lease if it has been silent for a term.
     pub async fn step(&mut self) -> Verdict {
         self.fence.env.sleep_until(self.next_look).await;
+        let is_first = self.seen.is_none();
+        let is_second = std::mem::take(&mut self.is_second_look_due);
         let outcome = match (&self.seen, self.runs_out_at()) {
             (Some((seen, _)), Some(end)) if end <= self.fence.env.now() => self.end(seen).await,
             _ => self.look().await,
@@ -63,6 +75,22 @@ impl Watch {
         };
         let now = self.fence.env.now();
         match outcome {
+            // A renewal that was on its way when its holder died lands just after the first look. If
+            // only the next regular look found it, the term would begin that much later.
+            Ok(Verdict::Unknown) if is_first => {
+                (self.is_second_look_due, self.next_look) = (true, now + LOOK_AGAIN_AFTER);
+                Verdict::Unknown
+            }
+            // So short a wait shows neither that the holder lives nor that it is silent.
+            // The holder gets the usual time to replace whichever version is in hand.
+            Ok(Verdict::Silent | Verdict::Renewing)
+                if is_second
+                    && let Some((seen, since)) = &self.seen
+                    && seen.record.standing == Standing::Held =>
+            {
+                self.next_look = *since + LOOK_EVERY;
+                Verdict::Unknown
+            }
             Ok(verdict) => {
                 let regular = now + LOOK_EVERY;
                 // No look is begun so late that it could hold up the end of the term.

@@ -1,7 +1,6 @@
 //! Deleting a machine, volume, image or token whose log is damaged. No host can own such a thing, so
 //! the host that was asked does it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -69,10 +68,9 @@ impl ThisRun {
         remains: &Remains,
         deadline: Instant,
     ) -> Result<()> {
-        let mut runs = BTreeSet::from_iter(self.fence.leases(CLASS).await?);
+        let mut runs = self.lease_holders().await?;
         let machine = remains.readable.as_ref().and_then(Record::machine);
         runs.extend(machine.and_then(|machine| Some(machine.owner.as_ref()?.id)));
-        runs.extend(self.gossip().members().into_iter().map(|member| member.run.id));
         let checks = runs.into_iter().map(|run| self.check_not_held(run, name, deadline));
         stream::iter(Vec::from_iter(checks)).buffered(HOSTS_ASKED_AT_ONCE).try_collect().await
     }
