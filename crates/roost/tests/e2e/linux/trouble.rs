@@ -13,8 +13,10 @@ async fn add_host(lab: &Lab, change: impl FnOnce(&mut roost_launcher::ProcessSpe
 
 #[tokio::test]
 async fn a_host_without_qemu_says_so_and_is_given_no_linux_machine() {
-    let lab = Lab::with_linux(0).await;
+    let lab = Lab::start(0).await;
     let bare = add_host(&lab, |host| host.env.push(("PATH".into(), "/nowhere".into()))).await;
+    // Only now, because the first host of a fleet refuses a prefix that already holds data.
+    lab.add_base_image().await;
     assert!(lab.log_tail(bare, 20).contains("qemu-system-x86_64 is not installed"));
     assert!(fails(&mut lab.cli("create vole --image base")).await.contains("no host can run"));
     lab.client(bare).create(&sleepless("probe")).await.unwrap();
