@@ -246,6 +246,7 @@ fn a_host_that_must_exit_saves_the_disk_of_a_guest_that_never_pauses_and_says_so
         let (owner, _) = owner_and_others(world, name);
         let (guest, began) = (world.guests().remove(0), world.now());
         guest.hang();
+        world.pass_ms(10).await;
         let node = owner.node().expect("it is up");
         let leaving = owner.process.run(async move { node.shut_down().await });
         let (outcome, ()) = futures::join!(leaving, async {
