@@ -2,7 +2,8 @@
 //!
 //! A machine only ever moves to its first choice, so it cannot go back and forth. A move may cost a
 //! cold wake, and nobody is waiting for it. So the fleet as a whole moves few machines a second,
-//! those that have least to lose go first, and nothing moves while any host is missing.
+//! those that have least to lose go first, and nothing moves while any host is missing or a dead
+//! one's machines are being rescued.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ struct Balancer {
     /// The needy, and how many hosts and own machines there were, when none of those was for them.
     /// Hashing always leaves a few hosts of a large fleet short, and ranking every machine is dear.
     fruitless: (Vec<RunId>, usize, u32),
+    /// How many machines dead hosts still owned in the last round.
+    orphans: usize,
 }
 
 struct Move {
@@ -43,7 +46,7 @@ struct Move {
 
 pub async fn keep(run: Arc<ThisRun>) {
     let (willing_since, fruitless) = Default::default();
-    let mut balancer = Balancer { run: run.clone(), willing_since, fruitless };
+    let mut balancer = Balancer { run: run.clone(), willing_since, fruitless, orphans: 0 };
     while !run.machines.is_closing() {
         let (began, pace) = (run.env.now(), Pace::new(&run, FLEET_MOVES_PER_S, 0));
         let round = SHORTEST_ROUND.max(pace.every);
@@ -69,6 +72,14 @@ impl Balancer {
         let since = |m: &Member| self.willing_since.get(&m.run.id).copied().unwrap_or(now);
         self.willing_since = members.iter().map(|m| (m.run.id, since(m))).collect();
         let age = |m: &Member| now - self.willing_since[&m.run.id];
+
+        // A move would queue for the bucket behind the rescues, with its machine out of service.
+        // Orphans that no host can take must not stop balancing for ever, so only a change counts.
+        let dead = run.gossip().ended_authors().into_iter();
+        let orphans = dead.map(|owner| run.gossip().owned_by(owner)).sum();
+        if std::mem::replace(&mut self.orphans, orphans) != orphans && orphans > 0 {
+            return Vec::new();
+        }
 
         let sum = |of: fn(&Member) -> u32| members.iter().map(|m| f64::from(of(m))).sum::<f64>();
         let fleet_fullness = sum(|m| m.summary.machines) / sum(|m| m.summary.slots).max(1.0);
