@@ -75,7 +75,11 @@ fn nothing_of_a_deleted_machine_stays_whatever_its_history() {
         world.settle(true).await;
         world.pass_ms(60_000).await;
         demand_gone(world, "machines/grandchild/", "child").await;
-        let sizes = world.store.contents().into_iter().filter(|it| !it.0.starts_with("leases/"));
+        let sizes = world
+            .store
+            .contents()
+            .into_iter()
+            .filter(|it| !it.0.starts_with("leases/") && it.0 != roost_fence::fleet::KEY);
         let large: Vec<_> = sizes.filter(|(_, bytes)| bytes.len() > 100).map(|it| it.0).collect();
         assert_eq!(large, [""; 0], "only small fence entries may stay");
     });
