@@ -27,8 +27,8 @@ def run_watch(args):
 
 def run_report(args):
     run = report.Run(args.dir)
-    if args.stories:
-        print(*run.tell(args.stories), sep="\n")
+    if args.traces:
+        print(*run.tell(args.traces), sep="\n")
     else:
         print((report.as_json if args.json else report.describe)(run.summary()))
 
@@ -65,7 +65,7 @@ def main():
     flag = command("report", run_report, "join a run's files, and give each phase's figures")
     flag("dir", type=Path, help="the run's directory")
     flag("--json", action="store_true")
-    flag("--stories", metavar="PHASE", help="instead, tell each attempt of that phase's slow and unserved requests")
+    flag("--traces", metavar="PHASE", help="instead, tell each attempt of that phase's slow and unserved requests")
 
     flag = command("plot", lambda args: plot.draw(args.dir), "draw plots.svg from the N-hosts.json in a directory")
     flag("dir", type=Path)

@@ -41,12 +41,12 @@ class Run:
         self.watch = lines(directory / "watch.jsonl")
         self.events = sorted(lines(directory / "events.jsonl"), key=lambda event: event["at"])
         self.loads = [lines(path) for path in sorted(directory.glob("load-*.jsonl"))]
-        self.stories = [
-            story | {"trouble": trouble}
+        self.traces = [
+            trace | {"trouble": trouble}
             for load in self.loads
             for line in load[1:]
-            for trouble, stories in line["stories"].items()
-            for story in stories
+            for trouble, traces in line["traces"].items()
+            for trace in traces
         ]
         self.names = {address: f"host-{n}" for it in self.watch for n, address in enumerate(it.get("addresses", ()))}
         self.seconds = collections.defaultdict(lambda: collections.defaultdict(collections.Counter))
@@ -204,20 +204,20 @@ class Run:
         """The attempts that had neither an answer nor a refusal in time, by where they entered."""
         counts = collections.Counter(
             f"{attempt['overdue']}, at a host that {'was being killed' if self.was_killed(attempt) else 'lived'}"
-            for story in self.stories
-            for attempt in story["attempts"]
-            if attempt["overdue"] and int(start) <= story["due"] < int(end)
+            for trace in self.traces
+            for attempt in trace["attempts"]
+            if attempt["overdue"] and int(start) <= trace["due"] < int(end)
         )
         return {"overdue": dict(sorted(counts.items()))} if counts else {}
 
     def tell(self, event):
-        """The stories of a phase's troubled requests, in seconds from its beginning."""
+        """The traces of a phase's troubled requests, in seconds from its beginning."""
         start = next(it["at"] for it in self.events if it["event"] == event)
         end = min((it["at"] for it in self.events if it["at"] > start), default=math.inf)
-        for story in sorted(self.stories, key=lambda story: story["due"]):
-            if int(start) <= story["due"] < int(end):
-                yield f"{story['due'] - start:7.2f} {story['trouble']}: {story['machine']}, last on {story['owner']}"
-                for attempt in story["attempts"]:
+        for trace in sorted(self.traces, key=lambda trace: trace["due"]):
+            if int(start) <= trace["due"] < int(end):
+                yield f"{trace['due'] - start:7.2f} {trace['trouble']}: {trace['machine']}, last on {trace['owner']}"
+                for attempt in trace["attempts"]:
                     entry = self.names.get(attempt["entry"], attempt["entry"]) + " (killed)" * self.was_killed(attempt)
                     times = f"{attempt['took_ms']} ms, {attempt['connecting_ms']} connecting"
                     yield f"    {attempt['sent'] - start:7.2f} at {entry}, {times}: {attempt['label']}: {attempt['words']}"

@@ -8,9 +8,10 @@ pub const PAGE_BYTES: usize = 4096;
 pub const FIRST_FREE_PAGE: u64 = 16;
 /// Seeds stay below this, so that JSON carries them exactly in any language.
 pub const SEED_LIMIT: u64 = 1 << 53;
-
-const PAGE_WORDS: u64 = 512;
-const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+/// The 64-bit words in a page.
+pub const PAGE_WORDS: u64 = 512;
+/// What is added to the input of [`mix`] from one word to the next.
+pub const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// One of a machine's three rows of pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

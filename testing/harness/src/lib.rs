@@ -1,9 +1,15 @@
 //! Tests of real fleets. This crate depends on none of the host's crates: it knows the public
 //! interface and nothing else, so what it checks is what a user can rely on.
+//!
+//! The `generator` sends requests, the `nemesis` injects faults, a [`history`] records both, and the
+//! [`checker`] judges what came back. [`bench`](mod@bench), [`soak`] and [`trial`] are the three commands that
+//! put them together.
 
 pub mod bench;
 pub mod checker;
-pub mod generator;
+mod generator;
+pub mod history;
+mod nemesis;
 pub mod soak;
 pub mod trial;
 

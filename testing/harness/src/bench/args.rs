@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::generator::Workload;
+use crate::generator::open_loop::Workload;
 
 const OWN: &str = "A fleet that it starts";
 const GIVEN: &str = "A fleet that is running";
@@ -105,8 +105,8 @@ pub struct Args {
     #[arg(long, env = "ROOST_AGE_WAKES", default_value_t = 0, help_heading = LOAD)]
     age_wakes: u64,
     /// Retry a request for this long; 0 for no retries, as when measuring overload
-    #[arg(long, env = "ROOST_PATIENCE_S", default_value = "30", help_heading = LOAD, value_parser = seconds)]
-    patience_s: Duration,
+    #[arg(long, env = "ROOST_TIMEOUT_S", default_value = "30", help_heading = LOAD, value_parser = seconds)]
+    timeout_s: Duration,
     /// The generator's threads [default: one for 3,000 requests a second]
     #[arg(long, env = "ROOST_GENERATOR_THREADS", help_heading = LOAD)]
     generator_threads: Option<usize>,
@@ -206,7 +206,7 @@ impl Args {
             volume_share: self.volume_share,
             parents: self.parents.unwrap_or(0),
             age_wakes: self.age_wakes,
-            patience: self.patience_s,
+            timeout: self.timeout_s,
             spin: Duration::from_micros(self.spin_us.into()),
             threads: self.generator_threads.unwrap_or(reference.threads),
             at_once: self.at_once,

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use roost_client::{BucketStats, Client, Metrics};
 use serde::{Deserialize, Serialize};
 
 use super::target::Target;
 use super::usage::{Processes, Usage, computer_cpu_s};
-use roost_client::{BucketStats, Client, Metrics};
 
 const READING_TIMEOUT: Duration = Duration::from_secs(5);
 

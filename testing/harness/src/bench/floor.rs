@@ -8,9 +8,8 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{MemfdFlags, memfd_create};
-
 use roost_client::probe::page_bytes;
+use rustix::fs::{MemfdFlags, memfd_create};
 
 const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/floor"));
 

@@ -21,18 +21,18 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{env, fs};
 
 use anyhow::{Context, bail, ensure};
+use roost_client::{Method, Request};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, sleep_until};
 
-use crate::generator::{CancellationToken, Generator, Progress, Schedule, Workload};
+use crate::generator::open_loop::{CancellationToken, Load, Progress, Schedule, Workload};
 pub use args::Args;
 use args::Shard;
 use costs::Reading;
 use record::Record;
 use report::Report;
-use roost_client::{Method, Request};
 use target::Target;
 
 const FLOOR_SAMPLES: u64 = 300;
@@ -172,13 +172,12 @@ async fn measure(
         }
         _ => Default::default(),
     };
-    let generator =
-        Generator::prepare_showing(load.clone(), target.entries.clone(), progress.clone()).await?;
+    let generator = Load::prepare(load.clone(), target.balancer.clone(), progress.clone()).await?;
     progress.begin("settling", 0);
     await_start(args, target, &generator).await?;
 
     let schedule = schedule(args, &load);
-    let (tally, costs, floor_under_load, killed, wiped) = tokio::join!(
+    let (measurements, costs, floor_under_load, killed, wiped) = tokio::join!(
         generator.run_to(schedule, CancellationToken::new()),
         async { if shard.index == 0 { Some(watch_costs(target, schedule).await) } else { None } },
         async {
@@ -192,10 +191,10 @@ async fn measure(
         },
         keep_wiping(target, args.wipe_every_s, schedule.end()),
     );
-    // Silenced hosts would hold up the audit.
+    // Silenced hosts would hold up the final reads.
     target.kill(killed.len(), args::Death::Family).await;
     let trouble = match target.check_alive(&killed).and(wiped) {
-        Ok(()) => generator.audit().await.map_err(anyhow::Error::from),
+        Ok(()) => generator.final_reads().await,
         trouble => trouble,
     };
     let record = Record {
@@ -204,8 +203,8 @@ async fn measure(
         hosts: args.host_count(),
         duration: args.seconds,
         creation: generator.creation(),
-        tally: tally?,
-        findings: generator.findings(),
+        measurements: measurements?,
+        verdict: generator.verdict(),
         floor,
         floor_under_load: floor_under_load?.unwrap_or_default(),
         bucket_reads,
@@ -227,7 +226,7 @@ fn schedule(args: &Args, load: &Workload) -> Schedule {
     }
 }
 
-async fn await_start(args: &Args, target: &Target, generator: &Generator) -> anyhow::Result<()> {
+async fn await_start(args: &Args, target: &Target, generator: &Load) -> anyhow::Result<()> {
     if args.cold {
         target.restart_cold(&generator.machines()).await?;
     } else if target.fleet().is_some() {
@@ -251,7 +250,8 @@ fn ready_marker(args: &Args, shard: usize) -> String {
 async fn meet_other_shards(args: &Args, shard: Shard, target: &Target) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
-        match target.entries.any().create_volume(&ready_marker(args, shard.index), 1).await {
+        match target.balancer.any_but(None).create_volume(&ready_marker(args, shard.index), 1).await
+        {
             Err(error) if error.is_retryable() && started.elapsed() < SHARD_TIMEOUT => {
                 sleep(Duration::from_secs(1)).await
             }
@@ -264,7 +264,7 @@ async fn meet_other_shards(args: &Args, shard: Shard, target: &Target) -> anyhow
     let marker = async |other| {
         let request =
             Request::api(Method::GET, format!("/v1/volumes/{}", ready_marker(args, other)));
-        while target.entries.any().call(&request).await.is_err() {
+        while target.balancer.any_but(None).call(&request).await.is_err() {
             ensure!(
                 started.elapsed() < SHARD_TIMEOUT,
                 "generator {other} was not ready in {SHARD_TIMEOUT:?}"
@@ -294,11 +294,11 @@ async fn keep_wiping(target: &Target, every: Option<Duration>, end: Instant) -> 
 }
 
 /// Leaves a given fleet as it was found.
-async fn tidy(args: &Args, target: &Target, generator: Generator) -> anyhow::Result<()> {
+async fn tidy(args: &Args, target: &Target, generator: Load) -> anyhow::Result<()> {
     if target.fleet().is_none() && !args.keep_machines {
         generator.remove().await?;
         if let Some(shard) = args.shard {
-            target.entries.any().delete_volume(&ready_marker(args, shard.index)).await?;
+            target.balancer.any_but(None).delete_volume(&ready_marker(args, shard.index)).await?;
         }
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use crate::generator::Progress;
+use crate::generator::open_loop::Progress;
 
 /// Never returns; dropping it clears the bar.
 pub(super) async fn show(progress: Arc<Progress>) -> std::convert::Infallible {

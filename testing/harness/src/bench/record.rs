@@ -6,10 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::costs::Costs;
-use crate::generator::{Creation, Findings, Tally, Workload};
+use crate::checker;
+use crate::generator::open_loop::{Creation, Measurements, Workload};
 
 /// The last byte but one is the format's version.
-const HEADER: &[u8] = b"roost bench record 3\n";
+const HEADER: &[u8] = b"roost bench record 4\n";
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum RecordError {
@@ -32,8 +33,8 @@ pub(super) struct Record {
     pub hosts: usize,
     pub duration: Duration,
     pub creation: Creation,
-    pub tally: Tally,
-    pub findings: Findings,
+    pub measurements: Measurements,
+    pub verdict: checker::Report,
     pub floor: Vec<u32>,
     pub floor_under_load: Vec<u32>,
     pub bucket_reads: Vec<u32>,
@@ -64,8 +65,8 @@ impl Record {
         self.loads.extend(other.loads);
         self.creation.from = self.creation.from.min(other.creation.from);
         self.creation.to = self.creation.to.max(other.creation.to);
-        self.tally.merge(other.tally);
-        self.findings.merge(other.findings);
+        self.measurements.merge(other.measurements);
+        self.verdict.merge(&other.verdict);
         self.floor.extend(other.floor);
         self.floor_under_load.extend(other.floor_under_load);
         self.bucket_reads.extend(other.bucket_reads);

@@ -1,14 +1,15 @@
 //! The figures of a run, worked out from its record. As JSON, this is `roost-test bench --json`.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use roost_client::probe::PAGE_BYTES;
+use roost_client::{BucketStats, Metrics, Wake};
 use serde::Serialize;
 
 use super::costs::Costs;
 use super::record::Record;
-use crate::generator::{Intent, Sample, Workload};
-use roost_client::probe::PAGE_BYTES;
-use roost_client::{BucketStats, Metrics, Wake};
+use crate::generator::open_loop::{Intent, Sample, Workload};
+use crate::history::{Fault, FaultKind};
 
 /// Stands for the wait of a request that was never served, so that it sorts as the slowest.
 const NEVER: u32 = u32::MAX;
@@ -190,8 +191,8 @@ fn spreads(times: &BTreeMap<String, Vec<u32>>) -> BTreeMap<String, Spread> {
 
 impl Report {
     pub fn new(record: &Record) -> Self {
-        let (tally, seconds) = (&record.tally, record.duration.as_secs_f64());
-        let hosts = tally.hosts.iter().zip(0..=u16::MAX);
+        let (measurements, seconds) = (&record.measurements, record.duration.as_secs_f64());
+        let hosts = measurements.hosts.iter().zip(0..=u16::MAX);
         let dead: HashSet<u16> =
             hosts.filter(|(name, _)| record.killed.contains(*name)).map(|host| host.1).collect();
         let orphaned = |sample: &&Sample| {
@@ -199,14 +200,14 @@ impl Report {
             sample.owner.is_some_and(|owner| dead.contains(&owner)) && answerer != sample.owner
         };
         let (orphans, others): (Vec<&Sample>, Vec<&Sample>) =
-            tally.samples.iter().partition(orphaned);
+            measurements.samples.iter().partition(orphaned);
         let (herd, others): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|sample| sample.intent == Intent::Herd);
         let death_ms = orphans.iter().map(|sample| sample.due_ms).min().unwrap_or(u32::MAX);
         let machines = record.loads.iter().fold(0, |sum, load| load.machines.saturating_add(sum));
         let creating = record.creation.to.duration_since(record.creation.from).unwrap_or_default();
-        let wakes_per_s = tally.woken as f64 / seconds;
-        let changed_bytes_per_s = tally.changed_pages as f64 * PAGE_BYTES as f64 / seconds;
+        let wakes_per_s = measurements.woken as f64 / seconds;
+        let changed_bytes_per_s = measurements.changed_pages as f64 * PAGE_BYTES as f64 / seconds;
         Self {
             hosts: record.hosts,
             machines,
@@ -228,12 +229,12 @@ impl Report {
                     is_wake(sample) && sample.due_ms >= death_ms
                 }),
             }),
-            server_timing: tally
+            server_timing: measurements
                 .steps
                 .iter()
                 .map(|(wake, steps)| (*wake, spreads(steps)))
                 .collect(),
-            refusals: spreads(&tally.refusals),
+            refusals: spreads(&measurements.refusals),
             yardsticks: Yardsticks::new(record),
             costs: record
                 .costs
@@ -245,44 +246,55 @@ impl Report {
 
 impl Requests {
     fn new(record: &Record, machines: usize) -> Self {
-        let (tally, seconds) = (&record.tally, record.duration.as_secs_f64());
+        let (measurements, seconds) = (&record.measurements, record.duration.as_secs_f64());
         let count = |keep: fn(&Sample) -> bool| {
-            tally.samples.iter().filter(|sample| sample.served.is_some() && keep(sample)).count()
+            measurements
+                .samples
+                .iter()
+                .filter(|sample| sample.served.is_some() && keep(sample))
+                .count()
         };
         let served = count(|_| true);
         Self {
-            count: tally.samples.len(),
-            served_per_s: tally.answered as f64 / seconds,
-            wakes_per_s: tally.woken as f64 / seconds,
-            never_served: tally.samples.len() - served,
-            refusals: tally.refusals.values().map(Vec::len).sum(),
+            count: measurements.samples.len(),
+            served_per_s: measurements.answered as f64 / seconds,
+            wakes_per_s: measurements.woken as f64 / seconds,
+            never_served: measurements.samples.len() - served,
+            refusals: measurements.refusals.values().map(Vec::len).sum(),
             wake_share: count(is_wake) as f64 / served as f64,
-            asleep_share: 1.0 - tally.awake_s / seconds / machines as f64,
+            asleep_share: 1.0 - measurements.awake_s / seconds / machines as f64,
             missed_wakes: count(|sample| meant_to_wake(sample) && !is_wake(sample)),
             unplanned_wakes: count(|sample| !meant_to_wake(sample) && is_wake(sample)),
-            unplaced: tally.unplaced,
+            unplaced: measurements.unplaced,
         }
     }
 }
 
 impl Answers {
     fn new(record: &Record) -> Self {
-        let mut found = record.findings.clone();
-        for setback in &record.findings.setbacks {
-            if !record.caches_wiped && !record.killed.contains(&setback.host) {
-                found.wrong(
-                    &setback.machine,
-                    format!("went back, though nothing was done to {}", setback.host),
-                );
-            }
-        }
+        let mut verdict = record.verdict.clone();
+        // Generators that are merged have no clock in common, so each fault counts for the whole run.
+        let throughout = |kind, hosts| Fault {
+            start_us: 0,
+            end_us: u64::MAX,
+            kind,
+            hosts,
+            machine: None,
+            note: String::new(),
+        };
+        let wiped = verdict.rollbacks.iter().filter(|_| record.caches_wiped);
+        let wiped: BTreeSet<_> = wiped.map(|rollback| rollback.host.clone()).collect();
+        verdict.judge_rollbacks(&[
+            throughout(FaultKind::Kill, record.killed.iter().cloned().collect()),
+            throughout(FaultKind::Cache, wiped.into_iter().collect()),
+        ]);
         Self {
-            right: found.right,
-            undecided: found.undecided,
-            wrong: found.wrong,
-            examples: found.examples,
-            new_epochs: found.new_epochs,
-            went_back: found.setbacks.len(),
+            right: verdict.right,
+            undecided: verdict.undecided,
+            wrong: verdict.violations(),
+            examples: verdict.examples(),
+            new_epochs: verdict.new_epochs,
+            went_back: verdict.rollbacks.len(),
         }
     }
 }
@@ -314,7 +326,8 @@ impl Yardsticks {
     fn new(record: &Record) -> Self {
         let floors =
             [Spread::of(record.floor.clone()), Spread::of(record.floor_under_load.clone())];
-        let steady = record.tally.samples.iter().filter(|sample| sample.intent != Intent::Herd);
+        let steady =
+            record.measurements.samples.iter().filter(|sample| sample.intent != Intent::Herd);
         Self {
             floor_ms: floors.iter().flatten().map(|floor| floor.p50_ms).reduce(f64::min),
             floor_at_rest: floors[0],

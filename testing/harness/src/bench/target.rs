@@ -8,20 +8,20 @@ use std::{env, fs};
 use anyhow::{Context, bail};
 use futures::future::{join_all, try_join_all};
 use object_store::aws::AwsCredential;
+use roost_client::Client;
+use roost_launcher::{Fleet, FleetSpec, Member, Signal};
 use tempfile::TempDir;
 
 use super::Args;
 use super::args::Death;
 use super::bucket::Bucket;
-use crate::generator::Entries;
-use roost_client::Client;
-use roost_launcher::{Fleet, FleetSpec, Member, Signal};
+use crate::generator::{Balancer, HostState};
 
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Target {
     pub clients: Vec<Client>,
-    pub entries: Entries,
+    pub balancer: Balancer,
     pub bucket: Option<Bucket>,
     own: Option<(Fleet, TempDir)>,
 }
@@ -46,12 +46,8 @@ impl Target {
         let clients: Vec<_> =
             fleet.clients().iter().map(|client| client.with_domain(&args.domain)).collect();
         let bucket = fleet.bucket_client().map(|client| Bucket { client, credential });
-        let target = Self {
-            entries: Entries::new(clients.clone()),
-            clients,
-            bucket,
-            own: Some((fleet, dir)),
-        };
+        let target =
+            Self { balancer: Balancer::new(&clients), clients, bucket, own: Some((fleet, dir)) };
         target.settle(&[]).await?;
         Ok(target)
     }
@@ -68,7 +64,7 @@ impl Target {
         let credential = credential(key("AWS_ACCESS_KEY_ID"), key("AWS_SECRET_ACCESS_KEY"));
         let bucket =
             args.bucket_address.map(|addr| Bucket { client: Client::new(addr), credential });
-        Ok(Self { entries: Entries::new(clients.clone()), clients, bucket, own: None })
+        Ok(Self { balancer: Balancer::new(&clients), clients, bucket, own: None })
     }
 
     pub fn fleet(&self) -> Option<&Fleet> {
@@ -81,22 +77,22 @@ impl Target {
         ((0..fleet.host_count()).map(|host| fleet.pid(host)).collect(), fleet.pid(Member::Bucket))
     }
 
-    /// Kills hosts, and takes them out of the entries as a load balancer would. Gives their names.
+    /// Kills hosts, and takes them out of the balancer. Gives their names.
     pub async fn kill(&self, count: usize, death: Death) -> BTreeSet<String> {
         let Some(fleet) = self.fleet() else { return BTreeSet::new() };
-        let survivors = self.clients.len() - count;
-        let doomed = survivors..self.clients.len();
+        let doomed = self.clients.len() - count..self.clients.len();
+        let take_out = || doomed.clone().for_each(|host| self.balancer.set(host, HostState::Down));
         match death {
             Death::Crash => drop(join_all(doomed.clone().map(|host| fleet.kill(host))).await),
             Death::Family => drop(join_all(doomed.clone().map(|host| fleet.cut_power(host))).await),
             Death::Silence => {
                 // A client that had entered there would measure only its own timeout.
-                self.entries.set(self.clients[..survivors].to_vec());
+                take_out();
                 tokio::time::sleep(Duration::from_millis(500)).await;
                 doomed.clone().for_each(|host| fleet.signal(host, Signal::STOP));
             }
         }
-        self.entries.set(self.clients[..survivors].to_vec());
+        take_out();
         doomed.map(|host| fleet.name(host)).collect()
     }
 

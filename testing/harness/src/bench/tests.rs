@@ -1,10 +1,11 @@
 //! From records to reports.
 
 use proptest::prelude::*;
+use roost_client::Wake;
 
 use super::*;
-use crate::generator::{Creation, Findings, Intent, Sample, Served, Setback, Tally};
-use roost_client::Wake;
+use crate::checker::{Rollback, Violation};
+use crate::generator::open_loop::{Creation, Intent, Measurements, Sample, Served};
 
 /// A wake of a machine last seen on host `owner`, answered by `host` if by any.
 fn wake(owner: u16, host: Option<u16>, wait_ms: u32) -> Sample {
@@ -24,8 +25,12 @@ fn record(hosts: [&str; 2], samples: Vec<Sample>) -> Record {
         hosts: 2,
         duration: Duration::from_secs(1),
         creation: Creation { from: SystemTime::UNIX_EPOCH, to: SystemTime::now() },
-        tally: Tally { samples, hosts: hosts.map(String::from).into(), ..Tally::default() },
-        findings: Findings::default(),
+        measurements: Measurements {
+            samples,
+            hosts: hosts.map(String::from).into(),
+            ..Measurements::default()
+        },
+        verdict: Default::default(),
         floor: vec![1000],
         floor_under_load: vec![2000],
         bucket_reads: Vec::new(),
@@ -61,7 +66,14 @@ fn merged_records_set_a_killed_hosts_machines_apart() {
 #[test]
 fn going_back_is_wrong_unless_that_host_was_killed() {
     let mut record = record(["a", "b"], Vec::new());
-    record.findings.setbacks.push(Setback { machine: "vole".into(), host: "a".into() });
+    record.verdict.rollbacks.push(Rollback {
+        machine: "vole".into(),
+        host: "a".into(),
+        skipped_an_epoch: false,
+        woke_us: 1,
+        from_us: 2,
+        violation: Violation { at_us: 3, evidence: "it went back".into() },
+    });
     record.killed.insert("b".into());
     assert_eq!(Report::new(&record).answers.wrong, 1);
     record.killed.insert("a".into());

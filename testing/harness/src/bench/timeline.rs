@@ -1,7 +1,7 @@
 //! `roost-test bench --timeline`: the load on a fleet that someone else watches and harms.
 //!
 //! It writes a line of JSON each second, with the requests that have ended since the line before,
-//! and the stories of those that had trouble.
+//! and the traces of those that had trouble.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::target::Target;
 use super::{Args, await_start, schedule, tidy, workload};
-use crate::generator::{CancellationToken, Generator, Progress, Timeline};
+use crate::generator::open_loop::{CancellationToken, Load, Progress, Timeline};
 
 const EVERY: Duration = Duration::from_secs(1);
 
@@ -25,7 +25,7 @@ pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
     let (load, target) = (workload(args)?, Target::given(args).await?);
     let progress = Arc::new(Progress::default());
     let generator = tokio::select! {
-        made = Generator::prepare_showing(load.clone(), target.entries.clone(), progress.clone()) => made?,
+        made = Load::prepare(load.clone(), target.balancer.clone(), progress.clone()) => made?,
         never = narrate(&progress) => match never {},
     };
     await_start(args, &target, &generator).await?;
@@ -40,10 +40,10 @@ pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
             error = writer.keep_writing() => bail!("cannot write {}: {error}", path.display()),
         }
     }
-    let audited = generator.audit().await;
-    writer.write(audited.is_ok())?;
-    audited?;
-    let wrong = generator.findings().wrong;
+    let read_back = generator.final_reads().await;
+    writer.write(read_back.is_ok())?;
+    read_back?;
+    let wrong = generator.verdict().violations();
     ensure!(wrong == 0, "{wrong} wrong answers");
     tidy(args, &target, generator.clone()).await
 }
@@ -60,11 +60,11 @@ async fn narrate(progress: &Progress) -> std::convert::Infallible {
 struct Writer {
     file: File,
     timeline: Arc<Timeline>,
-    generator: Generator,
+    generator: Load,
 }
 
 impl Writer {
-    fn create(path: &Path, generator: &Generator) -> anyhow::Result<Self> {
+    fn create(path: &Path, generator: &Load) -> anyhow::Result<Self> {
         let file =
             File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         let creation = generator.creation();
@@ -87,13 +87,13 @@ impl Writer {
     /// The verdicts are running totals. Machines that went back are counted by the host that they had.
     /// The last line says whether every volume has been read back.
     fn write(&self, read_back: bool) -> std::io::Result<()> {
-        let found = self.generator.findings();
+        let found = self.generator.verdict();
         let mut went_back = BTreeMap::<_, u64>::new();
-        found.setbacks.iter().for_each(|back| *went_back.entry(&back.host).or_default() += 1);
+        found.rollbacks.iter().for_each(|back| *went_back.entry(&back.host).or_default() += 1);
         let line = json!({ "at": unix_s(SystemTime::now()), "seconds": self.timeline.take(),
-            "right": found.right, "undecided": found.undecided, "wrong": found.wrong,
-            "examples": found.examples, "went_back": went_back, "read_back": read_back,
-            "stories": self.timeline.take_stories() });
+            "right": found.right, "undecided": found.undecided, "wrong": found.violations(),
+            "examples": found.examples(), "went_back": went_back, "read_back": read_back,
+            "traces": self.timeline.take_traces() });
         (&self.file).write_all(format!("{line}\n").as_bytes())
     }
 }

@@ -1,21 +1,13 @@
 //! What an exchange means: the call that it made, and whether that took effect.
 
+pub(crate) use roost_client::probe::Space;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::checker::probe::Content;
-use crate::checker::record::{Answer, Exchange, Outcome, Request};
+use crate::history::{Answer, Content, Exchange, Outcome, Request};
 
-/// More pages than any machine in a trial has. It bounds the work that a junk record can cause.
+/// More pages than any machine in a trial has. It bounds the work that a junk history can cause.
 const MAX_RUN_PAGES: u64 = 1 << 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Space {
-    Memory,
-    Disk,
-    Volume,
-}
 
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Run {
@@ -149,6 +141,11 @@ impl<'r> Op<'r> {
     /// Whether a guest answered this with success.
     pub fn is_served(&self) -> bool {
         self.is_to_guest() && self.is_done()
+    }
+
+    /// Whether it was served, and had to wait for a new guest.
+    pub fn woke(&self) -> bool {
+        self.exchange.success().is_some_and(|answer| answer.wake.as_deref() != Some("none"))
     }
 
     pub fn host(&self) -> Option<&'r str> {

@@ -1,8 +1,7 @@
-//! What the faults in a record excuse. Every allowance that the checks make is in this file.
+//! What the faults in a history excuse. Every allowance that the checks make is in this file.
 
-use crate::checker::SECOND_US;
 use crate::checker::call::Op;
-use crate::checker::record::{Fault, FaultKind};
+use crate::history::{Fault, FaultKind, SECOND_US};
 
 /// The bound on delivery, on answers and on failover.
 pub(crate) const BOUND_US: u64 = 10 * SECOND_US;
@@ -38,16 +37,15 @@ impl<'r> Faults<'r> {
         arrival_us.saturating_add(BOUND_US + TRANSIT_US)
     }
 
-    /// Whether a guest of `machine` can have crashed or been fenced between two answers. It had been
+    /// Whether a guest of `machine` can have crashed or been fenced between two times. It had been
     /// awake since `woke_us` on `host`, which is none if it may have run on hosts that no client saw.
     pub fn may_lose(
         &self,
         machine: &str,
         host: Option<&str>,
         woke_us: u64,
-        answers: [&Op<'_>; 2],
+        (from_us, to_us): (u64, u64),
     ) -> bool {
-        let (from_us, to_us) = (answers[0].sent_us(), answers[1].done_us());
         let hit = |fault: &Fault| host.is_none_or(|host| fault.hits(host));
         // Damage to a cache waits there until the guest needs the page.
         let damaged = self.around(woke_us, to_us).any(|f| f.kind == FaultKind::Cache && hit(f));

@@ -1,4 +1,4 @@
-//! The list of promises. Their ids are stable: records and `docs/promises.md` use them.
+//! The list of promises. Their ids are stable: histories and `docs/promises.md` use them.
 
 use serde::{Deserialize, Serialize};
 

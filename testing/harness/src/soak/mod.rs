@@ -1,7 +1,6 @@
 //! `roost-test soak`: machines come and go under load for a long time, while everything that could grow
 //! is watched.
 
-mod churn;
 mod plot;
 
 use std::fmt::Write as _;
@@ -12,12 +11,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
+use roost_launcher::{Fleet, FleetSpec};
 use tempfile::TempDir;
 use tokio::time::{sleep, sleep_until};
 
-use crate::generator::{CancellationToken, Entries, Generator, Workload};
-use churn::Family;
-use roost_launcher::{Fleet, FleetSpec};
+use crate::checker;
+use crate::generator::Balancer;
+use crate::generator::closed_loop::{Family, churn_summary};
+use crate::generator::open_loop::{CancellationToken, Load, Workload};
 
 const MIB: f64 = (1 << 20) as f64;
 const SAMPLE_GAP: Duration = Duration::from_secs(10);
@@ -89,26 +90,29 @@ async fn soak(args: &Args) -> anyhow::Result<Vec<Sample>> {
         .host_args([format!("--cache-mib={}", args.cache_mib)]);
     spec.dir = Some(dir.path().to_owned());
     let fleet = Fleet::start(spec).await?;
-    let entries = Entries::new(fleet.clients());
+    let balancer = Balancer::new(&fleet.clients());
     let load = Workload::for_machines(args.machines, args.load.into());
     let steady_bytes = load.bytes_per_machine() * args.machines as u64;
-    let generator = Generator::prepare(load, entries.clone()).await?;
+    let generator = Load::prepare(load, balancer.clone(), Default::default()).await?;
 
     let duration = Duration::from_secs(u64::from(args.minutes) * 60);
     let end = Instant::now() + duration;
     let live_bytes = AtomicU64::new(steady_bytes);
     let families = (0..usize::from(args.hosts) * FAMILIES_PER_HOST)
-        .map(|family| Family::new(family, &entries, &live_bytes).churn_until(end));
-    let (tally, steps, samples) = tokio::try_join!(
-        async { Ok(generator.run(duration, CancellationToken::new()).await?) },
+        .map(|family| Family::new(family, &balancer, &live_bytes).churn_until(end));
+    let (measurements, steps, samples) = tokio::try_join!(
+        generator.run(duration, CancellationToken::new()),
         try_join_all(families),
         watch(args, &fleet, &live_bytes, end),
     )?;
-    generator.audit().await?;
-    let findings = generator.findings();
-    println!("{} requests, {} wakes, {} wrong", tally.answered, tally.woken, findings.wrong);
-    println!("{}", churn::summary(steps));
-    ensure!(findings.wrong == 0, "wrong answers: {:?}", findings.examples);
+    generator.final_reads().await?;
+    let mut verdict = generator.verdict();
+    verdict.judge_rollbacks(&[]);
+    verdict.merge(&checker::check(&balancer.recorder.finish()?));
+    println!("{} requests, {} wakes", measurements.answered, measurements.woken);
+    println!("{}\n\n{verdict}", churn_summary(steps));
+    ensure!(verdict.violations() == 0, "{} wrong answers", verdict.violations());
+    ensure!(verdict.unreplayed.is_empty(), "some machines got no verdict");
     Ok(samples)
 }
 

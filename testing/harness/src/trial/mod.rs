@@ -1,29 +1,22 @@
 //! `roost-test trial`: a real fleet under the reference load, with faults, recorded and checked.
 //!
-//! A [scenario](scenarios) runs [traffic] against a [rig] of real processes and injects [faults].
-//! The [recorder] writes down all of it, and the checker judges the record. Like the checker,
-//! this crate knows Roost only by its public interface.
+//! A [scenario](scenarios) runs the [generator](crate::generator) against real processes while the
+//! [nemesis](crate::nemesis) injects faults. All of it goes into a [`History`], which the
+//! [checker](crate::checker) judges.
 
-mod doors;
-mod faults;
-mod recorder;
-mod rig;
-mod sandbox;
 mod scenarios;
 mod timeline;
-mod traffic;
 
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use crate::checker::{Promise, Record};
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use faults::Harm;
-use recorder::Recorder;
-use sandbox::Sandbox;
+use crate::checker::Promise;
+use crate::history::{History, Recorder};
+use crate::nemesis::{Harm, Namespaces};
 use scenarios::Scenario;
 
 /// The flags of `roost-test trial`.
@@ -52,7 +45,7 @@ pub struct Args {
     /// How long `busy-cpus` and a trial on given addresses last
     #[arg(long, env = "ROOST_SECONDS", default_value_t = 3600)]
     seconds: u64,
-    /// Where the record, the timeline and the logs go [default: a new temporary directory]
+    /// Where the history, the timeline and the logs go [default: a new temporary directory]
     #[arg(long, env = "ROOST_OUT")]
     out: Option<PathBuf>,
     /// Use the running hosts at these addresses, with ROOST_TOKEN. Inject the faults yourself, and
@@ -62,8 +55,8 @@ pub struct Args {
     /// The domain of the hosts at the given addresses
     #[arg(long, env = "ROOST_DOMAIN", default_value = "localhost")]
     domain: String,
-    /// Start nothing: check this saved record, and draw its timeline beside it
-    #[arg(long, env = "ROOST_CHECK", value_name = "RECORD", conflicts_with = "addresses")]
+    /// Start nothing: check this saved history, and draw its timeline beside it
+    #[arg(long, env = "ROOST_CHECK", value_name = "HISTORY", conflicts_with = "addresses")]
     check: Option<PathBuf>,
     /// Succeed only if one of these promises is found broken; for builds with a safeguard taken out
     #[arg(long, env = "ROOST_EXPECT", value_delimiter = ',', value_parser = promise_by_id)]
@@ -80,12 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(path) = &args.check {
         let text =
             fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))?;
-        return judge(&Record::parse(&text)?, path, &args.expect);
+        return judge(&History::parse(&text)?, path, &args.expect);
     }
     ensure!((0.01..=100.0).contains(&args.scale), "--scale must be from 0.01 to 100");
-    // An image is made of packages from the network, which a sandbox does not have.
+    // An image is made of packages from the network, which the trial's namespaces do not have.
     let is_sealed = args.addresses.is_empty() && args.scenario != Scenario::Linux;
-    let sandbox = if is_sealed { Sandbox::enter()? } else { None };
+    let namespaces = if is_sealed { Namespaces::enter()? } else { None };
     // While the fleet is held up, an open-loop load has thousands of connections waiting.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
@@ -96,16 +89,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     fs::create_dir_all(&out).with_context(|| format!("making {}", out.display()))?;
     ensure!(fs::read_dir(&out)?.next().is_none(), "{} is not empty", out.display());
 
-    let path = out.join("record.jsonl");
+    let path = out.join("history.jsonl");
     let recorder = Recorder::create(&path)?;
     let runtime = tokio::runtime::Runtime::new()?;
-    let ran = runtime.block_on(scenarios::run(&args, seed, &out, sandbox, &recorder));
+    let ran = runtime.block_on(scenarios::run(&args, seed, &out, namespaces, &recorder));
     drop(runtime);
     // A trial that was cut short may have seen why.
     let verdict = judge(&recorder.finish()?, &path, &args.expect);
     ran.with_context(|| format!("the trial was cut short; its logs are in {}", out.display()))?;
     if verdict.is_ok() {
-        // What is left of a good run is the record and the logs.
+        // What is left of a good run is the history and the logs.
         for bulky in ["bucket", "cache"] {
             let _ = fs::remove_dir_all(out.join(bulky));
         }
@@ -113,16 +106,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     verdict
 }
 
-fn judge(record: &Record, path: &Path, expected: &[Promise]) -> anyhow::Result<()> {
-    let report = crate::checker::check(record);
+fn judge(history: &History, path: &Path, expected: &[Promise]) -> anyhow::Result<()> {
+    let report = crate::checker::check(history);
     let page = path.with_extension("html");
-    fs::write(&page, timeline::draw(record, &report))?;
-    println!("\n{}\n{report}", record.header.title);
-    for left_out in &record.header.left_out {
+    fs::write(&page, timeline::draw(history, &report))?;
+    println!("\n{}\n{report}", history.header.title);
+    for left_out in &history.header.left_out {
         println!("left out: {left_out}");
     }
-    let (requests, faults) = (record.exchanges.len(), record.faults.len());
-    println!("\nrecord:   {} ({requests} requests, {faults} faults)", path.display());
+    let (requests, faults) = (history.exchanges.len(), history.faults.len());
+    println!("\nhistory:  {} ({requests} requests, {faults} faults)", path.display());
     println!("timeline: {}", page.display());
 
     let broken = report.broken();
@@ -134,11 +127,11 @@ fn judge(record: &Record, path: &Path, expected: &[Promise]) -> anyhow::Result<(
         bail!("expected one of these to be broken: {}", ids(expected));
     } else if !broken.is_empty() {
         bail!("broken: {}", ids(&broken));
-    } else if record.healed.is_none() {
-        bail!("nothing was seen broken, but the record ends before the healing");
+    } else if history.healed.is_none() {
+        bail!("nothing was seen broken, but the history ends before the healing");
     } else if !report.unreplayed.is_empty() {
         bail!(
-            "nothing was seen broken, but {} machines got no verdict. If the record does not say \
+            "nothing was seen broken, but {} machines got no verdict. If the history does not say \
              what the faults were, write them into it and check it again",
             report.unreplayed.len()
         );

@@ -1,9 +1,9 @@
-//! Draws a record as one HTML page with no scripts: faults, waits and errors over the same time.
+//! Draws a history as one HTML page with no scripts: faults, waits and errors over the same time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::checker::record::{Exchange, Fault, FaultKind, seconds};
-use crate::checker::{Record, Report, SECOND_US};
+use crate::checker::Report;
+use crate::history::{Exchange, Fault, FaultKind, History, SECOND_US, seconds};
 
 const LEFT: f64 = 110.0;
 const WIDTH: f64 = 1110.0;
@@ -22,30 +22,30 @@ const OUTCOMES: [(&str, &str); 5] = [
     ("served", "#bfe3cd"),
 ];
 
-pub fn draw(record: &Record, report: &Report) -> String {
-    let end_us = record.exchanges.iter().map(|it| it.done_us).fold(SECOND_US, u64::max);
+pub fn draw(history: &History, report: &Report) -> String {
+    let end_us = history.exchanges.iter().map(|it| it.done_us).fold(SECOND_US, u64::max);
     let mut columns = vec![Vec::new(); COLUMNS as usize];
-    for exchange in record.exchanges.iter().filter(|it| it.request.machine.is_some()) {
+    for exchange in history.exchanges.iter().filter(|it| it.request.machine.is_some()) {
         let column = exchange.sent_us.min(end_us) / (end_us / COLUMNS + 1);
         columns[column as usize].push(exchange);
     }
     let mut chart = Chart { svg: String::new(), top: 0.0, end_us };
-    chart.faults(&record.faults);
+    chart.faults(&history.faults);
     chart.waits(&columns);
     chart.outcomes(&columns);
-    let svg = chart.finish(record, report);
+    let svg = chart.finish(history, report);
 
     let verdict = match report.broken().len() {
         0 => r#"<span class="held">No promise was seen broken.</span>"#.to_owned(),
         count => format!(r#"<span class="broken">Promises broken: {count}.</span>"#),
     };
-    let (requests, faults) = (record.exchanges.len(), record.faults.len());
+    let (requests, faults) = (history.exchanges.len(), history.faults.len());
     let mut body = format!("<p>{verdict} {requests} requests, {faults} faults.</p>");
-    for left_out in &record.header.left_out {
+    for left_out in &history.header.left_out {
         body += &format!("<p>Left out: {}</p>", escape(left_out));
     }
     body += &(svg + &verdicts(report));
-    let page = include_str!("timeline.html").replace("{title}", &escape(&record.header.title));
+    let page = include_str!("timeline.html").replace("{title}", &escape(&history.header.title));
     page.replace("{body}", &body)
 }
 
@@ -195,7 +195,7 @@ impl Chart {
     }
 
     /// Adds what runs through all panels: the time axis, the healing, and the violations.
-    fn finish(self, record: &Record, report: &Report) -> String {
+    fn finish(self, history: &History, report: &Report) -> String {
         let (bottom, height) = (self.top, self.top + 44.0 + 13.0 * report.broken().len() as f64);
         let rule = |time_us: u64, style: &str, label: &str, drop: f64| {
             let (x, y) = (self.x(time_us), bottom + drop);
@@ -213,8 +213,13 @@ impl Chart {
             svg += &rule(time_us, r#"class="grid""#, &format!("{} s", time_us / SECOND_US), 16.0);
         }
         svg += &self.svg;
-        if let Some(healed) = &record.healed {
-            svg += &rule(healed.at_us, r##"stroke="#1a7f45" stroke-dasharray="4""##, "audit", 32.0);
+        if let Some(healed) = &history.healed {
+            svg += &rule(
+                healed.at_us,
+                r##"stroke="#1a7f45" stroke-dasharray="4""##,
+                "final reads",
+                32.0,
+            );
         }
         // Each label on a line of its own: one bug often breaks several promises in one instant.
         let mut drop = 32.0;

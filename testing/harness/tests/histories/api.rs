@@ -1,7 +1,7 @@
 //! Names, attachments, errors, and the state of the fleet after healing.
 
 use roost_harness::checker::Promise;
-use roost_harness::checker::record::{Answer, Healed, Outcome, Role};
+use roost_harness::history::{Answer, Healed, Outcome, Role};
 use serde_json::json;
 
 use crate::script::{Script, error, tells_apart};
@@ -66,7 +66,7 @@ fn only_other_hosts_lists_may_lag() {
             if deleted {
                 s.delete("m");
             }
-            s.via = if bad { "door" } else { "other" };
+            s.via = if bad { "entry" } else { "other" };
             s.list(if deleted { &["m"] } else { &[] });
             s
         });
@@ -119,7 +119,7 @@ fn a_condition_fails_if_and_only_if_its_epoch_is_not_current() {
 fn a_fleet_with_room_is_not_full() {
     tells_apart(Promise::Slots, |bad| {
         let mut s = machine();
-        s.record.header.roomy = bad;
+        s.history.header.roomy = bad;
         s.create("next", None).outcome = error(507);
         s
     });
@@ -162,7 +162,7 @@ fn an_error_has_its_form() {
 
 fn healed(digests: [&str; 2], listed: &[&str], answers: bool) -> Script {
     let mut s = machine();
-    s.record.healed = Some(Healed { at_us: s.now_us, hosts: vec!["a".into(), "b".into()] });
+    s.history.healed = Some(Healed { at_us: s.now_us, hosts: vec!["a".into(), "b".into()] });
     for (via, digest) in [("a", "lagging"), ("a", digests[0]), ("b", digests[1])] {
         s.via = via;
         s.api("GET /v1/replica", json!({}), json!({"machines": 1, "digest": digest}));

@@ -1,13 +1,13 @@
 //! What is said to be saved: checkpoints, restores, and a status of `asleep`.
 
 use roost_harness::checker::Promise;
-use roost_harness::checker::record::{FaultKind, Role};
+use roost_harness::history::{FaultKind, Role};
 use serde_json::json;
 
 use crate::script::{Script, error, tells_apart};
 
 fn with_a_checkpoint() -> Script {
-    let mut s = Script::new(Role::Witness, false);
+    let mut s = Script::new(Role::Sequential, false);
     s.call("checkpoints");
     s
 }
@@ -61,7 +61,7 @@ fn only_other_hosts_may_show_the_epoch_before_a_restore() {
         let mut s = with_a_checkpoint();
         s.epoch = 2;
         s.call("restore");
-        s.via = if bad { "door" } else { "other" };
+        s.via = if bad { "entry" } else { "other" };
         status(&mut s, "orphaned", 1);
         s
     });
@@ -72,7 +72,7 @@ fn a_machine_that_was_said_to_be_asleep_loses_nothing_in_a_crash() {
     let faults = [None, Some(FaultKind::KillGuest), Some(FaultKind::Partition)];
     for (lawful_state, fault) in ["running", "running", "unknown"].into_iter().zip(faults) {
         tells_apart(Promise::DiskFlushed, |bad| {
-            let mut s = Script::new(Role::Witness, false);
+            let mut s = Script::new(Role::Sequential, false);
             let before = s.guest.clone();
             s.work(&[("disk", 16)]);
             if let Some(fault) = fault {
@@ -89,7 +89,7 @@ fn a_machine_that_was_said_to_be_asleep_loses_nothing_in_a_crash() {
 #[test]
 fn a_running_machine_whose_owner_is_cut_off_is_not_asleep() {
     tells_apart(Promise::SuspendSleeps, |bad| {
-        let mut s = Script::new(Role::Witness, false);
+        let mut s = Script::new(Role::Sequential, false);
         s.work(&[]);
         s.fault(FaultKind::Partition, s.host, 5);
         status(&mut s, if bad { "asleep" } else { "unknown" }, 1);

@@ -1,7 +1,7 @@
 //! Epochs, counters and time, on machines that may have many clients.
 
-use roost_harness::checker::record::{FaultKind, Outcome, Role};
-use roost_harness::checker::{Promise, SECOND_US};
+use roost_harness::checker::Promise;
+use roost_harness::history::{FaultKind, Outcome, Role, SECOND_US};
 
 use crate::script::{Script, error, tells_apart};
 
@@ -147,7 +147,7 @@ fn a_502_may_have_had_effect_and_a_503_may_not() {
 fn a_lost_request_arrives_late_only_through_a_host_that_was_stopped() {
     tells_apart(Promise::Delivery, |bad| {
         let mut s = machine();
-        s.fault(FaultKind::Pause, if bad { "other" } else { "door" }, 8);
+        s.fault(FaultKind::Pause, if bad { "other" } else { "entry" }, 8);
         s.failed_work(&[], 502, false);
         s.wait(12);
         s.work(&[]);

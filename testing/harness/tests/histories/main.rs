@@ -4,35 +4,35 @@
 mod api;
 mod checkpoints;
 mod guests;
+mod load;
 mod puts;
 mod script;
 mod storage;
 mod streams;
 
 use proptest::prelude::*;
-use roost_harness::checker::Record;
-use roost_harness::checker::record::{Entry, Header, RecordError, VERSION};
+use roost_harness::history::{Entry, Header, History, ParseError, VERSION};
 
 fn lines() -> Vec<String> {
-    let record = storage::eventful().record;
+    let history = storage::eventful().history;
     let header = Entry::Header(Header { version: VERSION, ..Header::default() });
-    let exchanges = record.exchanges.into_iter().map(|it| Entry::Exchange(Box::new(it)));
-    let echoes = record.echoes.into_iter().map(Entry::Echo);
+    let exchanges = history.exchanges.into_iter().map(|it| Entry::Exchange(Box::new(it)));
+    let echoes = history.echoes.into_iter().map(Entry::Echo);
     let entries = [header]
         .into_iter()
         .chain(exchanges)
         .chain(echoes)
-        .chain(record.faults.into_iter().map(Entry::Fault));
+        .chain(history.faults.into_iter().map(Entry::Fault));
     entries.map(|entry| serde_json::to_string(&entry).expect("entries are plain data")).collect()
 }
 
 #[test]
 fn a_saved_record_gets_the_same_verdict_and_another_version_gets_none() {
     let text = lines().join("\n");
-    let verdict = |record: &Record| roost_harness::checker::check(record).to_string();
-    assert_eq!(verdict(&Record::parse(&text).unwrap()), verdict(&storage::eventful().record));
-    let future = text.replacen(r#""version":1"#, r#""version":2"#, 1);
-    assert!(matches!(Record::parse(&future), Err(RecordError::Version(2))));
+    let verdict = |history: &History| roost_harness::checker::check(history).to_string();
+    assert_eq!(verdict(&History::parse(&text).unwrap()), verdict(&storage::eventful().history));
+    let future = text.replacen(r#""version":2"#, r#""version":3"#, 1);
+    assert!(matches!(History::parse(&future), Err(ParseError::Version(3))));
 }
 
 #[test]
@@ -54,8 +54,8 @@ proptest! {
             let at = digits[at % digits.len()];
             text.replace_range(at..=at, &junk);
         }
-        if let Ok(record) = Record::parse(&text) {
-            roost_harness::checker::check(&record);
+        if let Ok(history) = History::parse(&text) {
+            roost_harness::checker::check(&history);
         }
     }
 }

@@ -1,8 +1,7 @@
 //! Writes of several pages by `PUT`.
 
 use roost_harness::checker::Promise;
-use roost_harness::checker::probe::Content;
-use roost_harness::checker::record::Role;
+use roost_harness::history::{Content, Role};
 
 use crate::script::{Script, tells_apart};
 

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use roost_harness::checker::probe::{Content, digest, page_sum};
-use roost_harness::checker::record::{
-    Answer, Echo, Exchange, Fault, FaultKind, Outcome, Request, Role,
+use roost_client::probe::{digest_hex, page_sum};
+use roost_harness::checker::Promise;
+use roost_harness::history::{
+    Answer, Content, Echo, Exchange, Fault, FaultKind, History, Outcome, Request, Role, SECOND_US,
 };
-use roost_harness::checker::{Promise, Record, SECOND_US};
 use serde_json::{Value, json};
 
 #[derive(Clone, Default)]
@@ -18,7 +18,7 @@ pub struct Guest {
 }
 
 pub struct Script {
-    pub record: Record,
+    pub history: History,
     pub now_us: u64,
     pub role: Role,
     pub via: &'static str,
@@ -29,14 +29,16 @@ pub struct Script {
     pub guest: Guest,
     pub volume: Content,
     pub image: &'static str,
+    /// The pages that work reads.
+    pub reads: Vec<(&'static str, u64)>,
 }
 
 impl Script {
     pub fn empty(role: Role) -> Self {
-        let (record, guest, volume) = (Record::default(), Guest::default(), Content::Zero);
-        let (via, name, host, wake) = ("door", "m", "a", "warm");
+        let (history, guest, volume) = (History::default(), Guest::default(), Content::Zero);
+        let (via, name, host, wake) = ("entry", "m", "a", "warm");
         Self {
-            record,
+            history,
             now_us: 0,
             role,
             via,
@@ -47,6 +49,7 @@ impl Script {
             guest,
             volume,
             image: "probe",
+            reads: Vec::new(),
         }
     }
 
@@ -66,8 +69,8 @@ impl Script {
         let (sent_us, done_us) = (self.now_us + SECOND_US / 2, self.now_us + SECOND_US);
         let (role, via, outcome) = (self.role, self.via.to_owned(), Outcome::Answered(answer));
         self.now_us = done_us;
-        self.record.exchanges.push(Exchange { sent_us, done_us, role, via, request, outcome });
-        self.record.exchanges.last_mut().expect("just added")
+        self.history.exchanges.push(Exchange { sent_us, done_us, role, via, request, outcome });
+        self.history.exchanges.last_mut().expect("just added")
     }
 
     pub fn api(&mut self, line: &str, body: Value, answer: Value) -> &mut Exchange {
@@ -113,12 +116,16 @@ impl Script {
 
     /// Reads everything, and then writes these pages.
     pub fn work(&mut self, writes: &[(&'static str, u64)]) -> &mut Exchange {
-        let spaces = if self.role == Role::Witness { &["memory", "disk"][..] } else { &["memory"] };
-        let reads = spaces.iter().flat_map(|space| [(*space, 16), (*space, 17)]);
-        let sum = |place: (_, u64)| {
-            self.guest.pages.get(&place).map_or(0, |seed| page_sum(*seed, place.1))
+        let spaces =
+            if self.role == Role::Sequential { &["memory", "disk"][..] } else { &["memory"] };
+        let usual = spaces.iter().flat_map(|space| [(*space, 16), (*space, 17)]);
+        let reads =
+            if self.reads.is_empty() { usual.collect() } else { self.reads.clone() }.into_iter();
+        let sum = |place: (_, u64)| match (place.0, self.volume) {
+            ("volume", Content::Seed(seed)) => page_sum(seed, place.1),
+            _ => self.guest.pages.get(&place).map_or(0, |seed| page_sum(*seed, place.1)),
         };
-        let (digest, seed) = (digest(reads.clone().map(sum)), self.now_us);
+        let (digest, seed) = (digest_hex(reads.clone().map(sum)), self.now_us);
         let run = |(space, page)| json!({"space": space, "page": page, "count": 1, "seed": seed});
         let read: Vec<_> = reads.map(run).collect();
         let body =
@@ -175,7 +182,7 @@ impl Script {
     pub fn echo(&mut self, epoch: u64, intact: bool) -> &mut Echo {
         let (sent_us, done_us) = (self.now_us + SECOND_US / 2, self.now_us + SECOND_US);
         self.now_us = done_us;
-        self.record.echoes.push(Echo {
+        self.history.echoes.push(Echo {
             sent_us,
             done_us,
             machine: self.name.into(),
@@ -183,13 +190,13 @@ impl Script {
             epoch,
             intact: Some(intact),
         });
-        self.record.echoes.last_mut().expect("just added")
+        self.history.echoes.last_mut().expect("just added")
     }
 
     pub fn fault(&mut self, kind: FaultKind, host: &str, seconds: u64) {
         let (start_us, end_us) = (self.now_us + 1, self.now_us + 2 + seconds * SECOND_US);
         let (hosts, machine, note) = (vec![host.to_owned()], None, String::new());
-        self.record.faults.push(Fault { start_us, end_us, kind, hosts, machine, note });
+        self.history.faults.push(Fault { start_us, end_us, kind, hosts, machine, note });
     }
 
     /// The machine goes on in a new epoch, on the other host, as `guest`.
@@ -223,8 +230,8 @@ pub fn error(status: u16) -> Outcome {
 /// `history(true)` must break `promise` and nothing else, and `history(false)` nothing at all.
 #[track_caller]
 pub fn tells_apart(promise: Promise, history: impl Fn(bool) -> Script) {
-    let report = roost_harness::checker::check(&history(false).record);
+    let report = roost_harness::checker::check(&history(false).history);
     assert_eq!(report.broken(), [], "a false alarm:\n{report}");
-    let report = roost_harness::checker::check(&history(true).record);
+    let report = roost_harness::checker::check(&history(true).history);
     assert_eq!(report.broken(), [promise], "the planted violation:\n{report}");
 }

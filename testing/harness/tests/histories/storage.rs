@@ -1,8 +1,7 @@
 //! What is left after a crash, a restore or a fork.
 
 use roost_harness::checker::Promise;
-use roost_harness::checker::probe::Content;
-use roost_harness::checker::record::{FaultKind, Role};
+use roost_harness::history::{Content, FaultKind, Role};
 
 use crate::script::{Script, tells_apart};
 
@@ -11,12 +10,12 @@ const DISK: &[(&str, u64)] = &[("disk", 16)];
 const OTHER_DISK: &[(&str, u64)] = &[("disk", 17)];
 const VOLUME: &[(&str, u64)] = &[("volume", 0)];
 
-fn witness() -> Script {
-    Script::new(Role::Witness, false)
+fn sequential() -> Script {
+    Script::new(Role::Sequential, false)
 }
 
 fn with_volume() -> Script {
-    Script::new(Role::Witness, true)
+    Script::new(Role::Sequential, true)
 }
 
 /// A lawful history with a little of everything.
@@ -44,7 +43,7 @@ pub fn eventful() -> Script {
 
 #[test]
 fn a_lawful_history_passes_and_is_counted() {
-    let report = roost_harness::checker::check(&eventful().record);
+    let report = roost_harness::checker::check(&eventful().history);
     assert_eq!(report.broken(), [], "{report}");
     for promise in [Promise::VolumeDurable, Promise::DiskMoment, Promise::Restore] {
         assert_eq!(report.tested(promise), 1, "{report}");
@@ -104,7 +103,7 @@ fn a_volume_goes_whole_to_its_next_machine() {
 #[test]
 fn a_root_disk_may_lack_its_last_write_but_not_only_an_earlier_one() {
     tells_apart(Promise::DiskMoment, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         s.work(DISK);
         s.work(OTHER_DISK);
         s.guest.pages.remove(if bad { &DISK[0] } else { &OTHER_DISK[0] });
@@ -118,7 +117,7 @@ fn a_root_disk_may_lack_its_last_write_but_not_only_an_earlier_one() {
 fn a_root_disk_keeps_what_was_flushed() {
     for verb in ["flush", "suspend", "checkpoints"] {
         tells_apart(Promise::DiskFlushed, |bad| {
-            let mut s = witness();
+            let mut s = sequential();
             s.work(OTHER_DISK);
             let before = s.guest.clone();
             s.work(DISK);
@@ -133,7 +132,7 @@ fn a_root_disk_keeps_what_was_flushed() {
 #[test]
 fn a_root_disk_may_be_up_to_a_minute_older_than_the_last_answer() {
     tells_apart(Promise::DiskMinute, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         let before = s.guest.clone();
         s.work(DISK);
         s.wait(if bad { 61 } else { 58 });
@@ -169,14 +168,14 @@ fn a_volume_write_of_unknown_fate_allows_both_booting_and_resuming() {
         s.failed_work(VOLUME, 502, false);
         s.crashes(if boots { s.booted(&saved) } else { saved });
         s.work(&[]);
-        assert_eq!(roost_harness::checker::check(&s.record).broken(), []);
+        assert_eq!(roost_harness::checker::check(&s.history).broken(), []);
     }
 }
 
 #[test]
 fn memory_is_no_older_than_its_suspend() {
     tells_apart(Promise::MemoryResumed, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         let before = s.guest.clone();
         s.work(MEMORY);
         s.call(if bad { "suspend" } else { "flush" });
@@ -189,7 +188,7 @@ fn memory_is_no_older_than_its_suspend() {
 #[test]
 fn memory_is_not_resumed_on_a_newer_root_disk() {
     tells_apart(Promise::MemoryWithDisks, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         s.call("suspend");
         let mut saved = s.guest.clone();
         s.work(DISK);
@@ -226,7 +225,7 @@ fn memory_is_not_resumed_on_a_newer_volume() {
 #[test]
 fn a_restore_brings_back_its_checkpoint() {
     tells_apart(Promise::Restore, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         s.call("checkpoints");
         let saved = s.guest.clone();
         s.work(DISK);
@@ -240,7 +239,7 @@ fn a_restore_brings_back_its_checkpoint() {
 #[test]
 fn a_fork_does_not_see_its_parents_later_writes() {
     tells_apart(Promise::Fork, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         s.work(DISK);
         s.call("fork");
         let forked = s.guest.clone();
@@ -266,7 +265,7 @@ fn a_fork_of_a_machine_with_a_volume_boots() {
 #[test]
 fn a_move_does_not_undo_a_suspend() {
     tells_apart(Promise::SuspendSleeps, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         s.call("suspend");
         s.moves(s.guest.clone());
         s.wait(1);
@@ -279,7 +278,7 @@ fn a_move_does_not_undo_a_suspend() {
 #[test]
 fn after_a_suspend_the_guest_is_gone() {
     tells_apart(Promise::SuspendSleeps, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         s.call(if bad { "suspend" } else { "flush" });
         s.wake = "none";
         s.work(&[]);
@@ -290,7 +289,7 @@ fn after_a_suspend_the_guest_is_gone() {
 #[test]
 fn linux_may_boot_though_no_client_changed_its_disks() {
     tells_apart(Promise::MemoryResumed, |bad| {
-        let mut s = Script::empty(Role::Witness);
+        let mut s = Script::empty(Role::Sequential);
         s.image = if bad { "probe" } else { "base" };
         s.create("m", None);
         s.work(DISK);
@@ -304,7 +303,7 @@ fn linux_may_boot_though_no_client_changed_its_disks() {
 #[test]
 fn the_death_of_a_hosts_children_excuses_only_that_hosts_machines() {
     tells_apart(Promise::BackOnlyOnCrash, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         s.fault(FaultKind::KillGuest, if bad { "b" } else { "a" }, 0);
         s.moves(s.booted(&s.guest));
         s.work(&[]);
@@ -315,11 +314,11 @@ fn the_death_of_a_hosts_children_excuses_only_that_hosts_machines() {
 #[test]
 fn a_replay_is_given_up_only_under_unknown_faults_and_the_report_says_so() {
     for (kind, given_up) in [(FaultKind::Unknown, &["m"][..]), (FaultKind::BucketDown, &[])] {
-        let mut s = witness();
+        let mut s = sequential();
         s.fault(kind, "a", 60);
         (0..4).for_each(|_| s.failed_work(MEMORY, 502, true));
         s.work(&[]);
-        let report = roost_harness::checker::check(&s.record);
+        let report = roost_harness::checker::check(&s.history);
         assert_eq!(report.broken(), [], "{report}");
         assert_eq!(report.unreplayed, given_up);
     }
@@ -328,7 +327,7 @@ fn a_replay_is_given_up_only_under_unknown_faults_and_the_report_says_so() {
 #[test]
 fn a_root_disk_goes_back_with_a_host_but_not_with_a_guest_alone() {
     tells_apart(Promise::DiskFlushed, |bad| {
-        let mut s = witness();
+        let mut s = sequential();
         let before = s.guest.clone();
         s.work(DISK);
         s.fault(if bad { FaultKind::KillGuest } else { FaultKind::Kill }, s.host, 0);
@@ -337,4 +336,24 @@ fn a_root_disk_goes_back_with_a_host_but_not_with_a_guest_alone() {
         s.work(&[]);
         s
     });
+}
+
+/// What the soak looks for: a pack that was collected too soon.
+#[test]
+fn memory_comes_back_whole_from_sleep_and_in_a_fork() {
+    for (verb, name, promise) in
+        [("suspend", "m", Promise::NothingLost), ("fork", "child", Promise::Fork)]
+    {
+        tells_apart(promise, |bad| {
+            let mut s = sequential();
+            s.work(MEMORY);
+            s.call(verb);
+            s.name = name;
+            if bad {
+                s.guest.pages.clear();
+            }
+            s.work(&[]);
+            s
+        });
+    }
 }

@@ -1,7 +1,7 @@
 //! Messages on WebSockets.
 
-use roost_harness::checker::record::{FaultKind, Role};
-use roost_harness::checker::{Promise, SECOND_US};
+use roost_harness::checker::Promise;
+use roost_harness::history::{FaultKind, Role, SECOND_US};
 
 use crate::script::{Script, tells_apart};
 

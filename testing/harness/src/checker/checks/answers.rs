@@ -4,35 +4,29 @@ use std::collections::BTreeMap;
 
 use crate::checker::call::{Call, Op};
 use crate::checker::faults::{BOUND_US, Faults, TRANSIT_US};
-use crate::checker::history::History;
-use crate::checker::record::{Answer, FaultKind, Outcome};
+use crate::checker::index::Index;
 use crate::checker::{Promise, Report, Violation};
+use crate::history::{Answer, FaultKind, Outcome};
 
-pub(super) fn check(history: &History<'_>, report: &mut Report) {
+pub(super) fn check(index: &Index<'_>, report: &mut Report) {
     let mut addresses = BTreeMap::new();
     let mut first_answers = BTreeMap::new();
     let mut boots = BTreeMap::new();
-    for op in &history.ops {
-        check_time(op, &history.faults, report);
+    for op in &index.ops {
+        check_time(op, &index.faults, report);
         let Some(answer) = op.exchange.answer() else { continue };
-        let flaw = flaw(op, answer);
-        report.judge(Promise::AnswerShape, flaw.is_none(), || {
-            Violation::shown_by(flaw.unwrap_or_default(), &[op])
-        });
+        check_answer(op, report);
         if op.exchange.request.anonymous {
             report.judge(Promise::Private, answer.status == 401, || {
                 Violation::shown_by("a request without a token did not get 401", &[op])
             });
         }
-        if history.roomy && op.claims().is_some() {
+        if index.roomy && op.claims().is_some() {
             report.judge(Promise::Slots, answer.status != 507, || {
                 Violation::shown_by("every host has a free slot", &[op])
             });
         }
         if let Some(reply) = &op.reply {
-            report.judge(Promise::Address, Some(&reply.name) == op.machine.as_ref(), || {
-                Violation::shown_by("another machine answered", &[op])
-            });
             let first: &Op<'_> = boots.entry(&reply.boot_id).or_insert(op);
             if answer.wake.as_deref() == Some("boot") {
                 report.judge(Promise::WakeHeader, first.done_us() >= op.sent_us(), || {
@@ -49,6 +43,20 @@ pub(super) fn check(history: &History<'_>, report: &mut Report) {
         if let Some(key) = &op.exchange.request.key {
             check_repeat(op, first_answers.entry(key).or_default(), report);
         }
+    }
+}
+
+/// Checks that an answer has the documented form, and comes from the machine that was asked.
+pub(crate) fn check_answer(op: &Op<'_>, report: &mut Report) {
+    let Some(answer) = op.exchange.answer() else { return };
+    let flaw = flaw(op, answer);
+    report.judge(Promise::AnswerShape, flaw.is_none(), || {
+        Violation::shown_by(flaw.unwrap_or_default(), &[op])
+    });
+    if let Some(reply) = &op.reply {
+        report.judge(Promise::Address, Some(&reply.name) == op.machine.as_ref(), || {
+            Violation::shown_by("another machine answered", &[op])
+        });
     }
 }
 

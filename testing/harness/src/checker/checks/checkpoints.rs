@@ -1,16 +1,16 @@
-//! Whether a witness's checkpoints are there, and whether a host knows of its own restores. What a
-//! checkpoint holds is the replay's business.
+//! Whether a sequential client's checkpoints are there, and whether a host knows of its own
+//! restores. What a checkpoint holds is the replay's business.
 
 use std::collections::BTreeMap;
 
 use crate::checker::call::{Call, Effect, Op};
 use crate::checker::faults::Faults;
-use crate::checker::history::Life;
-use crate::checker::record::Role;
+use crate::checker::index::Life;
 use crate::checker::{Promise, Report, Violation};
+use crate::history::Role;
 
 pub(super) fn check(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
-    if life.birth.exchange.role != Role::Witness {
+    if life.birth.exchange.role != Role::Sequential {
         return;
     }
     // By id: the acknowledged call that made or deleted it. One that is in doubt is left out.

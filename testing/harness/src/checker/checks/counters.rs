@@ -1,154 +1,306 @@
-//! The guest's counter puts the requests that it answered in the order that it handled them, however
-//! many clients there were. Every step of the counter must be some request's doing, once.
+//! Puts one machine's answers in the order that its guests gave them, and checks each against the
+//! one before.
+//!
+//! Requests overlap, so their answers arrive in any order. But each answer carries an epoch and the
+//! guest's counter, which give the true order however many clients there were. Every step of the
+//! counter must be the doing of one request, and no request may take two steps. This holds for any
+//! guest that answers with a boot id and a counter.
 
-use crate::checker::call::{Call, Effect, Op, Reply};
-use crate::checker::faults::{Faults, LATE_RESTORE_US};
-use crate::checker::history::Life;
+use std::collections::BTreeMap;
+
+use super::contents::Contents;
+use crate::checker::call::{Call, Effect, Op, Reply, Work};
+use crate::checker::faults::LATE_RESTORE_US;
+use crate::checker::report::{Evidence, Rollback};
 use crate::checker::{Promise, Report, Violation};
 
 /// An answer in which the guest told its counter.
-#[derive(Clone, Copy)]
-pub(super) struct Step<'h> {
-    pub op: &'h Op<'h>,
-    pub epoch: u64,
-    pub reply: &'h Reply,
-}
-
-impl Step<'_> {
+#[derive(Clone)]
+pub(crate) struct Step {
+    pub request: Sent,
+    /// None if it is the parent's last answer, as a fork has inherited it.
+    pub epoch: Option<u64>,
+    pub host: Option<String>,
+    /// Whether the request had to wait for a new guest.
+    pub woke: bool,
+    pub reply: Reply,
     /// The counter as this request found it.
-    pub fn found(&self) -> u64 {
-        self.reply.counter.saturating_sub(u64::from(self.op.work().is_some()))
-    }
+    pub found: u64,
 }
 
-/// A machine's steps, in the order that its guests took them.
-pub(super) fn steps<'h>(life: &Life<'h>) -> Vec<Step<'h>> {
-    let step = |op: &&'h Op<'h>| Some(Step { op, epoch: op.epoch()?, reply: op.reply.as_ref()? });
-    let mut steps: Vec<_> = life.ops.iter().filter_map(step).collect();
-    steps.sort_by_key(|step| (step.epoch, step.reply.counter, step.found(), step.op.sent_us()));
-    steps
+/// A request to the guest, whatever became of it.
+#[derive(Clone)]
+pub(crate) struct Sent {
+    pub evidence: Evidence,
+    /// The latest that it may reach the guest.
+    pub deadline_us: u64,
+    /// What it reads and writes; none if it does not step the counter.
+    pub work: Option<Work>,
 }
 
-pub(super) fn check(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
-    let failed = life.ops.iter().copied().filter(|op| op.work().is_some() && !op.is_done());
-    let mut ledger = Ledger { life, faults, unspent: failed.collect(), woke_us: 0 };
-    let mut previous: Option<Step<'_>> = None;
-    // Of the steps so far in this epoch, the one that was sent last.
-    let mut newest: Option<Step<'_>> = None;
-    for step in steps(life) {
-        newest = newest.filter(|newest| newest.epoch == step.epoch);
-        match previous {
-            None if life.is_fork() => {}
-            None => ledger.explain(life.birth, step, step.found(), report),
-            Some(previous) if previous.epoch == step.epoch => ledger.within(previous, step, report),
-            Some(previous) => ledger.across(previous, step, report),
-        }
-        if let Some(newest) = newest {
-            check_order(newest, step, faults, report);
-        }
-        newest = newest.filter(|newest| newest.op.sent_us() > step.op.sent_us()).or(Some(step));
-        if step.op.exchange.answer().is_some_and(|answer| answer.wake.as_deref() != Some("none")) {
-            ledger.woke_us = step.op.sent_us();
-        }
-        previous = Some(step);
-    }
+/// Work that was not answered.
+#[derive(Clone)]
+struct Failed {
+    request: Sent,
+    was_refused: bool,
+    /// Whether it has been used to explain a step of the counter, which it can do only once.
+    is_spent: bool,
 }
 
-/// The guest handled `first` before `second`.
-fn check_order(first: Step<'_>, second: Step<'_>, faults: &Faults<'_>, report: &mut Report) {
-    let ops = [second.op, first.op];
-    if first.op.sent_us() > second.op.done_us() && first.found() < second.reply.counter {
-        report.violated(Promise::NothingLost, Violation::shown_by("the counter fell", &ops));
-    } else if second.op.work().is_some() {
-        report.judge(
-            Promise::Delivery,
-            first.op.sent_us() <= faults.deadline_us(second.op),
-            || Violation::shown_by("a request was handled after one sent over 10 s later", &ops),
-        );
-    }
+#[derive(Clone)]
+enum Event {
+    Answer(Box<Step>),
+    /// An acknowledged suspend, with the epoch that it saved.
+    Suspend(u64),
 }
 
-struct Ledger<'a, 'h> {
-    life: &'a Life<'h>,
-    faults: &'a Faults<'h>,
-    /// Failed requests that have not yet been needed to explain a step, in the order sent.
-    unspent: Vec<&'h Op<'h>>,
+/// An event's epoch, the counter after and before it, when it was sent, and a serial number.
+type Position = (u64, u64, u64, u64, u64);
+
+/// The checker of one machine. [`Self::push`] takes operations in the order that they ended, and
+/// [`Self::advance`] checks those whose place in the order is certain, and forgets them.
+#[derive(Clone, Default)]
+pub(crate) struct Counters {
+    name: String,
+    /// Events that wait for their turn, each with the time that it ended.
+    queue: BTreeMap<Position, (u64, Event)>,
+    pushed: u64,
+    /// In the order sent. One is dropped once it is too late for it to reach the guest.
+    failed: Vec<Failed>,
+    /// The last request of unknown fate that was dropped unspent.
+    expired: Option<Evidence>,
+    /// The spans of time in which a restore may have happened.
+    restores: Vec<(u64, u64)>,
+    /// The last answer that was checked. A fork's is at first its parent's.
+    previous: Option<Step>,
+    /// Of the answers so far in this epoch, the one that was sent last, and the counter it found.
+    newest: Option<(Evidence, u64)>,
     /// When the last request was sent that had to wait for a new guest.
     woke_us: u64,
+    /// Whether the machine began as a copy of a state that this checker has not seen.
+    origin_is_unknown: bool,
+    /// None if the machine's pages are another check's business.
+    pub contents: Option<Contents>,
 }
 
-impl<'h> Ledger<'_, 'h> {
-    fn within(&mut self, previous: Step<'h>, step: Step<'h>, report: &mut Report) {
-        let kept = follows(previous, step);
-        report.judge(Promise::NothingLost, kept.is_some(), || {
-            Violation::shown_by("memory went back within an epoch", &[previous.op, step.op])
-        });
-        if let Some(gap) = kept {
-            self.explain(previous.op, step, gap, report);
+impl Counters {
+    pub fn new(name: &str, origin_is_unknown: bool, contents: Option<Contents>) -> Self {
+        Self { name: name.to_owned(), origin_is_unknown, contents, ..Self::default() }
+    }
+
+    /// The checker of a fork that was made while this machine had no request in flight.
+    pub fn fork(&mut self, name: &str) -> Self {
+        assert!(self.queue.is_empty(), "{} was forked with answers still unchecked", self.name);
+        let previous = self.previous.clone().map(|step| Step { epoch: None, ..step });
+        let counter = previous.as_ref().map_or(0, |step| step.reply.counter);
+        let contents = self.contents.as_mut().map(|contents| contents.fork(counter));
+        Self { previous, ..Self::new(name, self.origin_is_unknown, contents) }
+    }
+
+    pub fn push(&mut self, op: &Op<'_>, deadline_us: u64) {
+        let (sent_us, done_us) = (op.sent_us(), op.done_us());
+        let request = || Sent { evidence: op.into(), deadline_us, work: op.work().cloned() };
+        self.pushed += 1;
+        match (&op.call, op.epoch(), &op.reply) {
+            (_, Some(epoch), Some(reply)) => {
+                let found = reply.counter.saturating_sub(op.work().is_some().into());
+                let (host, reply) = (op.host().map(str::to_owned), reply.clone());
+                let position = (epoch, reply.counter, found, sent_us, self.pushed);
+                let step = Step {
+                    request: request(),
+                    epoch: Some(epoch),
+                    host,
+                    woke: op.woke(),
+                    reply,
+                    found,
+                };
+                self.queue.insert(position, (done_us, Event::Answer(step.into())));
+            }
+            (Call::Work(_), ..) => {
+                let was_refused = op.effect == Effect::Refused;
+                let at = self.failed.partition_point(|it| it.request.evidence.sent_us <= sent_us);
+                self.failed.insert(at, Failed { request: request(), was_refused, is_spent: false });
+            }
+            (Call::Suspend, Some(epoch), _) => {
+                // It saved at least every answer that had come before it was sent.
+                let saved = self.queue.iter().rfind(|(_, event)| event.0 < sent_us);
+                let (a, b, c, d, _) = saved.map(|(position, _)| *position).unwrap_or_default();
+                self.queue.insert((a, b, c, d, self.pushed), (done_us, Event::Suspend(epoch)));
+            }
+            (Call::Restore { .. }, ..) if op.effect != Effect::Refused => {
+                let lingers_us = if op.is_done() { 0 } else { LATE_RESTORE_US };
+                self.restores.push((sent_us, done_us.saturating_add(lingers_us)));
+            }
+            _ => {}
         }
     }
 
-    fn across(&mut self, previous: Step<'h>, step: Step<'h>, report: &mut Report) {
-        let (from_us, to_us) = (previous.op.sent_us(), step.op.done_us());
-        let restored = self.life.ops.iter().any(|op| {
-            let lingers_us = if op.is_done() { 0 } else { LATE_RESTORE_US };
-            matches!(op.call, Call::Restore { .. })
-                && op.effect != Effect::Refused
-                && op.sent_us() <= to_us
-                && from_us <= op.done_us().saturating_add(lingers_us)
+    /// Checks the events that nothing can still come before. Every request that was sent up to
+    /// `pushed_until_us` must have been pushed.
+    pub fn advance(&mut self, pushed_until_us: u64, report: &mut Report) {
+        while let Some(first) = self.queue.first_entry().filter(|it| it.get().0 <= pushed_until_us)
+        {
+            match (first.remove().1, &self.previous, &mut self.contents) {
+                (Event::Answer(step), ..) => self.check(*step, report),
+                (Event::Suspend(epoch), Some(last), Some(contents))
+                    if last.epoch == Some(epoch) =>
+                {
+                    contents.suspended(last.reply.counter);
+                }
+                (Event::Suspend(_), ..) => {}
+            }
+        }
+    }
+
+    fn check(&mut self, mut step: Step, report: &mut Report) {
+        let (previous, violations) = (self.previous.take(), report.violations());
+        let previous = previous.as_ref();
+        if let Some(previous) = previous {
+            self.expire(previous.request.evidence.sent_us, report);
+        }
+        if step.request.work.is_some() && step.reply.counter == 0 {
+            let violation =
+                Violation::citing("work left the counter at 0", [&step.request.evidence]);
+            report.violated(Promise::NothingLost, violation);
+        }
+        match previous {
+            None if self.origin_is_unknown => {}
+            None => self.explain(None, &step, step.found, report),
+            Some(previous) if previous.epoch == step.epoch => self.within(previous, &step, report),
+            Some(previous) => self.across(previous, &step, report),
+        }
+        self.check_order(&step, report);
+        let is_decided = self.contents.as_mut().is_none_or(|contents| {
+            let sent = self.failed.iter().take_while(|it| it.was_sent_before(&step));
+            let unknown: Vec<_> = sent.filter(|it| !it.was_refused).map(|it| &it.request).collect();
+            contents.check(previous, &step, &unknown, report)
         });
-        if restored {
+        if report.violations() == violations {
+            *(if is_decided { &mut report.right } else { &mut report.undecided }) += 1;
+        }
+        if step.woke {
+            self.woke_us = step.request.evidence.sent_us;
+        }
+        step.request.work = None;
+        self.previous = Some(step);
+    }
+
+    /// Drops the failed requests that cannot reach the guest after one that was sent at `sent_us`.
+    fn expire(&mut self, sent_us: u64, report: &mut Report) {
+        for failed in self.failed.extract_if(.., |it| it.request.deadline_us < sent_us) {
+            if failed.was_refused {
+                report.held(Promise::RefusalNoEffect);
+            } else if !failed.is_spent {
+                self.expired = Some(failed.request.evidence);
+            }
+        }
+    }
+
+    fn within(&mut self, previous: &Step, step: &Step, report: &mut Report) {
+        let gap = step.gap_after(previous);
+        report.judge(Promise::NothingLost, gap.is_some(), || {
+            step.violation("memory went back within an epoch", Some(previous))
+        });
+        if let Some(gap) = gap {
+            self.explain(Some(previous), step, gap, report);
+        }
+    }
+
+    fn across(&mut self, previous: &Step, step: &Step, report: &mut Report) {
+        self.newest = None;
+        let (from_us, to_us) = (previous.request.evidence.sent_us, step.request.evidence.done_us);
+        if self.restores.iter().any(|restore| restore.0 <= to_us && from_us <= restore.1) {
             return;
         }
-        if let Some(gap) = follows(previous, step) {
-            report.held(Promise::BackOnlyOnCrash);
-            return self.explain(previous.op, step, gap, report);
+        let gap = step.gap_after(previous);
+        if previous.epoch.is_some() {
+            report.new_epochs += 1;
+            match gap {
+                Some(_) => report.held(Promise::BackOnlyOnCrash),
+                None => report.rollbacks.push(self.rollback(previous, step)),
+            }
         }
-        // An epoch that no client saw may have been on any host.
-        let host = previous.op.host().filter(|_| step.epoch - previous.epoch == 1);
-        let excused =
-            self.faults.may_lose(self.life.name, host, self.woke_us, [previous.op, step.op]);
-        report.judge(Promise::BackOnlyOnCrash, excused, || {
-            let what = "memory went back, and nothing had been done to the guest or its host";
-            Violation::shown_by(what, &[previous.op, step.op])
-        });
+        // A new boot counts from 0.
+        if let Some(gap) = gap.or((!step.has_boot_of(previous)).then_some(step.found)) {
+            self.explain(Some(previous), step, gap, report);
+        }
+    }
+
+    fn rollback(&self, previous: &Step, step: &Step) -> Rollback {
+        let what = "memory went back, and nothing had been done to the guest or its host";
+        Rollback {
+            machine: self.name.clone(),
+            host: previous.host.clone().unwrap_or_default(),
+            skipped_an_epoch: step.epoch > previous.epoch.map(|it| it.saturating_add(1)),
+            woke_us: self.woke_us,
+            from_us: previous.request.evidence.sent_us,
+            violation: step.violation(what, Some(previous)),
+        }
+    }
+
+    /// Compares the order in which the guest took requests with the order in which they were sent.
+    fn check_order(&mut self, step: &Step, report: &mut Report) {
+        let Sent { evidence, deadline_us, work } = &step.request;
+        if let Some((first, found)) = &self.newest {
+            if first.sent_us > evidence.done_us && *found < step.reply.counter {
+                let violation = Violation::citing("the counter fell", [evidence, first]);
+                report.violated(Promise::NothingLost, violation);
+            } else if work.is_some() {
+                report.judge(Promise::Delivery, first.sent_us <= *deadline_us, || {
+                    let what = "a request was handled after one sent over 10 s later";
+                    Violation::citing(what, [evidence, first])
+                });
+            }
+        }
+        if self.newest.as_ref().is_none_or(|(first, _)| first.sent_us <= evidence.sent_us) {
+            self.newest = Some((evidence.clone(), step.found));
+        }
     }
 
     /// Finds the requests that raised the counter by `gap` between `previous` and `step`. Taking
-    /// the oldest that fits leaves the most for later gaps.
-    fn explain(&mut self, previous: &Op<'_>, step: Step<'h>, gap: u64, report: &mut Report) {
-        let faults = self.faults;
-        let was_sent = |op: &Op<'_>| op.sent_us() <= step.op.done_us();
-        let in_time = |op: &Op<'_>| faults.deadline_us(op) >= previous.sent_us();
+    /// the oldest that fit leaves the most for later gaps.
+    fn explain(&mut self, previous: Option<&Step>, step: &Step, gap: u64, report: &mut Report) {
         let mut missing = gap;
-        self.unspent.retain(|op| {
-            let fits = missing > 0 && op.effect == Effect::Unknown && was_sent(op) && in_time(op);
-            missing -= u64::from(fits);
-            !fits
-        });
-        if missing == 0 {
-            report.held(Promise::AtMostOnce);
-            let refused = |op: &&Op<'_>| op.effect == Effect::Refused && was_sent(op);
-            let cleared = self.unspent.extract_if(.., |op| refused(&&**op) && !in_time(op));
-            cleared.for_each(|_| report.held(Promise::RefusalNoEffect));
-            return;
+        let mut unknown = self.failed.iter_mut().filter(|it| !it.was_refused && !it.is_spent);
+        while missing > 0
+            && let Some(failed) = unknown.next().filter(|it| it.was_sent_before(step))
+        {
+            failed.is_spent = true;
+            missing -= 1;
         }
-        let suspect = |effect| self.unspent.iter().rfind(|op| op.effect == effect && was_sent(op));
-        let refused = suspect(Effect::Refused).filter(|op| in_time(op));
-        let (promise, suspect) = match (refused, suspect(Effect::Unknown)) {
-            (Some(refused), _) => (Promise::RefusalNoEffect, *refused),
-            (None, Some(late)) => (Promise::Delivery, *late),
-            (None, None) => (Promise::AtMostOnce, step.op),
+        if missing == 0 {
+            return report.held(Promise::AtMostOnce);
+        }
+        let refused = self.failed.iter().rfind(|it| it.was_refused && it.was_sent_before(step));
+        let (promise, suspect) = match (refused, &self.expired) {
+            (Some(refused), _) => (Promise::RefusalNoEffect, Some(&refused.request.evidence)),
+            (None, Some(late)) => (Promise::Delivery, Some(late)),
+            (None, None) => (Promise::AtMostOnce, None),
         };
         let what = format!("the counter rose by {missing} more than lawful deliveries explain");
-        let mut ops = vec![previous, suspect, step.op];
-        ops.dedup_by(|a, b| std::ptr::eq(a.exchange, b.exchange));
-        report.violated(promise, Violation::shown_by(what, &ops));
+        let evidence = [previous.map(|it| &it.request.evidence), suspect];
+        let evidence = evidence.into_iter().flatten().chain([&step.request.evidence]);
+        report.violated(promise, Violation::citing(what, evidence));
     }
 }
 
-/// If `step` can have come after `previous` with nothing lost, the number of steps between them.
-pub(super) fn follows(previous: Step<'_>, step: Step<'_>) -> Option<u64> {
-    let same_boot = previous.reply.boot_id == step.reply.boot_id;
-    step.found().checked_sub(previous.reply.counter).filter(|_| same_boot)
+impl Failed {
+    fn was_sent_before(&self, step: &Step) -> bool {
+        self.request.evidence.sent_us <= step.request.evidence.done_us
+    }
+}
+
+impl Step {
+    pub fn has_boot_of(&self, previous: &Self) -> bool {
+        self.reply.boot_id == previous.reply.boot_id
+    }
+
+    /// If this can have come after `previous` with nothing lost, the number of steps between them.
+    pub fn gap_after(&self, previous: &Self) -> Option<u64> {
+        self.found.checked_sub(previous.reply.counter).filter(|_| self.has_boot_of(previous))
+    }
+
+    pub fn violation(&self, what: impl std::fmt::Display, previous: Option<&Self>) -> Violation {
+        Violation::citing(what, previous.into_iter().chain([self]).map(|it| &it.request.evidence))
+    }
 }

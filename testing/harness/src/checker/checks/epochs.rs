@@ -4,45 +4,63 @@ use std::collections::BTreeMap;
 
 use crate::checker::call::{Call, Op};
 use crate::checker::faults::{BOUND_US, Faults, TRANSIT_US};
-use crate::checker::history::Name;
-use crate::checker::record::{Echo, seconds};
+use crate::checker::index::Name;
+use crate::checker::report::Evidence;
 use crate::checker::{Promise, Report, Violation};
+use crate::history::{Echo, seconds};
+
+/// The first answer from each epoch of one name.
+#[derive(Clone, Default)]
+pub(crate) struct Epochs {
+    first: BTreeMap<u64, Evidence>,
+    /// The first answer that a guest gave, and its host.
+    hosts: BTreeMap<u64, (Option<String>, Evidence)>,
+}
+
+impl Epochs {
+    /// Checks an operation, in the order that they ended. Gives false if its epoch is outdated.
+    pub fn check(&mut self, op: &Op<'_>, report: &mut Report) -> bool {
+        let Some(epoch) = op.epoch() else { return true };
+        if op.is_to_guest() {
+            let first = || (op.host().map(str::to_owned), op.into());
+            let (host, first) = self.hosts.entry(epoch).or_insert_with(first);
+            report.judge(Promise::OneHost, host.as_deref() == op.host(), || {
+                Violation::citing("two hosts answered in one epoch", [&*first, &op.into()])
+            });
+        }
+        self.first.entry(epoch).or_insert_with(|| op.into());
+        let Some((high, earlier)) = self.highest_before(op.sent_us()) else { return true };
+        report.judge(Promise::EpochOrder, epoch >= high, || {
+            Violation::citing("a lower epoch answered a later request", [earlier, &op.into()])
+        });
+        epoch >= high
+    }
+
+    /// The highest epoch that had answered before `time_us`.
+    fn highest_before(&self, time_us: u64) -> Option<(u64, &Evidence)> {
+        let (epoch, first) = self.first.iter().rfind(|(_, first)| first.done_us < time_us)?;
+        Some((*epoch, first))
+    }
+}
 
 pub(super) fn check(name: &Name<'_>, echoes: &[&Echo], report: &mut Report) {
     let ops: Vec<_> = name.ops.iter().filter_map(|op| Some((op.epoch()?, *op))).collect();
-    let mut hosts = BTreeMap::new();
-    for &(epoch, op) in ops.iter().filter(|(_, op)| op.is_to_guest()) {
-        let first: &Op<'_> = hosts.entry(epoch).or_insert(op);
-        report.judge(Promise::OneHost, first.host() == op.host(), || {
-            Violation::shown_by("two hosts answered in one epoch", &[first, op])
-        });
-    }
-
-    let mut ended = ops.clone();
+    let (mut epochs, mut ended) = (Epochs::default(), ops.clone());
     ended.sort_by_key(|(_, op)| op.done_us());
-    let mut highest: Vec<(u64, &Op<'_>)> = Vec::with_capacity(ended.len());
-    for &(epoch, op) in &ended {
-        let so_far = highest.last().copied().filter(|(high, _)| *high > epoch);
-        highest.push(so_far.unwrap_or((epoch, op)));
-    }
-    let highest_before = |time_us: u64| {
-        let count = ended.partition_point(|(_, op)| op.done_us() < time_us);
-        count.checked_sub(1).map(|last| highest[last])
-    };
+    ended.into_iter().for_each(|(_, op)| _ = epochs.check(op, report));
+    let highest_before = |time_us| epochs.highest_before(time_us);
 
     let must_raise = |op: &&&Op<'_>| matches!(op.call, Call::Delete | Call::Restore { .. });
     let raisers: Vec<_> = name.ops.iter().filter(must_raise).filter(|op| op.is_done()).collect();
     for &(epoch, op) in &ops {
-        if let Some((high, earlier)) = highest_before(op.sent_us()) {
-            report.judge(Promise::EpochOrder, epoch >= high, || {
-                Violation::shown_by("a lower epoch answered a later request", &[earlier, op])
-            });
-        }
         if let Some(raiser) = raisers.iter().rfind(|raiser| raiser.done_us() < op.sent_us())
             && let Some((high, earlier)) = highest_before(raiser.sent_us())
             && epoch == high
         {
-            let violation = Violation::shown_by("the epoch did not rise", &[earlier, raiser, op]);
+            let violation = Violation::citing(
+                "the epoch did not rise",
+                [earlier, &(**raiser).into(), &op.into()],
+            );
             report.violated(Promise::EpochOrder, violation);
         }
     }
@@ -69,7 +87,7 @@ pub(super) fn check(name: &Name<'_>, echoes: &[&Echo], report: &mut Report) {
 }
 
 /// `highest` is the highest epoch that had answered before the message was sent.
-fn check_echo(echo: &Echo, highest: Option<(u64, &Op<'_>)>, report: &mut Report) {
+fn check_echo(echo: &Echo, highest: Option<(u64, &Evidence)>, report: &mut Report) {
     let Echo { machine, epoch, sent_us, intact: Some(intact), .. } = echo else { return };
     let what =
         || format!("epoch {epoch} of {machine} echoed a message of {:.3} s", seconds(*sent_us));
@@ -77,9 +95,8 @@ fn check_echo(echo: &Echo, highest: Option<(u64, &Op<'_>)>, report: &mut Report)
         Violation::at(echo.done_us, format!("{}, but not as it was sent", what()))
     });
     if let Some((high, earlier)) = highest {
-        report.judge(Promise::StreamFenced, *epoch >= high, || {
-            Violation::shown_by(what(), &[earlier])
-        });
+        report
+            .judge(Promise::StreamFenced, *epoch >= high, || Violation::citing(what(), [earlier]));
     }
 }
 

@@ -4,24 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::checker::call::{Call, Effect, Op};
 use crate::checker::faults::Faults;
-use crate::checker::history::{Existence, History, Name};
+use crate::checker::index::{Existence, Index, Name};
 use crate::checker::{Promise, Report, Violation};
 
-pub(super) fn check(history: &History<'_>, names: &[Name<'_>], report: &mut Report) {
+pub(super) fn check(index: &Index<'_>, names: &[Name<'_>], report: &mut Report) {
     let existences: BTreeMap<_, _> = names.iter().map(|it| (it.name, it.existence())).collect();
     for name in names {
         let existence = &existences[name.name];
         check_claims(name, existence, report);
         for op in name.ops.iter().filter(|op| op.machine.as_deref() == Some(name.name)) {
-            check_existence(op, name, existence, &history.faults, report);
+            check_existence(op, name, existence, &index.faults, report);
         }
     }
-    for op in history.ops.iter().filter(|op| op.is_done()) {
+    for op in index.ops.iter().filter(|op| op.is_done()) {
         if let Some(listing) = Listing::of(op) {
-            check_listing(&listing, &existences, &history.faults, report);
+            check_listing(&listing, &existences, &index.faults, report);
         }
     }
-    check_attachments(history, &existences, report);
+    check_attachments(index, &existences, report);
 }
 
 fn same_key(a: &Op<'_>, b: &Op<'_>) -> bool {
@@ -142,12 +142,12 @@ fn check_listing(
 }
 
 fn check_attachments(
-    history: &History<'_>,
+    index: &Index<'_>,
     existences: &BTreeMap<&str, Existence<'_>>,
     report: &mut Report,
 ) {
     let mut volumes: BTreeMap<&str, Vec<&Op<'_>>> = BTreeMap::new();
-    for op in history.ops.iter().filter(|op| op.effect != Effect::Unknown) {
+    for op in index.ops.iter().filter(|op| op.effect != Effect::Unknown) {
         if let Call::Create { volume: Some(volume) } | Call::DeleteVolume(volume) = &op.call {
             volumes.entry(volume).or_default().push(op);
         }

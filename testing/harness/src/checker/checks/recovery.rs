@@ -5,31 +5,31 @@ use std::collections::BTreeMap;
 use super::names::Listing;
 use crate::checker::call::{Call, Op};
 use crate::checker::faults::{BOUND_US, Faults, TRANSIT_US};
-use crate::checker::history::{History, Name};
-use crate::checker::record::{Fault, FaultKind, Healed, Outcome, seconds};
+use crate::checker::index::{Index, Name};
 use crate::checker::{Promise, Report, Violation};
+use crate::history::{Fault, FaultKind, Healed, Outcome, seconds};
 
-pub(super) fn check(history: &History<'_>, names: &[Name<'_>], report: &mut Report) {
-    let faults = &history.faults;
+pub(super) fn check(index: &Index<'_>, names: &[Name<'_>], report: &mut Report) {
+    let faults = &index.faults;
     for kill in faults.0.iter().filter(|fault| fault.kind == FaultKind::Kill) {
-        let Some(due_us) = failover_due_us(kill, history) else { continue };
+        let Some(due_us) = failover_due_us(kill, index) else { continue };
         for name in names {
             check_failover(kill, due_us, name, faults, report);
         }
     }
-    if let Some(healed) = history.healed {
-        check_replicas(history, healed, report);
-        check_machines(history, healed, names, report);
+    if let Some(healed) = index.healed {
+        check_replicas(index, healed, report);
+        check_machines(index, healed, names, report);
     }
 }
 
 /// When a killed host's machines must have answered; none if the fleet did not have its 10 s
 /// undisturbed. They count only while some host is up, and start again if a rescuer dies too.
-fn failover_due_us(kill: &Fault, history: &History<'_>) -> Option<u64> {
-    let mut later = history.ops.iter().filter(|op| op.sent_us() > kill.end_us);
+fn failover_due_us(kill: &Fault, index: &Index<'_>) -> Option<u64> {
+    let mut later = index.ops.iter().filter(|op| op.sent_us() > kill.end_us);
     let up_us = later.find(|op| op.exchange.answer().is_some())?.sent_us();
     let end_us = up_us.saturating_add(BOUND_US);
-    (!is_disturbed(kill, end_us, &history.faults)).then_some(end_us.saturating_add(TRANSIT_US))
+    (!is_disturbed(kill, end_us, &index.faults)).then_some(end_us.saturating_add(TRANSIT_US))
 }
 
 /// Whether another fault can have held up a rescue, between `kill` and `until_us`.
@@ -82,9 +82,9 @@ fn check_failover(
     }
 }
 
-/// The trial asks until the replicas agree or its patience ends, so the last answers are judged.
-fn check_replicas(history: &History<'_>, healed: &Healed, report: &mut Report) {
-    let asked = history.ops.iter().filter(|op| matches!(op.call, Call::Replica));
+/// The trial asks until the replicas agree or its timeout ends, so the last answers are judged.
+fn check_replicas(index: &Index<'_>, healed: &Healed, report: &mut Report) {
+    let asked = index.ops.iter().filter(|op| matches!(op.call, Call::Replica));
     let answers = asked.filter(|op| op.is_done() && op.sent_us() >= healed.at_us);
     let last: BTreeMap<&str, &Op<'_>> = answers.map(|op| (op.exchange.via.as_str(), op)).collect();
     let last: Vec<_> =
@@ -97,10 +97,9 @@ fn check_replicas(history: &History<'_>, healed: &Healed, report: &mut Report) {
     });
 }
 
-fn check_machines(history: &History<'_>, healed: &Healed, names: &[Name<'_>], report: &mut Report) {
+fn check_machines(index: &Index<'_>, healed: &Healed, names: &[Name<'_>], report: &mut Report) {
     let after_healing = |op: &&Op<'_>| op.sent_us() >= healed.at_us;
-    let listings: Vec<_> =
-        history.ops.iter().filter(after_healing).filter_map(Listing::of).collect();
+    let listings: Vec<_> = index.ops.iter().filter(after_healing).filter_map(Listing::of).collect();
     for name in names {
         let existence = name.existence();
         let made = existence.surely_made(healed.at_us, u64::MAX).next();

@@ -1,4 +1,4 @@
-//! Replays the machines of witnesses, request by request, against every world that they may be in.
+//! Replays each machine of a sequential client, request by request, against every state it may be in.
 //! This is where the promises about the root disk, resumed memory, restores and forks are checked.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,12 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::worlds::{Boot, Moments, NOT_RESUMED, State, VolumeWrites, WRONGLY_RESUMED, World};
 use crate::checker::call::{Call, Effect, Op, Space};
 use crate::checker::faults::{Faults, LATE_RESTORE_US};
-use crate::checker::history::Life;
-use crate::checker::probe::Content;
-use crate::checker::record::{FaultKind, Role};
+use crate::checker::index::Life;
 use crate::checker::{Promise, Report, Violation};
+use crate::history::{Content, FaultKind, Role};
 
-/// A witness keeps few requests in doubt. If a record has more, its replay ends without a verdict.
+/// A sequential client keeps few requests in doubt. With more, a replay ends without a verdict.
 const MAX_WORLDS: usize = 50_000;
 /// Under faults that were not recorded, doubt never expires, and the worlds that a single epoch
 /// opens up would fill the memory before they could be counted.
@@ -31,7 +30,7 @@ type Inheritances = BTreeMap<(String, u64), (Capture, bool)>;
 
 pub(super) fn check(lives: &[Life<'_>], faults: &Faults<'_>, report: &mut Report) {
     let mut inheritances = Inheritances::new();
-    for life in lives.iter().filter(|life| life.birth.exchange.role == Role::Witness) {
+    for life in lives.iter().filter(|life| life.birth.exchange.role == Role::Sequential) {
         check_suspends(life, faults, report);
         let Some(mut replay) = Replay::new(life, faults, &inheritances) else {
             report.unreplayed.push(life.name.to_owned());

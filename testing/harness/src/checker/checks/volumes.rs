@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use crate::checker::call::{Call, Effect, Op, Space};
 use crate::checker::faults::Faults;
-use crate::checker::history::Life;
-use crate::checker::probe::Content;
+use crate::checker::index::Life;
 use crate::checker::{Promise, Report, Violation};
+use crate::history::Content;
 
 /// A write's seed, and the request that carried it.
 type Write<'h> = (u64, &'h Op<'h>);

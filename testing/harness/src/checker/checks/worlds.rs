@@ -6,8 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use roost_client::probe;
+
+use crate::checker::Promise;
 use crate::checker::call::{Op, Space};
-use crate::checker::{Promise, SECOND_US, probe};
+use crate::history::SECOND_US;
 
 const MAX_DISK_AGE_US: u64 = 60 * SECOND_US;
 /// How far past the last lawful moment to look for the one that a machine wrongly went back to.
@@ -58,7 +61,7 @@ impl State {
             let sum = |page| seeds.get(&page).map_or(0, |seed| probe::page_sum(*seed, page));
             sums.extend(run.pages().map(sum));
         }
-        Some(probe::digest(sums))
+        Some(probe::digest_hex(sums))
     }
 }
 

@@ -3,17 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::checker::record::{Exchange, Role, seconds};
-use crate::checker::{Promise, SECOND_US};
 use anyhow::Context;
 use futures::future::join_all;
 use roost_client::{Method, Request};
 use tokio::time::{Instant, sleep};
 
 use super::observe::{Owners, count_and_first, failed, failed_badly, machine};
-use crate::trial::faults::{Harm, between};
-use crate::trial::rig::Rig;
-use crate::trial::traffic::replicas_agree;
+use crate::checker::Promise;
+use crate::generator::closed_loop::replicas_agree;
+use crate::history::{Exchange, Role, SECOND_US, seconds};
+use crate::nemesis::{Harm, Rig, between};
 
 const MINUTE: Duration = Duration::from_secs(60);
 /// For every request that was held to have ended.
@@ -26,7 +25,7 @@ pub async fn two_rescuers(rig: &Rig, victim: usize) -> anyhow::Result<()> {
     anyhow::ensure!(survivors.len() % 2 == 0, "two equal sides need an odd number of hosts");
     let (left, right) = survivors.split_at(survivors.len() / 2);
     let mut orphans = rig.owners_at_rest().await?.on(&rig.fleet.name(victim));
-    // A witness must stay its machine's only client.
+    // A sequential client must stay its machine's only client.
     orphans.retain(|name| name.starts_with("load"));
     let links = [between(left, right), between(&[victim], &survivors)].concat();
 
@@ -36,7 +35,7 @@ pub async fn two_rescuers(rig: &Rig, victim: usize) -> anyhow::Result<()> {
         while began.elapsed() < MINUTE {
             let ask = async |host, name: &String| {
                 let request = Request::machine(name, Method::POST, "/count");
-                rig.doors.client(host, Role::Other).send(&request).await
+                rig.balancer.client(host, Role::Other).send(&request).await
             };
             let asked = orphans.iter().flat_map(|name| sides.map(|host| ask(host, name)));
             tokio::join!(join_all(asked), sleep(Duration::from_secs(5)));
@@ -68,7 +67,7 @@ pub async fn two_rescuers(rig: &Rig, victim: usize) -> anyhow::Result<()> {
 }
 
 async fn alive_in_view_of(rig: &Rig, host: usize) -> BTreeSet<String> {
-    let view = rig.doors.client(host, Role::Other).hosts().await.map(|it| it.hosts);
+    let view = rig.balancer.client(host, Role::Other).hosts().await.map(|it| it.hosts);
     view.into_iter().flatten().filter(|it| it.status == "alive").map(|it| it.name).collect()
 }
 
@@ -113,7 +112,7 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
         };
         let window_us = rig.split(note, &between(left, right), lasts).await?;
         let healed = Instant::now();
-        let agree = replicas_agree(&rig.doors, Duration::from_secs(10)).await;
+        let agree = replicas_agree(&rig.balancer, Duration::from_secs(10)).await;
         let detail = format!("{note}: replicas agree: {agree}, after {:.2?}", healed.elapsed());
         rig.recorder.measure(Promise::Converge, agree, detail);
 
@@ -184,7 +183,7 @@ pub async fn rolling_restart(rig: &Rig, drained: usize) -> anyhow::Result<()> {
             sleep(Duration::from_secs(1)).await;
         }
         let took = began.elapsed();
-        // Racers go on making machines, and it must take none of them.
+        // The racing clients go on making machines, and it must take none of them.
         sleep(Duration::from_secs(3)).await;
         let left = rig.owners().await?.on(&name);
         let detail = format!("{name} drained in {took:.0?}; left: {}", count_and_first(&left));

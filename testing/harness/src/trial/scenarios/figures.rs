@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use crate::checker::record::seconds;
-use crate::checker::{Promise, SECOND_US};
 use futures::future::join_all;
 use roost_client::{Method, Request};
 use tokio::time::sleep;
 
 use super::observe::{count_and_first, failed, machine, percentile};
-use crate::trial::rig::Rig;
-use crate::trial::traffic::until_served;
+use crate::checker::Promise;
+use crate::generator::closed_loop::until_served;
+use crate::history::{SECOND_US, seconds};
+use crate::nemesis::Rig;
 
 const KILLS: usize = 3;
 /// The load asks for few of one host's machines in a second: too few for a 99th percentile.
@@ -32,10 +32,10 @@ pub async fn failover(rig: &Rig, first: usize) -> anyhow::Result<()> {
         ));
         let watch = async {
             let ask = async |name: &String| {
-                until_served(&rig.doors, &Request::machine(name, Method::GET, "/"), DOWN).await
+                until_served(&rig.balancer, &Request::machine(name, Method::GET, "/"), DOWN).await
             };
             tokio::join!(join_all(orphans.iter().take(EXTRA_ASKED).map(ask)), sleep(DOWN));
-            let kill = rig.recorder.read(|record| record.faults.last().cloned());
+            let kill = rig.recorder.read(|history| history.faults.last().cloned());
             Ok(kill.map_or((0, 0), |kill| (kill.start_us, kill.end_us)))
         };
         let (killed_us, dead_us) = rig.crash(&[victim], DOWN, watch).await?;

@@ -1,5 +1,5 @@
-//! What a trial puts the fleet through. Every scenario ends with the same audit, and every record
-//! is checked against all the promises; a named scenario adds pass conditions of its own.
+//! What a trial puts the fleet through. Every scenario ends with the same final reads, and every
+//! history is checked against all the promises; a named scenario adds pass conditions of its own.
 
 mod breakages;
 mod figures;
@@ -10,19 +10,16 @@ mod stampede;
 use std::path::Path;
 use std::time::Duration;
 
-use crate::checker::record::{Entry, FaultKind, Header, VERSION};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use roost_client::Client;
 use tokio::time::sleep;
 
+use crate::generator::Balancer;
+use crate::generator::closed_loop::{Mix, Traffic, build_image, final_reads};
+use crate::history::{Entry, FaultKind, Header, Recorder, VERSION};
+use crate::nemesis::{Harm, Namespaces, Rig, schedule};
 use crate::trial::Args;
-use crate::trial::doors::Doors;
-use crate::trial::faults::{Harm, schedule};
-use crate::trial::recorder::Recorder;
-use crate::trial::rig::Rig;
-use crate::trial::sandbox::Sandbox;
-use crate::trial::traffic::{Company, Traffic, audit, build_image};
 
 /// For the clients to have something to lose before the first fault.
 const WARM_UP: Duration = Duration::from_secs(5);
@@ -74,14 +71,14 @@ impl Scenario {
         }
     }
 
-    /// Who keeps the reference load company; none if the scenario brings all its own traffic.
-    fn company(self) -> Option<Company> {
+    /// The clients that run beside the reference load; none if the scenario brings all its own traffic.
+    fn mix(self) -> Option<Mix> {
         match self {
             Self::Stampede | Self::HalfStampede => None,
-            Self::Failover | Self::BusyCpus => Some(Company::Alone),
-            Self::Mixed | Self::LateWrites | Self::RollingRestart => Some(Company::Restless),
-            Self::Linux => Some(Company::Linux),
-            _ => Some(Company::Settled),
+            Self::Failover | Self::BusyCpus => Some(Mix::LoadOnly),
+            Self::Mixed | Self::LateWrites | Self::RollingRestart => Some(Mix::Everything),
+            Self::Linux => Some(Mix::Linux),
+            _ => Some(Mix::FixedMachines),
         }
     }
 
@@ -95,7 +92,7 @@ pub async fn run(
     args: &Args,
     seed: u64,
     out: &Path,
-    sandbox: Option<Sandbox>,
+    namespaces: Option<Namespaces>,
     recorder: &Recorder,
 ) -> anyhow::Result<()> {
     if !args.addresses.is_empty() {
@@ -107,7 +104,7 @@ pub async fn run(
         if scenario == Scenario::Linux { Harm::OF_PROCESSES } else { Harm::value_variants() };
     let asked = if args.faults.is_empty() { usual } else { &args.faults };
     let (harms, impossible): (Vec<_>, Vec<_>) =
-        asked.iter().partition(|harm| sandbox.is_some() || !harm.needs_sandbox());
+        asked.iter().partition(|harm| namespaces.is_some() || !harm.needs_namespaces());
     let left_out =
         impossible.into_iter().filter(|_| scenario == Scenario::Mixed).map(|harm: Harm| {
             format!("{}: it needs namespaces, and unshare, nsenter, ip and nft", harm.name())
@@ -124,14 +121,15 @@ pub async fn run(
     }));
 
     let rig =
-        Rig::start(&args.binary.path()?, hosts, scenario.tampers(), out, sandbox, recorder).await?;
+        Rig::start(&args.binary.path()?, hosts, scenario.tampers(), out, namespaces, recorder)
+            .await?;
     if scenario == Scenario::Linux {
         build_image(&rig).await?;
     }
     let trial = async {
-        let traffic = match scenario.company() {
-            Some(company) => Some(
-                Traffic::start(&rig.doors, "", scale, company, Some(&rig.fleet.spec().binary))
+        let traffic = match scenario.mix() {
+            Some(mix) => Some(
+                Traffic::start(&rig.balancer, "", scale, mix, Some(&rig.fleet.spec().binary))
                     .await?,
             ),
             None => None,
@@ -142,7 +140,7 @@ pub async fn run(
             traffic.stop().await?;
         }
         played?;
-        audit(&rig.doors).await;
+        final_reads(&rig.balancer).await;
         anyhow::Ok(())
     };
     tokio::select! {
@@ -177,7 +175,7 @@ async fn play(rig: &Rig, args: &Args, seed: u64, harms: &[Harm]) -> anyhow::Resu
     }
 }
 
-/// The clients and the audit alone. Nothing is known of the faults, so they excuse all they could.
+/// Runs only the clients. Nothing is known of the faults, so they excuse all that they could.
 async fn on_given_hosts(args: &Args, recorder: &Recorder) -> anyhow::Result<()> {
     let title =
         format!("roost-test trial on {} given hosts, for {} s", args.addresses.len(), args.seconds);
@@ -189,15 +187,15 @@ async fn on_given_hosts(args: &Args, recorder: &Recorder) -> anyhow::Result<()> 
     for client in &clients {
         ensure!(client.is_healthy().await, "no healthy host at {}", client.addr());
     }
-    let doors = Doors::new(&clients, recorder);
+    let balancer = Balancer::recorded(&clients, recorder);
     let prefix = format!("t{:06x}-", rand::random_range(0..1 << 24));
-    let traffic = Traffic::start(&doors, &prefix, args.scale, Company::Restless, None).await?;
+    let traffic = Traffic::start(&balancer, &prefix, args.scale, Mix::Everything, None).await?;
     let start_us = recorder.now_us();
     recorder.say(format_args!("running; inject faults for the next {} s", args.seconds));
     sleep(Duration::from_secs(args.seconds)).await;
     recorder.fault(FaultKind::Unknown, Vec::new(), start_us, "faults from outside");
     traffic.stop().await?;
-    audit(&doors).await;
+    final_reads(&balancer).await;
     recorder
         .say(format_args!("the machines and volumes whose names begin {prefix} can be deleted"));
     Ok(())

@@ -1,13 +1,13 @@
-//! What scenarios ask of the fleet and of the record, to judge their own pass conditions.
+//! What scenarios ask of the fleet and of the history, to judge their own pass conditions.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::checker::record::{Exchange, Role};
 use tokio::time::sleep;
 
-use crate::trial::rig::Rig;
+use crate::history::{Exchange, Role};
+use crate::nemesis::Rig;
 
 const REST: Duration = Duration::from_secs(12);
 const MAX_RESTS: usize = 8;
@@ -30,7 +30,7 @@ impl Owners {
 
 impl Rig {
     pub async fn owners(&self) -> anyhow::Result<Owners> {
-        let machines = self.doors.any(Role::Other).machines().await?.into_iter();
+        let machines = self.balancer.any(Role::Other).machines().await?.into_iter();
         Ok(Owners(machines.map(|it| (it.name, (it.host.unwrap_or_default(), it.epoch))).collect()))
     }
 
@@ -54,7 +54,7 @@ impl Rig {
         let wanted = |it: &&Exchange| {
             window_us.contains(&it.sent_us) && it.request.machine.is_some() && !it.request.anonymous
         };
-        self.recorder.read(|record| record.exchanges.iter().filter(wanted).cloned().collect())
+        self.recorder.read(|history| history.exchanges.iter().filter(wanted).cloned().collect())
     }
 }
 

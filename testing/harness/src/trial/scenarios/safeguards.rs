@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::trial::faults::{Harm, Mode};
-use crate::trial::rig::Rig;
+use crate::nemesis::{Harm, Mode, Rig};
 
 /// For a rescue, and for more to be written after it than a request of unknown fate could explain.
 const PAST_RESCUE: Duration = Duration::from_secs(14);
@@ -17,7 +16,7 @@ const MOMENT: Duration = Duration::from_secs(2);
 /// cache goes, so that what is read back is what the bucket kept.
 pub async fn late_writes(rig: &Rig, victim: usize) -> anyhow::Result<()> {
     // Rival creates of one name may all be passed to one host, unless they cannot reach it.
-    if rig.sandbox.is_some() {
+    if rig.namespaces.is_some() {
         rig.harm(Harm::SplitEven, victim, PAST_RESCUE).await?;
         sleep(3 * MOMENT).await;
     }
@@ -41,7 +40,7 @@ pub async fn late_writes(rig: &Rig, victim: usize) -> anyhow::Result<()> {
 /// An owner that has lost the bucket cannot learn that it was replaced, and clients still reach it.
 /// One that was stopped wakes up with requests in its sockets.
 pub async fn stale_owner(rig: &Rig, victim: usize) -> anyhow::Result<()> {
-    let cut = if rig.sandbox.is_some() { Harm::CutFromBoth } else { Harm::CutFromBucket };
+    let cut = if rig.namespaces.is_some() { Harm::CutFromBoth } else { Harm::CutFromBucket };
     rig.harm(cut, victim, PAST_RESCUE).await?;
     sleep(3 * MOMENT).await;
     rig.harm(Harm::Pause, (victim + 1) % rig.hosts().len(), PAST_RESCUE / 2).await?;
@@ -67,7 +66,7 @@ pub async fn crash_after_ack(rig: &Rig, first: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Some witnesses never sleep or flush. Only a crash over 60 s on shows whether their hosts did.
+/// Some machines never sleep or flush. Only a crash over 60 s on shows whether their hosts did.
 /// One host keeps its lease and cannot flush: it must stop answering for those machines.
 pub async fn unflushed(rig: &Rig, victim: usize) -> anyhow::Result<()> {
     let dies = async {

@@ -3,8 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::checker::Promise;
-use crate::checker::record::Role;
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,8 +13,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::observe::{count_and_first, failed, failed_badly, machine, percentile};
-use crate::trial::rig::Rig;
-use crate::trial::traffic::{create, fresh_seed, replicas_agree, until_served};
+use crate::checker::Promise;
+use crate::generator::closed_loop::{create, fresh_seed, replicas_agree, until_served};
+use crate::history::Role;
+use crate::nemesis::Rig;
 
 const ORPHANS: f64 = 1000.0;
 const LIMIT: [&str; 1] = ["--max-rps=1000"];
@@ -27,7 +27,7 @@ const WORKING_SET: Read = Read { space: Space::Memory, page: 16, count: 256 };
 const WORKING_SET_BYTES: u64 = WORKING_SET.count * PAGE_BYTES as u64;
 /// Twice what a map needs, at 64 bytes for a page's hash and place. Any more is the pages themselves.
 const MAX_MAP_BYTES: u64 = 2 * 64 * WORKING_SET.count;
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 const BASELINE: Duration = Duration::from_secs(20);
 
 fn wake(name: &str, pages_written: u64) -> Request {
@@ -38,7 +38,7 @@ fn wake(name: &str, pages_written: u64) -> Request {
 
 async fn each(rig: &Rig, requests: impl Iterator<Item = Request>) -> anyhow::Result<()> {
     let send = async |request: Request| {
-        let answer = until_served(&rig.doors, &request, PATIENCE).await;
+        let answer = until_served(&rig.balancer, &request, TIMEOUT).await;
         answer.map(drop).with_context(|| format!("setting up: {} was not served", request.path))
     };
     stream::iter(requests).map(Ok).try_for_each_concurrent(64, send).await
@@ -54,7 +54,7 @@ async fn populate(rig: &Rig, victim: &str, scale: f64) -> anyhow::Result<[Vec<St
         made = batch.end;
         rig.recorder.say(format_args!("making machines, {made} in all"));
         each(rig, batch.map(|index| create(&format!("m{index}"), None, IDLE_TIMEOUT_MS))).await?;
-        ensure!(replicas_agree(&rig.doors, PATIENCE).await, "the replicas do not agree");
+        ensure!(replicas_agree(&rig.balancer, TIMEOUT).await, "the replicas do not agree");
         ensure!(made <= 3 * wanted * rig.hosts().len(), "{victim} is given too few machines");
         owners = rig.owners().await?;
     }
@@ -71,8 +71,8 @@ async fn populate(rig: &Rig, victim: &str, scale: f64) -> anyhow::Result<[Vec<St
 /// Asks for all of `names` in one instant, and tells how many were served.
 async fn ask_at_once(rig: &Rig, names: &[String]) -> usize {
     let ask = |name: &String| {
-        let (doors, request) = (rig.doors.clone(), wake(name, 16));
-        tokio::spawn(async move { until_served(&doors, &request, PATIENCE).await })
+        let (balancer, request) = (rig.balancer.clone(), wake(name, 16));
+        tokio::spawn(async move { until_served(&balancer, &request, TIMEOUT).await })
     };
     let answers = join_all(names.iter().map(ask)).await;
     answers.into_iter().filter(|answer| matches!(answer, Ok(Some(_)))).count()
@@ -88,7 +88,7 @@ async fn with_bystanders<T>(rig: &Rig, names: &[String], meanwhile: impl Future<
         tokio::select! {
             result = &mut meanwhile => break result,
             _ = ticks.tick() => if let Some(name) = names.next() {
-                let (client, request) = (rig.doors.any(Role::Load), wake(name, 16));
+                let (client, request) = (rig.balancer.any(Role::Load), wake(name, 16));
                 wakes.spawn(async move { drop(client.send(&request).await) });
             }
         }
@@ -164,7 +164,7 @@ pub async fn half(rig: &Rig, victim: usize, scale: f64) -> anyhow::Result<()> {
         rig.recorder.measure(Promise::Stampede, served == asked.len(), detail);
 
         let (count, before) = (waiting().await?.len() as u64, bytes_out().await?);
-        while !waiting().await?.is_empty() && began.elapsed() < PATIENCE {
+        while !waiting().await?.is_empty() && began.elapsed() < TIMEOUT {
             sleep(Duration::from_millis(500)).await;
         }
         let (left, rescued) = (waiting().await?, bytes_out().await?);

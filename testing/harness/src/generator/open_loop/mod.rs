@@ -1,0 +1,213 @@
+//! The reference load: an open loop of requests to `probe` machines, with every answer checked.
+
+mod guest;
+mod machine;
+mod measurements;
+mod picker;
+mod setup;
+mod timeline;
+mod timer;
+mod trace;
+mod worker;
+mod working_set;
+mod workload;
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use roost_client::Client;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use tokio_util::sync::CancellationToken;
+
+use super::Balancer;
+use crate::checker::Report;
+use machine::Machine;
+#[cfg(test)]
+pub use measurements::Served;
+pub use measurements::{Intent, Measurements, Sample};
+use picker::Picker;
+pub use setup::Creation;
+use setup::Setup;
+pub use timeline::Timeline;
+use worker::Worker;
+pub use workload::Workload;
+
+/// When a run sends.
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    /// When the first request may be due.
+    pub start: Instant,
+    /// For this long, requests are checked but not measured.
+    pub warm_up: Duration,
+    /// Then for this long they are measured.
+    pub duration: Duration,
+    /// Halfway through that, this many more sleeping machines are asked for in one instant.
+    pub herd: usize,
+}
+
+impl Schedule {
+    /// The end of the warm-up.
+    pub fn measured_from(&self) -> Instant {
+        self.start + self.warm_up
+    }
+
+    /// When the last request may be due.
+    pub fn end(&self) -> Instant {
+        self.measured_from() + self.duration
+    }
+}
+
+/// How far the generator has come, for whoever shows it.
+#[derive(Debug, Default)]
+pub struct Progress {
+    stage: Mutex<(&'static str, u64)>,
+    done: AtomicU64,
+    refused: AtomicU64,
+}
+
+impl Progress {
+    /// The present stage, how many steps it has done, and how many it has.
+    pub fn stage(&self) -> (&'static str, u64, u64) {
+        let (stage, total) = *self.stage.lock();
+        (stage, self.done.load(Relaxed), total)
+    }
+
+    /// How many attempts in this stage were not served.
+    pub fn refused(&self) -> u64 {
+        self.refused.load(Relaxed)
+    }
+
+    /// Starts a stage of `total` steps.
+    pub fn begin(&self, stage: &'static str, total: u64) {
+        self.done.store(0, Relaxed);
+        self.refused.store(0, Relaxed);
+        *self.stage.lock() = (stage, total);
+    }
+}
+
+struct Shared {
+    load: Workload,
+    balancer: Balancer,
+    entry_names: HashMap<SocketAddr, String>,
+    machines: Vec<Arc<Machine>>,
+    parents: Vec<Arc<Machine>>,
+    picker: Mutex<Picker>,
+    progress: Arc<Progress>,
+    creation: Creation,
+    timeline: OnceLock<Arc<Timeline>>,
+}
+
+/// A load whose machines exist. Clones are the same load.
+#[derive(Clone)]
+pub struct Load(Arc<Shared>);
+
+impl Load {
+    /// Creates the machines, fills them and puts them to sleep. It keeps `progress` up to date.
+    pub async fn prepare(
+        load: Workload,
+        balancer: Balancer,
+        progress: Arc<Progress>,
+    ) -> Result<Self> {
+        if let Some(problem) = load.problem() {
+            bail!("an impossible load: {problem}");
+        }
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        let (parents, machines, creation) = Setup::new(&load, &balancer, &progress).make().await?;
+        let name =
+            |entry: Client| async move { Some((entry.addr(), entry.hosts().await.ok()?.own)) };
+        let entry_names = join_all(balancer.clients().iter().cloned().map(name)).await;
+        let entry_names = entry_names.into_iter().flatten().collect();
+        let picker = Mutex::new(Picker::new(&load, Instant::now()));
+        let shared = Shared {
+            load,
+            balancer,
+            entry_names,
+            machines,
+            parents,
+            picker,
+            progress,
+            creation,
+            timeline: OnceLock::new(),
+        };
+        Ok(Self(shared.into()))
+    }
+
+    /// The machines' names, the most often woken first. A machine's volume has its name too.
+    pub fn machines(&self) -> Vec<String> {
+        self.0.machines.iter().map(|machine| machine.name.clone()).collect()
+    }
+
+    /// When they were created.
+    pub fn creation(&self) -> Creation {
+        self.0.creation
+    }
+
+    /// The load second by second, from the first call of this on. Whoever asks must keep taking it.
+    pub fn timeline(&self) -> Arc<Timeline> {
+        self.0.timeline.get_or_init(Arc::default).clone()
+    }
+
+    /// Sends the load from now, for `duration` or until `stop`, through whatever faults there are;
+    /// then waits for the requests in flight. It may be called again.
+    pub async fn run(&self, duration: Duration, stop: CancellationToken) -> Result<Measurements> {
+        let schedule =
+            Schedule { start: Instant::now(), warm_up: Duration::ZERO, duration, herd: 0 };
+        self.run_to(schedule, stop).await
+    }
+
+    /// [`Load::run`] to a schedule.
+    pub async fn run_to(
+        &self,
+        schedule: Schedule,
+        stop: CancellationToken,
+    ) -> Result<Measurements> {
+        let Shared { load, progress, .. } = &*self.0;
+        let seconds = (schedule.warm_up + schedule.duration).as_secs_f64();
+        progress.begin("load", (seconds * load.requests_per_s) as u64 + schedule.herd as u64);
+        let stop = stop.child_token();
+        let _stop_if_dropped = stop.drop_guard_ref();
+        let mut workers = Vec::new();
+        for worker in 0..load.threads {
+            let schedule = Schedule { herd: (schedule.herd + worker) / load.threads, ..schedule };
+            let (shared, stop, (done, measurements)) =
+                (self.0.clone(), stop.clone(), tokio::sync::oneshot::channel());
+            let thread = std::thread::Builder::new().name(format!("worker-{worker}"));
+            thread.spawn(move || done.send(Worker::run(shared, schedule, &stop)).is_ok())?;
+            workers.push(measurements);
+        }
+        let mut measurements = Measurements::default();
+        for worker in workers {
+            measurements.merge(worker.await??);
+        }
+        Ok(measurements)
+    }
+
+    /// Reads back every volume that the load wrote to, which the load itself does not do.
+    pub async fn final_reads(&self) -> Result<()> {
+        self.setup().final_reads(&self.0.machines).await
+    }
+
+    /// The checker's verdict on every answer so far, those of the set-up and the warm-up too.
+    pub fn verdict(&self) -> Report {
+        let (mut report, machines) =
+            (Report::default(), self.0.parents.iter().chain(&self.0.machines));
+        machines.for_each(|machine| report.merge(machine.state.lock().checker.report()));
+        report
+    }
+
+    /// Deletes the machines and their volumes.
+    pub async fn remove(self) -> Result<()> {
+        self.setup().remove([&self.0.machines[..], &self.0.parents[..]].concat()).await
+    }
+
+    fn setup(&self) -> Setup {
+        Setup::new(&self.0.load, &self.0.balancer, &self.0.progress)
+    }
+}

@@ -1,0 +1,261 @@
+//! Making the load's machines, and checking and removing them afterwards.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_client::{self as client, Answer, Attempt, Method, NewMachine, Request};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Progress;
+use super::guest::{Guest, Plan, Probe};
+use super::machine::{Machine, State};
+use super::working_set::WorkingSet;
+use super::workload::Workload;
+use crate::checker::OnlineChecker;
+use crate::generator::Balancer;
+use crate::generator::balancer::CALL_TIMEOUT;
+use crate::generator::closed_loop::keyed;
+
+/// Creating a machine only waits for the bucket; filling one takes a process and megabytes.
+const CREATES: Width = Width { per_host: 48, divisor: 1 };
+const FILLS: Width = Width { per_host: 16, divisor: 8 };
+
+/// How many tasks run at once: so many for each host, up to a part of [`Workload::at_once`].
+struct Width {
+    per_host: usize,
+    divisor: usize,
+}
+
+/// When the machines were created, by the wall clock so that several generators' spans can be joined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Creation {
+    /// Before the first create or fork was sent.
+    pub from: SystemTime,
+    /// After the last was acknowledged.
+    pub to: SystemTime,
+}
+
+#[derive(Clone)]
+pub(super) struct Setup {
+    load: Arc<Workload>,
+    balancer: Balancer,
+    progress: Arc<Progress>,
+}
+
+type Machines = Vec<Arc<Machine>>;
+
+impl Setup {
+    pub fn new(load: &Workload, balancer: &Balancer, progress: &Arc<Progress>) -> Self {
+        let balancer = balancer.with_own_connections();
+        Self { load: load.clone().into(), balancer, progress: progress.clone() }
+    }
+
+    /// Gives the parents and the machines, all of them filled and asleep.
+    pub async fn make(&self) -> Result<(Machines, Machines, Creation)> {
+        let load = &self.load;
+        let parents = self.each("parents", FILLS, 0..load.parents, |setup, number| async move {
+            let name = format!("{}-parent-{number}", setup.load.name_prefix);
+            let parent = setup.create(name, false, setup.load.fill_mib > 0).await?;
+            setup.fill(&parent).await?;
+            Ok(parent)
+        });
+        let parents = parents.await?;
+        let parent_of = |number: usize| {
+            let parent = parents.get(number.checked_rem(parents.len())?);
+            parent.filter(|_| !load.has_volume(number)).cloned()
+        };
+        let from = SystemTime::now();
+        let plans =
+            (0..load.machines).map(|number| (number, parent_of(number))).collect::<Vec<_>>();
+        let machines =
+            self.each("creating", CREATES, plans, |setup, (number, parent)| async move {
+                let (load, name) = (&setup.load, format!("{}-{number}", setup.load.name_prefix));
+                match parent {
+                    Some(parent) => setup.fork(&parent, name).await,
+                    // A fork cannot have a volume; and among forks there is no room for whole fills.
+                    None => {
+                        setup
+                            .create(
+                                name,
+                                load.has_volume(number),
+                                load.fill_mib > 0 && load.parents == 0,
+                            )
+                            .await
+                    }
+                }
+            });
+        let machines = machines.await?;
+        let creation = Creation { from, to: SystemTime::now() };
+        let empty = (0..load.machines).filter(|number| parent_of(*number).is_none());
+        let empty: Machines = empty.map(|number| machines[number].clone()).collect();
+        self.each(
+            "filling",
+            FILLS,
+            empty,
+            |setup, machine| async move { setup.fill(&machine).await },
+        )
+        .await?;
+        // A filled machine starts in its host's cache. One fork's wake does that for all its kin there.
+        // They go in the map's random order, which spreads them over the hosts and the parents.
+        let forks = (0..load.machines).filter(|number| parent_of(*number).is_some());
+        let kin = |fork: usize| (machines[fork].state.lock().owner.clone(), fork % parents.len());
+        let firsts: HashMap<_, _> = forks.map(|fork| (kin(fork), machines[fork].clone())).collect();
+        self.each("caching", FILLS, firsts.into_values(), |setup, machine| async move {
+            setup.cycle(&machine).await
+        })
+        .await?;
+        if load.age_wakes > 0 {
+            self.each("ageing", FILLS, machines.clone(), Self::age).await?;
+        }
+        Ok((parents, machines, creation))
+    }
+
+    /// Reads back the disks of every machine that may have written to one.
+    pub async fn final_reads(&self, machines: &[Arc<Machine>]) -> Result<()> {
+        let plan = |machine: &Arc<Machine>| {
+            Some((machine.clone(), machine.state.lock().guest.final_read()?))
+        };
+        let plans: Vec<_> = machines.iter().filter_map(plan).collect();
+        let reads = self.each("reading", FILLS, plans, |setup, (machine, plan)| async move {
+            setup.send(&machine, plan).await
+        });
+        reads.await.map(drop)
+    }
+
+    pub async fn remove(&self, machines: Machines) -> Result<()> {
+        let removals = self.each("removing", CREATES, machines, |setup, machine| async move {
+            for kind in ["machines"].into_iter().chain(machine.has_volume.then_some("volumes")) {
+                let request = Request::api(Method::DELETE, format!("/v1/{kind}/{}", machine.name));
+                setup.call(&request, Some(404)).await?;
+            }
+            Ok(())
+        });
+        removals.await.map(drop)
+    }
+
+    async fn create(&self, name: String, has_volume: bool, in_fill: bool) -> Result<Arc<Machine>> {
+        if has_volume {
+            let volume = json!({ "name": name, "size_mib": 64 });
+            self.call(&Request::api(Method::POST, "/v1/volumes").json(&volume), Some(409)).await?;
+        }
+        let working_set = WorkingSet::new(&self.load, in_fill, has_volume, &mut rand::rng());
+        let guest = Box::new(Probe::new(working_set));
+        let machine = NewMachine {
+            name: Some(name.clone()),
+            idle_timeout_ms: Some(self.load.idle_timeout.as_millis() as u64),
+            volume: has_volume.then(|| name.clone()),
+            ..guest.settings(&self.load)
+        };
+        let create = Request::api(Method::POST, "/v1/machines").json(&machine);
+        let checker = OnlineChecker::new(&name);
+        self.place(create, name, has_volume, guest, checker).await
+    }
+
+    async fn fork(&self, parent: &Machine, name: String) -> Result<Arc<Machine>> {
+        let fork = Request::api(Method::POST, format!("/v1/machines/{}/fork", parent.name));
+        let (guest, checker) = {
+            let mut parent = parent.state.lock();
+            (parent.guest.fork(), parent.checker.fork(&name))
+        };
+        self.place(fork.json(&json!({ "name": name })), name, false, guest, checker).await
+    }
+
+    /// Sends a create or a fork, made safe to retry.
+    async fn place(
+        &self,
+        request: Request,
+        name: String,
+        has_volume: bool,
+        guest: Box<dyn Guest>,
+        checker: OnlineChecker,
+    ) -> Result<Arc<Machine>> {
+        let answer = self.call(&keyed(request), None).await?;
+        let owner = answer.json::<client::Machine>().ok().and_then(|machine| machine.host);
+        let state = State { guest, checker, owner, dirty: Default::default() }.into();
+        Ok(Machine { name, has_volume, state }.into())
+    }
+
+    async fn fill(&self, machine: &Machine) -> Result<()> {
+        let plans = machine.state.lock().guest.fill(&self.load);
+        for plan in plans {
+            self.send(machine, plan).await?;
+        }
+        self.suspend(machine).await?;
+        // Otherwise the last thing that its host saw it do would be the fill, which no wake resembles.
+        self.cycle(machine).await
+    }
+
+    async fn age(self, machine: Arc<Machine>) -> Result<()> {
+        for _ in 0..self.load.age_wakes {
+            self.cycle(&machine).await?;
+        }
+        Ok(())
+    }
+
+    async fn cycle(&self, machine: &Machine) -> Result<()> {
+        self.send(machine, machine.plan(&self.load, true)).await?;
+        self.suspend(machine).await
+    }
+
+    async fn send(&self, machine: &Machine, plan: Plan) -> Result<()> {
+        let attempts = machine.send(plan, &self.balancer, Instant::now(), CALL_TIMEOUT).await;
+        match (attempts.served, attempts.refusals.last()) {
+            (None, Some(last)) => {
+                bail!("{} was not served: {}: {}", machine.name, last.label, last.words)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn suspend(&self, machine: &Machine) -> Result<()> {
+        let request = &Request::api(Method::POST, format!("/v1/machines/{}/suspend", machine.name));
+        let (began_us, sent) = (machine.begin(&self.balancer), Instant::now());
+        let outcome = &Ok(self.call(request, None).await?);
+        // The retries count as one attempt, whose host is not known.
+        let (entry, done) = (([0, 0, 0, 0], 0).into(), Instant::now());
+        machine.end(&self.balancer, began_us, Attempt { entry, request, sent, done, outcome });
+        Ok(())
+    }
+
+    async fn call(&self, request: &Request, done_before: Option<u16>) -> Result<Answer> {
+        let count = || _ = self.progress.refused.fetch_add(1, Relaxed);
+        self.balancer.call(request, done_before, count).await
+    }
+
+    /// Runs `task` on every item, many at once and on all cores; the results keep the items' order.
+    async fn each<I, T, F>(
+        &self,
+        stage: &'static str,
+        width: Width,
+        items: impl IntoIterator<Item = I>,
+        task: impl Fn(Self, I) -> F,
+    ) -> Result<Vec<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let tasks: Vec<_> =
+            items.into_iter().map(|item| task(self.clone(), item)).enumerate().collect();
+        self.progress.begin(stage, tasks.len() as u64);
+        let mut results: Vec<(usize, T)> = stream::iter(tasks)
+            .map(|(nth, task)| async move {
+                let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(task));
+                let result = task.await??;
+                self.progress.done.fetch_add(1, Relaxed);
+                anyhow::Ok((nth, result))
+            })
+            .buffer_unordered(
+                (width.per_host * self.balancer.count())
+                    .min(self.load.at_once.div_ceil(width.divisor)),
+            )
+            .try_collect()
+            .await?;
+        results.sort_by_key(|(nth, _)| *nth);
+        Ok(results.into_iter().map(|(_, result)| result).collect())
+    }
+}

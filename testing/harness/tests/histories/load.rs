@@ -1,0 +1,235 @@
+//! The reference load's machines. Each history is checked twice: whole, as in a trial, and online,
+//! as in a benchmark.
+
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use roost_harness::checker::{OnlineChecker, Promise, Report, check};
+use roost_harness::history::{Answer, Content, Exchange, FaultKind, History, Outcome, Role};
+
+use crate::script::{Guest, Script, error};
+
+const MEMORY: &[(&str, u64)] = &[("memory", 16)];
+const VOLUME: &[(&str, u64)] = &[("volume", 0)];
+const PAGES: std::ops::Range<u64> = 16..48;
+
+/// Tells `checker` of each request when it is sent, and of its answer when that comes.
+fn feed(checker: &mut OnlineChecker, exchanges: &[Exchange]) {
+    let events = exchanges.iter().flat_map(|it| [(it.sent_us, false, it), (it.done_us, true, it)]);
+    let mut events: Vec<_> = events.collect();
+    events.sort_by_key(|(time_us, has_ended, _)| (*time_us, *has_ended));
+    for (_, has_ended, it) in events {
+        if has_ended { checker.end(it.sent_us, it) } else { checker.begin(it.sent_us) }
+    }
+}
+
+fn check_online(history: &History) -> Report {
+    let mut checker = OnlineChecker::new("m");
+    feed(&mut checker, &history.exchanges);
+    let mut report = checker.report().clone();
+    report.judge_rollbacks(&history.faults);
+    report
+}
+
+fn check_both(history: &History) -> [Report; 2] {
+    [check(history), check_online(history)]
+}
+
+/// A machine that has answered once and been suspended, and the guest that was saved.
+fn suspended() -> (Script, Guest) {
+    let mut s = Script::empty(Role::Load);
+    s.reads = PAGES.map(|page| ("memory", page)).chain([VOLUME[0]]).collect();
+    s.create("m", Some("v"));
+    s.work(MEMORY);
+    s.call("suspend");
+    let saved = s.guest.clone();
+    (s, saved)
+}
+
+/// Overlapping requests that are answered in any order; with `faults`, lost answers and crashes.
+fn lawful_history(seed: u64, faults: bool) -> History {
+    let ((mut s, mut saved), rng) = (suspended(), &mut SmallRng::seed_from_u64(seed));
+    let (set_up, volume_share) = (s.history.exchanges.len(), [0.0, 0.05][seed as usize % 2]);
+    let mut saved_volume = s.volume;
+    s.wait(20);
+    for _ in 0..300 {
+        let page = [("memory", rng.random_range(PAGES))];
+        let writes = if rng.random_bool(volume_share) { VOLUME } else { &page };
+        s.wake = if rng.random_bool(0.2) { "warm" } else { "none" };
+        match rng.random_range(0..if faults { 24 } else { 20 }) {
+            0 => s.failed_work(writes, 503, false),
+            1 | 2 => (saved, saved_volume) = (s.guest.clone(), s.volume),
+            20 | 21 => s.failed_work(writes, 502, rng.random()),
+            22 | 23 if s.volume == saved_volume => s.crashes(saved.clone()),
+            22 | 23 => s.crashes(s.booted(&saved)),
+            _ => drop(s.work(writes)),
+        }
+    }
+    // The guest took each request at some moment while it was in flight. The clock then runs ten
+    // times as fast, so that no wait is too long.
+    for (nth, it) in s.history.exchanges.iter_mut().enumerate() {
+        let mut stretch_us = || if nth < set_up { 0 } else { rng.random_range(0..8_000_000) };
+        it.sent_us = (it.sent_us - stretch_us()) / 10;
+        it.done_us = (it.done_us + stretch_us()) / 10;
+    }
+    for fault in &mut s.history.faults {
+        (fault.start_us, fault.end_us) = (fault.start_us / 10, fault.end_us / 10);
+        fault.hosts = vec!["a".into(), "b".into()];
+    }
+    s.history
+}
+
+proptest! {
+    #[test]
+    fn without_faults_every_answer_is_found_right(seed: u64) {
+        let history = lawful_history(seed, false);
+        let served = history.exchanges.iter().filter(|it| it.success().is_some_and(|it| it.host.is_some()));
+        for report in check_both(&history) {
+            prop_assert_eq!(report.right, served.clone().count() as u64);
+            prop_assert_eq!((report.violations(), report.rollbacks.len()), (0, 0));
+        }
+    }
+
+    #[test]
+    fn no_lawful_history_is_called_wrong(seed: u64) {
+        for report in check_both(&lawful_history(seed, true)) {
+            prop_assert_eq!(report.examples(), Vec::<String>::new());
+        }
+    }
+}
+
+#[test]
+fn going_back_after_a_crash_is_noted_and_still_checked() {
+    let (mut s, saved) = suspended();
+    s.work(MEMORY);
+    s.crashes(saved);
+    s.work(MEMORY);
+    for report in check_both(&s.history) {
+        assert_eq!((report.right, report.rollbacks.len(), report.violations()), (3, 1, 0));
+    }
+}
+
+/// Plants a bug, given the guest that was saved. The next request shows it.
+type Bug = fn(&mut Script, Guest);
+
+const BUGS: [(Promise, Bug); 14] = [
+    (Promise::NothingLost, |s, _| s.guest.pages.clear()),
+    (Promise::NothingLost, |s, saved| s.guest = saved),
+    (Promise::AtMostOnce, |s, _| s.guest.counter += 1),
+    (Promise::NothingLost, |s, saved| s.guest = s.booted(&saved)),
+    (Promise::OneHost, |s, _| s.host = "b"),
+    (Promise::EpochOrder, |s, _| s.epoch = 0),
+    (Promise::MemoryResumed, |s, saved| s.crashes(s.booted(&saved))),
+    (Promise::MemoryWithDisks, |s, saved| {
+        s.work(VOLUME);
+        s.crashes(saved);
+    }),
+    (Promise::VolumeDurable, |s, saved| {
+        s.work(VOLUME);
+        s.crashes(s.booted(&saved));
+        s.volume = Content::Zero;
+    }),
+    (Promise::MemoryResumed, |s, saved| {
+        s.call("suspend");
+        s.crashes(saved);
+    }),
+    (Promise::MemoryResumed, |s, saved| s.crashes(Guest { pages: s.guest.pages.clone(), ..saved })),
+    (Promise::AtMostOnce, |s, saved| {
+        s.work(VOLUME);
+        s.crashes(Guest { counter: 1, ..s.booted(&saved) });
+    }),
+    (Promise::BackOnlyOnCrash, |s, saved| s.moves(saved)),
+    (Promise::BackOnlyOnCrash, |s, saved| {
+        s.fault(FaultKind::Kill, "b", 0);
+        s.moves(saved);
+    }),
+];
+
+#[test]
+fn each_planted_bug_is_caught_once() {
+    for (nth, (promise, plant)) in BUGS.into_iter().enumerate() {
+        let (mut s, saved) = suspended();
+        s.work(MEMORY);
+        plant(&mut s, saved);
+        for report in check_both(&s.history) {
+            assert_eq!(report.broken(), [], "bug {nth}, before it can be seen:\n{report}");
+        }
+        s.work(MEMORY);
+        let [whole, online] = check_both(&s.history);
+        assert_eq!(
+            (online.broken(), online.violations()),
+            (vec![promise], 1),
+            "bug {nth}:\n{online}"
+        );
+        // A wrong epoch or counter sorts this answer among earlier ones, and it disagrees with those too.
+        assert!(whole.broken().contains(&promise), "bug {nth}:\n{whole}");
+    }
+}
+
+#[test]
+fn each_flaw_in_one_answer_is_caught() {
+    type Flaw = fn(&mut Answer);
+    fn refusal(status: u16) -> Answer {
+        let Outcome::Answered(answer) = error(status) else { unreachable!() };
+        answer
+    }
+    let flaws: [(Promise, Flaw); 7] = [
+        (Promise::Address, |it| it.body = it.body.replace(r#""m""#, r#""other""#)),
+        (Promise::NothingLost, |it| it.body = it.body.replace(r#""counter":1"#, r#""counter":0"#)),
+        (Promise::NothingLost, |it| it.body = it.body.replace("digest", "other")),
+        (Promise::AnswerShape, |it| it.body.clear()),
+        (Promise::AnswerShape, |it| it.epoch = None),
+        (Promise::AnswerShape, |it| *it = Answer { retry_after: Some("3".into()), ..refusal(503) }),
+        (Promise::Never404, |it| *it = refusal(404)),
+    ];
+    for (nth, (promise, flaw)) in flaws.into_iter().enumerate() {
+        let mut s = Script::new(Role::Load, false);
+        let Outcome::Answered(answer) = &mut s.history.exchanges[1].outcome else { unreachable!() };
+        flaw(answer);
+        assert_eq!(check_online(&s.history).broken(), [promise], "flaw {nth}");
+        assert!(!check(&s.history).broken().is_empty(), "flaw {nth}");
+    }
+}
+
+#[test]
+fn a_benchmark_takes_no_refusal_but_a_retryable_one() {
+    for (status, is_wrong) in [(502, false), (503, false), (401, true), (400, true), (507, true)] {
+        let (mut s, _) = suspended();
+        s.failed_work(MEMORY, status, false);
+        assert_eq!(check_online(&s.history).violations(), u64::from(is_wrong), "{status}");
+    }
+}
+
+#[test]
+fn a_benchmarks_fork_begins_as_its_parent_was() {
+    let bugs: [(&[Promise], Bug); 5] = [
+        (&[], |_, _| {}),
+        (&[Promise::MemoryResumed], |s, _| s.guest.pages.clear()),
+        (&[Promise::MemoryResumed], |s, saved| s.guest = s.booted(&saved)),
+        (&[Promise::AtMostOnce], |s, _| s.guest.counter += 1),
+        (&[Promise::Fork], |s, _| s.guest = Guest::default()),
+    ];
+    for (promises, plant) in bugs {
+        let ((mut s, saved), mut parent) = (suspended(), OnlineChecker::new("m"));
+        feed(&mut parent, &std::mem::take(&mut s.history.exchanges));
+        let mut child = parent.fork("child");
+        s.name = "child";
+        plant(&mut s, saved);
+        s.work(MEMORY);
+        feed(&mut child, &s.history.exchanges);
+        assert_eq!(child.report().broken(), promises);
+    }
+}
+
+#[test]
+fn a_page_is_in_doubt_only_until_it_is_written_again() {
+    let (mut s, _) = suspended();
+    s.failed_work(MEMORY, 502, true);
+    s.work(&[]);
+    s.work(MEMORY);
+    s.guest.pages.clear();
+    s.work(&[]);
+    for report in check_both(&s.history) {
+        assert_eq!((report.undecided, report.broken()), (2, vec![Promise::NothingLost]));
+    }
+}
