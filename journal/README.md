@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 | | |
 | --- | --- |
-| who owns a machine | [the fence](fence.md), [a head or a log](fence-head-or-log.md), [the lease](lease.md), [what a takeover rests on](takeover-proof.md), [rescue](rescue.md), [losing many hosts](losing-many.md), [deadlines](deadlines.md) |
+| who owns a machine | [the fence](fence.md), [a head or a log](fence-head-or-log.md), [the lease](lease.md), [what a takeover rests on](takeover-proof.md), [rescue](rescue.md), [losing many hosts](losing-many.md), [deadlines](deadlines.md), [routing](routing.md) |
 | what hosts tell each other | [membership](membership.md), [replication](replication.md), [the peer transport](peer-transport.md) |
 | what is stored | [the chunk layout](chunk-layout.md), [the cache](cache.md), [collection and forks](collection.md), [erasing a deleted machine](redaction.md), [compression](compression.md), [damage](damage.md) |
 | the bucket | [a host's budget](bucket-budget.md), [mass recovery](mass-recovery.md), [volume writes](volume-writes.md), [the local server](bucket-server.md) |

@@ -118,7 +118,7 @@ impl Node {
     pub async fn machine(&self, target: Target<'_>) -> Result<MachineInfo> {
         let log = LogName::machine(target.name);
         let info = self.this_run().status(&log).await?;
-        let info = info.ok_or_else(|| crate::route::not_found(&log))?;
+        let info = info.ok_or_else(|| crate::routing::not_found(&log))?;
         match info.life {
             Some(life) => life.check(target.life)?,
             None if target.life.is_some() => {

@@ -21,6 +21,7 @@ const HASTE: u32 = 10;
 pub(crate) struct Backlog(Arc<()>);
 
 /// One held request's place.
+#[derive(Debug, PartialEq)]
 pub(crate) struct Held {
     /// The owner that does not answer.
     pub owner: RunId,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::PATIENCE;
 use crate::machine::{Epochs, Order, Report};
 use crate::recent::Recent;
-use crate::route::{Bounce, Errand, Route};
+use crate::routing::{Bounce, Route, RoutedCall};
 use crate::this_run::ThisRun;
 
 /// How much earlier than its caller a host gives up, so that its reason gets back in time.
@@ -246,7 +246,7 @@ impl Courier<'_> {
     }
 }
 
-impl Errand for Courier<'_> {
+impl RoutedCall for Courier<'_> {
     type Output = Answer;
 
     async fn here(&mut self) -> Result<Answer, Bounce> {

@@ -12,7 +12,7 @@ use roost_model::{Code, Epoch, Instant, Kind, LogName, Name, Result, RunId};
 use roost_store::Class;
 
 use crate::calls::{Answer, Call};
-use crate::route::Bounce;
+use crate::routing::Bounce;
 use crate::this_run::ThisRun;
 
 const CLASS: Class = Class::Waiting;

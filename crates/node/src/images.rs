@@ -9,7 +9,7 @@ use roost_fence::record::{Image, Record};
 use roost_model::{Code, Drivers, Instant, LogName, Name, Result, Settings};
 
 use crate::machine::Forked;
-use crate::route::not_found;
+use crate::routing::not_found;
 use crate::{Node, PATIENCE};
 
 const MAX_REMEMBERED: usize = 256;

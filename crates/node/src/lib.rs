@@ -3,7 +3,7 @@
 //!
 //! | module | decides |
 //! | --- | --- |
-//! | `route` | where a request should go, and what to do when that fails |
+//! | `routing` | where a request should go, and what to do when that fails |
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
 //! | `placement` | which host gets a new machine, and whether the fleet is full |
 //! | `lookout` | whether another host is dead, slow or cut off |
@@ -26,7 +26,7 @@ mod node;
 mod placement;
 mod profiles;
 mod recent;
-mod route;
+mod routing;
 mod this_run;
 mod tokens;
 mod volumes;
@@ -38,7 +38,7 @@ pub use images::ImageInfo;
 pub use machine::{Admission, Credential, Pass, Wake};
 pub use node::{Config, Node, Parts};
 pub use profiles::{Extras, Timeout};
-pub use route::{Bounce, Errand, Route};
+pub use routing::{Bounce, Route, RoutedCall};
 pub use tokens::TokenInfo;
 pub use volumes::VolumeInfo;
 

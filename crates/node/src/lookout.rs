@@ -28,7 +28,7 @@ use tokio::sync::Notify;
 
 use crate::backlog::Backlog;
 use crate::calls::{Answer, Call};
-use crate::route::Route;
+use crate::routing::Route;
 use crate::this_run::ThisRun;
 
 /// After a mass failure, hosts hear of most endings by gossip rather than each watching for all.

@@ -20,7 +20,7 @@ use roost_store::Bucket;
 use crate::api::Hints;
 use crate::images::KnownImages;
 use crate::machine::{Admission, Pass};
-use crate::route::{Bounce, LAST_ANSWERS};
+use crate::routing::{Bounce, LAST_ANSWERS};
 use crate::this_run::ThisRun;
 use crate::tokens::TokenLookups;
 use crate::{calls, chores};

@@ -12,7 +12,7 @@ use roost_store::Class;
 use crate::Node;
 use crate::calls::{Answer, Call};
 use crate::machine::{Create, Detail, Offer, Order};
-use crate::route::Bounce;
+use crate::routing::Bounce;
 use crate::this_run::{ThisRun, has_room};
 
 /// How many hosts that were last heard to be full are offered a machine all the same.

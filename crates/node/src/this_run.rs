@@ -16,7 +16,7 @@ use crate::lookout::Lookout;
 use crate::machine::Machines;
 use crate::node::Host;
 use crate::placement::Survey;
-use crate::route::Bounce;
+use crate::routing::Bounce;
 
 const LOOKUPS_PER_S: u32 = 100;
 const LOOKUP_BURST: u32 = 1000;

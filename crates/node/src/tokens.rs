@@ -14,7 +14,7 @@ use roost_fence::record::{Birth, Grave, Machine, Record, State, Token};
 use roost_model::{Code, Epoch, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
 use roost_store::Class;
 
-use crate::route::not_found;
+use crate::routing::not_found;
 use crate::this_run::ThisRun;
 use crate::{Node, PATIENCE};
 

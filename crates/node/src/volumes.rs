@@ -15,7 +15,7 @@ use roost_model::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Sett
 use roost_store::Class;
 
 use crate::create::name_taken;
-use crate::route::{Bounce, not_found};
+use crate::routing::{Bounce, not_found};
 use crate::this_run::ThisRun;
 use crate::{Node, PATIENCE};
 

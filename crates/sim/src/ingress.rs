@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use roost_model::{CallError, Code, Epoch, Instant, Name, Result};
-use roost_node::{Admission, Bounce, Credential, Errand, Node, PATIENCE, Route};
+use roost_node::{Admission, Bounce, Credential, Node, PATIENCE, Route, RoutedCall};
 
 use crate::guest::{SimGuest, Work};
 use crate::oracle::CallId;
@@ -38,7 +38,7 @@ struct Journey<'a> {
     deadline: Instant,
 }
 
-impl Errand for Journey<'_> {
+impl RoutedCall for Journey<'_> {
     type Output = Epoch;
 
     async fn here(&mut self) -> Result<Epoch, Bounce> {

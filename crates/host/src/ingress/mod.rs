@@ -25,7 +25,7 @@ use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 use roost_model::codec::Format;
 use roost_model::{CallError, Code, Env, Instant, Name, Result, RunId, TraceId};
-use roost_node::{Bounce, Credential, Errand, Node, PATIENCE, Route, Target};
+use roost_node::{Bounce, Credential, Node, PATIENCE, Route, RoutedCall, Target};
 use roost_wire::{Broken, Content, Flow, Message, Parcel, Wire};
 use tokio::sync::Semaphore;
 
@@ -239,7 +239,7 @@ impl Journey<'_> {
     }
 }
 
-impl Errand for Journey<'_> {
+impl RoutedCall for Journey<'_> {
     type Output = Answer;
 
     async fn here(&mut self) -> Result<Answer, Bounce> {

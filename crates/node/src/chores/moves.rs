@@ -14,7 +14,7 @@ use super::Pace;
 use crate::PATIENCE;
 use crate::calls::{Answer, Call};
 use crate::machine::{Epochs, Order};
-use crate::route::Bounce;
+use crate::routing::Bounce;
 use crate::this_run::ThisRun;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);

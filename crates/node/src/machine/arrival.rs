@@ -16,7 +16,7 @@ use super::orders::{Create, Detail, Offer, Order, Report};
 use super::owner::Owner;
 use super::registry::{Mail, Notice, Slot, Terms};
 use crate::calls::{Answer, Call};
-use crate::route::Bounce;
+use crate::routing::Bounce;
 use crate::this_run::ThisRun;
 
 /// How often to aim at a log again after someone else has written the position first.

@@ -10,7 +10,7 @@ use roost_model::Code;
 use tokio::sync::Notify;
 
 use super::registry::Mail;
-use crate::route::Bounce;
+use crate::routing::Bounce;
 
 /// How many messages of one urgency may wait, so that a flood of others cannot keep a delete out.
 const MAX_MAIL: usize = 4096;

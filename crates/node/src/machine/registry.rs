@@ -21,7 +21,7 @@ use super::sleeps::Sleeps;
 use super::turnstile::Turnstile;
 use crate::Config;
 use crate::calls::Answer;
-use crate::route::Bounce;
+use crate::routing::Bounce;
 use crate::this_run::ThisRun;
 
 /// How many names a host may be working on beyond the machines that it has slots for.

@@ -20,7 +20,7 @@ use super::queued::{Charge, MAX_HOST_BYTES, MAX_MACHINE_BYTES, QueuedBytes};
 use super::registry::{Notice, Reply};
 use super::sleeps::Sleep;
 use crate::CheckpointInfo;
-use crate::route::Bounce;
+use crate::routing::Bounce;
 use crate::this_run::ThisRun;
 
 /// Both are in the record, which is written at every sleep.

@@ -18,7 +18,7 @@ use crate::machine::door::Door;
 use crate::machine::orders::{Report, Urgency};
 use crate::machine::registry::{Mail, Reply};
 use crate::machine::scribe::{Capture, Contents, Edit};
-use crate::route::Bounce;
+use crate::routing::Bounce;
 
 /// How long requests in flight are given to finish before a guest is asked to pause for a sleep.
 const GRACE: Duration = Duration::from_secs(3);

@@ -23,7 +23,7 @@ use super::door::{Admission, BackDoor, Door, Pass, Tenure};
 use super::orders::{Detail, Order, Report, Urgency};
 use super::registry::Mail;
 use super::scribe::{self, Contents, Edit, Scribe, Trouble};
-use crate::route::Bounce;
+use crate::routing::Bounce;
 
 /// How long an idle guest is given to pause. Requests that come meanwhile wait, and must still be in time.
 const IDLE_PAUSE_LIMIT: Duration = Duration::from_secs(6);

@@ -12,7 +12,7 @@ use crate::machine::arrival::answer_repeated_create;
 use crate::machine::orders::{Detail, Order, Report, Urgency};
 use crate::machine::registry::{Reply, Terms};
 use crate::machine::scribe::{self, Contents, Edit};
-use crate::route::Bounce;
+use crate::routing::Bounce;
 
 /// How long before a call's deadline the wait for its guest ends, so that the refusal is in time.
 const REFUSE_AHEAD: Duration = Duration::from_millis(250);
