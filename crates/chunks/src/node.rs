@@ -92,4 +92,11 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn fixtures() {
+        let chunk = Chunk { place: Place { pack: 1, slot: 2 }, hash: Hash([3; 32]) };
+        let node = Node::encode(0, &[(4, Some(chunk)), (5, None)]);
+        roost_fixtures::check_bytes("map-node", |_| node[..HEADER_BYTES + 2 * ENTRY_BYTES].into());
+    }
 }

@@ -145,3 +145,31 @@ fn parse_base(bytes: &[u8; BASE_BYTES]) -> Option<Base> {
     let position = Position { generation: word(0).try_into().ok()?, index: word(1) };
     Some(Base { position, nonce: word(2), bytes: word(3) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        let log = LogName::machine(&"vole".parse().unwrap());
+        let read = |bytes: &[u8]| match parse(&log, bytes, FleetFormat::NEWEST) {
+            Ok(Suffix::Record(record, _)) => Some(record),
+            _ => None,
+        };
+        let write = |record: &Record, format| Some(trailer(&log, record, format).into());
+        roost_fixtures::check("log-entry", roost_fixtures::Kept::Stored, write, read);
+
+        let write_with_base = |record: &Record, format| {
+            record.machine()?;
+            let base = Some(Base { position: Position::default(), nonce: 1, bytes: 2 });
+            write(&Record { base, seals: false, ..record.clone() }, format)
+        };
+        roost_fixtures::check(
+            "log-entry-with-base",
+            roost_fixtures::Kept::Stored,
+            write_with_base,
+            read,
+        );
+    }
+}

@@ -105,4 +105,11 @@ mod tests {
             prop_assert_eq!(Register::parse(&junk), None);
         }
     }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Register>("register", Kept::Stored);
+    }
 }

@@ -207,3 +207,39 @@ pub fn follow_gaps(after: Seq, gaps: impl IntoIterator<Item = u64>) -> impl Iter
         Some(*seq)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check, check_bytes, check_format};
+
+        check_format::<Datagram>("gossip-datagram", Kept::Sent);
+        check_format::<Request>("gossip-request", Kept::Sent);
+
+        let read = |bytes: &[u8]| Reply::read(bytes, FleetFormat::NEWEST).ok();
+        let is_plain = |reply: &Reply| !matches!(reply, Reply::Compressed { .. });
+        check("gossip-reply", Kept::Sent, |reply, _| is_plain(reply).then(|| reply.encode()), read);
+        check_bytes("gossip-page", |format| page().compress(format).encode());
+    }
+
+    fn page() -> Reply {
+        let entries = vec![(1, Bytes::from_static(b"much the same as the row before")); 8];
+        let deltas = vec![Delta { author: RunId(7).into(), after: 0, span: 8, entries }];
+        Reply::Page { deltas, more: false }
+    }
+
+    #[test]
+    fn a_page_is_compressed_only_in_a_format_that_has_that_and_read_only_by_a_host_that_does() {
+        let (old, new, plain) = (FleetFormat(1), FleetFormat::COMPRESSED_PAGES, page().encode());
+        assert_eq!(page().compress(old).encode(), plain);
+        let sent = page().compress(new).encode();
+        assert!(sent.len() < plain.len() / 2);
+        assert_eq!(Reply::read(&sent, new).unwrap().encode(), plain);
+        assert!(Reply::read(&sent, old).is_err());
+        let lie = Reply::Compressed { length: u32::MAX, bytes: sent.into() };
+        assert!(Reply::read(&lie.encode(), new).is_err());
+    }
+}

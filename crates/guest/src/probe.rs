@@ -179,3 +179,15 @@ fn is_shortage(error: &std::io::Error) -> bool {
 fn unavailable(error: impl ToString) -> GuestError {
     GuestError::Unavailable(error.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<DeviceState>("probe-device-state", Kept::Stored);
+    }
+}

@@ -276,4 +276,11 @@ mod tests {
             prop_assert!(!shown.is_some_and(|shown| shown.has_our_tag));
         }
     }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Claims>("machine-token", Kept::Stored);
+    }
 }

@@ -101,3 +101,17 @@ impl Format for Reply {
     const NAME: &'static str = "a reply from a guest's init";
     const VERSION: u8 = 1;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Request>("init-request", Kept::Stored);
+        check_format::<Refresh>("init-letter", Kept::Stored);
+        check_format::<Reply>("init-reply", Kept::Stored);
+    }
+}

@@ -338,4 +338,12 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Request>("call", Kept::Sent);
+        check_format::<Response>("call-answer", Kept::Sent);
+    }
 }

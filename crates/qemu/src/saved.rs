@@ -94,4 +94,11 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Saved>("linux-device-state", Kept::Stored);
+    }
 }

@@ -154,4 +154,16 @@ pub mod tests {
     fn a_frame_that_is_too_long_is_not_waited_for() {
         assert_eq!(read_all(&u32::MAX.to_le_bytes()), Err(Malformed));
     }
+
+    #[test]
+    fn fixtures() {
+        let write = |frame: &Frame, _| {
+            let mut bytes = vec![PROTOCOL_VERSION];
+            frame.write(&mut bytes);
+            Some(bytes)
+        };
+        let read =
+            |bytes: &[u8]| Frame::read(&mut bytes.strip_prefix(&[PROTOCOL_VERSION])?).ok()?;
+        roost_fixtures::check("frame", roost_fixtures::Kept::Sent, write, read);
+    }
 }

@@ -253,4 +253,14 @@ mod tests {
             prop_assert_eq!(b.open(&datagram), Opened::Junk);
         }
     }
+
+    #[test]
+    fn fixtures() {
+        // This also holds the way in which a fleet's keys follow from its cluster key.
+        roost_fixtures::check_bytes("sealed-datagram", |_| {
+            let keys = crate::Keys::new(&"key ".repeat(8), &[]).unwrap().for_fleet("id", "prefix/");
+            let secrets = keys.datagram_secrets;
+            Sealer { secrets, session: [1; 8], ..host(1, &[]) }.seal(host(2, &[]).address, NEWS)
+        });
+    }
 }

@@ -117,4 +117,11 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn fixtures() {
+        let runs = vec![PageRun { first: 3, count: 200 }, PageRun { first: 900, count: 1 }];
+        let chunks = PageList::new(runs, 1000).encode();
+        roost_fixtures::check_bytes("working-set", |_| chunks[0][..16].into());
+    }
 }

@@ -268,3 +268,14 @@ fn parse(bytes: &[u8]) -> Result<FleetRecord, DecodeError> {
         _ => serde_json::from_slice(bytes).map_err(|_| DecodeError::Malformed(what)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        roost_fixtures::check_json::<FleetRecord>("fleet-record");
+        roost_fixtures::check_json::<crate::lease::LeaseRecord>("lease");
+    }
+}

@@ -122,3 +122,13 @@ impl Entry {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        roost_fixtures::check_postcard::<Encoded>("gossip-entry", roost_fixtures::Kept::Sent);
+    }
+}

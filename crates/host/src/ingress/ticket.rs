@@ -100,4 +100,12 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Ticket>("forwarded-request", Kept::Sent);
+        check_format::<Outcome>("forwarded-answer", Kept::Sent);
+    }
 }
