@@ -49,3 +49,7 @@ bound on what it misses. [docs/store.md](../docs/store.md) states the rule inste
 The simulator's faults now include listings that lack leases, and that fault excuses nothing. Its oracle had
 accepted a takeover under a lease that was revoked and not ended, and now does not. The model has rumours that
 may be false at any time, removed leases, terms counted from a listing, and the crash monitor.
+
+That new fault found a flaw in the first version of this fix, in 3 seeds of 3,000. A host that read an unlisted lease
+and found it *ended* took it for *removed*, and had the fleet drop its holder's rows before they had been taken over.
+So machines fell out of the list for a while. Only a read that finds no lease does that now.

@@ -73,8 +73,10 @@ impl Roster {
         *run.lookout.roll.lock() = leases.clone();
         // A listing is only a hint: each lease that it lacks is read before anyone is told.
         for unlisted in authors.into_iter().filter(|author| !leases.contains_key(author)) {
-            if run.has_ended(unlisted, self.class()).await? {
-                gossip.retire(unlisted);
+            match run.fence.read_lease(unlisted, self.class()).await {
+                Ok(None) => gossip.retire(unlisted),
+                Ok(Some(_)) | Err(FenceError::Unreadable { .. }) => {}
+                Err(error) => return Err(error),
             }
         }
         self.strangers.retain(|id, _| leases.contains_key(id) && !gossip.has_ended(*id));
