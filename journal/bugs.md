@@ -9,57 +9,57 @@ Each with how it was found, and the test that now holds it.
 - **A suspend or a move lost a healthy guest that was waiting for the bucket.** One slow read looked like a hang. So did a root disk with 256 MiB unsaved, which only the actor could flush, and the actor was waiting for the guest. Found by reading. `slow_bucket::a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung` and `…_a_flush_…`.
 - **An owner reported a machine's status after sending its release or delete,** so an old epoch could follow a new one. Found by reading. `slow_bucket::an_owner_says_nothing_of_a_machine_once_it_has_sent_its_last_entry`.
 - **A host could abort as its lease ended.** The end of a run shuts every door, perhaps before the actors have stopped, and an actor asserted that only it shuts its door. Found by reading, never seen. It has no test: the window is between two threads, and the assertion is gone.
-- **Two leaks in collection.** A delete that failed was tried again only when another pack was dropped, and each takeover left the entry before it. Found by reading. `what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_is` and `a_taker_sweeps_the_entry_that_it_took_over_from`, in `crates/fence`.
+- **Two leaks in collection.** A delete that failed was tried again only when another pack was dropped, and each takeover left the entry before it. Found by reading. `what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_is` and `a_taker_sweeps_the_entry_that_it_took_over_from`, in `crates/core/fence`.
 - **A move undid a suspend.** A machine with no idle timeout is woken again on its new host. The old host asked for that in a second call, going by what it had seen when the drain began. Found by `roost trial`, seed 1511811170. The release now says whether the guest was running, and the new host wakes it before it reads any other order. `slow_bucket::a_move_does_not_undo_a_suspend_that_overlaps_it`.
 - **A request without a token got 503 instead of 401** from a host that was not ready, even for a machine that it knew to be private. Found by `roost trial`, seed 1305527030. The replica now answers whenever it has the name or has caught up. `addresses::a_host_without_a_lease_still_refuses_a_stranger_with_401`.
 - **One create could be carried out twice, around a delete.** When a host's answer was lost the call went to the next host too. The client got 201 and deleted the machine, and the first host, still in time, created it again. Found by reading the fix for the stuck create. A birth now names its call, and no host creates on the grave of its own call. Only the last grave is looked at, so a further life of the name within the same 9 s would hide it. `slow_bucket::a_create_that_went_to_two_hosts_does_not_bring_back_a_deleted_machine`.
 - **`/v1/hosts` did not count a machine that the same host had just created,** because the counts came from summaries that travel slowly. They now come from the replica. `api::a_hosts_count_of_machines_shows_a_create_and_a_delete_at_once`.
-- **A wake that raced with the loss of a volume's writer could boot within the same epoch.** It now goes back first. Found by reading. The window is a few steps between three tasks, and the simulator meets it with half of all steps held up. `a_wake_just_after_its_volume_was_lost_is_in_a_new_epoch`, in `crates/sim`.
-- **A conditional delete of an orphan could leave a full host over its slots.** It now needs a slot. Found by reading. `a_conditional_delete_of_an_orphan_leaves_no_host_over_its_slots`, in `crates/sim`.
-- **A machine whose host had just died was called asleep,** until gossip gave its verdict. That says that its state is in the bucket, which nobody knew. When the owner does not answer, its lease is now watched for up to 2 s, and one missed renewal makes the machine orphaned. `a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep`, in `crates/sim`.
+- **A wake that raced with the loss of a volume's writer could boot within the same epoch.** It now goes back first. Found by reading. The window is a few steps between three tasks, and the simulator meets it with half of all steps held up. `a_wake_just_after_its_volume_was_lost_is_in_a_new_epoch`, in `testing/sim`.
+- **A conditional delete of an orphan could leave a full host over its slots.** It now needs a slot. Found by reading. `a_conditional_delete_of_an_orphan_leaves_no_host_over_its_slots`, in `testing/sim`.
+- **A machine whose host had just died was called asleep,** until gossip gave its verdict. That says that its state is in the bucket, which nobody knew. When the owner does not answer, its lease is now watched for up to 2 s, and one missed renewal makes the machine orphaned. `a_machine_whose_host_has_just_died_is_called_orphaned_and_not_asleep`, in `testing/sim`.
 - **Three found by a client written from the interface alone.** A checkpoint that was repeated with its key and its first `Roost-If-Epoch` got 409 once the epoch had risen (`checkpoints::a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answer`). A host would not start with a file where its cache had been; it now goes without a cache, and leaves the file (`cache::a_host_starts_though_a_file_has_taken_its_caches_place`). And a list's `after` had to be a whole name (`api::lists_come_by_name_a_page_at_a_time`).
 - **A host depended on whoever read its log.** With nobody reading its standard error it froze after 64 kB, and lost its lease; if the reader went away, it died. Found by the same client. A server's lines now go through a bounded queue. `watching::a_host_does_not_depend_on_whoever_reads_its_log`.
-- **More names were refused than had to be.** `80-vole` is the address of a port of `vole`, so it cannot be a name. But then `79-80-vole` is no address, and it is now allowed. We thought of allowing `80-vole` while there is no `vole`. A host whose replica lags would then send one machine's requests to the other, unless each name reserved the other in the bucket. We kept the refusal. `a_label_names_a_port_in_one_way_only`, in `crates/model`.
+- **More names were refused than had to be.** `80-vole` is the address of a port of `vole`, so it cannot be a name. But then `79-80-vole` is no address, and it is now allowed. We thought of allowing `80-vole` while there is no `vole`. A host whose replica lags would then send one machine's requests to the other, unless each name reserved the other in the bucket. We kept the refusal. `a_label_names_a_port_in_one_way_only`, in `crates/core/types`.
 - **A stranger could lock a host by sitting on every connection.** One request for `/healthz` kept a place for over a minute, and a full host turned newcomers away. Found by reading, then reproduced. Near the limit, the oldest connection is now closed. `floods::strangers_cannot_lock_a_host_by_taking_every_connection`.
 - **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.
 - **A guest could make its host look broken to the others.** With 98 headers, and Roost's own added, its answer was more than the next host would read, and that host took it for a failed forward. Found by reading, then reproduced. The owner now refuses such an answer and says why. `hostile_guests::a_head_that_no_other_host_could_read_is_blamed_on_the_guest`. The same reading suspected answers with two lengths; that guess was wrong, and its test passed at once.
-- **An even split of 400 hosts revoked most of them,** because watches, censuses and look-ups swamped the leases' server; and once that was cured, its healing revoked 13. Found on a real fleet: see [scale](scale.md). `a_large_fleet_that_is_split_in_two_reads_few_leases` and `an_even_split_that_heals_for_one_host_a_little_later_takes_nothing`, in `crates/sim`.
+- **An even split of 400 hosts revoked most of them,** because watches, censuses and look-ups swamped the leases' server; and once that was cured, its healing revoked 13. Found on a real fleet: see [scale](scale.md). `a_large_fleet_that_is_split_in_two_reads_few_leases` and `an_even_split_that_heals_for_one_host_a_little_later_takes_nothing`, in `testing/sim`.
 - **Our answer to clients that shut down their sending half had two faults of its own.** The end of what such a client sends is kept from hyper by a timer, and the first write dropped that timer. So a long answer was cut off after 8 kB. And a WebSocket's reader, which is another task, was never woken: if a client sent a message and hung up before the reply, its machine never slept again. Found by reading, then reproduced. Each write now moves the timer on. `odd_clients::a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole`, `streams::a_websocket_whose_client_hangs_up_on_its_last_message_lets_the_machine_sleep`.
 - **A client that shut down its sending half during an answer lost the rest,** after 285 kB of 32 MB. A connection now knows whether an answer is under way. What remains cannot be helped: such a client looks just like one that has gone, so it is given up when its guest has been silent for 2 s. `odd_clients::a_client_that_shuts_down_its_sending_half_during_the_answer_gets_all_of_it`.
 - **That cure made a guest hear 2 s late that a stream's client had hung up.** A command that ended meanwhile told its end to nobody, and could not be attached to again. Only an answer of a stated length is now finished for such a client. `linux::e2b::python_makes_lists_pauses_and_forks_sandboxes`.
 - **A repeated checkpoint told the present epoch, and not the first answer's.** The simulator had demanded just that. A checkpoint now keeps its epoch, which changed the format of log entries. `checkpoints::a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answer`.
-- **A machine's status took 2 s during a drain,** in 4 of 8 tries with 400 hosts. An owner that had sent its release said "not mine", the bucket still named it, and the asker took that for silence and waited for a verdict on its lease. In a small fleet that comes in 0.8 s. In a large one most hosts watch no lease, so they waited the whole 2 s, and then called the machine orphaned. The owner's answer now shows that its lease is live. In `crates/sim`, `a_machines_status_does_not_wait_while_it_moves`.
-- **In a split, a refusal could come a second after its deadline.** A request that cannot reach its owner tries one third host after another. One that left on a dead line in its last second still gave the peer a whole second to answer a ping. It now has until the deadline, and 250 ms at the least. This was found by reading, and fits the longest hold with 400 hosts, of just under 10 s. In `crates/wire`, `a_request_that_is_sent_into_silence_ends_near_its_deadline_however_late_it_left`.
-- **A live peer was given up when its ping was queued behind large requests.** Suspected in a review, and shown with 26 MB on a link of 1 MB/s whose guests were slow to answer. A queue of its own for pings would not pass what the kernel holds. So a host that has read 64 KiB in silence now answers unasked. In `crates/wire`, `a_peer_is_not_given_up_while_its_ping_waits_behind_large_requests`.
+- **A machine's status took 2 s during a drain,** in 4 of 8 tries with 400 hosts. An owner that had sent its release said "not mine", the bucket still named it, and the asker took that for silence and waited for a verdict on its lease. In a small fleet that comes in 0.8 s. In a large one most hosts watch no lease, so they waited the whole 2 s, and then called the machine orphaned. The owner's answer now shows that its lease is live. In `testing/sim`, `a_machines_status_does_not_wait_while_it_moves`.
+- **In a split, a refusal could come a second after its deadline.** A request that cannot reach its owner tries one third host after another. One that left on a dead line in its last second still gave the peer a whole second to answer a ping. It now has until the deadline, and 250 ms at the least. This was found by reading, and fits the longest hold with 400 hosts, of just under 10 s. In `crates/server/peer`, `a_request_that_is_sent_into_silence_ends_near_its_deadline_however_late_it_left`.
+- **A live peer was given up when its ping was queued behind large requests.** Suspected in a review, and shown with 26 MB on a link of 1 MB/s whose guests were slow to answer. A queue of its own for pings would not pass what the kernel holds. So a host that has read 64 KiB in silence now answers unasked. In `crates/server/peer`, `a_peer_is_not_given_up_while_its_ping_waits_behind_large_requests`.
 - **What a host kept for clients that did not read had no useful bound.** Suspected in a review. Four HTTP/2 connections kept 4,000 answers of 100 kB waiting for the 90 s that we watched, and a public machine needs no token. A time limit would not bound it, and refusing new requests would let the hoarder lock the host. Now each connection runs a tab, and past 256 MiB in all, the one that has left the most for the longest is cut. `floods::a_client_that_leaves_too_much_unread_is_cut_off_and_one_that_pauses_is_not`.
-- **A large volume commit waited behind every large sleep that was queued.** Suspected in a review. It went 31st of 31, and now goes 5th: uploads queue by class, as other calls do. It still waits for those in flight, and for a suspend that a client asked for. In `crates/store`, `a_large_write_that_someone_waits_for_passes_the_suspends_that_are_queued`.
-- **A bucket whose reads alone were slow was still taken for swamped,** because only lease writes measured its distance. Reads of leases and log entries now do too. Our first try counted reads of pages as well, and two tests in `crates/chunks` showed that a host which starts in a stampede then takes the bucket for distant. In `crates/store`, `a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped`.
-- **A fleet that was being restarted called itself full.** With every host leaving, a create got 507, which is final, with thousands of slots free. Found by an outside client; the simulator had excused it. It is now a 503. A host that an operator has drained still counts as having no slot. In `crates/sim`, `a_fleet_whose_hosts_are_all_leaving_is_not_called_full`.
+- **A large volume commit waited behind every large sleep that was queued.** Suspected in a review. It went 31st of 31, and now goes 5th: uploads queue by class, as other calls do. It still waits for those in flight, and for a suspend that a client asked for. In `crates/core/store`, `a_large_write_that_someone_waits_for_passes_the_suspends_that_are_queued`.
+- **A bucket whose reads alone were slow was still taken for swamped,** because only lease writes measured its distance. Reads of leases and log entries now do too. Our first try counted reads of pages as well, and two tests in `crates/core/chunks` showed that a host which starts in a stampede then takes the bucket for distant. In `crates/core/store`, `a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped`.
+- **A fleet that was being restarted called itself full.** With every host leaving, a create got 507, which is final, with thousands of slots free. Found by an outside client; the simulator had excused it. It is now a 503. A host that an operator has drained still counts as having no slot. In `testing/sim`, `a_fleet_whose_hosts_are_all_leaving_is_not_called_full`.
 - **A request for a stopped probe waited without end, and was served 14 s late** when the probe went on. Found by the same client. At the deadline the host now asks the kernel whether the request is still unread, and if so hangs up and answers 502. `guests::a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_and_has_no_effect`.
-- **A request whose guest got no page could be refused after 12.1 s.** A guest counted as starved after 3 s, however late the request had reached it. So did a GET that was given up just before its deadline and sent again. Found once the test of that refusal was made to time it. A guest that has had next to no pages now gets only half a second across the deadline. In `crates/sim`, `a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds`.
-- **A request whose volume write the bucket would not take waited without end,** while the lease was still being renewed. Suspected when five requests got no answer in 30 s, with 400 hosts and a swamped bucket, and then reproduced. Waiting for a small commit now counts as being starved. So does a trickle of pages, at the deadline, if the bucket is swamped; that part has no test. In `crates/sim`, `a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds`.
-- **A Linux machine's boot took 14 to 20 s among busy guests,** which is too late for a failover. They now give way; [linux-guests.md](linux-guests.md#booting) has the figures, and what is left. In `crates/qemu`, `a_busy_process_gives_way_and_an_idle_one_does_not`.
+- **A request whose guest got no page could be refused after 12.1 s.** A guest counted as starved after 3 s, however late the request had reached it. So did a GET that was given up just before its deadline and sent again. Found once the test of that refusal was made to time it. A guest that has had next to no pages now gets only half a second across the deadline. In `testing/sim`, `a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds`.
+- **A request whose volume write the bucket would not take waited without end,** while the lease was still being renewed. Suspected when five requests got no answer in 30 s, with 400 hosts and a swamped bucket, and then reproduced. Waiting for a small commit now counts as being starved. So does a trickle of pages, at the deadline, if the bucket is swamped; that part has no test. In `testing/sim`, `a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds`.
+- **A Linux machine's boot took 14 to 20 s among busy guests,** which is too late for a failover. They now give way; [linux-guests.md](linux-guests.md#booting) has the figures, and what is left. In `crates/vm/qemu`, `a_busy_process_gives_way_and_an_idle_one_does_not`.
 
 ## Found by the simulator
 
 A seed names a run of the code as it was then, and may mean another run now. So each bug has a scripted test, in
-`crates/sim/tests/sim` unless another place is named.
+`testing/sim/tests/sim` unless another place is named.
 
 - **A late copy of a create brought a deleted machine back.** One offer went unanswered, a repeat with the same key made the machine elsewhere, both got 201, and the client deleted it. Then the first offer arrived. Seed 1017177. Every call between hosts now names the run that may act on it, and a create that finds a repeat's machine answers only once the runs that left it unanswered have ended. (Our first fix never went on to another host before then. That cost a 502 in a SIGTERM, seed 1028612.) `a_stray_copy_of_an_answered_create_brings_no_machine_back`.
 - **A call that had had effect got a 404 or a 409,** which says that nothing changed. Its first answer was lost, and the machine was deleted before the second try. Seeds 97 and 108. It is now a 502. `a_call_that_had_effect_is_not_then_refused_as_if_it_had_none`.
 - **A host listed an older epoch than it had just answered with,** because it believed that it still owned the name's last life. Seed 1015250. `a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
-- **Machines dropped out of a list.** A row went 3 s after a peer said that it was superseded, whether or not its successor had come. Seed 2328. It now waits until the host has been level with a peer, or for a minute. In `crates/gossip`, `a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing`.
+- **Machines dropped out of a list.** A row went 3 s after a peer said that it was superseded, whether or not its successor had come. Seed 2328. It now waits until the host has been level with a peer, or for a minute. In `crates/core/gossip`, `a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing`.
 - **A repeated fork told another epoch than the first time,** even epoch 0. Seeds 2849 and 5258. The receipt now holds the parent's epoch. `a_repeated_fork_tells_the_epoch_of_the_first_time`.
 - **A fork took over 10 s** (12.1 s in seed 54), because each of its steps had a deadline of its own. `a_fork_is_answered_within_ten_seconds_however_its_steps_share_them`.
 - **A healthy host stayed suspect for ever,** and so was given no machines. SWIM's library drops its timers when a host is told that it is down itself. Seed 1016173. `no_suspicion_outlasts_a_short_partition`.
 - **Service came back 3.007 s after a bucket outage,** past the 3 s allowed. An overdue flush was waiting out the timeout of a write sent into the outage. Small calls are now given up when a lease call shows that the bucket is back. `a_bucket_outage_of_a_minute_only_pauses_the_fleet`.
 - **A SIGTERM cost a 502, in two ways.** A volume being made was dropped with the lease (seed 1001). And a forward was given up because the lease had ended, a moment before its host's answer came (seed 1007961). `a_volume_that_is_being_made_when_its_host_leaves_is_made`, `a_request_that_waits_at_a_host_as_it_leaves_is_served`.
 - **A host that was revoked while leaving joined again,** and then exited without handing over. Seed 1619. `a_host_that_is_revoked_while_it_leaves_does_not_join_again`.
-- **A busy name got a 503 with no fault,** because a reader gave up after its log had moved four times. Seed 1389. In `crates/fence`, `a_reader_follows_a_tail_that_keeps_moving`.
+- **A busy name got a 503 with no fault,** because a reader gave up after its log had moved four times. Seed 1389. In `crates/core/fence`, `a_reader_follows_a_tail_that_keeps_moving`.
 - **Deleted things stayed listed, in four ways,** each when the deleter died or had been forgotten before it told anyone: a machine known only from an answer (seed 400), an orphan of a full fleet (seed 1015650), a volume (foreseen from the first of these), and a deletion by a retired run (seed 7358). Each is now looked up in the bucket. `a_machine_known_only_from_an_answer_is_not_listed_after_its_owner_deleted_it_and_died`, `a_deleted_machine_is_not_listed_as_an_orphan_of_a_full_fleet`, `a_volume_is_not_listed_after_a_host_deleted_it_and_died_without_telling`, `a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest`.
 - **A dead host's lease was never removed.** One host held a row of it from beyond a gap, which is never passed on, so nobody took the row over. Seed 6724. `rows_that_only_one_host_got_from_a_dead_author_reach_the_rest`.
 - **A deleted machine's volume kept its garbage** if the host died, until the volume was attached again. Seed 331. Clearing the grave now fences and sweeps the volume. `what_a_deleted_machine_left_in_its_volume_is_collected_though_its_host_died`.
-- **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`; in `crates/fence`, `pins_that_lost_do_not_count_however_many_pages_they_fill`.
+- **A chain of deleted forks took two minutes a link** when their names were in use again, and so did each page of pins that had lost. Seeds 97 and 182. `a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_again`; in `crates/core/fence`, `pins_that_lost_do_not_count_however_many_pages_they_fill`.
 - **A stray copy of a create could still bring a machine back if its name had had another life meanwhile.** Only the last grave was looked at. Found by reading, then reproduced. The graves since the call began are now read, up to 32 lives. `slow_bucket::a_stray_create_brings_nothing_back_when_the_name_has_had_other_lives_meanwhile`.
 - **A call that was held by an owner whose lease had lapsed got 502, though it had no effect.** When the lease was ended, the host that had forwarded it could not know that. Found when a scripted scenario of the simulator began to fail after unrelated changes. Such an owner now turns the call back at once, and the first host holds it and takes it to the rescuer. `regressions::a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns`.
 - **A request that had been given up could take effect long after.** It lay unread in a stalled probe's socket, and the probe served it although the host had hung up. A benchmark that had collapsed under a small cache and starved CPUs reported 17 wrong digests, on four busy machines, one of whose counters had run ahead, which is what this would cause. That run was later repeated 17 times on builds with the fix (`taskset -c 0,1 roost bench --hosts 2 --load 10 --cache-mib 225`, on one to three cores, and with caches down to 16 MiB): about 880,000 answers, none wrong. But ten runs of a build from before the fix (779aba0) gave none wrong either, though requests waited in guests for up to 26 s. So the link is still an inference; the fault itself was reproduced with a frozen guest. The probe now drops such a request. A Linux guest's own server may still serve one. `guests::a_request_that_was_given_up_before_a_stalled_guest_read_it_has_no_effect`.
@@ -67,40 +67,40 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **Two copies of a Linux guest could draw the same random bytes,** between resuming and being reseeded. Guests are now saved parked. `linux::state::no_process_draws_random_bytes_between_a_resume_and_its_reseeding`.
 - **A Linux guest's working set grew to four times what it used,** because the kernel maps neighbours on a fault. `neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are_kept`.
 - **The 503 for a request without a token came back by two other ways:** at a host that was still starting, and at one that read the request after a long stall. Found by the closing trials, seeds 740762298 and 1148122622, and with power cuts. Such a request is now held until the host can tell, and gets 401 if it cannot within 9 s, even for a public machine. `addresses::a_host_that_is_starting_refuses_a_stranger_with_401_unless_the_machine_is_public`.
-- **A machine could drop out of a host's list during a partition.** A superseded row was let go once some peer had seen no more than this host had, but that peer could be on the same side and lack the successor too. Found by a fresh seed in a full run of the tests (112339078443516), and by 3 of some 50,000 more. A peer now counts only if it holds something different, and only while no host is out of reach. Each of the two conditions has a test in `crates/gossip`: `a_machine_stays_listed_while_two_hosts_both_lack_its_next_row` and `a_machine_stays_listed_while_its_next_row_is_behind_a_partition`.
+- **A machine could drop out of a host's list during a partition.** A superseded row was let go once some peer had seen no more than this host had, but that peer could be on the same side and lack the successor too. Found by a fresh seed in a full run of the tests (112339078443516), and by 3 of some 50,000 more. A peer now counts only if it holds something different, and only while no host is out of reach. Each of the two conditions has a test in `crates/core/gossip`: `a_machine_stays_listed_while_two_hosts_both_lack_its_next_row` and `a_machine_stays_listed_while_its_next_row_is_behind_a_partition`.
 - **A fork got 503 with no fault, because its names had long histories.** Seed 5096882. Seals are never deleted, and every look at a log listed all of them, twice. With 3 keys to a page one try at a birth took over a second, and tries for one name go in turn. The fork's parent was deleted under it twice, and its third try ran out of time. A listing now begins at a position that the caller knows: the replica's row, the share, the birth, or the seal that it is confirming. After 40 lives of both names a fork took 6.9 s, and now takes under 2. A takeover still lists the whole log once, to sweep it. `a_fork_takes_no_longer_for_the_lives_that_its_names_have_had`.
 - **A create got 507 while a slot was free, in three ways.** The slot had come free on a host that gossip still called full, and only four of those were asked. Or gossip had not heard of the host. Or the slot was held for another create, which then failed. Found by scripts, once the simulator stopped excusing a 507. Before it says 507, a host now lists the leases and asks every holder. Creates that wait together share one such survey. The first three tests in `placement`.
 - **A checkpoint was made a second time, after its call had been answered.** The first copy was held up in a partition, its host's lease was revoked, and the call went to the rescuer. Then the copy reached the next run at the old address, and in seed 6008810 made a checkpoint of another machine of that name. Only creates had named the run that they were for. Now every call does. `a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back`.
 - **And again, by the same run.** We then saw that the simulator never broke a connection whose request could still be read. Once it did, 4 of 5,000 seeds made a dropped checkpoint again. A late suspend or wake could have done the like. Each try now says how many before it went unanswered, and a host turns down a try that a later one has overtaken. `a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing`.
 - **And a third time, by another host.** The first try went to the host that should have rescued the machine, and lay unread. The second made its own host the rescuer. Then the first host came to own the name, and obeyed. Seed 75830224770388, the one failure in some 43,000. A try now names the last epoch in which it may act, the next after the one that its sender knows. `a_try_at_a_checkpoint_does_nothing_at_a_host_that_gets_the_machine_later`.
 - **A SIGTERM cost a request to another host's machine a 502.** Requests were going round by the host that left, and went on doing so until it exited. Seed 7104812. A way round now ends when its host has left. `no_request_goes_round_by_a_host_that_has_left`.
-- **A machine still dropped out of a list, with every host in reach.** A peer can have seen as much as this host, hold neither the row nor its successor, and so pass for proof that no successor is coming. Seeds 7130084 and 7146205. No peer can prove that. But a successor is gone for good only minutes later, so a host that has not been away now waits 15 s where it waited 3. In `crates/gossip`, `a_machine_stays_listed_while_its_next_row_is_some_seconds_late`.
-- **And a successor that was later than that left the same gap.** No wait is long enough. The row now stays in view until its successor comes or the bucket has answered, for ten minutes at most. A host that is just back from four minutes away still drops it. In `crates/gossip`, `a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_late`.
-- **Sleeps filled a host's memory while the bucket was slow.** Each machine's were bounded, but not the host's. Found by a heap profile: see [memory.md](memory.md). `guests::idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps`, in `crates/sim`.
+- **A machine still dropped out of a list, with every host in reach.** A peer can have seen as much as this host, hold neither the row nor its successor, and so pass for proof that no successor is coming. Seeds 7130084 and 7146205. No peer can prove that. But a successor is gone for good only minutes later, so a host that has not been away now waits 15 s where it waited 3. In `crates/core/gossip`, `a_machine_stays_listed_while_its_next_row_is_some_seconds_late`.
+- **And a successor that was later than that left the same gap.** No wait is long enough. The row now stays in view until its successor comes or the bucket has answered, for ten minutes at most. A host that is just back from four minutes away still drops it. In `crates/core/gossip`, `a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_late`.
+- **Sleeps filled a host's memory while the bucket was slow.** Each machine's were bounded, but not the host's. Found by a heap profile: see [memory.md](memory.md). `guests::idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps`, in `testing/sim`.
 - **A guest that had started could be dropped, and another resumed in its place.** One limit of 30 s covered both its start and the fetch of its disks. Seed 7142732, with a paused host. No request had reached it. But a Linux guest writes to its disk unasked, and the next would have had the old memory with the new disk. The same went for a start that failed after the guest had run. Now each has its own limit, and a failed start that wrote to a disk goes back to saved state. `a_guest_that_has_started_is_kept_however_long_its_disks_take`, `memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to`.
 - **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling`.
 - **A SIGTERM could cost a create or a fork a 502,** if the leaving host had the offer in hand. Seed 7405958, at 00fa7ac; one in 118,000. It now waits up to 5 s for machines that are arriving. `slow_bucket::a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand`.
 - **`Roost-Wake` said `none` for a request that had woken a Linux machine** whose server was not listening yet, because the next try knew nothing of the first. Found by following the README. `linux::trouble::a_request_that_woke_a_guest_says_so_even_if_its_server_listens_only_later`.
 - **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `baseline` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.
-- **Requests that waited on a silent peer were refused one a second,** and so long after 10 s, because each sent its own ping in turn. Found by reading, after a run of 400 hosts. They now share one. In `crates/wire`, `a_silent_peer_is_sent_nothing_more_and_its_requests_end_together`.
+- **Requests that waited on a silent peer were refused one a second,** and so long after 10 s, because each sent its own ping in turn. Found by reading, after a run of 400 hosts. They now share one. In `crates/server/peer`, `a_silent_peer_is_sent_nothing_more_and_its_requests_end_together`.
 - **A client that shut down its sending half got no answer** from a machine's address, because it was taken to have gone. Found by an outside client. The end of its bytes is now kept from hyper for a while. `front_door::a_client_that_shuts_down_its_sending_half_is_answered`.
-- **The start of an overload shut new wakes out for seconds,** while the host worked off what had queued before it knew. That backlog is now refused. In `crates/node`, `the_backlog_from_the_start_of_an_overload_shuts_nobody_out`.
+- **The start of an overload shut new wakes out for seconds,** while the host worked off what had queued before it knew. That backlog is now refused. In `crates/core/node`, `the_backlog_from_the_start_of_an_overload_shuts_nobody_out`.
 - **The load generator could stall for seconds after a fault,** and so report refusals as later than they were. While a request was in doubt, each answer of that machine went through all its remembered writes. Found in the records of a run of 400 hosts; see [scale.md](scale.md). It is a matter of speed, so no test holds it. `a_late_refusal_is_put_down_to_where_the_time_went` holds what would now show it.
 - **A large fleet balanced as fast as it had hosts,** 300 machines a second where 40 were meant. Each host's share of the pace was rounded up to one. `a_large_fleet_balances_no_faster_than_a_small_one`.
-- **A fleet that lost all its caches at peak served next to nothing.** Reads timed out half done and began again. Found with 400 hosts; [mass-recovery.md](mass-recovery.md) tells it. In `crates/chunks`, the tests in `recovery`, and `a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues`.
-- **Many large suspends at once never finished on a narrow bucket,** for the same reason. Found when a benchmark's own set-up failed. In `crates/chunks`, `large_writes_take_turns_and_none_times_out`.
-- **One machine's write made another's wake cold.** An overwritten chunk left the cache early, though other machines held the same bytes. That was 3% of all wakes with 400 hosts. In `crates/chunks`, `a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same`.
+- **A fleet that lost all its caches at peak served next to nothing.** Reads timed out half done and began again. Found with 400 hosts; [mass-recovery.md](mass-recovery.md) tells it. In `crates/core/chunks`, the tests in `recovery`, and `a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues`.
+- **Many large suspends at once never finished on a narrow bucket,** for the same reason. Found when a benchmark's own set-up failed. In `crates/core/chunks`, `large_writes_take_turns_and_none_times_out`.
+- **One machine's write made another's wake cold.** An overwritten chunk left the cache early, though other machines held the same bytes. That was 3% of all wakes with 400 hosts. In `crates/core/chunks`, `a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same`.
 - **Service came back 3.19 s after a bucket outage.** The flush that had been held up was itself a minute old, and the next waited for the owner's next look, up to 4 s. Trial seed 4001932193. `a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back`.
-- **A cold guest that read a large memory in order got 3 MiB a second.** Each fetch left the next window half cached, the guest was given one page, and the read-ahead began again from nothing. Found by an outside client. The host now keeps count of the whole sweep. In `crates/guest`, `memory::a_cold_sweep_is_fetched_in_few_reads`.
-- **An upload that had got 502 was written 26 s later, over a newer acknowledged write.** Its head had reached the guest, and a partition held the end of its body between the hosts, with the news that it had been given up behind that. Found by a trial, seed 563575555. Past the deadline the owner now asks whether the body is still wanted. What a guest's own socket already holds cannot be called back. `odd_clients::an_upload_that_has_failed_is_not_written_when_its_end_arrives_late`. Without the fix that test still passed 3 times of 12, probably when the news overtook the body inside the owner. So `crates/wire` has one in virtual time too, `a_piece_that_comes_after_the_deadline_is_read_only_on_the_askers_fresh_word`.
+- **A cold guest that read a large memory in order got 3 MiB a second.** Each fetch left the next window half cached, the guest was given one page, and the read-ahead began again from nothing. Found by an outside client. The host now keeps count of the whole sweep. In `crates/vm/driver`, `memory::a_cold_sweep_is_fetched_in_few_reads`.
+- **An upload that had got 502 was written 26 s later, over a newer acknowledged write.** Its head had reached the guest, and a partition held the end of its body between the hosts, with the news that it had been given up behind that. Found by a trial, seed 563575555. Past the deadline the owner now asks whether the body is still wanted. What a guest's own socket already holds cannot be called back. `odd_clients::an_upload_that_has_failed_is_not_written_when_its_end_arrives_late`. Without the fix that test still passed 3 times of 12, probably when the news overtook the body inside the owner. So `crates/server/peer` has one in virtual time too, `a_piece_that_comes_after_the_deadline_is_read_only_on_the_askers_fresh_word`.
 - **Requests waited for 30 s with neither answer nor refusal,** after 400 hosts were wiped at peak. We infer that their guests were waiting for pages from the swamped bucket; a held read does the same on one host. At its deadline such a request now gets 502, unless pages are still coming. The large run was not repeated. `slow_bucket::a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again`.
-- **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](mass-recovery.md). In `crates/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.
-- **Root in a Linux guest could abort its host with a handful of packets,** in three ways, all panics in the TCP library: by filling the handshake's window, which was twice the buffer; by resetting a handshake and beginning another; and by a sequence number half-way round, after closing a full window. Found by reading the library, and by a throwaway fuzzer that played both ends of a handshake; the property tests played one, and seldom filled a window. The buffer now matches that window, and such packets no longer reach the library. The fuzzer then ran 1.7 million connections with no panic. In `crates/qemu`, `a_guest_cannot_send_past_the_buffer_in_a_handshakes_window`, `a_handshake_that_was_reset_cannot_be_begun_again` and `a_segment_from_the_far_side_of_the_numbers_is_dropped`.
+- **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](mass-recovery.md). In `crates/core/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.
+- **Root in a Linux guest could abort its host with a handful of packets,** in three ways, all panics in the TCP library: by filling the handshake's window, which was twice the buffer; by resetting a handshake and beginning another; and by a sequence number half-way round, after closing a full window. Found by reading the library, and by a throwaway fuzzer that played both ends of a handshake; the property tests played one, and seldom filled a window. The buffer now matches that window, and such packets no longer reach the library. The fuzzer then ran 1.7 million connections with no panic. In `crates/vm/qemu`, `a_guest_cannot_send_past_the_buffer_in_a_handshakes_window`, `a_handshake_that_was_reset_cannot_be_begun_again` and `a_segment_from_the_far_side_of_the_numbers_is_dropped`.
 - **A large fleet that restarted under load ended its own new leases.** Requests went round and round to the new runs at their owners' old addresses, each time reading the old lease, and every host took a small fleet's share of watches. Found with 400 hosts, and explained by the simulator; see [losing-many.md](losing-many.md). `a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls`.
 - **In a large fleet, a lost host's term began up to 2 s late.** `one_request_at_any_host_starts_the_term_of_a_lost_one`.
-- **Idle connections used up the bucket server's descriptors,** when 400 hosts restarted on one computer. It then took no more, and leases could not be renewed; see [scale.md](scale.md). In `crates/bucket`, `connections_that_lie_idle_keep_nobody_out`, and in `crates/store`, `a_lease_is_renewed_though_the_other_calls_connections_hang`.
+- **Idle connections used up the bucket server's descriptors,** when 400 hosts restarted on one computer. It then took no more, and leases could not be renewed; see [scale.md](scale.md). In `crates/server/bucket`, `connections_that_lie_idle_keep_nobody_out`, and in `crates/core/store`, `a_lease_is_renewed_though_the_other_calls_connections_hang`.
 - **The load generator ran out of descriptors after a fault,** because it kept every connection that it had needed at the worst moment, and counted its own failures as refusals. Found in the records of a run of 400 hosts. It now closes its spares. No test holds this.
-- **Hosts that started while the bucket lost its answers left a lease for every attempt.** 40 hosts made 7,400 attempts in 70 s, and with three keys to a page could then not list them in time. Found by running the simulator's seeds with 18 to 40 hosts, one in 4,200. The first write is now read back. In `crates/fence`, `a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another`.
+- **Hosts that started while the bucket lost its answers left a lease for every attempt.** 40 hosts made 7,400 attempts in 70 s, and with three keys to a page could then not list them in time. Found by running the simulator's seeds with 18 to 40 hosts, one in 4,200. The first write is now read back. In `crates/core/fence`, `a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another`.
 - **The load generator judged 10,616 answers wrong in a run of 400 hosts,** when the network between it and the hosts was losing packets. It forgets a request 10 s after giving it up, but its kernel went on sending, and the request was served when it arrived. All 225 machines that the records name had had such a request. On one computer, dropping the packets to one of two healthy hosts for 45 s gave wrong verdicts in three runs of three, and none in three once the generator reset its connections. That shows the mechanism; it cannot clear each of the 10,616. In `crates/load`, `a_request_that_is_given_up_can_be_taken_back_from_the_kernel`.
 - **A large fleet that was short of CPU revoked 355 of its own healthy leases,** after an even split healed. Two missed pings were enough to count as cut off. Found with 400 real hosts, which were not run again; see [losing-many.md](losing-many.md). A peer now gets a hearing first. `hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases`.
 - **A deleted machine's token opened the next machine of that name,** and generated names came up again. Found by an outside client; see [strangers.md](strangers.md). `tokens::a_token_ends_with_its_machine_though_the_name_is_used_again`, `api::a_generated_name_ends_in_twelve_or_more_random_characters`.
@@ -109,10 +109,10 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A guest was passed Roost's tokens** in `X-API-Key`, `Authorization`, cookies and any other header but `Roost-Token`. `hostile_guests::a_guest_is_passed_its_applications_credentials_and_none_of_roosts`.
 - **Idle connections with no token locked a host,** over HTTP/2, as WebSockets, and on the peer port. `floods::idle_http2_connections_with_no_token_cannot_lock_a_host` and the two tests after it.
 - **One host's wrong wall clock could delete sandboxes early and collect everyone's tokens.** Found by reading; see [clocks.md](clocks.md). `a_timeout_comes_on_time_whichever_hosts_clock_is_wrong`, `hosts_whose_clocks_jump_ahead_collect_no_token_before_its_time`.
-- **A deleted machine's environment stayed in the bucket for ever,** in its fence entries, in the entries that its forks read, and in the shard snapshots of a fleet that had shrunk. So did the list of machines in a revoked token. The simulator did not look inside objects, and now does. See [redaction.md](redaction.md). In `crates/sim`, `nothing_of_a_deleted_machine_stays_whatever_its_history` and the tests beside it.
+- **A deleted machine's environment stayed in the bucket for ever,** in its fence entries, in the entries that its forks read, and in the shard snapshots of a fleet that had shrunk. So did the list of machines in a revoked token. The simulator did not look inside objects, and now does. See [redaction.md](redaction.md). In `testing/sim`, `nothing_of_a_deleted_machine_stays_whatever_its_history` and the tests beside it.
 - **A sleep wrote every checkpoint's manifest again,** 250 kB with 256 of them. `a_sleep_writes_no_more_with_many_checkpoints_and_forks`.
-- **A count of references that was too low would have had a live pack deleted.** Found by reading; no such count has been seen. The pack is now kept, and reported. In `crates/chunks`, `a_wrong_count_of_references_never_lets_a_live_page_go`.
-- **One wrong listing gave a lasting split brain.** A host took a lease that a listing lacked for ended, gossiped that, and others took its holder's machines without reading the lease. The holder kept renewing and answering. A takeover, and the removal of a lease, now need a proof that only the host's own read or write of the lease can make ([takeover-proof.md](takeover-proof.md)). `rescue::a_listing_that_lacks_a_live_lease_costs_its_holder_nothing`, and `lease_hints` in `crates/sim`.
+- **A count of references that was too low would have had a live pack deleted.** Found by reading; no such count has been seen. The pack is now kept, and reported. In `crates/core/chunks`, `a_wrong_count_of_references_never_lets_a_live_page_go`.
+- **One wrong listing gave a lasting split brain.** A host took a lease that a listing lacked for ended, gossiped that, and others took its holder's machines without reading the lease. The holder kept renewing and answering. A takeover, and the removal of a lease, now need a proof that only the host's own read or write of the lease can make ([takeover-proof.md](takeover-proof.md)). `rescue::a_listing_that_lacks_a_live_lease_costs_its_holder_nothing`, and `lease_hints` in `testing/sim`.
 - **A host with another cluster key joined the fleet's prefix and reported that it was healthy,** and so did one that could not read the fleet's formats. Nothing in the bucket said whose it was; see [fleet-record.md](fleet-record.md). E2e `fleet::a_host_with_another_cluster_key_says_so_and_exits_before_it_writes_anything`, `fleet::data_with_no_fleet_record_or_with_one_that_cannot_be_read_is_not_adopted`.
 - **A fleet that was started on a copy of a running fleet's prefix merged with it,** because the copied leases gave the original's addresses and the key was the same. The peers' keys now depend on the fleet's identity and prefix. E2e `fleet::a_fleet_on_a_copy_of_a_running_fleets_prefix_does_not_gossip_with_it`.
 - **A host that paused for 0.8 s in every 1.15 s refused everything after 9 s.** A stall counted as over only after three undisturbed beats, so each one inherited the start of the first. Requests are now dated by when their own socket was last known to be empty; see [deadlines.md](deadlines.md). `pauses::a_host_that_keeps_pausing_keeps_serving`.

@@ -23,7 +23,7 @@ They must outlive a host. Metadata must be searchable. A timeout changes at ever
 The filter is 63 bits, 5 to a label, and never changes, so it costs no row. A search scans the
 replica, and asks the owners of the machines that may match; for a dead owner it reads the bucket.
 With 4 labels a machine, 100 searches of 10,000 machines asked 1,228 needless questions: 0.12% of the
-machines each time (`cargo test -p roost-model sketch -- --nocapture`). Many labels fill the filter,
+machines each time (`cargo test -p roost-types sketch -- --nocapture`). Many labels fill the filter,
 and then a search is slower but still right. Asking the owner also makes the listed state fresh.
 
 The price: the record is written at every sleep, so labels and variables are held to 16 KiB each. The

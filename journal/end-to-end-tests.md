@@ -25,7 +25,7 @@ These were weighed, not built; there are no numbers.
 
 ## The choice
 
-The proxy: `crates/roost/tests/e2e/harness/tap.rs`. It records each call's key, and it can hold a
+The proxy: `crates/server/cli/tests/e2e/harness/tap.rs`. It records each call's key, and it can hold a
 write before or after the store has seen it.
 
 The fence's test is then exact. It holds the owner's commit, freezes the owner, lets another host
@@ -47,7 +47,7 @@ space to return. Where no fault is injected, a refusal usually fails the test: i
   `/healthz` now says 503 for that moment.
 - In 2 runs of 6, a client with an oversized body saw a broken pipe and not the 413. The host had
   closed the socket with bytes unread, which resets it. It now discards what is still coming for up
-  to 5 s (`crates/host/src/linger.rs`). A test that sends 32 MiB before it reads failed without
+  to 5 s (`crates/server/host/src/linger.rs`). A test that sends 32 MiB before it reads failed without
   that, and passed 20 times of 20 with it.
 - One mistake was the tests' own. `kill` returns before a process's threads have stopped, so a
   "frozen" host could still serve a call. That is the likely cause of one 502 seen on a very busy

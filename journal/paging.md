@@ -87,7 +87,7 @@ when the guest resumes. So a sleep skips that work, and a capture that is droppe
 
 ## Where it stands
 
-`cargo run --release -p roost-guest --example wake`, three runs, medians in µs. The cache is a real file. CPU is
+`cargo run --release -p roost-driver --example wake`, three runs, medians in µs. The cache is a real file. CPU is
 for a wake, nine more requests, the capture and the kill, in host and guest; not the zygote or the commit.
 
 | case | wake | its p99 | capture | CPU |

@@ -12,7 +12,7 @@ because a POST may reach its guest only once.
 
 The first version measured two, with a 200-byte request and a 120-byte answer over the fleet's TLS. Both
 ends shared one thread, so the time is CPU. Three runs each, on a shared 32-core machine
-(`cargo bench -p roost-wire`, at 56ce428):
+(`cargo bench -p roost-peer`, at 56ce428):
 
 | | pooled HTTP/1.1 | one HTTP/2 connection |
 | --- | --- | --- |

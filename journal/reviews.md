@@ -49,7 +49,7 @@ A third reviewer, who had read the hosts' code but wrote none of these changes, 
 | Two gossip tests demanded that a superseded row vanish. They now demand that it is passed on no more, that the bucket is asked about it, and that it goes in the end. | Accepted: they asserted the very drop that was the bug. The deleted machine must still never come back on any other host. Lost: on the one host that knows only the old row, it stays listed until the bucket has answered. The change itself would have kept a revoked token good for that long; tokens are now left out of it. |
 | The simulator's ingress gives a request up by the hosts' own rule, not by a copy, and a new scenario times the refusal of a starved one. | Stricter. It closes the gap noted above. |
 | The test of a Linux server that listens late tries up to five times, and then fails. | Stricter. A refusal used to pass it, and the first answer still decides. |
-| The test of a late upload waits for the relay's tape, and for the owner to let go of the request, not for 1 s each. | Stricter: it can no longer pass before the late end has been dealt with. But its author then found that, in either form, it passes one time in four without the fix. A test in virtual time, in `crates/wire`, now holds that. |
+| The test of a late upload waits for the relay's tape, and for the owner to let go of the request, not for 1 s each. | Stricter: it can no longer pass before the late end has been dealt with. But its author then found that, in either form, it passes one time in four without the fix. A test in virtual time, in `crates/server/peer`, now holds that. |
 | The simulator judges a repeated checkpoint by its first attempt, and demands the epoch that it was made in. | Right. The old check demanded the present epoch, against `idempotency`. The new one allows exactly one. |
 | Each host of the test of bad settings has its own cache. | As strict. The hosts raced for one file, and the loser made another complaint than the one under test. |
 | The checker also judges checkpoints, `Roost-Wake: boot`, a status of `asleep` and a host's own restores. A witness lists its checkpoints before it makes one. | Additions, each with a history that it must catch and one that it must pass. |

@@ -87,7 +87,7 @@ The first 100,000 seeds were 3,185 fleet hours, with 1.7 million faults and chan
 a seed.
 
 Planted bugs, over seeds 0..200: without the fence 114 seeds fail, without the lease check 26, and with volume writes
-acknowledged early 94. Tests in `crates/sim/tests/sim/itself.rs` demand that each is caught, and that a seed replays exactly.
+acknowledged early 94. Tests in `testing/sim/tests/sim/itself.rs` demand that each is caught, and that a seed replays exactly.
 
 ## What we got wrong
 

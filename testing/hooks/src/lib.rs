@@ -6,7 +6,7 @@
 
 mod shards;
 
-use roost_model::{REMOVED_SAFEGUARDS, Safeguard};
+use roost_types::{REMOVED_SAFEGUARDS, Safeguard};
 
 /// Installs the hooks in this process. Call it once, before a host starts.
 pub fn install() {

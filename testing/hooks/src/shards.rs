@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use md5::{Digest, Md5};
-use roost_model::{Env, Instant};
+use roost_types::{Env, Instant};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use roost_store::{
@@ -184,7 +184,7 @@ mod tests {
 
     fn over_memory(servers: usize) -> Shards {
         let servers = (0..servers).map(|_| Arc::new(MemoryBackend::default()) as _).collect();
-        Shards::new(&Env::new(roost_model::TokioTimeRuntime::seeded(1)), servers)
+        Shards::new(&Env::new(roost_types::TokioTimeRuntime::seeded(1)), servers)
     }
 
     async fn take_all_turns(sharded: &Shards, server: usize) -> Vec<Turn<'_>> {

@@ -1,0 +1,198 @@
+//! Checking all of a manifest against the bucket, for `roost fsck`. No cache takes part.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use futures::{StreamExt, stream};
+use roost_store::{Bucket, Class, StoreError};
+use roost_types::PAGE_BYTES;
+
+use crate::fetch::{Fetched, GAP_CHUNKS, read_slots};
+use crate::manifest::{Layer, Layout};
+use crate::map::overlay;
+use crate::node::{Entry, Node};
+use crate::pack::{Chunk, Extent, PackNumber, SIDE_PACK_CHUNKS};
+use crate::prefetch::PageList;
+use crate::references::References;
+use crate::{Manifest, PackId, Page, ReadError};
+
+const PARALLEL_READS: usize = 8;
+
+/// What [`audit`] found.
+#[derive(Clone, Debug, Default)]
+pub struct Audit {
+    /// Each pack that the manifest refers to.
+    pub packs: BTreeMap<PackId, PackUse>,
+    /// How many pages are not zero.
+    pub pages: u64,
+    /// Empty if all is well.
+    pub problems: Vec<Problem>,
+}
+
+/// How much of a pack one manifest uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PackUse {
+    /// In chunks that it refers to: pages, map and working set.
+    pub live_bytes: u64,
+    /// In all the chunks that were written there for this space.
+    pub written_bytes: u64,
+}
+
+/// Something wrong with what is stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Problem {
+    /// The bucket has no such object.
+    Missing {
+        /// The object.
+        pack: PackId,
+        /// How many live chunks were in it.
+        chunks: u64,
+    },
+    /// Chunks do not match their hashes.
+    Damaged {
+        /// The object.
+        pack: PackId,
+        /// How many do not.
+        chunks: u64,
+    },
+    /// The manifest's count of references to a pack is not what its map says. Only a bug does this.
+    Miscounted(PackId),
+    /// Bytes that match their hash make no sense.
+    Malformed,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Missing { pack, chunks } => write!(f, "{pack} is missing, with {chunks} chunks"),
+            Self::Damaged { pack, chunks } => write!(f, "{pack} has {chunks} damaged chunks"),
+            Self::Miscounted(pack) => write!(f, "the references to {pack} are miscounted"),
+            Self::Malformed => write!(f, "the page map is malformed"),
+        }
+    }
+}
+
+/// Reads and verifies every chunk of `manifest`. An error means that the bucket did not answer.
+///
+/// The pages behind a lost part of the map cannot be checked. A manifest that a later commit has
+/// replaced may rightly have lost packs, so read its record again before you believe a problem.
+pub async fn audit(bucket: &Bucket, manifest: &Manifest) -> Result<Audit, StoreError> {
+    let layout = &*manifest.0;
+    let mut auditor = Auditor { bucket, layout, tallies: BTreeMap::new(), malformed: false };
+    let mut list = Vec::new();
+    auditor.check(layout.working_set.clone(), |bytes| list.push(*bytes)).await?;
+    auditor.malformed |= PageList::decode(&list, u64::MAX).is_err();
+
+    let (mut view, mut whole_map) = (Vec::new(), true);
+    for layer in &layout.layers {
+        let entries = auditor.entries(layer).await?;
+        whole_map = entries.len() as u64 == layer.entries;
+        view = overlay(view, entries);
+        if !whole_map {
+            // What the lost entries hid in the layers below would be taken for live.
+            break;
+        }
+    }
+    let chunks: Vec<Chunk> = view.into_iter().filter_map(|(_, chunk)| chunk).collect();
+    let pages = chunks.len() as u64;
+    auditor.check(chunks, |_| {}).await?;
+    Ok(Audit { pages, ..auditor.report(whole_map) })
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    references: References,
+    live: u64,
+    missing: u64,
+    damaged: u64,
+}
+
+struct Auditor<'a> {
+    bucket: &'a Bucket,
+    layout: &'a Layout,
+    tallies: BTreeMap<PackNumber, Tally>,
+    malformed: bool,
+}
+
+impl Auditor<'_> {
+    async fn entries(&mut self, layer: &Layer) -> Result<Vec<Entry>, StoreError> {
+        let (mut level, mut entries) = (Vec::from_iter(layer.root()), Vec::new());
+        while !level.is_empty() {
+            let (mut below, mut malformed) = (Vec::new(), false);
+            let visit = |bytes: &Page| match Node::decode(bytes) {
+                Ok(Node { height: 0, entries: leaf }) => entries.extend(leaf),
+                Ok(node) => below.extend(node.entries.iter().filter_map(|entry| entry.1)),
+                Err(_) => malformed = true,
+            };
+            self.check(level, visit).await?;
+            self.malformed |= malformed;
+            level = below;
+        }
+        entries.sort_unstable();
+        Ok(entries)
+    }
+
+    /// Counts references to these chunks, and shows `visit` each one that is sound.
+    async fn check(
+        &mut self,
+        mut chunks: Vec<Chunk>,
+        mut visit: impl FnMut(&Page),
+    ) -> Result<(), StoreError> {
+        let (bucket, layout) = (self.bucket, self.layout);
+        self.malformed |= chunks.iter().any(|chunk| layout.pack(chunk.place).is_err());
+        chunks.retain(|chunk| layout.pack(chunk.place).is_ok());
+        for chunk in &chunks {
+            self.tallies.entry(chunk.place.pack).or_default().references.add(chunk.place.slot);
+        }
+        chunks.sort_unstable();
+        chunks.dedup();
+        let places = chunks.iter().map(|chunk| chunk.place);
+        let plan = Extent::cover(places, SIDE_PACK_CHUNKS, |_| 4 * GAP_CHUNKS);
+        let reads = stream::iter(plan).map(|(extent, count)| async move {
+            let pack = &layout.packs[&extent.pack];
+            let slots = pack.start + extent.first..pack.start + extent.slots().end;
+            let bytes =
+                read_slots(bucket, pack, &slots, &Default::default(), Class::Background).await;
+            (extent.pack, count, bytes.map(|bytes| Fetched::new(pack, &slots, bytes)))
+        });
+        let (mut reads, mut rest) = (reads.buffered(PARALLEL_READS), chunks.iter());
+        while let Some((number, count, fetched)) = reads.next().await {
+            let tally = self.tallies.entry(number).or_default();
+            for chunk in rest.by_ref().take(count) {
+                tally.live += 1;
+                let fetched = fetched.as_ref().map_err(Clone::clone);
+                match fetched.and_then(|it| it.verified(&layout.packs[&number], chunk)) {
+                    Ok(bytes) => visit(bytes),
+                    Err(ReadError::Unavailable(error)) => return Err(error),
+                    Err(ReadError::Missing(_)) => tally.missing += 1,
+                    Err(_) => tally.damaged += 1,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&self, whole_map: bool) -> Audit {
+        let mut audit = Audit::default();
+        for (number, pack) in &self.layout.packs {
+            let tally = self.tallies.get(number).copied().unwrap_or_default();
+            let live_bytes = tally.live * PAGE_BYTES as u64;
+            let written_bytes = u64::from(pack.slots) * PAGE_BYTES as u64;
+            audit.packs.insert(pack.id.clone(), PackUse { live_bytes, written_bytes });
+            let id = || pack.id.clone();
+            if tally.missing > 0 {
+                audit.problems.push(Problem::Missing { pack: id(), chunks: tally.missing });
+            }
+            if tally.damaged > 0 {
+                audit.problems.push(Problem::Damaged { pack: id(), chunks: tally.damaged });
+            }
+            if whole_map && tally.references != pack.references {
+                audit.problems.push(Problem::Miscounted(id()));
+            }
+        }
+        if self.malformed || !whole_map && audit.problems.is_empty() {
+            audit.problems.push(Problem::Malformed);
+        }
+        audit
+    }
+}

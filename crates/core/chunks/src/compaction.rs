@@ -1,0 +1,269 @@
+//! What a commit carries along besides its changes. These are pure decisions; `commit` acts on them.
+//!
+//! There is no compactor: each commit is one bucket write anyway, and takes the live chunks of some
+//! older packs with it. Three rules say which.
+//!
+//! 1. **Wake.** When a cold wake would take too many reads, the hot chunks of the least useful
+//!    reads are gathered.
+//! 2. **Space.** When the packs weigh too much for what is live in them, the sparsest are emptied.
+//! 3. **Count.** When there are too many small packs, those of the commonest size are emptied.
+//!
+//! The first could cost any amount if the working set keeps moving, so it runs only while the
+//! allowance is not in debt. The others pay for themselves, and touch only the log's own packs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use roost_types::LogName;
+
+use crate::PackId;
+use crate::fetch::{GAP_CHUNKS, READ_CHUNKS};
+use crate::manifest::{Layer, Layout, Pack};
+use crate::node::FANOUT;
+use crate::pack::{Extent, PackNumber, Place};
+
+/// Rule 2 starts when packs weigh this much for each 100 live chunks, and stops at the second.
+const SPACE_HIGH_PERCENT: u64 = 175;
+const SPACE_LOW_PERCENT: u64 = 155;
+/// Garbage that is not worth a thought (64 KiB).
+const SPACE_SLACK_CHUNKS: u64 = 16;
+/// Rule 3's sizes, in live chunks. A pack with more is large enough to be left alone.
+const TIERS: [Range<u32>; 3] = [0..4, 4..32, 32..256];
+const MAX_SMALL_PACKS: usize = 36;
+/// Rules 2 and 3 carry at most this much (3 MiB), or twice what changed. This bounds how long a
+/// commit takes, and lets a small one stay one bucket write.
+const CARRY_CHUNKS: u64 = 768;
+/// How many reads rule 1 lets a cold wake take, besides those that its sheer size calls for.
+const WAKE_READS: usize = 12;
+/// Rule 1 leaves alone a read that brings this many of an ancestor's chunks.
+const SHARED_READ_CHUNKS: usize = 64;
+/// Each 100 changed chunks earn this many for maps and compaction.
+const ALLOWANCE_PERCENT: i64 = 135;
+/// No more allowance than this can be saved up.
+const MAX_ALLOWANCE_CHUNKS: i64 = 256;
+/// A layer is merged into the next once it has a third of its entries.
+const LAYER_RATIO: u64 = 3;
+
+/// What one commit moves.
+#[derive(Debug, Default)]
+pub(crate) struct Plan {
+    /// Packs to leave altogether.
+    pub emptied: BTreeSet<PackNumber>,
+    /// Extents whose hot chunks move, sorted.
+    pub gathered: Vec<Extent>,
+    /// How many of the top layers must be written anew, because they lie in those.
+    pub layers: usize,
+}
+
+impl Plan {
+    pub fn gathers(&self, place: Place) -> bool {
+        let after =
+            self.gathered.partition_point(|it| (it.pack, it.first) <= (place.pack, place.slot));
+        self.gathered[..after].last().is_some_and(|extent| extent.contains(place))
+    }
+}
+
+/// What the rules look at.
+pub(crate) struct Survey<'a> {
+    /// With the references of overwritten pages already dropped.
+    pub layout: &'a Layout,
+    pub log: &'a LogName,
+    /// The packs that the spaces added to the draft before this one go on referring to.
+    pub shared: BTreeSet<&'a PackId>,
+    /// How many chunks the commit writes in any case.
+    pub fresh: u64,
+    /// How many pages are hot, and where the unchanged ones are.
+    pub hot_pages: usize,
+    pub hot_places: Vec<Place>,
+}
+
+impl Survey<'_> {
+    pub fn plan(self) -> Plan {
+        let mut plan = Plan::default();
+        let mut room = CARRY_CHUNKS.max(2 * self.fresh);
+        let gathered =
+            if self.layout.allowance >= 0 { self.gather(&mut plan) } else { Default::default() };
+        self.reclaim_space(&gathered, &mut plan, &mut room);
+        self.limit_small_packs(&mut plan, room);
+        let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
+        let deepest = eager.iter().rposition(|layer| layer.places().any(|it| plan.gathers(it)));
+        let emptied = self.layers_through(|extent| plan.emptied.contains(&extent.pack));
+        plan.layers = emptied.max(deepest.map_or(0, |depth| depth + 1));
+        plan
+    }
+
+    fn own_packs(&self) -> impl Iterator<Item = (PackNumber, &Pack)> {
+        let packs = self.layout.packs.iter().map(|(&number, pack)| (number, pack));
+        // Emptying a leaked pack would not let it go.
+        let can_empty = |pack: &Pack| !pack.references.is_unused() && pack.references.is_counted();
+        packs.filter(move |(_, pack)| can_empty(pack) && pack.id.log == *self.log)
+    }
+
+    /// How many chunks stay in the bucket only because this space refers to the pack.
+    fn weight(&self, pack: &Pack) -> u64 {
+        let others = if self.shared.contains(&pack.id) { 0 } else { pack.start };
+        u64::from(others + pack.slots)
+    }
+
+    /// How many top layers it takes to include every one that has such an extent.
+    fn layers_through(&self, touches: impl Fn(&Extent) -> bool) -> usize {
+        let deepest = self.layout.layers.iter().rposition(|it| it.extents.iter().any(&touches));
+        deepest.map_or(0, |depth| depth + 1)
+    }
+
+    /// How many chunks it takes to empty a pack, with the layers that would have to be rewritten.
+    fn cost(&self, number: PackNumber, pack: &Pack) -> u64 {
+        let layers = &self.layout.layers[..self.layers_through(|extent| extent.pack == number)];
+        let elsewhere = layers.iter().flat_map(|it| &it.extents).filter(|it| it.pack != number);
+        u64::from(pack.live()) + elsewhere.map(|extent| u64::from(extent.count)).sum::<u64>()
+    }
+
+    /// Returns how many chunks it takes out of each pack.
+    fn gather(&self, plan: &mut Plan) -> BTreeMap<PackNumber, u64> {
+        let mut gathered = BTreeMap::new();
+        if self.hot_places.is_empty() {
+            return gathered;
+        }
+        let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
+        let places = eager.iter().flat_map(Layer::places).chain(self.hot_places.iter().copied());
+        let limit = WAKE_READS + self.hot_pages / READ_CHUNKS as usize * 2;
+        let mut reads = cover(self.layout, places.collect());
+        // An ancestor's chunks are shared, in the bucket and in caches, and a copy would not be.
+        let is_shared = |(extent, count): &mut (Extent, usize)| {
+            let pack = self.layout.packs.get(&extent.pack);
+            *count >= SHARED_READ_CHUNKS && pack.is_some_and(|pack| pack.id.log != *self.log)
+        };
+        let left_alone = reads.extract_if(.., is_shared).count();
+        let limit = limit.saturating_sub(left_alone).max(WAKE_READS);
+        for (extent, count) in least_useful(reads, limit, self.fresh) {
+            plan.gathered.push(extent);
+            *gathered.entry(extent.pack).or_default() += count as u64;
+        }
+        plan.gathered.sort_unstable_by_key(|extent| (extent.pack, extent.first));
+        // A few cold chunks come along, rather than keep a whole pack in the bucket.
+        let is_spent = |(number, pack): &(PackNumber, &Pack)| {
+            gathered.get(number).is_some_and(|count| self.cost(*number, pack) <= 2 * count)
+        };
+        plan.emptied.extend(self.own_packs().filter(is_spent).map(|(number, _)| number));
+        gathered
+    }
+
+    fn reclaim_space(&self, gathered: &BTreeMap<PackNumber, u64>, plan: &mut Plan, room: &mut u64) {
+        let (mut live, mut weight, mut packs) = (self.fresh, self.fresh, Vec::new());
+        for (number, pack) in self.own_packs() {
+            live += u64::from(pack.live());
+            if plan.emptied.contains(&number) {
+                weight += u64::from(pack.live());
+                continue;
+            }
+            let moved = gathered.get(&number).copied().unwrap_or(0);
+            let cost = self.cost(number, pack).saturating_sub(moved);
+            weight += self.weight(pack) + moved;
+            packs.push((cost, self.weight(pack), number));
+        }
+        let limit = |percent: u64| (live * percent / 100).max(live + SPACE_SLACK_CHUNKS);
+        if weight <= limit(SPACE_HIGH_PERCENT) {
+            return;
+        }
+        packs.retain(|(cost, weight, _)| cost * 3 <= weight * 2);
+        packs.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
+        for (cost, pack_weight, number) in packs {
+            if weight > limit(SPACE_LOW_PERCENT) && cost <= *room {
+                plan.emptied.insert(number);
+                weight -= pack_weight - cost;
+                *room -= cost;
+            }
+        }
+    }
+
+    /// Packs of about one size are merged, so a chunk is copied at most once for each tier.
+    fn limit_small_packs(&self, plan: &mut Plan, mut room: u64) {
+        let tiers = TIERS.map(|tier| -> Vec<(u64, PackNumber)> {
+            (self.own_packs())
+                .filter(|(it, pack)| tier.contains(&pack.live()) && !plan.emptied.contains(it))
+                .map(|(number, pack)| (self.cost(number, pack), number))
+                .filter(|(cost, _)| *cost <= room / 2)
+                .collect()
+        });
+        if tiers.iter().map(Vec::len).sum::<usize>() < MAX_SMALL_PACKS {
+            return;
+        }
+        let mut fullest = tiers.into_iter().max_by_key(Vec::len).unwrap_or_default();
+        fullest.sort_unstable();
+        for (cost, number) in fullest {
+            let Some(left) = room.checked_sub(cost) else { return };
+            plan.emptied.insert(number);
+            room = left;
+        }
+    }
+}
+
+/// If there are `limit` reads or more, takes those that bring least until there is room for a few
+/// new ones, and then any that are small beside what has been taken. So whatever is copied lands in
+/// something several times its size, and a chunk that never changes is seldom copied.
+fn least_useful(mut reads: Vec<(Extent, usize)>, limit: usize, fresh: u64) -> Vec<(Extent, usize)> {
+    let Some(excess) = reads.len().checked_sub(limit) else { return Vec::new() };
+    reads.sort_by_key(|(_, count)| *count);
+    let (mut taken, mut total) = (0, fresh as usize);
+    while let Some(&(_, count)) = reads.get(taken)
+        && (taken <= excess + limit / 4 || 3 * count <= total)
+    {
+        taken += 1;
+        total += count;
+    }
+    reads.truncate(taken);
+    reads
+}
+
+/// The reads that fetch these places. A small pack is never worth two reads.
+fn cover(layout: &Layout, mut places: Vec<Place>) -> Vec<(Extent, usize)> {
+    places.sort_unstable();
+    places.dedup();
+    Extent::cover(places, READ_CHUNKS, |number| match layout.packs.get(&number) {
+        Some(pack) if pack.slots <= READ_CHUNKS => READ_CHUNKS,
+        _ => GAP_CHUNKS,
+    })
+}
+
+/// Whether a wake reads all of a layer with this many entries, or only the nodes that it needs.
+pub(crate) fn is_eager(entries: u64, hot_pages: usize) -> bool {
+    entries <= 2048.max(4 * hot_pages as u64)
+}
+
+/// How many of the top layers a wake reads whole. Commits see to it that these decide every hot page.
+pub(crate) fn eager_layers(layers: &[Layer], hot_pages: usize) -> usize {
+    layers.iter().take_while(|layer| is_eager(layer.entries, hot_pages)).count()
+}
+
+/// Whether that many new entries should be merged with the layer below them.
+pub(crate) fn should_merge(entries: usize, below: &Layer) -> bool {
+    entries as u64 * LAYER_RATIO >= below.entries || below.entries + entries as u64 <= FANOUT as u64
+}
+
+/// The allowance after a commit that changed so many chunks and wrote so many in all.
+pub(crate) fn settle(allowance: i64, changed: u64, written: u64, hot_pages: usize) -> i64 {
+    let earned = changed as i64 * (100 + ALLOWANCE_PERCENT) / 100 - written as i64;
+    // Debt beyond one gathering is forgiven, or a bad spell would leave wakes slow for long after.
+    allowance.saturating_add(earned).clamp(-2 * hot_pages as i64, MAX_ALLOWANCE_CHUNKS)
+}
+
+/// What a cold wake should read at once: the working set's list, the eager layers, the upper nodes
+/// of the others, and the hot chunks. If these are too scattered, the least useful reads are left out.
+pub(crate) fn wake_reads(layout: &Layout, mut places: Vec<Place>, hot_pages: usize) -> Vec<Extent> {
+    /// The upper nodes of a layer that maps 1.7 GiB.
+    const UPPER_NODES: u64 = 64;
+    let (eager, lazy) = layout.layers.split_at(eager_layers(&layout.layers, hot_pages));
+    let mut map: BTreeSet<Place> = layout.working_set.iter().map(|chunk| chunk.place).collect();
+    map.extend(eager.iter().flat_map(Layer::places));
+    for layer in lazy {
+        let upper = layer.nodes().saturating_sub(layer.entries.div_ceil(FANOUT as u64));
+        map.extend(layer.places().rev().take(upper.min(UPPER_NODES) as usize));
+    }
+    places.extend(&map);
+    let mut reads = BTreeMap::new();
+    for (at, (extent, count)) in cover(layout, places).into_iter().enumerate() {
+        let first = map.range(Place { pack: extent.pack, slot: extent.first }..).next();
+        reads.insert((first.is_some_and(|&place| extent.contains(place)), count, at), extent);
+    }
+    reads.into_values().rev().take(3 * WAKE_READS + hot_pages / 128).collect()
+}

@@ -1,0 +1,243 @@
+//! The manifest: one space as committed, and the root of the hashes that vouch for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roost_types::{LogName, PAGE_BYTES, Position};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::frames::Frames;
+use crate::hash::Hash;
+use crate::pack::{Chunk, Extent, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::references::References;
+use crate::{PackId, ReadError};
+
+/// One space as committed. The default is all zeros. Cloning it is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Manifest(pub(crate) Arc<Layout>);
+
+impl Manifest {
+    /// Every object that is needed to read it, once each.
+    pub fn packs(&self) -> impl Iterator<Item = PackId> + '_ {
+        self.0.packs.values().map(|pack| pack.id.clone())
+    }
+
+    /// How much it holds: pages that are not zero, and its map.
+    pub fn live_bytes(&self) -> u64 {
+        let chunks: u64 = self.0.packs.values().map(|pack| u64::from(pack.live())).sum();
+        chunks * PAGE_BYTES as u64
+    }
+}
+
+/// What a [`Manifest`] says.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Layout {
+    pub packs: BTreeMap<PackNumber, Pack>,
+    /// The page map, newest first. The first layer that has a page decides it.
+    pub layers: Vec<Layer>,
+    /// The chunks that list the working set.
+    pub working_set: Vec<Chunk>,
+    /// What to read, all at once, to wake on an empty cache. Only a hint.
+    pub wake_reads: Vec<Extent>,
+    /// How many chunks compaction may still write at its own discretion; negative in debt.
+    pub allowance: i64,
+}
+
+/// A space's part of a pack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Pack {
+    pub id: PackId,
+    /// How many chunks of other spaces come first in the object.
+    pub start: u32,
+    pub slots: u32,
+    pub references: References,
+    pub frames: Option<Arc<Frames>>,
+}
+
+impl Pack {
+    /// The slots in use, or more if pages share some.
+    pub fn live(&self) -> u32 {
+        self.references.count.min(self.slots)
+    }
+}
+
+/// A sorted run of the page map: a tree of chunks, written leaves first and root last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Layer {
+    pub root_hash: Hash,
+    pub entries: u64,
+    pub extents: Vec<Extent>,
+}
+
+impl Layer {
+    pub fn places(&self) -> impl DoubleEndedIterator<Item = Place> + '_ {
+        self.extents.iter().flat_map(Extent::places)
+    }
+
+    pub fn nodes(&self) -> u64 {
+        self.extents.iter().map(|extent| u64::from(extent.count)).sum()
+    }
+
+    pub fn root(&self) -> Result<Chunk, ReadError> {
+        let place = self.places().next_back().ok_or(ReadError::Malformed)?;
+        Ok(Chunk { place, hash: self.root_hash })
+    }
+}
+
+impl Layout {
+    /// The pack that `place` is in.
+    pub fn pack(&self, place: Place) -> Result<&Pack, ReadError> {
+        let pack = self.packs.get(&place.pack).filter(|pack| place.slot < pack.slots);
+        pack.ok_or(ReadError::Malformed)
+    }
+
+    /// Whether all that it names lies in its packs. A manifest that is not sound cannot be decoded.
+    pub fn is_sound(&self) -> bool {
+        let holds = |extent: &Extent| {
+            let pack = self.packs.get(&extent.pack);
+            extent.count > 0 && pack.is_some_and(|pack| extent.slots().end <= pack.slots)
+        };
+        self.packs.values().all(|pack| pack.slots <= SIDE_PACK_CHUNKS && pack.start < 1 << 24)
+            && self.packs.values().all(|pack| pack.frames.iter().all(|it| it.fit(pack.slots)))
+            && self.layers.iter().all(|it| !it.extents.is_empty() && it.extents.iter().all(holds))
+            && self.working_set.iter().all(|chunk| self.pack(chunk.place).is_ok())
+            && self.wake_reads.iter().all(holds)
+    }
+}
+
+/// A manifest as it is stored. Its variant is the version of the manifest, and of the packs' bytes.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    /// Every chunk takes 4,096 bytes of its pack.
+    Uncompressed(StoredLayout),
+    /// But for these packs.
+    Compressed(StoredLayout, Vec<(PackNumber, Frames)>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredLayout {
+    logs: Vec<LogName>,
+    /// By pack number.
+    packs: Vec<StoredPack>,
+    layers: Vec<Layer>,
+    working_set: Vec<Chunk>,
+    wake_reads: Vec<Extent>,
+    allowance: i64,
+}
+
+/// `released` is how far the references' checksum falls short of a pack's that is all in use.
+#[derive(Serialize, Deserialize)]
+enum StoredPack {
+    Vacant,
+    Named {
+        log: usize,
+        position: Position,
+        side: Option<u64>,
+        start: u32,
+        slots: u32,
+        references: u32,
+        released: i64,
+    },
+    /// The full side pack written after the one before it here. A gibibyte takes 256 of these.
+    NextSide {
+        unreferenced: i64,
+        released: i64,
+    },
+}
+
+fn references_of(slots: u32, count: u32, released: i64) -> References {
+    References { count, checksum: References::to_all(slots).checksum.wrapping_sub_signed(released) }
+}
+
+fn next_side(previous: &Pack, references: References) -> Option<Pack> {
+    let id = PackId { side: Some(previous.id.side?.wrapping_add(1)), ..previous.id.clone() };
+    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references, frames: None })
+}
+
+impl From<&Layout> for Stored {
+    fn from(layout: &Layout) -> Self {
+        let (mut logs, mut packs, mut previous) = (Vec::new(), Vec::new(), None);
+        let mut frames = Vec::new();
+        for (&number, pack) in &layout.packs {
+            frames.extend(pack.frames.as_deref().map(|frames| (number, frames.clone())));
+            packs.resize_with(number as usize, || StoredPack::Vacant);
+            let Pack { ref id, start, slots, references, .. } = *pack;
+            let expected = previous.replace(pack).and_then(|it| next_side(it, references));
+            let References { count: references, checksum } = references;
+            let released = References::to_all(slots).checksum.wrapping_sub(checksum).cast_signed();
+            packs.push(
+                if expected.is_some_and(|it| (&it.id, it.start, it.slots) == (id, start, slots)) {
+                    let unreferenced = i64::from(slots) - i64::from(references);
+                    StoredPack::NextSide { unreferenced, released }
+                } else {
+                    let log = logs.iter().position(|log| *log == id.log).unwrap_or_else(|| {
+                        logs.push(id.log.clone());
+                        logs.len() - 1
+                    });
+                    let (position, side) = (id.position, id.side);
+                    StoredPack::Named { log, position, side, start, slots, references, released }
+                },
+            );
+        }
+        let stored = StoredLayout {
+            logs,
+            packs,
+            layers: layout.layers.clone(),
+            working_set: layout.working_set.clone(),
+            wake_reads: layout.wake_reads.clone(),
+            allowance: layout.allowance,
+        };
+        if frames.is_empty() {
+            Self::Uncompressed(stored)
+        } else {
+            Self::Compressed(stored, frames)
+        }
+    }
+}
+
+impl Stored {
+    fn into_layout(self) -> Option<Layout> {
+        let (layout, frames) = match self {
+            Self::Uncompressed(layout) => (layout, Vec::new()),
+            Self::Compressed(layout, frames) => (layout, frames),
+        };
+        let StoredLayout { logs, packs: stored, layers, working_set, wake_reads, allowance } =
+            layout;
+        let mut packs = BTreeMap::new();
+        for (number, pack) in (0..).zip(stored) {
+            let pack = match pack {
+                StoredPack::Vacant => continue,
+                StoredPack::Named { log, position, side, start, slots, references, released } => {
+                    let references = references_of(slots, references, released);
+                    let id = PackId { log: logs.get(log)?.clone(), position, side };
+                    Pack { id, start, slots, references, frames: None }
+                }
+                StoredPack::NextSide { unreferenced, released } => {
+                    let count = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;
+                    let references =
+                        references_of(SIDE_PACK_CHUNKS, count.try_into().ok()?, released);
+                    next_side(packs.last_key_value()?.1, references)?
+                }
+            };
+            packs.insert(number, pack);
+        }
+        for (number, frames) in frames {
+            packs.get_mut(&number)?.frames = Some(Arc::new(frames));
+        }
+        Some(Layout { packs, layers, working_set, wake_reads, allowance }).filter(Layout::is_sound)
+    }
+}
+
+impl Serialize for Manifest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Stored::from(&*self.0).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Manifest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let layout = Stored::deserialize(deserializer)?.into_layout();
+        let layout = layout.ok_or_else(|| serde::de::Error::custom("an inconsistent manifest"))?;
+        Ok(Self(Arc::new(layout)))
+    }
+}

@@ -1,0 +1,303 @@
+//! A live row of pages: a manifest, and the writes made since.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roost_store::Class;
+use roost_types::PAGE_BYTES;
+
+use crate::fetch::Source;
+use crate::map::{Found, MapReader, Memo};
+use crate::pack::Chunk;
+use crate::prefetch::{Background, PageList};
+use crate::{Chunks, Manifest, Page, PageRun, ReadError, ZERO_PAGE};
+
+/// A machine's memory, its root disk, or a volume. Clones share it.
+#[derive(Clone)]
+pub struct Space(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub chunks: Chunks,
+    pages: u64,
+    state: Mutex<State>,
+    memo: Memo,
+    fetches: AtomicU64,
+    /// Each read under way holds a clone.
+    readers: Arc<()>,
+    pub is_warming: AtomicBool,
+    pub background: Mutex<Background>,
+}
+
+#[derive(Default)]
+struct State {
+    manifest: Manifest,
+    /// Pages not yet committed, each with the number of the write that it came from.
+    unsaved: BTreeMap<u64, (u64, Contents)>,
+    writes: u64,
+    /// The manifest holds every write up to this one.
+    saved_writes: u64,
+    /// None until it is set, or read from the manifest.
+    working_set: Option<Arc<PageList>>,
+}
+
+/// A page's bytes, or none if it is zero.
+pub(crate) type Contents = Option<Arc<Page>>;
+
+/// A space's contents at one moment, to be committed. Cloning it is cheap.
+#[derive(Clone)]
+pub struct Frozen {
+    pub(crate) space: Space,
+    pub(crate) writes: u64,
+    /// Sorted by page.
+    pub(crate) unsaved: Arc<[(u64, Contents)]>,
+    pub(crate) working_set: Option<Arc<PageList>>,
+}
+
+/// The part of a read that unsaved writes do not answer.
+struct Remainder<'a> {
+    manifest: Manifest,
+    pages: Vec<u64>,
+    buffers: Vec<&'a mut Page>,
+}
+
+impl Space {
+    /// A space of `pages` pages that holds what `manifest` says. It reads nothing yet.
+    pub fn open(chunks: &Chunks, manifest: Manifest, pages: u64) -> Self {
+        Self(Arc::new(Shared {
+            chunks: chunks.clone(),
+            pages,
+            state: Mutex::new(State { manifest, ..State::default() }),
+            memo: Memo::default(),
+            fetches: AtomicU64::new(0),
+            readers: Arc::default(),
+            is_warming: AtomicBool::new(false),
+            background: Mutex::default(),
+        }))
+    }
+
+    /// Another space, which holds what this one last committed.
+    pub fn as_committed(&self) -> Self {
+        Self::open(&self.0.chunks, self.manifest(), self.0.pages)
+    }
+
+    /// Its size.
+    pub fn pages(&self) -> u64 {
+        self.0.pages
+    }
+
+    /// What was last committed.
+    pub fn manifest(&self) -> Manifest {
+        self.0.state.lock().manifest.clone()
+    }
+
+    /// Fills `out` with the pages of `runs`, in their order, as they were at one moment.
+    ///
+    /// Cached pages are verified on the caller's thread, some 2 µs each. Read many thousands in
+    /// several calls, or with [`Space::read_cached`] on a thread that may block.
+    pub async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), ReadError> {
+        let _counted = self.0.readers.clone();
+        self.0.chunks.0.cache.notice_loss();
+        loop {
+            let Remainder { manifest, pages, buffers } = self.read_unsaved(runs, out)?;
+            let source = self.source(&manifest);
+            let outcome = async {
+                let found = MapReader::new(source, &self.0.memo).find(&pages).await?;
+                let (chunks, mut buffers) = fill_zeros(found, buffers);
+                source.load(&chunks, &mut buffers).await
+            };
+            let (mut outcome, fetches) = (std::pin::pin!(outcome), self.fetches());
+            let outcome = match outcome.as_mut().now_or_never() {
+                Some(outcome) => outcome,
+                None => {
+                    if self.fetches() > fetches {
+                        self.note_misses(1, &manifest);
+                    }
+                    outcome.await
+                }
+            };
+            if !self.was_overtaken(&manifest, &outcome) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Like [`Space::read`] without the bucket. If false, `out` holds anything.
+    pub fn read_cached(&self, runs: &[PageRun], out: &mut [u8]) -> bool {
+        let Ok(Remainder { manifest, pages, buffers }) = self.read_unsaved(runs, out) else {
+            return false;
+        };
+        let source = self.source(&manifest);
+        let Ok(Some(found)) = MapReader::new(source, &self.0.memo).find_cached(&pages) else {
+            return false;
+        };
+        let (chunks, mut buffers) = fill_zeros(found, buffers);
+        source.load_cached(&chunks, &mut buffers).is_empty()
+    }
+
+    /// Writes whole pages, all in one moment. They stay in memory until they are committed.
+    ///
+    /// # Panics
+    /// If `data` is not whole pages within the space. Check what a guest asks for first.
+    pub fn write(&self, first: u64, data: &[u8]) {
+        let (pages, ragged) = data.as_chunks::<PAGE_BYTES>();
+        let end = first.saturating_add(pages.len() as u64);
+        assert!(ragged.is_empty() && end <= self.0.pages, "a write must be whole pages in range");
+        let copy = |page: &Page| -> Contents {
+            // By way of a slice, the bytes are copied once and not by way of the stack.
+            (*page != ZERO_PAGE).then(|| Arc::<[u8]>::from(&page[..]).try_into().ok()).flatten()
+        };
+        let contents: Vec<Contents> = pages.iter().map(copy).collect();
+        let mut state = self.0.state.lock();
+        state.writes += 1;
+        let write = state.writes;
+        state.unsaved.extend((first..).zip(contents.into_iter().map(|page| (write, page))));
+    }
+
+    /// The pages to install ahead, sorted. A freshly opened space knows them after `prefetch`.
+    pub fn working_set(&self) -> Vec<PageRun> {
+        self.page_list().map_or(Vec::new(), |set| set.runs().to_vec())
+    }
+
+    /// Whether [`Space::working_set`] is known without a [`Space::prefetch`]. Like that, it first
+    /// looks whether the cache's file is still there.
+    pub fn knows_working_set(&self) -> bool {
+        self.0.chunks.0.cache.notice_loss();
+        self.page_list().is_some()
+    }
+
+    /// Sets the pages that the next wake should have ready. The next commit saves them.
+    pub fn set_working_set(&self, runs: Vec<PageRun>) {
+        let set = Arc::new(PageList::new(runs, self.0.pages));
+        self.0.state.lock().working_set = Some(set);
+    }
+
+    /// Brings pages into the cache, for a reader that is waiting for the first and will want the rest.
+    pub async fn warm(&self, run: PageRun) -> Result<(), ReadError> {
+        let (_counted, manifest) = (self.0.readers.clone(), self.manifest());
+        let source = self.source(&manifest);
+        let found = MapReader::new(source, &self.0.memo).find(&Vec::from_iter(run.pages())).await?;
+        source.warm(found.iter().filter_map(|found| found.chunk).collect()).await
+    }
+
+    /// How many bucket reads its readers have waited for.
+    pub fn fetches(&self) -> u64 {
+        self.0.fetches.load(Ordering::Relaxed)
+    }
+
+    /// Whether a [`Space::read`] is under way. One that takes long is waiting for the bucket.
+    pub fn is_being_read(&self) -> bool {
+        Arc::strong_count(&self.0.readers) > 1
+    }
+
+    /// How many writes it has taken.
+    pub fn writes(&self) -> u64 {
+        self.0.state.lock().writes
+    }
+
+    /// How many pages were written and not yet committed.
+    pub fn unsaved_pages(&self) -> usize {
+        self.0.state.lock().unsaved.len()
+    }
+
+    /// This moment's contents. No page is copied, and later writes go on beside it.
+    pub fn freeze(&self) -> Frozen {
+        let state = self.0.state.lock();
+        Frozen {
+            space: self.clone(),
+            writes: state.writes,
+            unsaved: state.unsaved.iter().map(|(&page, (_, it))| (page, it.clone())).collect(),
+            working_set: state.working_set.clone(),
+        }
+    }
+
+    /// The machine sleeps: drops what the cache or the bucket can give back.
+    pub fn rest(&self) {
+        self.0.memo.clear();
+        *self.0.background.lock() = Background::default();
+    }
+
+    /// The chunks of `manifest`, for a reader that is waiting.
+    pub(crate) fn source<'a>(&'a self, manifest: &'a Manifest) -> Source<'a> {
+        let class = Class::Waiting;
+        Source { chunks: &self.0.chunks, layout: &manifest.0, class, fetches: &self.0.fetches }
+    }
+
+    /// Whether a read failed only because a later commit let one of its packs be collected.
+    pub(crate) fn was_overtaken(
+        &self,
+        read_from: &Manifest,
+        outcome: &Result<(), ReadError>,
+    ) -> bool {
+        matches!(outcome, Err(ReadError::Missing(_)))
+            && !Arc::ptr_eq(&read_from.0, &self.0.state.lock().manifest.0)
+    }
+
+    fn read_unsaved<'a>(
+        &self,
+        runs: &[PageRun],
+        out: &'a mut [u8],
+    ) -> Result<Remainder<'a>, ReadError> {
+        let count: u64 = runs.iter().map(|run| u64::from(run.count)).sum();
+        let (all, ragged) = out.as_chunks_mut::<PAGE_BYTES>();
+        let fits = ragged.is_empty() && all.len() as u64 == count;
+        if !fits || runs.iter().any(|run| run.end() > self.0.pages) {
+            return Err(ReadError::OutOfRange);
+        }
+        let (mut pages, mut buffers) =
+            (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
+        let state = self.0.state.lock();
+        for (page, buffer) in runs.iter().flat_map(PageRun::pages).zip(all) {
+            match state.unsaved.get(&page) {
+                Some((_, contents)) => *buffer = *contents.as_deref().unwrap_or(&ZERO_PAGE),
+                None => {
+                    pages.push(page);
+                    buffers.push(buffer);
+                }
+            }
+        }
+        Ok(Remainder { manifest: state.manifest.clone(), pages, buffers })
+    }
+
+    /// The working set, if it has been set or read.
+    pub(crate) fn page_list(&self) -> Option<Arc<PageList>> {
+        self.0.state.lock().working_set.clone()
+    }
+
+    /// Takes `stored` for the working set unless one has been set meanwhile, and returns that.
+    pub(crate) fn page_list_or(&self, stored: PageList) -> Arc<PageList> {
+        self.0.state.lock().working_set.get_or_insert(stored.into()).clone()
+    }
+
+    pub(crate) fn memo(&self) -> &Memo {
+        &self.0.memo
+    }
+
+    /// The manifest, and the last write that is in it.
+    pub(crate) fn saved(&self) -> (Manifest, u64) {
+        let state = self.0.state.lock();
+        (state.manifest.clone(), state.saved_writes)
+    }
+
+    /// Stands on `manifest`, which holds every write up to `writes`.
+    pub(crate) fn advance(&self, manifest: Manifest, writes: u64) {
+        let mut state = self.0.state.lock();
+        state.manifest = manifest;
+        state.saved_writes = state.saved_writes.max(writes);
+        state.unsaved.retain(|_, (write, _)| *write > writes);
+    }
+}
+
+/// Clears the buffers of zero pages, and pairs the others with their chunks.
+fn fill_zeros(found: Vec<Found>, buffers: Vec<&mut Page>) -> (Vec<Chunk>, Vec<&mut Page>) {
+    let mut stored = (Vec::with_capacity(found.len()), Vec::with_capacity(found.len()));
+    for (found, buffer) in found.into_iter().zip(buffers) {
+        match found.chunk {
+            Some(chunk) => stored.extend([(chunk, buffer)]),
+            None => buffer.fill(0),
+        }
+    }
+    stored
+}

@@ -1,0 +1,212 @@
+//! Many cold wakes at once, on a bucket that is short of bandwidth.
+//!
+//! Each test prints its figures: `cargo test -p roost-chunks recovery -- --nocapture`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, ReadError, Space};
+use roost_store::{
+    Backend, Bucket, Class, Condition, ETag, Inflow, MemoryBackend, Object, Page, Part, StoreError,
+};
+use roost_types::{Env, PAGE_BYTES};
+use tokio::sync::Mutex;
+
+use crate::rig::{READ_TIME, Rig, fill, run};
+
+/// Transfers take turns on the link by pieces of this size, as they do in `roost bucket`.
+const PIECE_BYTES: usize = 32 << 10;
+const PIECE_TIME: Duration = Duration::from_millis(4);
+const SET_PAGES: u64 = 62;
+/// With its map and its list, a working set is 8 pieces.
+const WAKE_TIME: Duration = PIECE_TIME.saturating_mul(8);
+const WAKE_BYTES: u64 = 8 * PIECE_BYTES as u64;
+
+/// A store behind one link of 8 MB/s.
+struct Narrow {
+    env: Env,
+    objects: MemoryBackend,
+    link: Mutex<()>,
+    carried_bytes: AtomicU64,
+    /// Each connection breaks after so many pieces.
+    most_pieces: usize,
+}
+
+impl Narrow {
+    fn new(rig: &Rig, most_pieces: usize) -> Arc<Self> {
+        let (env, objects) = (rig.env.clone(), rig.store.objects.clone());
+        Arc::new(Self { env, objects, link: Mutex::new(()), carried_bytes: 0.into(), most_pieces })
+    }
+
+    fn bucket(self: &Arc<Self>) -> Bucket {
+        Bucket::new(self.env.clone(), self.clone())
+    }
+
+    fn host(self: &Arc<Self>) -> Chunks {
+        let cache = Cache::in_memory(MemoryMedium::default(), 1 << 32);
+        Chunks::new(self.env.clone(), self.bucket(), cache)
+    }
+
+    async fn carry(&self, bytes: &Bytes, to: &Inflow) -> Result<(), StoreError> {
+        self.env.sleep(READ_TIME).await;
+        for (nth, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+            if nth == self.most_pieces {
+                return Err(StoreError::Unknown("connection reset".into()));
+            }
+            let _link = self.link.lock().await;
+            self.env.sleep(PIECE_TIME).await;
+            self.carried_bytes.fetch_add(piece.len() as u64, Relaxed);
+            to.push(bytes.slice_ref(piece));
+        }
+        Ok(())
+    }
+}
+
+#[async_trait::async_trait]
+impl Backend for Narrow {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        let object = self.objects.get(key, part).await?;
+        self.carry(&object.bytes, &Inflow::default()).await.map(|()| object)
+    }
+
+    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+        self.carry(&self.objects.get(key, Part::Range(range)).await?.bytes, to).await
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, when: Condition) -> Result<ETag, StoreError> {
+        self.carry(&body.concat().into(), &Inflow::default()).await?;
+        self.objects.put(key, body, when).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        self.objects.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.objects.delete(keys).await
+    }
+}
+
+async fn sleepers(rig: &mut Rig, count: u64) -> Vec<Manifest> {
+    let (host, mut manifests) = (rig.host(), Vec::new());
+    for number in 1..=count {
+        let space = Space::open(&host, Manifest::default(), SET_PAGES);
+        fill(&space, 0..SET_PAGES, number << 16);
+        space.set_working_set(vec![PageRun { first: 0, count: SET_PAGES as u32 }]);
+        manifests.push(rig.commit(&host, &format!("vole-{number}"), &space).await.manifest);
+    }
+    manifests
+}
+
+/// Whether it was served, and after how long. Only a refusal may stand in for that.
+async fn wake(env: &Env, host: &Chunks, manifest: &Manifest) -> (bool, Duration) {
+    let began = env.now();
+    let outcome = Space::open(host, manifest.clone(), SET_PAGES).prefetch().await;
+    assert!(matches!(outcome, Ok(()) | Err(ReadError::Swamped(_))), "{outcome:?}");
+    (outcome.is_ok(), env.now() - began)
+}
+
+#[test]
+fn three_times_the_wakes_that_the_bucket_can_feed_keep_it_busy_and_the_rest_are_refused_at_once() {
+    run(async {
+        let mut rig = Rig::new();
+        let manifests = sleepers(&mut rig, 1000).await;
+        let (env, store) = (&rig.env, Narrow::new(&rig, usize::MAX));
+        let (hosts, began) = ([(); 4].map(|()| store.host()), env.now());
+        let (hosts, manifests) = (&hosts, &manifests);
+        let wakes = (0..4000).map(|nth: usize| async move {
+            env.sleep(WAKE_TIME * nth as u32 / 3).await;
+            wake(env, &hosts[nth % 4], &manifests[nth / 4]).await
+        });
+        let outcomes = join_all(wakes).await;
+        let served = outcomes.iter().filter(|(served, _)| *served).count();
+        let busy = (WAKE_TIME * served as u32).div_duration_f64(env.now() - began);
+        let slowest = |served| {
+            outcomes[2000..].iter().filter(|it| it.0 == served).map(|it| it.1).max().unwrap()
+        };
+        let (served_in, refused_in) = (slowest(true), slowest(false));
+        println!("{served} served, at {busy:.3} of the link; in the end within {served_in:?}");
+        assert!(busy > 0.95 && served_in < Duration::from_secs(4) && refused_in.is_zero());
+        assert!(store.carried_bytes.load(Relaxed) <= served as u64 * WAKE_BYTES * 101 / 100);
+    });
+}
+
+#[test]
+fn a_herd_that_the_bucket_can_feed_in_time_is_served_whole_and_in_order() {
+    run(async {
+        let mut rig = Rig::new();
+        let manifests = sleepers(&mut rig, 220).await;
+        let host = Narrow::new(&rig, usize::MAX).host();
+        let outcomes = join_all(manifests.iter().map(|it| wake(&rig.env, &host, it))).await;
+        let (middle, last) = (outcomes[110].1, outcomes[219].1);
+        println!("the middle wake took {middle:?} and the last {last:?}");
+        assert!(outcomes.iter().all(|(served, _)| *served));
+        assert!(middle < WAKE_TIME * 130 && last < WAKE_TIME * 230);
+    });
+}
+
+/// Each host has one read in flight, so no host can do anything about its being slow.
+#[test]
+fn a_parent_that_all_hosts_read_at_once_is_sent_once_to_each_however_slowly() {
+    run(async {
+        let mut rig = Rig::new();
+        let parent = sleepers(&mut rig, 1).await.remove(0);
+        let store = Narrow::new(&rig, usize::MAX);
+        let hosts = [(); 200].map(|()| store.host());
+        let outcomes = join_all(hosts.iter().map(|host| wake(&rig.env, host, &parent))).await;
+        let copies = store.carried_bytes.load(Relaxed) / WAKE_BYTES;
+        println!("{copies} copies for 200 hosts");
+        assert!(outcomes.iter().all(|(served, _)| *served) && copies <= 250);
+    });
+}
+
+#[test]
+fn a_read_that_breaks_goes_on_from_where_it_was() {
+    run(async {
+        let mut rig = Rig::new();
+        let manifest = sleepers(&mut rig, 1).await.remove(0);
+        let store = Narrow::new(&rig, 3);
+        assert!(wake(&rig.env, &store.host(), &manifest).await.0);
+        assert_eq!(store.carried_bytes.load(Relaxed), (SET_PAGES + 2) * PAGE_BYTES as u64);
+    });
+}
+
+#[test]
+fn a_wipe_in_the_middle_of_a_wake_costs_one_more_round() {
+    run(async {
+        let mut rig = Rig::new();
+        let space = Space::open(&rig.host(), Manifest::default(), 200);
+        space.set_working_set(vec![PageRun { first: 0, count: 200 }]);
+        for pages in [0..200, 0..40] {
+            fill(&space, pages.clone(), pages.end << 16);
+            rig.commit(&rig.host(), "vole", &space).await;
+        }
+        let (store, medium) = (Narrow::new(&rig, usize::MAX), MemoryMedium::default());
+        let cache = Cache::in_memory(medium.clone(), 1 << 32);
+        let host = Chunks::new(rig.env.clone(), store.bucket(), cache);
+        let space = Space::open(&host, space.manifest(), 200);
+        // The small pack has come by then, and the large one has not.
+        let wipe = async {
+            rig.env.sleep(4 * READ_TIME).await;
+            medium.wipe();
+        };
+        futures::join!(space.prefetch(), wipe).0.unwrap();
+        assert_eq!(space.fetches(), 3);
+    });
+}
+
+#[test]
+fn large_writes_take_turns_and_none_times_out() {
+    run(async {
+        let bucket = Narrow::new(&Rig::new(), usize::MAX).bucket();
+        let body = Bytes::from(vec![1; 1 << 20]);
+        let put = async |nth| {
+            bucket.put(&format!("{nth}"), vec![body.clone()], Condition::None, Class::Suspend).await
+        };
+        assert!(join_all((0..100).map(put)).await.iter().all(Result::is_ok));
+    });
+}

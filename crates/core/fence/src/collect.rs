@@ -1,0 +1,292 @@
+//! Collection, with no leader and no lock.
+//!
+//! A record may refer only to its own commit's packs and to packs that the record before it
+//! referred to. So once a committed record has dropped a pack, no later one can need it, and it may
+//! be deleted by anyone, however late. Entries that seal a generation are never deleted.
+//!
+//! So that they do not keep a deleted machine's settings for ever, collection *redacts* them: it
+//! replaces each record with [`Record::redacted`]. It does the same to the entries that stay because
+//! forks read their chunks. The key exists throughout, so the fence holds.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_chunks::PackId;
+use roost_store::{Class, Condition, Part, StoreError};
+use roost_types::codec::DecodeError;
+use roost_types::{LogName, Name, Position};
+use tokio::sync::mpsc;
+
+use crate::damage::{FILLER, MAY_SEAL_TAG, PROGRESS_TAG};
+use crate::entry::{self, FIRST_READ_BYTES, Suffix};
+use crate::index::Marker;
+use crate::log::{Fenced, Tail};
+use crate::record::{Birth, Grave, Record, State, Volume};
+use crate::{Fence, FenceError};
+
+/// How long a dropped pack stays, so that readers that are under way seldom miss it.
+const DELETE_DELAY: Duration = Duration::from_secs(2);
+const DELETE_BATCH: usize = 1000;
+/// Past this many, packs are left for the sweep at their log's next change of owner.
+const MAX_QUEUED_DELETES: usize = 100_000;
+/// An entry that forks read may have some megabytes, which are held while it is redacted.
+const REDACTIONS_AT_ONCE: usize = 4;
+
+/// Deletes dropped packs in the background, in batches.
+#[derive(Clone)]
+pub struct Bin(mpsc::Sender<PackId>);
+
+impl Bin {
+    /// Starts emptying the bin.
+    pub fn start(fence: Fence) -> Self {
+        let (sender, mut receiver) = mpsc::channel::<PackId>(MAX_QUEUED_DELETES);
+        fence.env.clone().spawn(async move {
+            let mut packs = Vec::new();
+            while receiver.recv_many(&mut packs, MAX_QUEUED_DELETES).await > 0 {
+                fence.env.sleep(DELETE_DELAY).await;
+                for batch in std::mem::take(&mut packs).chunks(DELETE_BATCH) {
+                    while let Err(error) = fence.delete(batch).await {
+                        tracing::debug!(%error, "deleting dropped packs failed");
+                        fence.env.sleep(DELETE_DELAY).await;
+                    }
+                }
+            }
+        });
+        Self(sender)
+    }
+
+    /// Has `packs` deleted soon.
+    pub fn discard(&self, packs: impl IntoIterator<Item = PackId>) {
+        for pack in packs {
+            if self.0.try_send(pack).is_err() {
+                metrics::counter!("roost_packs_leaked_total").increment(1);
+            }
+        }
+    }
+}
+
+/// Among a log's `objects`, those that the living thing in `record` has no use for: what a crash
+/// left undeleted, and what failed or late writes left behind.
+pub fn strays(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId> {
+    let Some(birth) = record.birth() else { return Vec::new() };
+    let mut strays = unneeded(objects, birth.position, record.position, &record.packs(log));
+    // A generation's progress marks are of use until its seal shows how far it got.
+    strays.retain(|pack| {
+        pack.side != Some(PROGRESS_TAG) || pack.position.generation < record.next().generation
+    });
+    strays
+}
+
+/// The objects after `birth` and up to the entry at `last` that are neither `kept` nor seals.
+fn unneeded(
+    objects: &[PackId],
+    birth: Position,
+    last: Position,
+    kept: &BTreeSet<PackId>,
+) -> Vec<PackId> {
+    let mut seals = seals(objects);
+    // The listing may be from before `last` was written, and then ends with an ordinary entry.
+    seals.retain(|seal| seal.generation < last.generation);
+    let is_fixed = |pack: &PackId| {
+        pack.side.is_none() && (pack.position == last || seals.contains(&pack.position))
+            || pack.side == Some(MAY_SEAL_TAG)
+    };
+    (objects.iter())
+        .filter(|pack| pack.position > birth && pack.position <= last)
+        .filter(|pack| !is_fixed(pack) && !kept.contains(pack))
+        .cloned()
+        .collect()
+}
+
+/// The last entry of each generation: its seal, if it has one yet. Also any damaged entry that may be one.
+pub fn seals(objects: &[PackId]) -> BTreeSet<Position> {
+    let entries: BTreeSet<_> =
+        objects.iter().filter(|object| object.side.is_none()).map(|entry| entry.position).collect();
+    let mut generation = None;
+    let is_last =
+        |position: &Position| generation.replace(position.generation) != Some(position.generation);
+    let damaged = objects.iter().filter(|object| object.side == Some(MAY_SEAL_TAG));
+    entries.into_iter().rev().filter(is_last).chain(damaged.map(|tag| tag.position)).collect()
+}
+
+/// Whether `object` is one of the empty marks that [`crate::damage`] leaves among a log's side packs.
+pub fn is_mark(object: &PackId) -> bool {
+    matches!(object.side, Some(PROGRESS_TAG | MAY_SEAL_TAG))
+}
+
+/// How far the clearing of a grave got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cleared {
+    /// Whether it is finished. If not, forks still read some of its packs.
+    pub done: bool,
+    /// The parent that it let go of, whose grave may now be clearable too.
+    pub parent: Option<Marker>,
+}
+
+impl Fence {
+    async fn delete(&self, packs: &[PackId]) -> Result<(), FenceError> {
+        for batch in packs.chunks(DELETE_BATCH) {
+            let keys: Vec<_> = batch.iter().map(PackId::key).collect();
+            self.bucket.delete(&keys, Class::Background).await?;
+            metrics::counter!("roost_packs_deleted_total").increment(keys.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// Collects what is left of the life that began at `marker`, which `tail` shows to be over.
+    pub async fn clear_grave(&self, marker: &Marker, tail: &Tail) -> Result<Cleared, FenceError> {
+        let mut cleared = Cleared { done: true, parent: None };
+        if let Some((position, birth, grave)) = self.find_grave(marker, tail).await? {
+            assert!(birth.position < position, "a grave follows what it buries");
+            let name = &marker.log.name;
+            let mut pinned = Vec::new();
+            for share in &grave.shares {
+                if self.is_pinned(&marker.log, share.id).await? {
+                    pinned.push(share);
+                }
+            }
+            let kept = pinned.iter().flat_map(|share| share.packs(&marker.log)).collect();
+            self.delete(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
+            if let Some(origin) = &grave.origin
+                && !pinned.iter().any(|share| share.inherits)
+            {
+                self.unpin(origin, name, birth).await?;
+                let log = origin.parent.clone();
+                cleared.parent = Some(Marker { log, position: origin.parent_birth });
+            }
+            self.end_life(&marker.log, birth, position, &tail.objects, &kept).await?;
+            cleared.done = pinned.is_empty();
+            if cleared.done {
+                let life = birth.position..position;
+                let objects = tail.objects.iter().filter(|object| life.contains(&object.position));
+                self.log(marker.log.clone()).erase_damaged(objects).await?;
+            }
+            // Only now has nobody any more use for its shares and its origin.
+            if cleared.done && (grave.origin.is_some() || !grave.shares.is_empty()) {
+                self.redact(PackId { log: marker.log.clone(), position, side: None }).await?;
+            }
+        }
+        if cleared.done {
+            self.bucket.delete(&[marker.key()], Class::Background).await?;
+        }
+        Ok(cleared)
+    }
+
+    /// Detaches the volume of what lived from `birth` until `grave`, and redacts the entries that
+    /// stay. The first entry names the volume and is redacted last, so it shows whether this is done.
+    async fn end_life(
+        &self,
+        log: &LogName,
+        birth: Birth,
+        grave: Position,
+        objects: &[PackId],
+        kept: &BTreeSet<PackId>,
+    ) -> Result<(), FenceError> {
+        let log = self.log(log.clone());
+        match log.read_if_sound(birth.position, Class::Background).await?.map(|born| born.state) {
+            Some(State::Redacted(_)) => return Ok(()),
+            Some(State::Machine(machine)) => {
+                if let Some(volume) = &machine.settings.volume {
+                    self.detach_volume(volume, birth).await?;
+                }
+            }
+            _ => {}
+        }
+        let mut staying = seals(objects);
+        staying.extend(kept.iter().filter(|pack| pack.side.is_none()).map(|pack| pack.position));
+        staying.retain(|&position| birth.position < position && position < grave);
+        let redactions = stream::iter(staying).map(|position| self.redact(log.entry(position)));
+        redactions.buffer_unordered(REDACTIONS_AT_ONCE).try_collect::<()>().await?;
+        self.redact(log.entry(birth.position)).await
+    }
+
+    /// Replaces an entry's record with the redacted one, and leaves its chunks where they are.
+    ///
+    /// The write is conditional on what was read, so however late it lands it cannot bring back an
+    /// entry that has been deleted. If it is refused, another host has redacted or deleted the entry.
+    async fn redact(&self, entry: PackId) -> Result<(), FenceError> {
+        let (key, class) = (entry.key(), Class::Background);
+        // The time that a read is given depends on its size, which the first read finds out.
+        let mut wanted = FIRST_READ_BYTES;
+        let object = loop {
+            match self.bucket.get(&key, Part::Suffix(wanted), class).await {
+                Ok(object) if object.size > wanted => wanted = object.size,
+                Err(StoreError::NotFound) => return Ok(()),
+                object => break object?,
+            }
+        };
+        let (log, formats) = (&entry.log, self.env.formats());
+        let (record, trailer_bytes) = match entry::parse(log, &object.bytes, formats.max()) {
+            Ok(Suffix::Record(record, trailer_bytes)) => (record, trailer_bytes),
+            Err(cause @ DecodeError::Version { .. }) => {
+                return Err(FenceError::Unreadable { key, cause });
+            }
+            Err(_) if object.bytes == FILLER => return Ok(()),
+            // Nobody can tell where its chunks end, and the rest of the life must still be collected.
+            Ok(Suffix::Needs(..)) | Err(DecodeError::Malformed(_)) => {
+                self.warn_of(&key, "it cannot be read, and so cannot be redacted");
+                return Ok(());
+            }
+        };
+        let redacted = record.redacted();
+        if redacted == record {
+            return Ok(());
+        }
+        let chunks = object.bytes.slice(..object.bytes.len() - trailer_bytes);
+        let body = vec![chunks, entry::trailer(log, &redacted, formats.current())];
+        match self.bucket.put(&key, body, Condition::Matches(object.etag), class).await {
+            Ok(_) => metrics::counter!("roost_entries_redacted_total").increment(1),
+            Err(StoreError::Refused) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Fences the volume that a deleted machine had, and collects what its last writer left there.
+    /// Nobody else would, until the volume was attached again.
+    async fn detach_volume(&self, name: &Name, birth: Birth) -> Result<(), FenceError> {
+        let class = Class::Background;
+        let log = self.log(LogName::volume(name));
+        let tail = match log.tail(class).await {
+            // Whoever deletes the volume fences it and collects it.
+            Err(error) if error.is_damage() => None,
+            tail => tail?,
+        };
+        let Some(Tail { mut record, objects }) = tail else { return Ok(()) };
+        let is_held = |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == birth);
+        if let Some(volume) = record.volume().filter(is_held) {
+            let free = State::Volume(Box::new(Volume { holder: None, ..volume.clone() }));
+            // A last commit may have landed first. The grave is then cleared again later.
+            let claimed = log.claim(Some(&record), record.epoch, free, class).await;
+            record = claimed.map_err(|Fenced| StoreError::Busy)?.last().clone();
+        }
+        self.delete(&strays(log.name(), &record, &objects)).await
+    }
+
+    /// The grave of what was born at `marker`: the first one after it. None if nothing was born.
+    pub async fn find_grave(
+        &self,
+        marker: &Marker,
+        tail: &Tail,
+    ) -> Result<Option<(Position, Birth, Grave)>, FenceError> {
+        let born_here = |record: &Record| match &record.state {
+            State::Grave(grave) => (grave.birth)
+                .filter(|birth| birth.position == marker.position)
+                .map(|birth| (record.position, birth, grave.clone())),
+            _ => None,
+        };
+        if let Some(found) = born_here(&tail.record) {
+            return Ok(Some(found));
+        }
+        // The name has been used again since.
+        let log = self.log(marker.log.clone());
+        for &position in seals(&tail.objects).range(marker.position..) {
+            match log.read_if_sound(position, Class::Background).await? {
+                Some(record) if record.birth().is_none() => return Ok(born_here(&record)),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,302 @@
+//! Noticing that the bucket has lost or spoilt something, and deleting a log that cannot be read.
+//!
+//! A log's last entry is all that a reader needs, so a log that has lost its last entries would pass
+//! for an older one. That is what a copy of a live bucket holds: entries are collected between the
+//! copier's listing and its reads. Three kinds of evidence give it away, and a reader finds the first
+//! two in the listing that it makes anyway:
+//!
+//! - a *progress mark*, an empty object that a writer leaves now and then, past the log's end;
+//! - a pack that the last entry refers to, and that is not there;
+//! - a marker in the index that says that its birth landed, with no such entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_chunks::PackId;
+use roost_store::{Class, Condition, Part, StoreError};
+use roost_types::codec::DecodeError;
+use roost_types::{Epoch, Instant, Kind, Position};
+
+use crate::index::Marker;
+use crate::log::{Fenced, Log, Tail};
+use crate::record::{Birth, Grave, Record, Share, State};
+use crate::{Fence, FenceError};
+
+/// The side tag of a progress mark. Like any side pack, it shows that the entry before it landed.
+pub(crate) const PROGRESS_TAG: u64 = 0;
+/// The side tag of an empty object which says that the entry at its position may be a seal.
+pub(crate) const MAY_SEAL_TAG: u64 = 1;
+/// A progress mark follows the entry with this index, and then each one with twice the index.
+const FIRST_REGULAR_MARK: u64 = 16;
+
+/// The body of a *filler*: an entry that says nothing, and only keeps writers from its position.
+pub(crate) const FILLER: &[u8] = b"This object fences a damaged log. Do not delete it.\n";
+pub(crate) const IS_FILLER: DecodeError = DecodeError::Malformed("a log that is being deleted");
+
+const WARN_EVERY: Duration = Duration::from_secs(600);
+/// The most objects that are warned of in that time.
+const MAX_WARNINGS: usize = 100;
+const ATTEMPTS: u32 = 4;
+
+/// When each damaged object was last warned of.
+#[derive(Default)]
+pub(crate) struct Warnings(Mutex<BTreeMap<String, Instant>>);
+
+impl FenceError {
+    /// Whether the bucket has lost or spoilt something, so that trying again will not help.
+    pub fn is_damage(&self) -> bool {
+        !matches!(self, Self::Store(_))
+    }
+
+    pub(crate) fn is_filler(&self) -> bool {
+        matches!(self, Self::Unreadable { cause, .. } if *cause == IS_FILLER)
+    }
+}
+
+impl Fence {
+    /// Counts an unreadable object, and warns of it unless that was done lately.
+    pub(crate) fn warn_of(&self, key: &str, why: impl std::fmt::Display) {
+        metrics::counter!("roost_unreadable_objects_total").increment(1);
+        let (now, mut warned) = (self.env.now(), self.warnings.0.lock());
+        warned.retain(|_, at| now < *at + WARN_EVERY);
+        if warned.len() < MAX_WARNINGS && !warned.contains_key(key) {
+            warned.insert(key.to_owned(), now);
+            tracing::warn!(key, %why, "the bucket is damaged; `roost fsck` says what to do");
+        }
+    }
+
+    /// The error for an object that cannot be read, which is also counted and warned of.
+    pub(crate) fn unreadable(&self, key: String, cause: DecodeError) -> FenceError {
+        if cause != IS_FILLER {
+            self.warn_of(&key, &cause);
+        }
+        FenceError::Unreadable { key, cause }
+    }
+
+    /// Makes a write that nothing waits for. If it fails, some damage is only harder to notice.
+    pub(crate) fn leave_evidence<F>(&self, write: impl Fn(Self) -> F + Send + 'static)
+    where
+        F: Future<Output = Result<(), StoreError>> + Send,
+    {
+        let fence = self.clone();
+        self.env.spawn(async move {
+            for failures in 0..ATTEMPTS {
+                match write(fence.clone()).await {
+                    Ok(()) | Err(StoreError::NotFound | StoreError::Refused) => break,
+                    Err(_) => fence.back_off(failures).await,
+                }
+            }
+        });
+    }
+}
+
+/// What can be made of a log whose end is unreadable or missing.
+#[derive(Debug)]
+pub struct Remains {
+    /// The last record that can be read. Whatever it says may have changed since.
+    pub readable: Option<Record>,
+    /// The entries after it, last first, and whether each is a filler.
+    unreadable: Vec<(Position, bool)>,
+    objects: Vec<PackId>,
+}
+
+impl Remains {
+    /// The birth of what lived here last, as far as can be told.
+    pub fn birth(&self) -> Birth {
+        let position = self.readable.as_ref().map(Record::next).unwrap_or_default();
+        self.readable.as_ref().and_then(Record::birth).unwrap_or(Birth { position, nonce: 0 })
+    }
+
+    /// An epoch that no lost entry can have passed. Each entry adds at most one, and a generation has
+    /// at most twice as many entries as its last progress mark shows.
+    fn highest_epoch(&self) -> Epoch {
+        let (known, epoch) = (self.readable.as_ref())
+            .map_or_else(Default::default, |record| (record.position.generation, record.epoch));
+        let since = self.objects.iter().map(|object| object.position);
+        let lengths: BTreeMap<_, _> =
+            since.filter(|it| it.generation >= known).map(|it| (it.generation, it.index)).collect();
+        let entries = lengths.values().map(|index| 2 * index.max(&FIRST_REGULAR_MARK) + 1);
+        Epoch(epoch.0 + entries.sum::<u64>())
+    }
+}
+
+impl Log {
+    /// The error for a log that lacks entries, which is also counted and warned of.
+    pub fn incomplete(&self, evidence: String) -> FenceError {
+        let error = FenceError::Incomplete { log: self.name().clone(), evidence };
+        self.fence.warn_of(&self.name().prefix(), &error);
+        error
+    }
+
+    /// Leaves a progress mark after `record`, which has been committed, if one is due.
+    ///
+    /// One is due when the generation's first entry is `dropped`, since the log could then pass for one
+    /// that this writer never wrote to. The others are so far apart that they cost next to nothing.
+    pub(crate) fn mark_progress(&self, record: &Record, dropped: &[PackId]) {
+        let Position { generation, index } = record.position;
+        let first = self.entry(Position { generation, index: 0 });
+        if dropped.contains(&first) || index >= FIRST_REGULAR_MARK && index.is_power_of_two() {
+            let key = PackId { side: Some(PROGRESS_TAG), ..self.entry(record.next()) }.key();
+            self.fence.leave_evidence(move |fence| {
+                let key = key.clone();
+                async move {
+                    let written = fence.bucket.put(&key, vec![], Condition::None, Class::Suspend);
+                    written.await.map(drop)
+                }
+            });
+        }
+    }
+
+    /// Fails if one of `packs`, which `tail` refers to, is this log's and is gone. Either it was lost,
+    /// or a later entry dropped it and that entry was lost, and then the other pages are out of date.
+    ///
+    /// This calls the bucket only if the tail's listing, which must be of the whole log, lacks a pack.
+    pub async fn check_packs(
+        &self,
+        tail: &Tail,
+        packs: impl Iterator<Item = PackId>,
+        class: Class,
+    ) -> Result<(), FenceError> {
+        let listed: BTreeSet<_> = tail.objects.iter().collect();
+        let unlisted: BTreeSet<_> =
+            packs.filter(|pack| pack.log == *self.name() && !listed.contains(pack)).collect();
+        for pack in unlisted {
+            match self.fence.bucket.get(&pack.key(), Part::Suffix(1), class).await {
+                Ok(_) => {}
+                // If the log has gone on, the pack was rightly collected, and a claim will be refused.
+                Err(StoreError::NotFound) if !self.ends_at(tail.record.position, class).await? => {
+                    break;
+                }
+                Err(StoreError::NotFound) => {
+                    return Err(self.incomplete(format!("its last entry needs {pack}")));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// The record at `position`, or None if there is none or it is damaged.
+    pub async fn read_if_sound(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<Option<Record>, FenceError> {
+        match self.read(position, class).await {
+            Err(FenceError::Unreadable { cause: DecodeError::Malformed(_), .. }) => Ok(None),
+            read => read,
+        }
+    }
+
+    /// What is left of this log, or None if its tail can be read. An entry that another version of
+    /// Roost wrote is not damaged, and stays an error.
+    pub async fn remains(&self, class: Class) -> Result<Option<Remains>, FenceError> {
+        let objects = self.objects(Position::default(), class).await?;
+        let mut remains = Remains { readable: None, unreadable: Vec::new(), objects };
+        for entry in remains.objects.iter().rev().filter(|object| object.side.is_none()) {
+            match self.read(entry.position, class).await {
+                Ok(None) => return Err(StoreError::Busy.into()),
+                Ok(record) => {
+                    remains.readable = record;
+                    break;
+                }
+                Err(error @ FenceError::Unreadable { cause: DecodeError::Malformed(_), .. }) => {
+                    remains.unreadable.push((entry.position, error.is_filler()));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        // After the listing, so that what was listed is not newer than the damage that is found.
+        match self.tail(class).await {
+            Ok(_) => Ok(None),
+            Err(error) if error.is_damage() => Ok(Some(remains)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Ends a damaged log with a grave. The caller must know that no writer is answering.
+    ///
+    /// An unreadable entry may or may not be a seal, so there are two positions at which a paused
+    /// writer could go on. A filler takes the first and the grave takes the second, and the entry itself
+    /// is kept. Until the grave has landed the log is still damaged, so this may be cut short anywhere.
+    pub async fn delete_damaged(
+        &self,
+        remains: &Remains,
+        class: Class,
+    ) -> Result<Result<Record, Fenced>, FenceError> {
+        let bucket = &self.fence.bucket;
+        for &(position, _) in remains.unreadable.iter().filter(|(_, is_filler)| !is_filler) {
+            let key = PackId { side: Some(MAY_SEAL_TAG), ..self.entry(position) }.key();
+            bucket.put(&key, Vec::new(), Condition::None, class).await?;
+        }
+        let (last, is_closed) = match (remains.unreadable.first(), &remains.readable) {
+            (Some(&last), _) => last,
+            (None, Some(record)) => (record.position, record.seals),
+            (None, None) => return Ok(Err(Fenced)),
+        };
+        let end = Position { index: last.index + u64::from(!is_closed), ..last };
+        if !is_closed {
+            let filler = vec![Bytes::from_static(FILLER)];
+            match bucket.put(&self.entry(end).key(), filler, Condition::Absent, class).await {
+                Err(StoreError::Refused) => return Ok(Err(Fenced)),
+                written => drop(written?),
+            }
+        }
+        // Like a claim, the filler may have landed on a position that had been collected.
+        if !self.ends_at(end, class).await? {
+            return Ok(Err(Fenced));
+        }
+
+        let mut position = Position { generation: end.generation + 1, index: 0 };
+        if let Some(beyond) = remains.objects.last().filter(|object| object.position > position) {
+            position.generation = beyond.position.generation + 1;
+        }
+        let state = State::Grave(self.grave_of(remains, class).await?);
+        let (nonce, epoch) = (self.fence.env.random(), remains.highest_epoch());
+        assert!(remains.readable.as_ref().is_none_or(|record| record.epoch < epoch));
+        let grave =
+            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
+        // If this host dies before telling anyone, an audit finds the grave by this marker.
+        self.fence.mark(&Marker { log: self.name().clone(), position }, class).await?;
+        let landed = async {
+            self.create(Vec::new(), &grave, class, false).await?;
+            self.confirm_is_last(position, class).await
+        };
+        Ok(landed.await.map(|()| grave))
+    }
+
+    /// The shares were in the entry that was lost, so they are made again from the pins. Each keeps all
+    /// that the log held when it was made. No fork is born later, since each reads the log first.
+    async fn grave_of(&self, remains: &Remains, class: Class) -> Result<Grave, FenceError> {
+        let birth = remains.birth();
+        let machine = remains.readable.as_ref().and_then(Record::machine);
+        let origin = machine.and_then(|machine| machine.origin.clone());
+        let mut ids = self.fence.pinned_shares(self.name(), class).await?;
+        ids.extend(machine.iter().flat_map(|machine| &machine.shares).map(|share| share.id));
+        let is_image = self.name().kind == Kind::Image;
+        // A machine of an image reads only one entry of its log, and so can still be born.
+        ids.extend(is_image.then_some(birth.position));
+        let shares = ids.range(birth.position..).map(|&id| {
+            let kept = (remains.objects.iter())
+                .filter(|pack| birth.owns(self.name(), pack) && (is_image || pack.position <= id));
+            let packs = kept.map(|pack| (pack.position, pack.side)).collect();
+            Share { id, open: false, packs, inherits: origin.is_some() }
+        });
+        Ok(Grave { birth: Some(birth), shares: shares.collect(), origin })
+    }
+
+    /// Replaces with fillers the damaged entries among `objects`, once no fork reads their chunks.
+    pub(crate) async fn erase_damaged(
+        &self,
+        objects: impl Iterator<Item = &PackId>,
+    ) -> Result<(), FenceError> {
+        let damaged: Vec<_> = objects.filter(|object| object.side == Some(MAY_SEAL_TAG)).collect();
+        for tag in damaged {
+            let (key, filler) = (self.entry(tag.position).key(), vec![Bytes::from_static(FILLER)]);
+            self.fence.bucket.put(&key, filler, Condition::None, Class::Background).await?;
+        }
+        Ok(())
+    }
+}

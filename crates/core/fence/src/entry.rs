@@ -1,0 +1,175 @@
+//! The bytes of a log entry: `pack ++ record ++ footer`.
+//!
+//! The record comes last, so that the pack's offsets are known before the record that names them
+//! is, and so that one short read from the end gets the record without the chunks.
+//!
+//! A record that has a [`Base`] is stored without its machine's checkpoints and shares, and ends
+//! with the base in a fixed number of bytes. The first short read therefore always shows the base,
+//! and a reader fetches it at the same time as the rest of a long record.
+
+use bytes::Bytes;
+use roost_types::codec::{DecodeError, Format};
+use roost_types::{FleetFormat, LogName, Position};
+
+use crate::record::{Base, Machine, Record, State};
+
+/// Holds a usual record whole, and stops short of the pages before it.
+pub const FIRST_READ_BYTES: u64 = 2048;
+
+/// The record's hash, its length, a mark, and the footer's version as a digit.
+const FOOTER_BYTES: usize = blake3::OUT_LEN + size_of::<u32>() + MARK.len() + 1;
+const MARK: &[u8; 3] = b"ROO";
+const MARK_WITH_BASE: &[u8; 3] = b"ROB";
+/// The base's generation, index, nonce and length, as little-endian 64-bit numbers.
+const BASE_BYTES: usize = 4 * size_of::<u64>();
+
+/// The versions of the footer.
+#[derive(Clone, Copy, PartialEq)]
+enum Footer {
+    /// Its hash covers the record.
+    Plain = 1,
+    /// Its hash also covers the log's name, which the record does not hold. So an entry that was
+    /// copied or restored under another name is not taken for that name's state.
+    Named = 2,
+}
+
+impl Footer {
+    fn of(format: FleetFormat) -> Self {
+        if format >= FleetFormat::NAMED_ENTRIES { Self::Named } else { Self::Plain }
+    }
+
+    /// The footer with this digit, if a format up to `max` has it.
+    fn parse(digit: u8, max: FleetFormat) -> Result<Self, DecodeError> {
+        match (digit.wrapping_sub(b'0'), Self::of(max) as u8) {
+            (1, _) => Ok(Self::Plain),
+            (2, 2..) => Ok(Self::Named),
+            (found, known) => Err(DecodeError::Version { what: "an entry's footer", found, known }),
+        }
+    }
+
+    fn hash(self, log: &LogName, record: &[u8]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        if self == Self::Named {
+            hasher.update(log.prefix().as_bytes());
+        }
+        hasher.update(record).finalize()
+    }
+}
+
+/// What a suffix of an entry turned out to hold.
+#[derive(Debug, PartialEq)]
+pub enum Suffix {
+    /// The record as it is stored, and the length of the trailer that it came from.
+    Record(Record, usize),
+    /// Only its end; a suffix of this length has all of it. The base has not been verified yet.
+    Needs(u64, Option<Base>),
+}
+
+/// The base of an ordinary entry that has `state` and follows `last`, if it should have one.
+///
+/// A record that one read gets is written whole, so that a base never costs a round trip.
+pub fn base_after(
+    log: &LogName,
+    last: &Record,
+    state: &State,
+    format: FleetFormat,
+) -> Option<Base> {
+    let (Some(old), State::Machine(new)) = (last.machine(), state) else { return None };
+    let has_lists = !new.checkpoints.is_empty() || !new.shares.is_empty();
+    if !has_lists || old.checkpoints != new.checkpoints || old.shares != new.shares {
+        return None;
+    }
+    last.base.or_else(|| {
+        let bytes = trailer(log, last, format).len() as u64;
+        let base = Base { position: last.position, nonce: last.nonce, bytes };
+        (bytes > FIRST_READ_BYTES).then_some(base)
+    })
+}
+
+/// The bytes that follow the pack.
+pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
+    let footer = Footer::of(format);
+    let (mut bytes, mark) = match record.base {
+        None => (record.encode(), MARK),
+        Some(Base { position, nonce, bytes }) => {
+            assert!(!record.seals && position < record.position, "a base is an earlier entry");
+            let machine = record.machine().expect("only a machine's record has a base").clone();
+            let machine = Machine { checkpoints: Vec::new(), shares: Vec::new(), ..machine };
+            let mut stored = Record { state: State::Machine(machine.into()), ..*record }.encode();
+            let base = [position.generation.into(), position.index, nonce, bytes];
+            stored.extend_from_slice(base.map(u64::to_le_bytes).as_flattened());
+            (stored, MARK_WITH_BASE)
+        }
+    };
+    let length = u32::try_from(bytes.len()).expect("everything in a record is bounded");
+    let hash = footer.hash(log, &bytes);
+    bytes.extend_from_slice(hash.as_bytes());
+    bytes.extend_from_slice(&length.to_le_bytes());
+    bytes.extend_from_slice(mark);
+    bytes.push(b'0' + footer as u8);
+    bytes.into()
+}
+
+/// Reads the record from the last bytes of an entry of `log`, written in any format up to `max`.
+pub fn parse(log: &LogName, suffix: &[u8], max: FleetFormat) -> Result<Suffix, DecodeError> {
+    let malformed = || DecodeError::Malformed(Record::NAME);
+    let (&digit, rest) = suffix.split_last().ok_or_else(malformed)?;
+    let (rest, mark) = rest.split_last_chunk().ok_or_else(malformed)?;
+    let (rest, length) = rest.split_last_chunk().ok_or_else(malformed)?;
+    let (rest, hash) = rest.split_last_chunk::<{ blake3::OUT_LEN }>().ok_or_else(malformed)?;
+    let (end, base) = match mark {
+        MARK => (rest.len(), None),
+        MARK_WITH_BASE => {
+            let (before, base) = rest.split_last_chunk().ok_or_else(malformed)?;
+            (before.len(), Some(parse_base(base).ok_or_else(malformed)?))
+        }
+        _ => return Err(malformed()),
+    };
+    let footer = Footer::parse(digit, max)?;
+    let length = u32::from_le_bytes(*length) as usize;
+    let Some(start) = rest.len().checked_sub(length) else {
+        return Ok(Suffix::Needs((length + FOOTER_BYTES) as u64, base));
+    };
+    if footer.hash(log, &rest[start..]) != *hash {
+        return Err(malformed());
+    }
+    let record = Record::decode(rest.get(start..end).ok_or_else(malformed)?)?;
+    if base.is_some() && (record.seals || record.machine().is_none()) {
+        return Err(malformed());
+    }
+    Ok(Suffix::Record(Record { base, ..record }, length + FOOTER_BYTES))
+}
+
+fn parse_base(bytes: &[u8; BASE_BYTES]) -> Option<Base> {
+    let word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+    let position = Position { generation: word(0).try_into().ok()?, index: word(1) };
+    Some(Base { position, nonce: word(2), bytes: word(3) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        let log = LogName::machine(&"vole".parse().unwrap());
+        let read = |bytes: &[u8]| match parse(&log, bytes, FleetFormat::NEWEST) {
+            Ok(Suffix::Record(record, _)) => Some(record),
+            _ => None,
+        };
+        let write = |record: &Record, format| Some(trailer(&log, record, format).into());
+        roost_fixtures::check("log-entry", roost_fixtures::Kept::Stored, write, read);
+
+        let write_with_base = |record: &Record, format| {
+            record.machine()?;
+            let base = Some(Base { position: Position::default(), nonce: 1, bytes: 2 });
+            write(&Record { base, seals: false, ..record.clone() }, format)
+        };
+        roost_fixtures::check(
+            "log-entry-with-base",
+            roost_fixtures::Kept::Stored,
+            write_with_base,
+            read,
+        );
+    }
+}

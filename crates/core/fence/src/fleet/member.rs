@@ -1,0 +1,162 @@
+//! What a host does about the fleet record once it has joined: it checks the record around every
+//! lease that it takes, and helps to raise the format.
+//!
+//! The format may rise only if every holder of a lease reads the next one, and an old host may be
+//! starting at that very moment. So each side writes first and then looks at what the other wrote:
+//!
+//! | the host that raises | a host that starts |
+//! | --- | --- |
+//! | sets `raising` in the record | creates its lease, which says what it reads |
+//! | reads every lease | reads the record, and clears `raising` if it cannot follow |
+//! | raises the format, unless the record has changed | gives its lease up if the format has risen |
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use roost_store::{Class, ETag};
+use roost_types::{FleetFormat, HostName, RunId};
+use tokio::sync::watch;
+
+use super::{FleetError, FleetRecord, LEASES_READ_AT_ONCE};
+use crate::lease::{Lease, Standing};
+use crate::{Fence, FenceError};
+
+/// A process that the fleet record has admitted.
+#[derive(Clone)]
+pub struct FleetMember {
+    fence: Fence,
+    id: Arc<str>,
+    keys: Arc<[String]>,
+    refusal: watch::Sender<Option<FleetError>>,
+}
+
+/// How an attempt to raise the format came out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Raise {
+    /// The fleet is now at this format.
+    Reached(FleetFormat),
+    /// This host holds a lease, and does not read the next format.
+    HeldBackBy(HostName),
+}
+
+impl FleetMember {
+    pub(super) fn new(fence: Fence, record: &FleetRecord, keys: Vec<String>) -> Self {
+        let (id, refusal) = (record.id.as_str().into(), watch::Sender::default());
+        let member = Self { fence, id, keys: keys.into(), refusal };
+        member.adopt(record.format);
+        member
+    }
+
+    /// The fleet's identity.
+    pub fn fleet_id(&self) -> &str {
+        &self.id
+    }
+
+    /// Takes a lease with `acquire`, if the record admits this host both before and after.
+    ///
+    /// It waits for as long as the bucket is away. If the host is refused it never returns, and
+    /// [`FleetMember::refusal`] does.
+    pub async fn take_lease(&self, acquire: impl Future<Output = Lease>) -> Lease {
+        let refusal = match self.confirm().await {
+            Err(refusal) => refusal,
+            Ok(()) => {
+                let lease = acquire.await;
+                let Err(refusal) = self.confirm().await else { return lease };
+                lease.resign().await;
+                refusal
+            }
+        };
+        self.refusal.send_replace(Some(refusal));
+        std::future::pending().await
+    }
+
+    /// Completes once the record has refused this host a lease. The process must then exit.
+    pub async fn refusal(&self) -> FleetError {
+        let mut refusals = self.refusal.subscribe();
+        let refusal = refusals.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        refusal.expect("the sender is in `self`, and has sent a refusal")
+    }
+
+    async fn confirm(&self) -> Result<(), FleetError> {
+        let mut failures = 0;
+        loop {
+            match self.confirm_once().await {
+                Err(error) if error.is_transient() => self.fence.back_off(failures).await,
+                outcome => return outcome,
+            }
+            failures += 1;
+        }
+    }
+
+    async fn confirm_once(&self) -> Result<(), FleetError> {
+        let (record, etag) = self.read(Class::Waiting).await?;
+        record.check_keys(&self.keys)?;
+        if record.raising && record.format == self.fence.env.formats().max() {
+            self.fence.write_fleet(FleetRecord { raising: false, ..record }, Some(etag)).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the record, and from now on writes the format that it names.
+    pub async fn follow_format(&self) -> Result<(), FleetError> {
+        self.read(Class::Background).await.map(drop)
+    }
+
+    async fn read(&self, class: Class) -> Result<(FleetRecord, ETag), FleetError> {
+        let found = self.fence.read_tagged_fleet(class).await?;
+        let found = found.filter(|(record, _)| record.id == *self.id);
+        let (record, etag) = found.ok_or(FleetError::Replaced)?;
+        record.check_format(self.fence.env.formats())?;
+        self.adopt(record.format);
+        Ok((record, etag))
+    }
+
+    fn adopt(&self, format: FleetFormat) {
+        metrics::gauge!("roost_fleet_format").set(format.0);
+        if self.fence.env.formats().advance_to(format) {
+            tracing::info!(%format, "writing the fleet's format");
+        }
+    }
+
+    /// Raises the fleet's format by one, if this host and every other holder of a lease reads that.
+    ///
+    /// `heard_of` are the runs that gossip knows, whose leases are read even if a listing omits them.
+    pub async fn raise_format(&self, heard_of: &[RunId]) -> Result<Raise, FleetError> {
+        let (mut record, mut etag) = self.read(Class::Background).await?;
+        let next = record.format.next();
+        if next > self.fence.env.formats().max() {
+            return Ok(Raise::Reached(record.format));
+        }
+        if !record.raising {
+            let raising = FleetRecord { raising: true, ..record };
+            (record, etag) = self.fence.write_fleet(raising, Some(etag)).await?;
+        }
+        if let Some(host) = self.holder_below(next, heard_of).await? {
+            return Ok(Raise::HeldBackBy(host));
+        }
+        let raised = FleetRecord { format: next, raising: false, ..record };
+        self.fence.write_fleet(raised, Some(etag)).await?;
+        self.adopt(next);
+        Ok(Raise::Reached(next))
+    }
+
+    /// A host whose lease has not ended, and which does not read `format`.
+    async fn holder_below(
+        &self,
+        format: FleetFormat,
+        heard_of: &[RunId],
+    ) -> Result<Option<HostName>, FenceError> {
+        let mut runs = BTreeSet::from_iter(self.fence.leases(Class::Background).await?);
+        runs.extend(heard_of);
+        let read = |run| self.fence.read_lease(run, Class::Background);
+        let mut leases = stream::iter(runs).map(read).buffered(LEASES_READ_AT_ONCE);
+        while let Some(lease) = leases.next().await {
+            let Some(lease) = lease?.map(|lease| lease.record) else { continue };
+            if lease.standing != Standing::Ended && lease.max_format < format {
+                return Ok(Some(lease.run.host));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,281 @@
+//! The fleet record: the one object that says whose prefix this is, and in which format.
+//!
+//! Whoever comes first creates it, and everyone checks it before writing anything else.
+
+mod member;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_store::{Class, Condition, ETag, Part, StoreError};
+use roost_types::codec::DecodeError;
+use roost_types::{FleetFormat, Formats, HostName, Kind};
+use serde::{Deserialize, Serialize};
+
+pub use self::member::{FleetMember, Raise};
+use crate::lease::{Sighting, Standing, TERM};
+use crate::{Fence, FenceError};
+
+/// Where the fleet record is, under the fleet's prefix.
+pub const KEY: &str = "fleet.json";
+const VERSION: u8 = 1;
+const LEASES_READ_AT_ONCE: usize = 16;
+/// Each refused write is another host's progress, and only a change of keys needs a write at all.
+const JOIN_ATTEMPTS: usize = 4;
+
+/// The fleet record as stored. It is JSON, so that an operator and every later release can read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetRecord {
+    version: u8,
+    /// The fleet's identity: random, and never changed.
+    pub id: String,
+    /// The format that hosts write.
+    pub format: FleetFormat,
+    /// Set while a host checks whether every other can read the next format.
+    raising: bool,
+    /// Differs in every write, so that no ETag ever comes back.
+    revision: u64,
+    /// Fingerprints of the cluster keys of the host that started last: the key that it sends with,
+    /// and then the others that it accepts. There are none until a first host has started.
+    pub keys: Vec<String>,
+}
+
+/// Why a process may not use a prefix. Each message says what to do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum FleetError {
+    #[error(transparent)]
+    Fence(#[from] FenceError),
+    #[error("there is no {KEY} here, so no fleet has used this prefix. Check --bucket")]
+    Absent,
+    #[error(
+        "this prefix holds a fleet's data but no {KEY}. Either it is from before Roost 0.2.0, and \
+         cannot be read, or {KEY} has been deleted. Use an empty prefix, or put {KEY} back as \
+         docs/formats.md describes"
+    )]
+    Unmarked,
+    #[error(
+        "{KEY} has been deleted, or replaced by another fleet's, since this host started. Find out \
+         why before you start the host again"
+    )]
+    Replaced,
+    #[error(
+        "this prefix belongs to a fleet with another cluster key. Check --bucket and \
+         ROOST_CLUSTER_KEY. If the fleet's key is lost or must be replaced at once, stop every host \
+         and run `roost fleet set-key` with the new one"
+    )]
+    OtherKey,
+    #[error(
+        "this host and the one that started last would not accept each other's cluster key, so a \
+         pass of the rotation has been skipped. Every host must have a key in \
+         ROOST_CLUSTER_KEY_ALSO before any has it in ROOST_CLUSTER_KEY: see SECURITY.md. If every \
+         host has stopped, `roost fleet set-key` changes the key in one step"
+    )]
+    SkippedPass,
+    #[error(
+        "the fleet writes format {fleet}, and this process reads only up to format {max}. A format \
+         never goes back: run a newer release of Roost, with no --max-format below {fleet}"
+    )]
+    FormatTooNew { fleet: FleetFormat, max: FleetFormat },
+    #[error(
+        "the fleet writes format {0}, and the oldest that this build writes is {oldest}. Upgrade one \
+         release at a time, and let each raise the format, which `roost fleet show` shows",
+        oldest = FleetFormat::OLDEST
+    )]
+    FormatTooOld(FleetFormat),
+    #[error(
+        "host {0} is still running. Stop every host first, or rotate the key as SECURITY.md says"
+    )]
+    HostRunning(HostName),
+}
+
+impl FleetError {
+    /// Whether the bucket merely failed to answer, or someone else wrote first.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Fence(FenceError::Store(_)))
+    }
+}
+
+impl From<StoreError> for FleetError {
+    fn from(error: StoreError) -> Self {
+        Self::Fence(error.into())
+    }
+}
+
+impl FleetRecord {
+    /// Whether a process with these `formats` can read the fleet's data, and write what it reads.
+    pub fn check_format(&self, formats: &Formats) -> Result<(), FleetError> {
+        match self.format {
+            fleet if fleet < FleetFormat::OLDEST => Err(FleetError::FormatTooOld(fleet)),
+            fleet if fleet > formats.max() => {
+                Err(FleetError::FormatTooNew { fleet, max: formats.max() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a host with these `keys` and the host that started last can hear each other.
+    fn check_keys(&self, keys: &[String]) -> Result<(), FleetError> {
+        let (Some(ours), Some(theirs)) = (keys.first(), self.keys.first()) else { return Ok(()) };
+        if self.keys.contains(ours) && keys.contains(theirs) {
+            Ok(())
+        } else if keys.iter().any(|key| self.keys.contains(key)) {
+            Err(FleetError::SkippedPass)
+        } else {
+            Err(FleetError::OtherKey)
+        }
+    }
+}
+
+impl Fence {
+    /// The fleet record. None means that no fleet has used this prefix.
+    pub async fn read_fleet(&self, class: Class) -> Result<Option<FleetRecord>, FenceError> {
+        Ok(self.read_tagged_fleet(class).await?.map(|(record, _)| record))
+    }
+
+    /// Checks, without writing, that [`Fence::join_fleet`] would succeed. None is an empty prefix.
+    pub async fn check_fleet(
+        &self,
+        fingerprints: impl Fn(&str) -> Vec<String>,
+    ) -> Result<Option<FleetRecord>, FleetError> {
+        let Some((record, _)) = self.find_fleet().await? else { return Ok(None) };
+        record.check_keys(&fingerprints(&record.id))?;
+        Ok(Some(record))
+    }
+
+    /// Joins the fleet that has this prefix, or founds one if the prefix is empty. From then on
+    /// this process writes the fleet's format.
+    ///
+    /// `fingerprints` gives those of the caller's cluster keys, for a fleet's identity. A tool that
+    /// talks to no host has none.
+    pub async fn join_fleet(
+        &self,
+        fingerprints: impl Fn(&str) -> Vec<String>,
+    ) -> Result<FleetMember, FleetError> {
+        for _ in 0..JOIN_ATTEMPTS {
+            let (mut record, etag) = match self.find_fleet().await? {
+                Some((record, etag)) => (record, Some(etag)),
+                None => (self.new_fleet(), None),
+            };
+            let keys = fingerprints(&record.id);
+            record.check_keys(&keys)?;
+            if etag.is_none() || !(keys.is_empty() || keys == record.keys) {
+                match self.write_fleet(FleetRecord { keys: keys.clone(), ..record }, etag).await {
+                    // The next read shows who won, or whether the write landed.
+                    Err(StoreError::Refused | StoreError::Unknown(_)) => continue,
+                    written => (record, _) = written?,
+                }
+            }
+            return Ok(FleetMember::new(self.clone(), &record, keys));
+        }
+        Err(StoreError::Busy.into())
+    }
+
+    /// Replaces the fleet's keys, whatever they were, unless a host is renewing its lease.
+    pub async fn set_fleet_keys(
+        &self,
+        fingerprints: impl Fn(&str) -> Vec<String>,
+    ) -> Result<(), FleetError> {
+        let (record, etag) = self.find_fleet().await?.ok_or(FleetError::Absent)?;
+        let before = self.open_leases().await?;
+        if !before.is_empty() {
+            self.env.sleep(TERM).await;
+        }
+        if let Some(lease) = self.open_leases().await?.into_iter().find(|it| !before.contains(it)) {
+            return Err(FleetError::HostRunning(lease.record.run.host));
+        }
+        let keys = fingerprints(&record.id);
+        self.write_fleet(FleetRecord { keys, ..record }, Some(etag)).await?;
+        Ok(())
+    }
+
+    /// The leases that have not ended. One that cannot be read is being renewed by nobody.
+    async fn open_leases(&self) -> Result<Vec<Sighting>, FenceError> {
+        let read = async |run| match self.read_lease(run, Class::Waiting).await {
+            Err(FenceError::Unreadable { .. }) => Ok(None),
+            lease => lease,
+        };
+        let runs = stream::iter(self.leases(Class::Waiting).await?);
+        let leases: Vec<_> = runs.map(read).buffered(LEASES_READ_AT_ONCE).try_collect().await?;
+        let leases = leases.into_iter().flatten();
+        Ok(leases.filter(|lease| lease.record.standing != Standing::Ended).collect())
+    }
+
+    /// A new fleet has no older host to wait for, so it begins at its founder's newest format.
+    fn new_fleet(&self) -> FleetRecord {
+        let id = format!("{:016x}{:016x}", self.env.random(), self.env.random());
+        let format = self.env.formats().max();
+        FleetRecord { version: VERSION, id, format, raising: false, revision: 0, keys: Vec::new() }
+    }
+
+    /// The record of a fleet whose format this process can use, or None if the prefix is empty.
+    async fn find_fleet(&self) -> Result<Option<(FleetRecord, ETag)>, FleetError> {
+        let (record, etag) = match self.read_tagged_fleet(Class::Waiting).await? {
+            Some(found) => found,
+            None if !self.holds_data().await? => return Ok(None),
+            // A host that won the race may have written that data since, but after the record.
+            None => self.read_tagged_fleet(Class::Waiting).await?.ok_or(FleetError::Unmarked)?,
+        };
+        record.check_format(self.env.formats())?;
+        Ok(Some((record, etag)))
+    }
+
+    /// Only Roost's own folders count, because other fleets' prefixes may lie under this one.
+    async fn holds_data(&self) -> Result<bool, StoreError> {
+        let folders = Kind::ALL.map(Kind::as_str).into_iter().chain(["lease"]);
+        let prefixes: Vec<_> = folders.map(|folder| format!("{folder}s/")).collect();
+        let pages = prefixes.iter().map(|prefix| self.bucket.list(prefix, None, Class::Waiting));
+        let pages = futures::future::try_join_all(pages).await?;
+        Ok(pages.iter().any(|page| !page.objects.is_empty()))
+    }
+
+    /// Replaces the version tagged `etag`, or creates the record if there is no tag.
+    async fn write_fleet(
+        &self,
+        mut record: FleetRecord,
+        etag: Option<ETag>,
+    ) -> Result<(FleetRecord, ETag), StoreError> {
+        record.revision += 1;
+        let body = serde_json::to_vec(&record).expect("a fleet record is plain data");
+        let condition = etag.map_or(Condition::Absent, Condition::Matches);
+        let etag = self.bucket.put(KEY, vec![body.into()], condition, Class::Waiting).await?;
+        Ok((record, etag))
+    }
+
+    async fn read_tagged_fleet(
+        &self,
+        class: Class,
+    ) -> Result<Option<(FleetRecord, ETag)>, FenceError> {
+        let object = match self.bucket.get(KEY, Part::Whole, class).await {
+            Err(StoreError::NotFound) => return Ok(None),
+            object => object?,
+        };
+        match parse(&object.bytes) {
+            Ok(record) => Ok(Some((record, object.etag))),
+            Err(cause) => Err(FenceError::Unreadable { key: KEY.into(), cause }),
+        }
+    }
+}
+
+fn parse(bytes: &[u8]) -> Result<FleetRecord, DecodeError> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u8,
+    }
+    let what = "the fleet record";
+    match serde_json::from_slice(bytes) {
+        Ok(Versioned { version: found }) if found != VERSION => {
+            Err(DecodeError::Version { what, found, known: VERSION })
+        }
+        _ => serde_json::from_slice(bytes).map_err(|_| DecodeError::Malformed(what)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        roost_fixtures::check_json::<FleetRecord>("fleet-record");
+        roost_fixtures::check_json::<crate::lease::LeaseRecord>("lease");
+    }
+}

@@ -1,0 +1,145 @@
+//! How a fork keeps its parent's packs from being collected.
+//!
+//! The parent commits a [`Share`] through its own fence: a list of packs that it will not delete.
+//! Each fork then writes a *pin*, an empty object under that share. Neither side locks the other:
+//!
+//! - a fork writes its pin, *then* checks that the share is still open, and only then is born;
+//! - the parent closes the share, *then* lists the pins, and drops the share if there are none.
+//!
+//! Whichever way the two race, one of them sees the other. Pins are separate objects so that the
+//! parent's record, written at every sleep, does not grow with its number of forks.
+
+use std::collections::BTreeSet;
+
+use roost_store::{Class, Condition};
+use roost_types::{Kind, LogName, Name, Position};
+
+use crate::index::Marker;
+use crate::record::{Birth, Origin, Share, Snapshot};
+use crate::{Fence, FenceError};
+
+/// An open share, made by the entry at `id`, of a snapshot of what had its `birth` in `log`.
+pub fn share_of(snapshot: &Snapshot, birth: Birth, log: &LogName, id: Position) -> Share {
+    let packs: BTreeSet<_> = snapshot.packs().collect();
+    let (own, inherited): (Vec<_>, Vec<_>) = packs.iter().partition(|pack| birth.owns(log, pack));
+    let packs = own.iter().map(|pack| (pack.position, pack.side)).collect();
+    Share { id, open: true, packs, inherits: !inherited.is_empty() }
+}
+
+fn shares_prefix(LogName { kind, name }: &LogName) -> String {
+    match kind {
+        Kind::Machine => format!("forks/{name}/"),
+        _ => format!("forks/{}.{name}/", kind.as_str()),
+    }
+}
+
+fn pins_prefix(parent: &LogName, share: Position) -> String {
+    format!("{}{share}/", shares_prefix(parent))
+}
+
+/// The key of the pin that `child` holds on its `origin`.
+pub fn pin_key(origin: &Origin, child: &Name, birth: Birth) -> String {
+    let prefix = pins_prefix(&origin.parent, origin.share);
+    format!("{prefix}{child}.{}.{:016x}", birth.position, birth.nonce)
+}
+
+/// The child that holds the pin at `key`.
+pub fn parse_pin(key: &str) -> Option<(Name, Birth)> {
+    let mut parts = key.rsplit('/').next()?.split('.');
+    let child = parts.next()?.parse().ok()?;
+    let position = Position::parse(parts.next()?)?;
+    Some((child, Birth { position, nonce: u64::from_str_radix(parts.next()?, 16).ok()? }))
+}
+
+impl Fence {
+    /// Pins `origin` for a `child` that is about to be born. False if the share has closed.
+    pub async fn pin(
+        &self,
+        origin: &Origin,
+        child: &Name,
+        birth: Birth,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        self.bucket.put(&pin_key(origin, child, birth), Vec::new(), Condition::None, class).await?;
+        if origin.parent.kind == Kind::Image {
+            return self.image_lives(&origin.parent, origin.parent_birth, class).await;
+        }
+        let parent = self.log(origin.parent.clone()).tail_from(origin.share, class).await?;
+        let shares = parent.as_ref().and_then(|tail| tail.record.machine()).map(|m| &m.shares);
+        Ok(shares.into_iter().flatten().any(|share| share.id == origin.share && share.open))
+    }
+
+    /// Removes the pin of a `child` that will never read an ancestor's pack again.
+    pub async fn unpin(
+        &self,
+        origin: &Origin,
+        child: &Name,
+        birth: Birth,
+    ) -> Result<(), FenceError> {
+        Ok(self.bucket.delete(&[pin_key(origin, child, birth)], Class::Background).await?)
+    }
+
+    /// The shares of `parent`, in any of its lives, that have pins.
+    pub(crate) async fn pinned_shares(
+        &self,
+        parent: &LogName,
+        class: Class,
+    ) -> Result<BTreeSet<Position>, FenceError> {
+        let pins = self.bucket.list_all(&shares_prefix(parent), class).await?;
+        Ok(pins.iter().filter_map(|pin| Position::parse(pin.key.split('/').nth(2)?)).collect())
+    }
+
+    /// Whether a share of `parent` has any pin at all. This changes nothing.
+    pub async fn has_pins(
+        &self,
+        parent: &LogName,
+        share: Position,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        Ok(!self.bucket.list(&pins_prefix(parent, share), None, class).await?.objects.is_empty())
+    }
+
+    /// Whether any fork holds, or may come to hold, a pin on a share of `parent`.
+    ///
+    /// Removes the pins of forks that lost their position. One that was born removes its own, and
+    /// one still pending is left for the reader of the index to forestall.
+    pub async fn is_pinned(&self, parent: &LogName, share: Position) -> Result<bool, FenceError> {
+        let class = Class::Background;
+        loop {
+            let page = self.bucket.list(&pins_prefix(parent, share), None, class).await?;
+            for pin in page.objects {
+                let Some((child, birth)) = parse_pin(&pin.key) else {
+                    self.warn_of(&pin.key, "it is not a pin, and is counted as one");
+                    return Ok(true);
+                };
+                let log = self.log(LogName::machine(&child));
+                let born = match log.read(birth.position, class).await {
+                    // The child was damaged, and has been deleted and collected.
+                    Err(error) if error.is_filler() => {
+                        self.bucket.delete(&[pin.key], class).await?;
+                        continue;
+                    }
+                    Err(error) if error.is_damage() => return Ok(true),
+                    born => born?,
+                };
+                match born {
+                    Some(record) if record.birth() == Some(birth) => return Ok(true),
+                    Some(_) => self.bucket.delete(&[pin.key], class).await?,
+                    None => {
+                        // Its creator may have died before writing the marker.
+                        self.mark(
+                            &Marker { log: log.name().clone(), position: birth.position },
+                            class,
+                        )
+                        .await?;
+                        return Ok(true);
+                    }
+                }
+            }
+            // Every pin of this page has been removed, so the next page is now the first.
+            if !page.more {
+                return Ok(false);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! An image's log, which has three entries that matter: the claim of the name, the seal that makes
+//! it ready, and the grave.
+//!
+//! A new machine is a [`fork`](crate::fork) of its image. A ready image never changes, so all of it
+//! is one share, which is open for as long as nothing follows that seal.
+
+use std::collections::BTreeSet;
+
+use roost_store::{Class, StoreError};
+use roost_types::{Epoch, Kind, LogName, Name, Position};
+
+use crate::fork::share_of;
+use crate::index::Marker;
+use crate::log::Writer;
+use crate::record::{Birth, Grave, Image, Origin, Record, State};
+use crate::{Fence, FenceError};
+
+const CLAIM_ATTEMPTS: usize = 8;
+const CLASS: Class = Class::Waiting;
+
+impl Image {
+    /// Its tombstone.
+    pub fn grave(&self, log: &LogName) -> Grave {
+        let share = share_of(&self.snapshot, self.birth, log, self.birth.position);
+        Grave { birth: Some(self.birth), shares: vec![share], origin: None }
+    }
+
+    /// What its machines pin.
+    pub fn origin(&self, log: &LogName) -> Origin {
+        Origin {
+            parent: log.clone(),
+            parent_birth: self.birth.position,
+            share: self.birth.position,
+        }
+    }
+}
+
+impl Fence {
+    /// Claims a name for a new image, unless a ready image has it. An unfinished one is deleted,
+    /// which fences its builder out.
+    pub async fn begin_image(
+        &self,
+        name: &Name,
+        memory_mib: u32,
+        disk_mib: u32,
+    ) -> Result<Option<Writer>, FenceError> {
+        let log = self.log(LogName::image(name));
+        for _ in 0..CLAIM_ATTEMPTS {
+            let last = log.tail(CLASS).await?.map(|tail| tail.record);
+            match last.as_ref().and_then(|last| Some((last, last.image()?))) {
+                Some((_, image)) if image.is_ready => return Ok(None),
+                Some((last, image)) => {
+                    let grave = State::Grave(image.grave(log.name()));
+                    let _ = log.claim(Some(last), last.epoch, grave, CLASS).await;
+                    continue;
+                }
+                None => {}
+            }
+            let position = last.as_ref().map(Record::next).unwrap_or_default();
+            self.mark(&Marker { log: log.name().clone(), position }, CLASS).await?;
+            let birth = Birth { position, nonce: self.env.random() };
+            let snapshot = Default::default();
+            let image = Image { birth, memory_mib, disk_mib, snapshot, is_ready: false };
+            let state = State::Image(Box::new(image));
+            if let Ok(writer) = log.claim(last.as_ref(), Epoch::default(), state, CLASS).await {
+                return Ok(Some(writer));
+            }
+        }
+        Err(StoreError::Busy.into())
+    }
+
+    /// Deletes the image that has this name, and returns its grave. Its packs stay for as long as a
+    /// machine has them pinned.
+    pub async fn delete_image(&self, name: &Name) -> Result<Option<Record>, FenceError> {
+        let log = self.log(LogName::image(name));
+        for _ in 0..CLAIM_ATTEMPTS {
+            let Some(tail) = log.tail(CLASS).await? else { return Ok(None) };
+            let Some(image) = tail.record.image() else { return Ok(None) };
+            let grave = State::Grave(image.grave(log.name()));
+            if let Ok(writer) = log.claim(Some(&tail.record), Epoch::default(), grave, CLASS).await
+            {
+                return Ok(Some(writer.last().clone()));
+            }
+        }
+        Err(StoreError::Busy.into())
+    }
+
+    /// Every name that an image has or has had.
+    pub async fn image_names(&self) -> Result<BTreeSet<Name>, FenceError> {
+        let listed = self.bucket.list_all(&format!("{}s/", Kind::Image.as_str()), CLASS).await?;
+        Ok(listed.iter().filter_map(|it| it.key.split('/').nth(1)?.parse().ok()).collect())
+    }
+
+    /// Whether the image that was ready at this `birth` has no grave yet.
+    pub(crate) async fn image_lives(
+        &self,
+        log: &LogName,
+        birth: Position,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        // The birth and the seal each end a generation, and a grave is never deleted.
+        let grave = Position { generation: birth.generation + 2, index: 0 };
+        Ok(self.log(log.clone()).read(grave, class).await?.is_none())
+    }
+}

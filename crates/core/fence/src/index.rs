@@ -1,0 +1,162 @@
+//! The index of births, and what became of each.
+//!
+//! A marker is written before every birth and removed only when nothing but sealed entries is left
+//! of that life. So listing the index finds every machine and volume, whether or not a replica has
+//! heard of it, and every grave that still has something to collect.
+//!
+//! A marker is empty at first, and is given a body once its birth has landed. That tells a creation
+//! which was cut short from a log which has been lost.
+
+use roost_store::{Class, Condition, Part, StoreError};
+use roost_types::{Epoch, Kind, LogName, Position};
+
+use crate::log::{Fenced, Tail};
+use crate::record::{Birth, Grave, Record, State};
+use crate::{Fence, FenceError};
+
+/// Says that something was, or is about to be, born at a position of a log.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Marker {
+    /// The log.
+    pub log: LogName,
+    /// Where the birth goes.
+    pub position: Position,
+}
+
+/// A 256th of the index, so that hosts can divide the reading of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shard(pub u8);
+
+impl Shard {
+    /// What the keys of its markers start with.
+    pub fn prefix(self) -> String {
+        format!("index/{:x}/{:x}/", self.0 >> 4, self.0 & 15)
+    }
+}
+
+impl Marker {
+    /// The shard that has every marker of this name.
+    pub fn shard(&self) -> Shard {
+        Shard(blake3::hash(self.log.name.as_str().as_bytes()).as_bytes()[0])
+    }
+
+    /// Its key.
+    pub fn key(&self) -> String {
+        let LogName { kind, name } = &self.log;
+        format!("{}{}.{name}.{}", self.shard().prefix(), kind.as_str(), self.position)
+    }
+
+    /// Reads what [`Marker::key`] wrote.
+    pub fn parse(key: &str) -> Option<Self> {
+        let mut parts = key.rsplit('/').next()?.split('.');
+        let word = parts.next()?;
+        let kind = Kind::ALL.into_iter().find(|kind| kind.as_str() == word)?;
+        let log = LogName { kind, name: parts.next()?.parse().ok()? };
+        Some(Self { log, position: Position::parse(parts.next()?)? })
+    }
+}
+
+/// What became of a birth.
+#[derive(Debug)]
+pub enum Fate {
+    /// It has not landed, but still could.
+    Pending,
+    /// It landed, and this is the log's tail.
+    Alive(Tail),
+    /// It was deleted, or lost its position for good. This is the log's tail.
+    Over(Tail),
+}
+
+impl Fence {
+    /// Writes the marker that must exist before a birth is attempted.
+    pub async fn mark(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
+        self.bucket.put(&marker.key(), Vec::new(), Condition::None, class).await?;
+        Ok(())
+    }
+
+    /// Notes in a marker, in the background, that its birth has landed.
+    pub(crate) fn note_birth(&self, marker: Marker) {
+        self.leave_evidence(move |fence| {
+            let (key, class) = (marker.key(), Class::Suspend);
+            async move {
+                // The condition keeps a late write from bringing back a marker that was collected.
+                let only =
+                    Condition::Matches(fence.bucket.get(&key, Part::Whole, class).await?.etag);
+                fence.bucket.put(&key, vec!["born".into()], only, class).await.map(drop)
+            }
+        });
+    }
+
+    /// Fails if `marker` says that its birth landed, and the log has no such entry.
+    pub async fn check_birth(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
+        let has_landed = match self.bucket.get(&marker.key(), Part::Whole, class).await {
+            Err(StoreError::NotFound) => false,
+            object => object?.size > 0,
+        };
+        let log = self.log(marker.log.clone());
+        if has_landed && matches!(self.fate(marker, class).await?, Fate::Pending) {
+            return Err(log.incomplete(format!(
+                "its log is missing, though {} shows that it was made",
+                marker.key()
+            )));
+        }
+        Ok(())
+    }
+
+    /// The markers of one shard, or of all.
+    pub async fn markers(
+        &self,
+        shard: Option<Shard>,
+        class: Class,
+    ) -> Result<Vec<Marker>, FenceError> {
+        let prefix = shard.map_or_else(|| "index/".to_owned(), Shard::prefix);
+        let listed = self.bucket.list_all(&prefix, class).await?;
+        let markers = listed.iter().filter_map(|object| {
+            let marker = Marker::parse(&object.key);
+            if marker.is_none() {
+                self.warn_of(&object.key, "it is not a marker, and is skipped");
+            }
+            marker
+        });
+        Ok(markers.collect())
+    }
+
+    /// What became of whichever birth was attempted at `marker`.
+    pub async fn fate(&self, marker: &Marker, class: Class) -> Result<Fate, FenceError> {
+        Ok(match self.log(marker.log.clone()).tail_from(marker.position, class).await? {
+            Some(tail) if tail.record.birth().is_some_and(|b| b.position == marker.position) => {
+                Fate::Alive(tail)
+            }
+            Some(tail) => Fate::Over(tail),
+            None => Fate::Pending,
+        })
+    }
+
+    /// What became of one particular `birth` in `log`.
+    pub async fn fate_of(
+        &self,
+        log: LogName,
+        birth: Birth,
+        class: Class,
+    ) -> Result<Fate, FenceError> {
+        Ok(match self.fate(&Marker { log, position: birth.position }, class).await? {
+            Fate::Alive(tail) if tail.record.birth() != Some(birth) => Fate::Over(tail),
+            fate => fate,
+        })
+    }
+
+    /// Makes sure that a birth at `marker` is no longer pending, by putting a grave in its place
+    /// unless it has landed meanwhile. A creator that was only slow tries the next position.
+    pub async fn forestall(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
+        let log = self.log(marker.log.clone());
+        let last = log.tail(class).await?.map(|tail| tail.record);
+        let vacant = last.as_ref().is_none_or(|record| record.birth().is_none());
+        if vacant && last.as_ref().map(Record::next).unwrap_or_default() == marker.position {
+            let epoch = last.as_ref().map_or(Epoch::default(), |record| record.epoch);
+            let grave = State::Grave(Grave::default());
+            // Whoever wins, the position is settled.
+            let (Ok(_) | Err(Fenced)) = log.claim(last.as_ref(), epoch, grave, class).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! The bucket's side of ownership. Gossip says where to look and hashing says who should try; the
+//! code here lets the bucket say who won.
+//!
+//! | key | what | module |
+//! | --- | --- | --- |
+//! | `fleet.json` | whose prefix this is, and in which format | [`fleet`] |
+//! | `leases/<run>` | one run of one host; stops stale *answers* | [`lease`], [`watch`], [`takeover`] |
+//! | `<kind>s/<name>/<position>` | an entry of a numbered log; stops stale *writes* | [`log`] |
+//! | `index/<x>/<y>/<kind>.<name>.<position>` | something was, or is being, born there | [`index`] |
+//! | `registers/<xy>` | the rows of one shard of the index, lately | [`register`] |
+//! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
+//!
+//! [`collect`] removes what none of them needs any longer, and [`damage`] notices what was lost.
+
+pub mod collect;
+pub mod damage;
+mod entry;
+pub mod fleet;
+pub mod fork;
+mod image;
+pub mod index;
+pub mod lease;
+pub mod log;
+pub mod record;
+pub mod register;
+pub mod takeover;
+pub mod watch;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_store::{Bucket, StoreError};
+use roost_types::codec::DecodeError;
+use roost_types::{Code, Env, LogName};
+
+/// A host's handle on the leases and logs in the bucket.
+#[derive(Clone)]
+pub struct Fence {
+    env: Env,
+    bucket: Bucket,
+    seen_ends: Arc<takeover::SeenEnds>,
+    warnings: Arc<damage::Warnings>,
+}
+
+impl Fence {
+    /// The leases and logs in `bucket`.
+    pub fn new(env: Env, bucket: Bucket) -> Self {
+        Self { env, bucket, seen_ends: Arc::default(), warnings: Arc::default() }
+    }
+
+    /// Waits before trying the bucket again, for longer after more `failures`.
+    async fn back_off(&self, failures: u32) {
+        let pause = Duration::from_millis(20 << failures.min(4));
+        self.env.sleep(self.env.jitter(pause)).await;
+    }
+}
+
+/// Why the bucket could not say what was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FenceError {
+    /// The call failed, and may be tried again.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The object is damaged or from another version of Roost. Nothing is done on a guess.
+    #[error("{key} cannot be read: {cause}")]
+    Unreadable {
+        /// The object.
+        key: String,
+        /// What is wrong with it.
+        cause: DecodeError,
+    },
+    /// The bucket shows that the log had objects which it no longer has.
+    #[error("{log} has lost data: {evidence}")]
+    Incomplete {
+        /// The log.
+        log: LogName,
+        /// What shows it.
+        evidence: String,
+    },
+}
+
+impl From<FenceError> for roost_types::Error {
+    fn from(error: FenceError) -> Self {
+        match error {
+            FenceError::Store(StoreError::Busy) => Code::Overloaded.because(error),
+            FenceError::Unreadable { cause: DecodeError::Malformed(_), .. }
+            | FenceError::Incomplete { .. } => Code::Damaged.because(format!(
+                "{error}. The bucket is damaged, and `roost fsck` says what to do"
+            )),
+            _ => Code::Unavailable.because(error),
+        }
+    }
+}

@@ -1,0 +1,415 @@
+//! The fence: a numbered log for each name, written with `If-None-Match`.
+//!
+//! After any entry there is exactly one position at which the log can go on. The owner's next
+//! commit and a taker's claim both try to create that object, and the bucket lets one of them.
+//!
+//! Old entries get deleted, which frees their positions again. Two rules keep a writer that was
+//! paused from creating one of those and believing that it won:
+//!
+//! 1. An entry that changes the writer is never deleted. It sits exactly where the old writer's
+//!    next commit would go, and so refuses that commit for ever.
+//! 2. A taker, who may have aimed at an ordinary entry's position, confirms afterwards that what it
+//!    created is the end of the log. So does whoever reads such a claim.
+
+use bytes::Bytes;
+use roost_chunks::PackId;
+use roost_store::{Class, Condition, Part, StoreError};
+use roost_types::codec::{DecodeError, Format};
+use roost_types::{Epoch, LogName, Position, Safeguard};
+
+use crate::damage::{FILLER, IS_FILLER};
+use crate::entry::{self, FIRST_READ_BYTES, Suffix};
+use crate::index::Marker;
+use crate::record::{Base, Record, State};
+use crate::{Fence, FenceError};
+
+/// How often to look for the tail again when its writer has moved on and deleted it meanwhile.
+/// Each failure is someone else's progress, and a name that is fought over makes several in a row.
+const TAIL_ATTEMPTS: usize = 16;
+
+/// A life takes two seals, so this looks back over the last 32 lives of a name.
+const MAX_SEALS_RECALLED: usize = 64;
+
+/// One name's log.
+#[derive(Clone)]
+pub struct Log {
+    pub(crate) fence: Fence,
+    name: LogName,
+}
+
+/// The last entry of a log.
+#[derive(Clone, Debug)]
+pub struct Tail {
+    /// What it says.
+    pub record: Record,
+    /// Every object that the log had when it was read, from where the reader began.
+    pub objects: Vec<PackId>,
+}
+
+/// Someone else has the log now.
+///
+/// The entry that got this answer did not land, or else it landed and was then superseded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("another host has taken over")]
+pub struct Fenced;
+
+impl Fence {
+    /// The log of `name`.
+    pub fn log(&self, name: LogName) -> Log {
+        Log { fence: self.clone(), name }
+    }
+}
+
+impl Log {
+    /// Whose log it is.
+    pub fn name(&self) -> &LogName {
+        &self.name
+    }
+
+    /// The entry at `position`, as the pack that it also is.
+    pub fn entry(&self, position: Position) -> PackId {
+        PackId { log: self.name.clone(), position, side: None }
+    }
+
+    /// Every entry and side pack at `from` or later, in order.
+    pub async fn objects(&self, from: Position, class: Class) -> Result<Vec<PackId>, FenceError> {
+        // A listing begins after the key that it is given, and this sorts just before `from`.
+        let key = self.entry(from).key();
+        let before = (from != Position::default()).then(|| &key[..key.len() - 1]);
+        let listed = self.fence.bucket.list_rest(&self.name.prefix(), before, class).await?;
+        let objects = listed.iter().filter_map(|object| PackId::parse(&object.key));
+        Ok(objects.filter(|object| object.position >= from).collect())
+    }
+
+    /// Whether the entry at `position` is the end of the log.
+    pub(crate) async fn ends_at(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<bool, FenceError> {
+        Ok(last_entry(&self.objects(position, class).await?) == Some(position))
+    }
+
+    /// The last entry as of some moment during the call, unless the log is empty.
+    pub async fn tail(&self, class: Class) -> Result<Option<Tail>, FenceError> {
+        self.tail_from(Position::default(), class).await
+    }
+
+    /// The same, and cheaper if the log has got as far as `hint`. A wrong hint costs only time.
+    pub async fn tail_near(
+        &self,
+        hint: Position,
+        class: Class,
+    ) -> Result<Option<Tail>, FenceError> {
+        match self.tail_from(hint, class).await? {
+            None if hint != Position::default() => self.tail(class).await,
+            tail => Ok(tail),
+        }
+    }
+
+    /// The last entry, unless the log has not got as far as `from`. Seals stay for ever, so only
+    /// this costs the same however long a history the name has.
+    ///
+    /// An entry is deleted only once a later one exists, so an ascending listing cannot miss both.
+    pub async fn tail_from(
+        &self,
+        from: Position,
+        class: Class,
+    ) -> Result<Option<Tail>, FenceError> {
+        let mut overtaken = None;
+        for _ in 0..TAIL_ATTEMPTS {
+            let objects = self.objects(from, class).await?;
+            let Some(last) = last_entry(&objects) else { return Ok(None) };
+            let Some(record) = self.read(last, class).await? else { continue };
+            // A record is redacted only after its grave, and a side object is written only after the
+            // entry before it. One listing can have missed that later entry, but the next cannot.
+            let beyond = objects.last().filter(|object| object.position > record.next());
+            if beyond.is_some() || matches!(record.state, State::Redacted(_)) {
+                if overtaken.replace(last) == Some(last) {
+                    let later = beyond.map_or("a grave".into(), ToString::to_string);
+                    let evidence = format!("its log ends at {last}, but {later} was written later");
+                    return Err(self.incomplete(evidence));
+                }
+                continue;
+            }
+            // Since the listing, that entry may have been collected and its position taken by a
+            // paused taker's doomed claim. Nothing may be built on one of those.
+            let is_doubtful = record.seals && last != Position::default();
+            if !is_doubtful || self.ends_at(last, class).await? {
+                return Ok(Some(Tail { record, objects }));
+            }
+        }
+        Err(StoreError::Busy.into())
+    }
+
+    /// The record at `position`, unless there is none or its base has been collected.
+    pub async fn read(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<Option<Record>, FenceError> {
+        let read_base = async |base: Option<Base>| match base {
+            Some(base) => self.read_stored(base.position, base.bytes, class).await,
+            None => Ok(None),
+        };
+        let (record, base) = match self.read_suffix(position, FIRST_READ_BYTES, class).await? {
+            None => return Ok(None),
+            Some(Suffix::Record(record, _)) => {
+                let base = read_base(record.base).await?;
+                (Some(record), base)
+            }
+            Some(Suffix::Needs(bytes, base)) => {
+                let both =
+                    futures::join!(self.read_stored(position, bytes, class), read_base(base));
+                (both.0?, both.1?)
+            }
+        };
+        let Some(mut record) = record else { return Ok(None) };
+        let (Some(wanted), State::Machine(machine)) = (record.base, &mut record.state) else {
+            return Ok(Some(record));
+        };
+        let base = base.filter(|base| base.nonce == wanted.nonce && base.base.is_none());
+        if let Some(State::Machine(base)) = base.map(|base| base.state) {
+            (machine.checkpoints, machine.shares) = (base.checkpoints, base.shares);
+            return Ok(Some(record));
+        }
+        // A base is collected or redacted only after a later entry has let go of it.
+        match self.ends_at(position, class).await? {
+            true => Err(self.malformed(wanted.position)),
+            false => Ok(None),
+        }
+    }
+
+    /// The record at `position` without what its base holds. It is probably in the last `bytes`.
+    async fn read_stored(
+        &self,
+        position: Position,
+        mut bytes: u64,
+        class: Class,
+    ) -> Result<Option<Record>, FenceError> {
+        loop {
+            match self.read_suffix(position, bytes, class).await? {
+                None => return Ok(None),
+                Some(Suffix::Record(record, _)) => return Ok(Some(record)),
+                Some(Suffix::Needs(more, _)) => bytes = more,
+            }
+        }
+    }
+
+    async fn read_suffix(
+        &self,
+        position: Position,
+        bytes: u64,
+        class: Class,
+    ) -> Result<Option<Suffix>, FenceError> {
+        let key = self.entry(position).key();
+        let object = match self.fence.bucket.get(&key, Part::Suffix(bytes), class).await {
+            Err(StoreError::NotFound) => return Ok(None),
+            object => object?,
+        };
+        let suffix = entry::parse(&self.name, &object.bytes, self.fence.env.formats().max())
+            .map_err(|cause| {
+                self.fence.unreadable(key, if object.bytes == FILLER { IS_FILLER } else { cause })
+            })?;
+        let is_sound = match &suffix {
+            Suffix::Record(record, _) => record.position == position,
+            Suffix::Needs(more, _) => *more > bytes && *more <= object.size,
+        };
+        if is_sound { Ok(Some(suffix)) } else { Err(self.malformed(position)) }
+    }
+
+    fn malformed(&self, position: Position) -> FenceError {
+        let cause = DecodeError::Malformed(Record::NAME);
+        self.fence.unreadable(self.entry(position).key(), cause)
+    }
+
+    /// Whether something that `call` gave birth to has been deleted, after `since` and up to `tail`.
+    ///
+    /// A copy of the call that is still about must not create it again. The name may have had
+    /// other lives meanwhile, so the last grave alone does not tell.
+    pub async fn has_buried(
+        &self,
+        call: u32,
+        tail: &Tail,
+        since: Position,
+    ) -> Result<bool, FenceError> {
+        let is_it = |record: &Record| matches!(&record.state, State::Grave(grave) if grave.birth.is_some_and(|b| b.call() == call));
+        let earlier = crate::collect::seals(&tail.objects).into_iter().rev();
+        let earlier = earlier.filter(|&seal| since < seal && seal < tail.record.position);
+        let reads =
+            earlier.take(MAX_SEALS_RECALLED).map(|seal| self.read_if_sound(seal, Class::Waiting));
+        let earlier = futures::future::try_join_all(reads).await?;
+        Ok(is_it(&tail.record) || earlier.iter().flatten().any(is_it))
+    }
+
+    /// Becomes the log's writer by sealing it after `last`, the record that was read as its tail.
+    ///
+    /// Like every write here, this returns only once the outcome is certain, however long the
+    /// bucket is away.
+    ///
+    /// # Panics
+    /// If a machine lives in `last`. Its owner may still be answering, so it takes [`Log::take_over`].
+    pub async fn claim(
+        &self,
+        last: Option<&Record>,
+        epoch: Epoch,
+        state: State,
+        class: Class,
+    ) -> Result<Writer, Fenced> {
+        assert!(last.and_then(Record::machine).is_none(), "a machine is claimed with a vacancy");
+        self.write_claim(last, epoch, state, class).await
+    }
+
+    pub(crate) async fn write_claim(
+        &self,
+        last: Option<&Record>,
+        epoch: Epoch,
+        state: State,
+        class: Class,
+    ) -> Result<Writer, Fenced> {
+        let position = last.map(Record::next).unwrap_or_default();
+        let nonce = self.fence.env.random();
+        let record =
+            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
+        self.create(Vec::new(), &record, class, false).await?;
+        // Where the log had no writer, only a seal can have come next, and none is ever deleted.
+        if last.is_some_and(Record::has_writer) {
+            self.confirm_is_last(position, class).await?;
+        }
+        if record.birth().is_some_and(|birth| birth.position == position) {
+            self.fence.note_birth(Marker { log: self.name.clone(), position });
+        }
+        Ok(Writer { log: self.clone(), last: record, is_hurried: false })
+    }
+
+    /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
+    pub(crate) async fn create(
+        &self,
+        pack: Vec<Bytes>,
+        record: &Record,
+        class: Class,
+        is_hurried: bool,
+    ) -> Result<(), Fenced> {
+        let key = self.entry(record.position).key();
+        let mut body = pack;
+        body.push(entry::trailer(&self.name, record, self.fence.env.formats().current()));
+        let fenced = self.fence.env.upholds(Safeguard::Fence);
+        let condition = if fenced { Condition::Absent } else { Condition::None };
+        let mut failures = 0;
+        loop {
+            let (bucket, body, condition) = (&self.fence.bucket, body.clone(), condition.clone());
+            let written = match is_hurried && failures == 0 {
+                true => bucket.put_twice(&key, body, condition, class).await,
+                false => bucket.put(&key, body, condition, class).await,
+            };
+            let error = match written {
+                Ok(_) => return Ok(()),
+                Err(StoreError::Refused) => {
+                    match self.read_stored(record.position, FIRST_READ_BYTES, class).await {
+                        Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
+                        Err(FenceError::Store(error)) => error,
+                        Ok(_) | Err(_) => {
+                            metrics::counter!("roost_fence_refused_total").increment(1);
+                            return Err(Fenced);
+                        }
+                    }
+                }
+                Err(error) => error,
+            };
+            tracing::debug!(key, %error, failures, "writing a log entry again");
+            self.fence.back_off(failures).await;
+            failures += 1;
+        }
+    }
+
+    pub(crate) async fn confirm_is_last(
+        &self,
+        position: Position,
+        class: Class,
+    ) -> Result<(), Fenced> {
+        let mut failures = 0;
+        while self.fence.env.upholds(Safeguard::Fence) {
+            match self.ends_at(position, class).await {
+                Ok(true) => break,
+                Ok(false) => return Err(Fenced),
+                Err(_) => self.fence.back_off(failures).await,
+            }
+            failures += 1;
+        }
+        Ok(())
+    }
+}
+
+fn last_entry(objects: &[PackId]) -> Option<Position> {
+    objects.iter().filter(|object| object.side.is_none()).map(|entry| entry.position).max()
+}
+
+/// The right to append to a log, until someone claims it.
+pub struct Writer {
+    log: Log,
+    last: Record,
+    is_hurried: bool,
+}
+
+impl Writer {
+    /// The log.
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// The last entry that this writer committed.
+    pub fn last(&self) -> &Record {
+        &self.last
+    }
+
+    /// Says whether others are queueing for its commits. If so each is sent twice at once, which
+    /// makes it quicker. The copies are the same bytes under the same condition, as any repeat is.
+    pub fn set_hurried(&mut self, is_hurried: bool) {
+        self.is_hurried = is_hurried;
+    }
+
+    /// Commits `state`, and the `pack` that it refers to, in one write at `self.last().next()`.
+    ///
+    /// Returns the objects that were needed before and never will be again.
+    pub async fn append(
+        &mut self,
+        pack: Vec<Bytes>,
+        epoch: Epoch,
+        state: State,
+        class: Class,
+    ) -> Result<Vec<PackId>, Fenced> {
+        let position = self.last.next();
+        let stamp = if epoch == self.last.epoch { self.last.stamp } else { position };
+        let nonce = self.log.fence.env.random();
+        let format = self.log.fence.env.formats().current();
+        let base = entry::base_after(&self.log.name, &self.last, &state, format);
+        let record = Record { position, nonce, seals: false, stamp, epoch, state, base };
+
+        let name = &self.log.name;
+        let (mut dropped, kept) = (self.last.packs(name), record.packs(name));
+        dropped.extend((!self.last.seals).then(|| self.log.entry(self.last.position)));
+        // Collection rests on this: any other pack may have been deleted, or be about to be.
+        let is_new = |pack: &PackId| pack.log == *name && pack.position == position;
+        let revived = kept.iter().find(|pack| !is_new(pack) && !dropped.contains(pack));
+        assert_eq!(revived, None, "{name} refers at {position} to a pack that it had let go of");
+
+        self.log.create(pack, &record, class, self.is_hurried).await?;
+        let before = std::mem::replace(&mut self.last, record);
+        let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
+        dropped.retain(|pack| owns(pack) && !kept.contains(pack));
+        let dropped = Vec::from_iter(dropped);
+        self.log.mark_progress(&self.last, &dropped);
+        Ok(dropped)
+    }
+
+    /// Gives the log up, leaving `state`, which has no writer, as its last word.
+    pub async fn resign(self, state: State, class: Class) -> Result<Record, Fenced> {
+        let position = self.last.next();
+        let nonce = self.log.fence.env.random();
+        let epoch = self.last.epoch;
+        let record =
+            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
+        self.log.create(Vec::new(), &record, class, false).await?;
+        Ok(record)
+    }
+}

@@ -1,0 +1,437 @@
+//! What a log entry says. Each record is whole: the last entry of a log, with its [`Base`] if it
+//! has one, is all that a reader needs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_chunks::{Manifest, PackId};
+use roost_types::codec::Format;
+use roost_types::{
+    Epoch, HostName, Life, LogName, MachineRow, Name, Position, Profile, Row, Run, Settings, Value,
+};
+use serde::{Deserialize, Serialize};
+
+/// One entry of a log, without the chunks that it carries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Where it is.
+    pub position: Position,
+    /// Lets a writer tell its own entry from a rival's, after a write with no clear answer.
+    pub nonce: u64,
+    /// Whether the writer changed with this entry. Such an entry ends its generation, carries no
+    /// chunks, and is never deleted.
+    pub seals: bool,
+    /// The last entry that changed what the replica shows.
+    pub stamp: Position,
+    /// The epoch of the machine, or of the machine that holds the volume.
+    pub epoch: Epoch,
+    /// What is there.
+    pub state: State,
+    /// The entry that stores its machine's checkpoints and shares, unless this one does.
+    #[serde(skip)]
+    pub base: Option<Base>,
+}
+
+/// An earlier entry that has the same checkpoints and shares as a later one.
+///
+/// The later entry names it instead of repeating them, so that what a sleep writes does not grow
+/// with their number. It is kept and dropped like a pack. A base has no base itself, nor has a seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Base {
+    /// Where it is.
+    pub position: Position,
+    /// Tells it from a late write that landed at that position after it was collected.
+    pub nonce: u64,
+    /// How many of its last bytes hold its record.
+    pub bytes: u64,
+}
+
+impl Format for Record {
+    const NAME: &'static str = "a log entry";
+    const VERSION: u8 = 3;
+}
+
+/// What a log holds as of one entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum State {
+    /// Nothing, any more.
+    Grave(Grave),
+    /// A machine.
+    Machine(Box<Machine>),
+    /// A volume.
+    Volume(Box<Volume>),
+    /// A machine token.
+    Token(Box<Token>),
+    /// An image.
+    Image(Box<Image>),
+    /// What had this birth lived here. It has been deleted since, and collection has erased all
+    /// else that the entry said. Its grave comes later, so this is never the end of a log.
+    Redacted(Birth),
+}
+
+/// Tells one life of a name from the others, and from rivals that tried for the same position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    /// The entry that claims the name.
+    pub position: Position,
+    /// Chosen by the creator, before anything that refers to the birth is written.
+    pub nonce: u64,
+}
+
+/// A machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Which life of the name this is.
+    pub birth: Birth,
+    /// How it was asked for and answered.
+    pub receipt: Receipt,
+    /// The only run that may append to the log while its lease lasts; none between two owners.
+    pub owner: Option<Run>,
+    /// What it was created with.
+    pub settings: Settings,
+    /// Its labels, environment and timeout.
+    pub profile: Arc<Profile>,
+    /// What it goes back to if its guest is lost.
+    pub saved: Snapshot,
+    /// Oldest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// What its forks may still read.
+    pub shares: Vec<Share>,
+    /// The share that it was forked from, while it may still read those packs.
+    pub origin: Option<Origin>,
+}
+
+/// Enough to give a repeated create its first answer again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The request.
+    pub request: RequestId,
+    /// The first epoch.
+    pub epoch: Epoch,
+    /// The first owner.
+    pub host: HostName,
+    /// For a fork, the epoch that its parent was in.
+    pub parent_epoch: Option<Epoch>,
+}
+
+/// Equal for two requests only if one repeats the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId(pub [u8; 16]);
+
+/// A machine's memory and root disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Its memory. A running guest pages from this even after `resume` has been withdrawn.
+    pub memory: Manifest,
+    /// Its device state, if that is large.
+    pub devices: Manifest,
+    /// Its root disk.
+    pub disk: Manifest,
+    /// Present while `disk` is the very disk that `memory` was saved with.
+    pub resume: Option<Resume>,
+}
+
+/// The terms on which a snapshot's memory may be resumed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    /// What the driver needs besides memory.
+    pub devices: DeviceState,
+    /// The [`Volume::writes`] that the memory was saved with; 0 without a volume.
+    pub volume_writes: u64,
+}
+
+/// Where a guest's device state is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceState {
+    /// Here: it is too small to be worth a page.
+    Inline(Bytes),
+    /// In [`Snapshot::devices`].
+    Paged {
+        /// Its length.
+        bytes: u32,
+    },
+}
+
+/// A snapshot that is kept until it is deleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Its name in the API.
+    pub id: String,
+    /// When it was made, by the bucket's clock.
+    pub created_unix_ms: u64,
+    /// The epoch that it was made in, which a repeat of its call is told again.
+    pub epoch: Epoch,
+    /// What it holds.
+    pub snapshot: Snapshot,
+}
+
+/// Packs that are kept for forks. See [`crate::fork`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The entry that made it.
+    pub id: Position,
+    /// Whether new forks may still be made from it. A closed share never opens again.
+    pub open: bool,
+    /// The packs in this machine's own log: position and side tag.
+    pub packs: Vec<(Position, Option<u64>)>,
+    /// Whether it needs packs from the machine's [`Origin`] too.
+    pub inherits: bool,
+}
+
+/// The share that a fork came from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The parent: a machine or an image.
+    pub parent: LogName,
+    /// Which life of that name.
+    pub parent_birth: Position,
+    /// The [`Share::id`].
+    pub share: Position,
+}
+
+/// A volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Volume {
+    /// Which life of the name this is.
+    pub birth: Birth,
+    /// The request that made it.
+    pub request: RequestId,
+    /// Its size.
+    pub size_mib: u32,
+    /// The machine that it was last reserved for. It is attached only while that machine lives.
+    pub holder: Option<Holder>,
+    /// Its contents.
+    pub data: Manifest,
+    /// How many writes `data` includes. It never goes back, so it tells one state from all others.
+    pub writes: u64,
+}
+
+/// What new machines start from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Image {
+    /// Which life of the name this is.
+    pub birth: Birth,
+    /// The size of the snapshot's memory.
+    pub memory_mib: u32,
+    /// The size of its root disk.
+    pub disk_mib: u32,
+    /// A machine that has booted.
+    pub snapshot: Snapshot,
+    /// Whether its builder has finished, after which it never changes.
+    pub is_ready: bool,
+}
+
+/// The machine that a volume is reserved for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Its name.
+    pub machine: Name,
+    /// Which life of that name.
+    pub birth: Birth,
+}
+
+/// A machine token, without its secret. Its log is named by its hash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// The one life of its id.
+    pub birth: Birth,
+    /// What it is good for, for the operator to read. Hosts go by the token itself.
+    pub machines: Vec<Name>,
+    /// When it stops being good.
+    pub expires_unix_ms: u64,
+}
+
+/// A tombstone: of something deleted, or put where a birth might otherwise still land.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grave {
+    /// What was deleted.
+    pub birth: Option<Birth>,
+    /// Its shares, which count as closed.
+    pub shares: Vec<Share>,
+    /// Where it was forked from.
+    pub origin: Option<Origin>,
+}
+
+impl Record {
+    /// The one position at which the log can go on, whoever writes it.
+    pub fn next(&self) -> Position {
+        let Position { generation, index } = self.position;
+        if self.seals {
+            Position { generation: generation + 1, index: 0 }
+        } else {
+            Position { generation, index: index + 1 }
+        }
+    }
+
+    /// The life that a birth after `last` begins. A grave keeps the epoch of the entry before it, so
+    /// this stays the same for as long as the name is free.
+    pub fn next_life(last: Option<&Self>) -> Life {
+        Life(last.map_or(Epoch::default(), |last| last.epoch).next())
+    }
+
+    /// The machine, if one lives here.
+    pub fn machine(&self) -> Option<&Machine> {
+        match &self.state {
+            State::Machine(machine) => Some(machine),
+            _ => None,
+        }
+    }
+
+    /// The volume, if one lives here.
+    pub fn volume(&self) -> Option<&Volume> {
+        match &self.state {
+            State::Volume(volume) => Some(volume),
+            _ => None,
+        }
+    }
+
+    /// The image, if one lives here.
+    pub fn image(&self) -> Option<&Image> {
+        match &self.state {
+            State::Image(image) => Some(image),
+            _ => None,
+        }
+    }
+
+    /// The birth of what lives here, or did when the entry was written.
+    pub fn birth(&self) -> Option<Birth> {
+        match &self.state {
+            State::Grave(_) => None,
+            State::Token(token) => Some(token.birth),
+            State::Machine(machine) => Some(machine.birth),
+            State::Volume(volume) => Some(volume.birth),
+            State::Image(image) => Some(image.birth),
+            State::Redacted(birth) => Some(*birth),
+        }
+    }
+
+    /// What stays of this entry for ever: all that a reader who was paused may still ask of it.
+    /// That is whose write it was, whether it seals, and which life it belongs to or ends.
+    pub fn redacted(&self) -> Self {
+        let state = match &self.state {
+            State::Grave(grave) => State::Grave(Grave { birth: grave.birth, ..Grave::default() }),
+            _ => State::Redacted(self.birth().expect("only a grave has no birth")),
+        };
+        Self { state, base: None, ..*self }
+    }
+
+    /// Whether someone may be appending ordinary entries after this one.
+    pub(crate) fn has_writer(&self) -> bool {
+        match &self.state {
+            State::Grave(_) | State::Token(_) => false,
+            State::Machine(machine) => machine.owner.is_some(),
+            State::Volume(volume) => volume.holder.is_some(),
+            State::Image(image) => !image.is_ready,
+            State::Redacted(_) => true,
+        }
+    }
+
+    /// Every pack that the record refers to, in `log` or elsewhere.
+    pub fn packs(&self, log: &LogName) -> BTreeSet<PackId> {
+        // A base in an earlier generation is a seal, which must never be dropped as a pack is.
+        let base = self.base.map(|base| base.position);
+        let base = base.filter(|base| base.generation == self.position.generation);
+        match &self.state {
+            State::Token(_) | State::Redacted(_) => BTreeSet::new(),
+            State::Grave(grave) => grave.shares.iter().flat_map(|share| share.packs(log)).collect(),
+            State::Machine(machine) => (machine.snapshots().flat_map(Snapshot::packs))
+                .chain(machine.shares.iter().flat_map(|share| share.packs(log)))
+                .chain(base.map(|position| PackId { log: log.clone(), position, side: None }))
+                .collect(),
+            State::Volume(volume) => volume.data.packs().collect(),
+            State::Image(image) => image.snapshot.packs().collect(),
+        }
+    }
+
+    /// What the replica should show.
+    pub fn row(&self, log: &LogName) -> Row {
+        let value = match &self.state {
+            State::Grave(_) | State::Redacted(_) => Value::Gone,
+            State::Token(token) => Value::Token { expires_unix_ms: token.expires_unix_ms },
+            State::Machine(machine) => Value::Machine(MachineRow {
+                epoch: self.epoch,
+                owner: machine.owner.as_ref().map(|run| run.id),
+                settings: machine.settings.clone(),
+            }),
+            State::Volume(volume) => Value::Volume { size_mib: volume.size_mib },
+            State::Image(_) => Value::Image,
+        };
+        Row { key: log.clone(), stamp: self.stamp, value }
+    }
+}
+
+impl Birth {
+    /// One attempt at a birth, on behalf of a `call` that may have gone to other hosts too.
+    pub fn attempt(position: Position, call: u32, chance: u64) -> Self {
+        Self { position, nonce: u64::from(call) << 32 | chance >> 32 }
+    }
+
+    /// The call that [`Birth::attempt`] was given.
+    pub fn call(&self) -> u32 {
+        (self.nonce >> 32) as u32
+    }
+
+    /// Whether `pack` was written in this life of `log`, as opposed to by an ancestor.
+    pub fn owns(&self, log: &LogName, pack: &PackId) -> bool {
+        pack.log == *log && pack.position > self.position
+    }
+}
+
+impl Machine {
+    /// Which of the machines that have had its name this is, as tokens tell it.
+    pub fn life(&self) -> Life {
+        Life(self.receipt.epoch)
+    }
+
+    /// The saved state and every checkpoint.
+    pub fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        std::iter::once(&self.saved).chain(self.checkpoints.iter().map(|kept| &kept.snapshot))
+    }
+
+    /// Whether it, or a fork of it, may still read an ancestor's packs. Once false, always false.
+    pub fn inherits(&self, log: &LogName) -> bool {
+        self.shares.iter().any(|share| share.inherits)
+            || self.snapshots().flat_map(Snapshot::packs).any(|pack| !self.birth.owns(log, &pack))
+    }
+
+    /// Fails if `volume`, as it was read after this record, lacks writes that the saved memory has seen.
+    pub fn check_volume(&self, volume: &Volume) -> Result<(), String> {
+        match self.saved.resume.as_ref().map(|resume| resume.volume_writes) {
+            Some(seen) if seen > volume.writes => Err(format!(
+                "it holds {} writes, and its machine was saved after {seen}",
+                volume.writes
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Its tombstone.
+    pub fn grave(&self) -> Grave {
+        Grave { birth: Some(self.birth), shares: self.shares.clone(), origin: self.origin.clone() }
+    }
+}
+
+impl Snapshot {
+    /// Every pack needed to read it.
+    pub fn packs(&self) -> impl Iterator<Item = PackId> {
+        self.memory.packs().chain(self.devices.packs()).chain(self.disk.packs())
+    }
+
+    /// As much of it as a new guest could use.
+    pub fn usable(&self) -> Self {
+        if self.resume.is_some() { self.clone() } else { self.without_memory() }
+    }
+
+    /// The root disk alone, to boot from.
+    pub fn without_memory(&self) -> Self {
+        Self { disk: self.disk.clone(), ..Self::default() }
+    }
+}
+
+impl Share {
+    /// The packs of `log` that it keeps.
+    pub fn packs(&self, log: &LogName) -> impl Iterator<Item = PackId> {
+        self.packs.iter().map(|&(position, side)| PackId { log: log.clone(), position, side })
+    }
+}

@@ -1,0 +1,115 @@
+//! The rows of one shard's machines, saved in one object, so that a large fleet which has lost every
+//! replica can list its machines again without reading each one's log.
+//!
+//! Like any row, these say where to look and prove nothing. So whoever likes may overwrite them.
+
+use std::collections::BTreeMap;
+
+use roost_store::{Class, Condition, ETag, Part, StoreError};
+use roost_types::Row;
+use roost_types::codec::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::index::Shard;
+use crate::{Fence, FenceError};
+
+/// Tells one [`Register`] from another.
+pub type Digest = [u8; blake3::OUT_LEN];
+
+/// One shard's rows.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register(pub Vec<Row>);
+
+impl Format for Register {
+    const NAME: &'static str = "a register of rows";
+    const VERSION: u8 = 2;
+}
+
+impl Register {
+    /// Differs if any row does.
+    pub fn digest(&self) -> Digest {
+        blake3::hash(&self.encode()).into()
+    }
+
+    /// Reads a register as it is stored.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let (body, digest) = bytes.split_last_chunk()?;
+        (blake3::hash(body) == *digest).then(|| Self::decode(body).ok())?
+    }
+}
+
+const PREFIX: &str = "registers/";
+
+fn key(shard: Shard) -> String {
+    format!("{PREFIX}{:02x}", shard.0)
+}
+
+impl Fence {
+    /// What was last saved for `shard`. One that is missing or cannot be understood is empty.
+    pub async fn register(&self, shard: Shard) -> Result<Register, FenceError> {
+        match self.bucket.get(&key(shard), Part::Whole, Class::Suspend).await {
+            Err(StoreError::NotFound) => Ok(Register::default()),
+            object => Ok(Register::parse(&object?.bytes).unwrap_or_else(|| {
+                self.warn_of(&key(shard), "it is not a register, and is skipped");
+                Register::default()
+            })),
+        }
+    }
+
+    /// The shards that have a register, each with its tag if the store's listings give tags.
+    pub async fn registers(&self) -> Result<BTreeMap<Shard, Option<ETag>>, FenceError> {
+        let listed = self.bucket.list_all(PREFIX, Class::Background).await?;
+        let shard = |key: &str| u8::from_str_radix(key.strip_prefix(PREFIX)?, 16).ok().map(Shard);
+        Ok(listed
+            .into_iter()
+            .filter_map(|object| Some((shard(&object.key)?, object.etag)))
+            .collect())
+    }
+
+    /// Replaces what is saved for `shard`.
+    pub async fn save_register(
+        &self,
+        shard: Shard,
+        register: &Register,
+    ) -> Result<ETag, FenceError> {
+        let body = vec![register.encode().into(), register.digest().to_vec().into()];
+        Ok(self.bucket.put(&key(shard), body, Condition::None, Class::Background).await?)
+    }
+
+    /// Removes what is saved for `shard`.
+    pub async fn delete_register(&self, shard: Shard) -> Result<(), FenceError> {
+        Ok(self.bucket.delete(&[key(shard)], Class::Background).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use roost_types::{LogName, Position, Value};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn junk_and_damage_are_never_taken_for_rows(
+            junk: Vec<u8>,
+            at: prop::sample::Index,
+            flip in 1..=u8::MAX,
+        ) {
+            let key = LogName::machine(&"vole".parse().unwrap());
+            let register = Register(vec![Row { key, stamp: Position::default(), value: Value::Gone }]);
+            let mut bytes = [&register.encode()[..], &register.digest()].concat();
+            prop_assert_eq!(Register::parse(&bytes), Some(register));
+            *at.get_mut(&mut bytes) ^= flip;
+            prop_assert_eq!(Register::parse(&bytes), None);
+            prop_assert_eq!(Register::parse(&junk), None);
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Register>("register", Kept::Stored);
+    }
+}

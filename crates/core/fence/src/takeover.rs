@@ -1,0 +1,96 @@
+//! What a takeover rests on: this host's own read or write of the end of the old owner's lease.
+//!
+//! Gossip and listings say which lease is worth reading, and nothing more. The proofs here can be
+//! made only by this crate, and [`Log::take_over`] and [`Fence::remove_lease`] ask for them.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use roost_store::Class;
+use roost_types::RunId;
+
+use crate::lease::Lease;
+use crate::log::{Fenced, Log, Writer};
+use crate::record::{Record, State};
+use crate::{Fence, FenceError};
+
+/// Ten restarts of every host in a fleet of 400. An end that is forgotten costs one more read.
+const MAX_ENDS_REMEMBERED: usize = 4096;
+
+/// Proof that a lease has ended, so that its holder will never answer again.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseEnd(RunId);
+
+impl LeaseEnd {
+    /// Whose lease it was.
+    pub fn run(self) -> RunId {
+        self.0
+    }
+}
+
+/// Proof that no other host can answer for the machine in a record.
+#[derive(Debug)]
+pub struct Vacancy<'a>(&'a Record);
+
+/// The leases that this host has itself read or written as ended. An end is final.
+#[derive(Default)]
+pub(crate) struct SeenEnds(Mutex<BTreeSet<RunId>>);
+
+impl SeenEnds {
+    pub fn insert(&self, run: RunId) {
+        let mut ends = self.0.lock();
+        if ends.len() >= MAX_ENDS_REMEMBERED {
+            ends.pop_first();
+        }
+        ends.insert(run);
+    }
+
+    fn proof(&self, run: RunId) -> Option<LeaseEnd> {
+        self.0.lock().contains(&run).then_some(LeaseEnd(run))
+    }
+}
+
+impl Fence {
+    /// Proof that the lease of `run` has ended, if it has. The lease is read unless this host has
+    /// seen its end before, so a dead host's thousand machines share one read.
+    pub async fn lease_end(
+        &self,
+        run: RunId,
+        class: Class,
+    ) -> Result<Option<LeaseEnd>, FenceError> {
+        if self.seen_ends.proof(run).is_none() {
+            self.read_lease(run, class).await?;
+        }
+        Ok(self.seen_ends.proof(run))
+    }
+
+    /// Proof that the holder of `taker` may claim the machine in `last`: it has no owner, or that
+    /// is the taker itself, or the owner's lease has ended.
+    pub async fn vacancy<'a>(
+        &self,
+        last: &'a Record,
+        taker: &Lease,
+        class: Class,
+    ) -> Result<Option<Vacancy<'a>>, FenceError> {
+        let Some(machine) = last.machine() else { return Ok(None) };
+        let is_vacant = match &machine.owner {
+            Some(owner) if owner.id != taker.run().id => {
+                self.lease_end(owner.id, class).await?.is_some()
+            }
+            _ => true,
+        };
+        Ok(is_vacant.then_some(Vacancy(last)))
+    }
+}
+
+impl Log {
+    /// Claims a vacant machine in its next epoch. Otherwise this is like [`Log::claim`].
+    pub async fn take_over(
+        &self,
+        Vacancy(last): Vacancy<'_>,
+        state: State,
+        class: Class,
+    ) -> Result<Writer, Fenced> {
+        self.write_claim(Some(last), last.epoch.next(), state, class).await
+    }
+}

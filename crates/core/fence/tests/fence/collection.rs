@@ -1,0 +1,156 @@
+//! Entries that collection rewrites or that others lean on, and readers who were paused meanwhile.
+
+use roost_fence::record::{Checkpoint, Grave, Machine, Receipt};
+
+use super::*;
+
+const BIRTH: Birth = Birth { position: Position { generation: 0, index: 0 }, nonce: 1 };
+
+/// A machine with so many checkpoints, whose record has at least `padding` bytes besides.
+fn machine(checkpoints: usize, padding: usize) -> State {
+    let host = "host".parse().expect("a good name");
+    let receipt =
+        Receipt { request: RequestId([0; 16]), epoch: Epoch(1), host, parent_epoch: None };
+    let checkpoint = |number| Checkpoint {
+        id: format!("{number:016}"),
+        created_unix_ms: 0,
+        epoch: Epoch(1),
+        snapshot: Default::default(),
+    };
+    let environment = [("PADDING".to_owned(), "x".repeat(padding))].into();
+    State::Machine(Box::new(Machine {
+        birth: BIRTH,
+        receipt,
+        owner: None,
+        settings: Default::default(),
+        profile: Arc::new(roost_types::Profile { environment, ..Default::default() }),
+        saved: Default::default(),
+        checkpoints: (0..checkpoints).map(checkpoint).collect(),
+        shares: Vec::new(),
+        origin: None,
+    }))
+}
+
+impl Host {
+    /// Commits, and deletes at once whatever that has dropped.
+    async fn append(&self, writer: &mut Writer, state: State) {
+        let dropped = writer.append(Vec::new(), Epoch(1), state, CLASS).await.expect("no rival");
+        let keys: Vec<_> = dropped.iter().map(|pack| pack.key()).collect();
+        self.link.delete(&keys).await.expect("a bucket");
+    }
+
+    async fn delete_and_collect(&self, writer: Writer) {
+        let grave = State::Grave(Grave { birth: Some(BIRTH), ..Grave::default() });
+        let marker = Marker { log: writer.log().name().clone(), position: BIRTH.position };
+        let log = writer.log().clone();
+        writer.resign(grave, CLASS).await.expect("no rival");
+        let tail = log.tail(CLASS).await.expect("a bucket").expect("a log");
+        assert!(self.fence.clear_grave(&marker, &tail).await.expect("a bucket").done);
+        let born = log.read(BIRTH.position, CLASS).await.expect("a bucket").expect("it stays");
+        assert_eq!(born.state, State::Redacted(BIRTH));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_does_not_take_a_redacted_entry_for_the_tail() {
+    let [host, reader] = hosts();
+    let owner = host.claim(None).await.unwrap();
+    reader.suffer(Fault::SlowReads);
+    let between_its_list_and_its_read = async {
+        sleep(Duration::from_millis(500)).await;
+        host.delete_and_collect(owner).await;
+    };
+    let (found, ()) = tokio::join!(reader.tail(), between_its_list_and_its_read);
+    assert!(matches!(found.state, State::Grave(_)), "{found:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn redacted_entries_still_refuse_an_old_owner_and_a_paused_creator() {
+    let [old, new] = hosts();
+    let mut stale = old.claim(None).await.unwrap();
+    commit(&mut stale, 1).await.unwrap();
+    new.delete_and_collect(new.take_over().await).await;
+    assert_eq!(commit(&mut stale, 2).await, Err(Fenced));
+    assert!(old.claim(None).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_birth_in_doubt_is_recognised_after_it_has_been_redacted() {
+    let [slow, other] = hosts();
+    slow.suffer(Fault::LoseOneAnswer);
+    let meanwhile = async { other.delete_and_collect(other.take_over().await).await };
+    let (born, ()) = tokio::join!(biased; slow.claim(None), meanwhile);
+    assert!(born.is_ok(), "its creator would make it a second time");
+}
+
+/// A deleted machine keeps its pin for as long as a fork of its own reads the grandparent's packs.
+#[tokio::test(start_paused = true)]
+async fn the_pin_of_a_machine_whose_birth_has_been_redacted_still_counts() {
+    let [host] = hosts();
+    let (parent, position) = (LogName::machine(&"parent".parse().unwrap()), Position::default());
+    let origin = Origin { parent, parent_birth: position, share: position };
+    let pin = pin_key(&origin, &name(), BIRTH);
+    host.link.put(&pin, Vec::new(), Condition::None).await.unwrap();
+    let log = host.fence.log(LogName::machine(&name()));
+    host.delete_and_collect(log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap()).await;
+    assert!(host.fence.is_pinned(&origin.parent, position).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_stays_while_it_is_named_and_a_seal_that_was_one_stays_for_ever() {
+    let [host] = hosts();
+    let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+    let positions = async || -> Vec<_> {
+        let objects = host.log.objects(Position::default(), CLASS).await.unwrap();
+        objects.iter().map(|it| (it.position.generation, it.position.index)).collect()
+    };
+    for _ in 0..4 {
+        host.append(&mut owner, machine(256, 0)).await;
+        host.collect(owner.last()).await;
+        assert_eq!(host.tail().await, *owner.last());
+    }
+    assert_eq!(positions().await, [(0, 0), (1, 0), (1, 3)]);
+
+    let mut owner = host.take_over().await;
+    host.collect(owner.last()).await;
+    for checkpoints in [256, 256, 255, 255, 255, 0] {
+        host.append(&mut owner, machine(checkpoints, 0)).await;
+        assert_eq!(host.tail().await.state, machine(checkpoints, 0));
+    }
+    assert_eq!(positions().await, [(0, 0), (1, 4), (2, 5)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_costs_a_reader_no_round_trip() {
+    for (checkpoints, padding, rounds) in [(2, 0, 1), (256, 0, 2), (2, 9000, 2), (256, 9000, 2)] {
+        let [host] = hosts();
+        let state = machine(checkpoints, padding);
+        let mut owner = host.log.claim(None, Epoch(1), state.clone(), CLASS).await.unwrap();
+        host.append(&mut owner, state.clone()).await;
+        host.suffer(Fault::SlowReads);
+        let began = Instant::now();
+        assert_eq!(host.tail().await.state, state);
+        assert_eq!(began.elapsed().as_secs(), rounds, "{checkpoints} and {padding}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_that_has_gone_means_a_later_entry_or_else_damage() {
+    let [host, reader] = hosts();
+    let mut owner = host.log.claim(None, Epoch(1), machine(0, 0), CLASS).await.unwrap();
+    host.append(&mut owner, machine(256, 0)).await;
+    host.append(&mut owner, machine(256, 0)).await;
+    reader.suffer(Fault::SlowReads);
+    let between_its_two_reads = async {
+        sleep(Duration::from_millis(1500)).await;
+        host.append(&mut owner, machine(255, 0)).await;
+        host.append(&mut owner, machine(255, 0)).await;
+    };
+    let (found, ()) = tokio::join!(reader.tail(), between_its_two_reads);
+    assert_eq!(found.state, machine(255, 0));
+
+    let base = host.log.entry(found.base.unwrap().position).key();
+    host.link.delete(std::slice::from_ref(&base)).await.unwrap();
+    let error = host.log.tail(CLASS).await.unwrap_err();
+    assert!(matches!(&error, FenceError::Unreadable { key, .. } if *key == base), "{error}");
+}

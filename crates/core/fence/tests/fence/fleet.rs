@@ -1,0 +1,170 @@
+//! The fleet record: who is admitted, and when the format rises.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use roost_fence::fleet::{FleetError, FleetMember, KEY, Raise};
+use roost_fence::lease::Lease;
+use roost_fence::{Fence, FenceError};
+use roost_store::{
+    Backend, Bucket, Class, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
+};
+use roost_types::{Env, Epoch, FleetFormat, LogName, Position, TokioTimeRuntime};
+
+const OLD: FleetFormat = FleetFormat(1);
+const NEW: FleetFormat = FleetFormat(2);
+
+/// Delays each call and each answer by chance, so that hosts' calls interleave in many orders.
+struct Distant {
+    store: MemoryBackend,
+    env: Env,
+}
+
+impl Distant {
+    async fn travel<T>(&self, call: impl Future<Output = T>) -> T {
+        let delay = || self.env.sleep(Duration::from_millis(1 << (self.env.random() % 8)));
+        delay().await;
+        let answer = call.await;
+        delay().await;
+        answer
+    }
+}
+
+#[async_trait]
+impl Backend for Distant {
+    async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
+        self.travel(self.store.get(key, part)).await
+    }
+
+    async fn put(&self, key: &str, body: Vec<Bytes>, only: Condition) -> Result<ETag, StoreError> {
+        self.travel(self.store.put(key, body, only)).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
+        self.travel(self.store.list(prefix, after)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.travel(self.store.delete(keys)).await
+    }
+}
+
+fn process(store: &MemoryBackend, seed: u64, max: FleetFormat) -> (Env, Fence) {
+    let env = Env::new(TokioTimeRuntime::seeded(seed)).with_max_format(max);
+    let distant = Arc::new(Distant { store: store.clone(), env: env.clone() });
+    (env.clone(), Fence::new(env.clone(), Bucket::new(env, distant)))
+}
+
+/// Each character is a key.
+async fn join(fence: &Fence, keys: &str) -> Result<FleetMember, FleetError> {
+    fence.join_fleet(|_| keys.chars().map(String::from).collect()).await
+}
+
+async fn take_lease(fence: &Fence, member: &FleetMember) -> Result<Lease, FleetError> {
+    let name = "host".parse().expect("a good name");
+    let acquire = fence.acquire_lease(name, ([127, 0, 0, 1], 1).into(), || ());
+    tokio::select! {
+        biased;
+        lease = member.take_lease(acquire) => Ok(lease),
+        refusal = member.refusal() => Err(refusal),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_format_never_rises_over_an_old_host_that_is_just_starting() {
+    let (mut admitted, mut refused) = (0, 0);
+    for seed in 0..400 {
+        let store = MemoryBackend::default();
+        let (old_env, old) = process(&store, 2 * seed, OLD);
+        let (new_env, new) = process(&store, 2 * seed + 1, NEW);
+        let (old_member, new_member) = (join(&old, "k").await, join(&new, "k").await);
+        let (old_member, new_member) = (old_member.unwrap(), new_member.unwrap());
+        let start = async {
+            old_env.sleep(Duration::from_millis(seed)).await;
+            take_lease(&old, &old_member).await
+        };
+        let (lease, _) = tokio::join!(start, new_member.raise_format(&[]));
+        let format = new.read_fleet(Class::Waiting).await.unwrap().unwrap().format;
+        assert_eq!(new_env.formats().current(), format);
+        match lease {
+            Ok(lease) => {
+                admitted += 1;
+                assert_eq!(format, OLD, "seed {seed}");
+                assert!(matches!(new_member.raise_format(&[]).await, Ok(Raise::HeldBackBy(_))));
+                lease.resign().await;
+            }
+            Err(refusal) => {
+                refused += 1;
+                assert_eq!(refusal, FleetError::FormatTooNew { fleet: NEW, max: OLD });
+            }
+        }
+        // Either way the old host has left no lease that holds the fleet back.
+        assert_eq!(new_member.raise_format(&[]).await, Ok(Raise::Reached(NEW)));
+        [old_env, new_env].iter().for_each(Env::cancel);
+    }
+    assert!(admitted > 50 && refused > 50, "{admitted} were admitted and {refused} refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_is_rotated_in_three_passes_and_none_can_be_skipped() {
+    let (_, fence) = process(&MemoryBackend::default(), 1, NEW);
+    let (other, skipped) = (Some(FleetError::OtherKey), Some(FleetError::SkippedPass));
+    // A tool with no key founds the fleet, and may come at any time. Within a pass a host that has
+    // not had its turn may restart.
+    let starts = [
+        ("", &None),
+        ("a", &None),
+        ("b", &other),
+        ("ba", &skipped),
+        ("ab", &None),
+        ("a", &None),
+        ("ab", &None),
+        ("b", &skipped),
+        ("ba", &None),
+        ("a", &skipped),
+        ("ab", &None),
+        ("ba", &None),
+        ("b", &None),
+        ("", &None),
+        ("a", &other),
+    ];
+    for (step, (keys, expected)) in starts.into_iter().enumerate() {
+        assert_eq!(&join(&fence, keys).await.err(), expected, "step {step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_lease_is_taken_in_a_fleet_that_is_too_old_or_has_been_replaced() {
+    let store = MemoryBackend::default();
+    let (_, fence) = process(&store, 1, NEW);
+    let member = join(&fence, "k").await.unwrap();
+    let text = String::from_utf8(store.get(KEY, Part::Whole).await.unwrap().bytes.into()).unwrap();
+    let put = async |text: String| store.put(KEY, vec![text.into()], Condition::None).await;
+
+    put(text.replace(r#""format":2"#, r#""format":0"#)).await.unwrap();
+    assert_eq!(join(&fence, "k").await.err(), Some(FleetError::FormatTooOld(FleetFormat(0))));
+    put(text.replace(member.fleet_id(), "another")).await.unwrap();
+    assert_eq!(take_lease(&fence, &member).await.err(), Some(FleetError::Replaced));
+    assert_eq!(fence.leases(Class::Waiting).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_of_format_2_is_read_only_under_its_own_name_and_by_a_host_that_has_that_format() {
+    let store = MemoryBackend::default();
+    let ((_, old), (_, new)) = (process(&store, 1, OLD), process(&store, 2, NEW));
+    join(&new, "k").await.unwrap();
+    let (own, other) = (LogName::volume(&crate::name()), LogName::volume(&"x".parse().unwrap()));
+    let (log, first) = (new.log(own.clone()), Position::default());
+    log.claim(None, Epoch(1), crate::state(0), Class::Waiting).await.unwrap();
+    let bytes = store.get(&log.entry(first).key(), Part::Whole).await.unwrap().bytes;
+    let copy = new.log(other);
+    store.put(&copy.entry(first).key(), vec![bytes], Condition::None).await.unwrap();
+
+    assert!(log.read(first, Class::Waiting).await.unwrap().is_some());
+    for log in [copy, old.log(own)] {
+        let read = log.read(first, Class::Waiting).await;
+        assert!(matches!(read, Err(FenceError::Unreadable { .. })), "{read:?}");
+    }
+}

@@ -1,0 +1,252 @@
+//! Gives the protocol its clock and its network.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use roost_types::codec::Format;
+use roost_types::{Env, Instant, Network, Run, RunId, Service};
+use tokio::sync::Notify;
+
+use crate::message::{Fleet, Id, Reply, Request, Seq, size_of};
+use crate::meters::Meters;
+use crate::protocol::Protocol;
+
+/// How long a newcomer looks for a host to copy from, and how many it asks.
+const SEARCH_TIME: Duration = Duration::from_millis(1500);
+const MAX_ASKED: usize = 24;
+/// How long it waits for an answer before it asks another host as well.
+const ASK_NEXT_AFTER: Duration = Duration::from_millis(60);
+const MAX_SOURCES: usize = 3;
+const PAGE_BYTES: usize = 64 << 10;
+const PAGE_TIME: Duration = Duration::from_secs(2);
+/// Enough for ten million rows.
+const MAX_PAGES: usize = 4096;
+
+struct State {
+    protocol: Protocol,
+    /// When the timer task will next wake by itself.
+    wake_at: Instant,
+}
+
+/// The protocol, and the world around it.
+pub struct Driver {
+    env: Env,
+    network: Arc<dyn Network>,
+    state: RwLock<State>,
+    sooner: Notify,
+    pub meters: Meters,
+}
+
+impl Driver {
+    /// The driver runs until `env` is cancelled.
+    pub fn start(env: Env, network: Arc<dyn Network>, run: Run) -> Arc<Self> {
+        let protocol = Protocol::new(run, env.random(), env.now());
+        let state = RwLock::new(State { protocol, wake_at: env.now() });
+        let driver = Arc::new(Self {
+            env,
+            network,
+            state,
+            sooner: Notify::new(),
+            meters: Meters::register(),
+        });
+        driver.env.spawn(driver.clone().keep_time());
+        driver
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            self.step(Protocol::on_time);
+            let wake_at = {
+                let mut state = self.state.write();
+                self.meters.show(&state.protocol.stats());
+                state.wake_at = state.protocol.next_due();
+                state.wake_at
+            };
+            tokio::select! {
+                biased;
+                () = self.sooner.notified() => {}
+                () = self.env.sleep_until(wake_at) => {}
+            }
+        }
+    }
+
+    pub fn read(&self) -> MappedRwLockReadGuard<'_, Protocol> {
+        RwLockReadGuard::map(self.state.read(), |state| &state.protocol)
+    }
+
+    /// Hands the protocol an event, and carries out its effects once the lock is free again.
+    pub fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Protocol, Instant) -> T) -> T {
+        let mut state = self.state.write();
+        let outcome = event(&mut state.protocol, self.env.now());
+        let effects = state.protocol.take_effects();
+        let due = state.protocol.next_due();
+        let is_sooner = due < state.wake_at;
+        state.wake_at = state.wake_at.min(due);
+        drop(state);
+
+        if is_sooner {
+            self.sooner.notify_one();
+        }
+        for (to, datagram) in effects.datagrams {
+            self.meters.sent_bytes.increment(datagram.len() as u64);
+            self.meters.sent_datagrams.increment(1);
+            self.network.send(to, datagram);
+        }
+        if let Some(peer) = effects.copy_from {
+            let copy = Copying::begin(self);
+            self.env.spawn(async move {
+                copy.rows_from(peer).await;
+            });
+        }
+        outcome
+    }
+
+    pub async fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {
+        let reply = match Request::decode(request) {
+            Ok(Request::Page(versions)) => {
+                let (driver, format) = (self.clone(), self.env.formats().current());
+                self.env.offload(move || driver.page(&versions).compress(format)).await
+            }
+            Ok(Request::Join(newcomer)) => self.step(|protocol, now| {
+                protocol.on_members(vec![newcomer], now);
+                if protocol.caught_up { Reply::Fleet(protocol.fleet()) } else { Reply::Declined }
+            }),
+            Err(_) => self.step(|protocol, _| {
+                protocol.skipped += 1;
+                Reply::Declined
+            }),
+        };
+        let reply = reply.encode();
+        self.meters.sent_bytes.increment(reply.len() as u64);
+        reply.into()
+    }
+
+    /// The next page for a host that has these versions. A page takes milliseconds to build, so the
+    /// lock, which requests take too, is held for a few dozen rows at a time.
+    fn page(&self, theirs: &[(Id, Seq)]) -> Reply {
+        let theirs: BTreeMap<RunId, Seq> = theirs.iter().map(|&(id, it)| (id.into(), it)).collect();
+        let authors: Vec<RunId> = self.read().replica.authors().collect();
+        let next_delta = |author, after| self.read().replica.deltas(author, after, Seq::MAX).next();
+        let (mut deltas, mut bytes) = (Vec::new(), 0);
+        for author in authors {
+            let mut after = theirs.get(&author).copied().unwrap_or(0);
+            while let Some(delta) = next_delta(author, after) {
+                after = delta.after + delta.span;
+                bytes += size_of(&delta);
+                deltas.push(delta);
+                if bytes >= PAGE_BYTES {
+                    return Reply::Page { deltas, more: true };
+                }
+            }
+        }
+        Reply::Page { deltas, more: false }
+    }
+
+    async fn call(&self, to: SocketAddr, request: Request, deadline: Instant) -> Option<Reply> {
+        let request = request.encode();
+        self.meters.sent_bytes.increment(request.len() as u64);
+        let reply = self.network.call(to, Service::Gossip, request.into(), deadline).await.ok()?;
+        let reply = Reply::read(&reply, self.env.formats().max());
+        reply.inspect_err(|_| self.state.write().protocol.skipped += 1).ok()
+    }
+
+    /// Copies members and rows from one of `peers` that has caught up itself.
+    pub async fn catch_up(self: &Arc<Self>, peers: &[Run]) -> bool {
+        let copy = Copying::begin(self);
+        self.step(|protocol, now| protocol.introduce(peers, now));
+        let mut candidates: Vec<&Run> = {
+            let protocol = self.read();
+            let may_answer = |run: &&Run| {
+                run.address != protocol.me.address && protocol.fates.get(run.id).is_none()
+            };
+            peers.iter().filter(may_answer).collect()
+        };
+        candidates.sort_by_cached_key(|_| self.env.random());
+        for _ in 0..MAX_SOURCES {
+            let Some((source, fleet)) = self.find_source(&mut candidates).await else { break };
+            self.step(|protocol, now| protocol.on_fleet(fleet, now));
+            if copy.rows_from(source).await {
+                self.step(|protocol, _| protocol.caught_up = true);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Asks one candidate after another, without waiting long for any. Those asked are removed.
+    async fn find_source(&self, candidates: &mut Vec<&Run>) -> Option<(SocketAddr, Fleet)> {
+        let deadline = self.env.now() + SEARCH_TIME;
+        let (mut asking, mut asked) = (FuturesUnordered::new(), 0);
+        loop {
+            let (next, myself) = {
+                let protocol = self.read();
+                let status = |&index: &usize| protocol.roster.status(candidates[index].id);
+                ((0..candidates.len()).min_by_key(status), protocol.myself())
+            };
+            let next = next.filter(|_| asked < MAX_ASKED && self.env.now() < deadline);
+            if let Some(index) = next {
+                let peer = candidates.swap_remove(index).address;
+                asked += 1;
+                asking.push(async move {
+                    (peer, self.call(peer, Request::Join(myself), deadline).await)
+                });
+            }
+            let patience = if next.is_some() { ASK_NEXT_AFTER } else { SEARCH_TIME };
+            match self.env.timeout(patience, asking.next()).await {
+                Ok(Some((peer, Some(Reply::Fleet(fleet))))) => return Some((peer, fleet)),
+                Ok(None) => return None,
+                Ok(Some(_)) | Err(_) => {}
+            }
+        }
+    }
+}
+
+/// A copy by calls that is under way, until this is dropped.
+struct Copying(Arc<Driver>);
+
+impl Copying {
+    fn begin(driver: &Arc<Driver>) -> Self {
+        driver.state.write().protocol.copying += 1;
+        Self(driver.clone())
+    }
+
+    /// Fetches page after page, and says whether it got to the end.
+    async fn rows_from(&self, peer: SocketAddr) -> bool {
+        let driver = &self.0;
+        driver.meters.copies.increment(1);
+        // Authors whose entries are not taken here must not fill page after page.
+        let mut refused = BTreeMap::from([(driver.read().me.id, Seq::MAX)]);
+        for _ in 0..MAX_PAGES {
+            let mut versions: Vec<_> = driver.read().versions().collect();
+            versions.extend(refused.iter().map(|(&author, &all)| (author.into(), all)));
+            let request = driver.call(peer, Request::Page(versions), driver.env.now() + PAGE_TIME);
+            let Some(Reply::Page { deltas, more }) = request.await else { return false };
+            for delta in &deltas {
+                let author = RunId::from(delta.author);
+                let version = driver.step(|protocol, now| {
+                    protocol.on_delta(delta, now);
+                    protocol.replica.version(author)
+                });
+                if version < delta.after.saturating_add(delta.span) {
+                    refused.insert(author, Seq::MAX);
+                }
+            }
+            if !more {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+impl Drop for Copying {
+    fn drop(&mut self) {
+        self.0.state.write().protocol.copying -= 1;
+    }
+}

@@ -1,0 +1,277 @@
+//! What the rest of a host sees of gossip.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_types::{Env, Kind, LogName, Name, Network, Row, Run, RunId, Value};
+
+use crate::driver::Driver;
+use crate::fates::Fate;
+use crate::{Member, Status, Summary, hash};
+
+/// One host's part in gossip. It lasts as long as the process, through any number of runs.
+///
+/// Every call but [`Gossip::catch_up`] returns at once, and may be made from any thread.
+#[derive(Clone)]
+pub struct Gossip(Arc<Driver>);
+
+/// Sizes and counts, as the metrics show them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Gossiped rows held, Gone ones included.
+    pub rows: usize,
+    /// Gone rows held.
+    pub gone_rows: usize,
+    /// Rows that were learned, and that gossip has not brought yet.
+    pub hints: usize,
+    /// This host's rows that have not been sent yet.
+    pub delayed_rows: usize,
+    /// Members that are not dead.
+    pub live_members: usize,
+    /// Messages and rows that could not be read.
+    pub skipped: u64,
+    /// How often this host was wrongly declared dead, and came back.
+    pub rejoins: u64,
+}
+
+impl Gossip {
+    /// Starts out alone, and runs until `env` is cancelled.
+    pub fn start(env: Env, network: Arc<dyn Network>, run: Run) -> Self {
+        Self(Driver::start(env, network, run))
+    }
+
+    /// Carries on as a new run. The old one is dead, and its rows are a dead author's.
+    pub fn begin_run(&self, run: Run) {
+        self.0.step(|protocol, now| protocol.begin_run(run, now));
+    }
+
+    /// Takes in a datagram from another host.
+    pub fn on_datagram(&self, datagram: &[u8]) {
+        self.0.step(|protocol, now| protocol.on_datagram(datagram, now));
+    }
+
+    /// Answers another host's call for [`roost_types::Service::Gossip`].
+    pub async fn on_call(&self, request: Bytes) -> Bytes {
+        self.0.on_call(&request).await
+    }
+
+    /// Calls on runs whose leases were found in the bucket. Those that were not known are dead
+    /// members until they have been heard from.
+    pub fn introduce(&self, runs: &[Run]) {
+        self.0.step(|protocol, now| protocol.introduce(runs, now));
+    }
+
+    /// Introduces `peers`, and copies members and rows from one that has caught up, after which
+    /// this host has too. False if none was found: at once if all say so, else within 1.5 s.
+    pub async fn catch_up(&self, peers: &[Run]) -> bool {
+        self.0.catch_up(peers).await
+    }
+
+    /// Notes that this host has caught up from the bucket, so that others may copy from it.
+    pub fn set_caught_up(&self) {
+        self.0.step(|protocol, _| protocol.caught_up = true);
+    }
+
+    /// Whether this host has caught up, with a peer or with the bucket.
+    pub fn is_caught_up(&self) -> bool {
+        self.0.read().caught_up
+    }
+
+    /// Every member: this host, the others, and the dead that have not been retired.
+    pub fn members(&self) -> Vec<Member> {
+        let protocol = self.0.read();
+        protocol.roster.all().map(|seat| protocol.member(seat)).collect()
+    }
+
+    /// The members that do not answer, and are not known to have ended.
+    pub fn missing(&self) -> Vec<RunId> {
+        let protocol = self.0.read();
+        let doubted = protocol.roster.all().filter(|seat| seat.status != Status::Alive);
+        doubted.map(|seat| seat.run.id).filter(|&run| protocol.fates.get(run).is_none()).collect()
+    }
+
+    /// Those of `runs` that are not members, and are not known to have ended.
+    pub fn strangers(&self, runs: impl Iterator<Item = RunId>) -> Vec<RunId> {
+        let protocol = self.0.read();
+        runs.filter(|&run| protocol.roster.get(run).is_none() && protocol.fates.get(run).is_none())
+            .collect()
+    }
+
+    /// How many [`Gossip::members`] there are.
+    pub fn member_count(&self) -> usize {
+        self.0.read().roster.count()
+    }
+
+    /// One member.
+    pub fn member(&self, run: RunId) -> Option<Member> {
+        let protocol = self.0.read();
+        protocol.roster.get(run).map(|seat| protocol.member(seat))
+    }
+
+    /// The members that are not dead, in the order in which they should try to act on `key`.
+    pub fn rank(&self, key: &str) -> Vec<Member> {
+        self.rank_top(key, usize::MAX)
+    }
+
+    /// The first `count` of [`Gossip::rank`], for much less work.
+    pub fn rank_top(&self, key: &str, count: usize) -> Vec<Member> {
+        let (protocol, key) = (self.0.read(), hash::text(key));
+        let mut places = Vec::with_capacity(protocol.roster.live_count());
+        places.extend(protocol.roster.live().map(|seat| (seat.place(key), seat)));
+        if count < places.len() {
+            places.select_nth_unstable_by_key(count, |&(place, _)| place);
+            places.truncate(count);
+        }
+        places.sort_unstable_by_key(|&(place, _)| place);
+        places.into_iter().map(|(_, seat)| protocol.member(seat)).collect()
+    }
+
+    /// Whether this host is the first of [`Gossip::rank`].
+    pub fn is_first(&self, key: &str) -> bool {
+        let (protocol, key) = (self.0.read(), hash::text(key));
+        let own = protocol.roster.get(protocol.me.id).filter(|seat| seat.status != Status::Dead);
+        let own = own.map(|seat| seat.place(key));
+        // Most keys are another's, which shows after a few seats.
+        own.is_some_and(|own| protocol.roster.live().all(|seat| seat.place(key) >= own))
+    }
+
+    /// Whether this host is among the first `count` of [`Gossip::rank`] that are alive, `but` aside.
+    pub fn is_among_first(&self, key: &str, count: usize, but: RunId) -> bool {
+        let (protocol, key) = (self.0.read(), hash::text(key));
+        let Some(own) = protocol.roster.get(protocol.me.id) else { return false };
+        let own = own.place(key);
+        let rivals =
+            protocol.roster.live().filter(|it| it.status == Status::Alive && it.run.id != but);
+        rivals.filter(|seat| seat.place(key) < own).take(count).count() < count
+    }
+
+    /// Says how this host is. A change in whether it takes machines spreads at once, and any other
+    /// at a slow, fixed rate.
+    pub fn set_summary(&self, summary: Summary) {
+        self.0.step(|protocol, _| protocol.set_summary(summary));
+    }
+
+    /// Says which of this host's machines are awake. It spreads at a slow, fixed rate.
+    pub fn set_awake(&self, names: &[Name]) {
+        let names = names.iter().cloned().collect();
+        self.0.step(|protocol, _| protocol.set_awake(names));
+    }
+
+    /// Whether `owner` last said that its machine was awake.
+    pub fn is_awake(&self, owner: RunId, name: &Name) -> bool {
+        self.0.read().is_awake(owner, name)
+    }
+
+    /// Tells the fleet that the bucket showed this run's lease revoked and run out. For this
+    /// host's own run, that and all its rows have been sent by the time this returns.
+    pub fn announce_ended(&self, run: RunId) {
+        self.0.step(|protocol, now| protocol.announce(run, Fate::Ended, now));
+    }
+
+    /// Whether some host has said that the run has ended, or is retired. This is a hint for routing:
+    /// whoever takes one of its machines reads its lease first.
+    pub fn has_ended(&self, run: RunId) -> bool {
+        self.0.read().fates.get(run).is_some()
+    }
+
+    /// Tells the fleet that this run's lease is deleted: every host drops the member and its rows,
+    /// and never takes them again.
+    pub fn retire(&self, run: RunId) {
+        self.0.step(|protocol, now| protocol.announce(run, Fate::Retired, now));
+    }
+
+    /// Takes the next key whose row left with a retired author, and that no other row has replaced
+    /// for some seconds. Whoever retired the run may never have seen it, say across a partition:
+    /// look it up in the bucket, and publish what is there. The same goes for a row that was only
+    /// learned, from an owner that has ended since, and for one whose successor has not come.
+    pub fn take_lost(&self) -> Option<LogName> {
+        self.0.step(|protocol, now| {
+            let has_ended = |run| protocol.fates.get(run).is_some();
+            protocol
+                .replica
+                .take_lost(now)
+                .or_else(|| protocol.replica.take_stale_hint(has_ended, now))
+        })
+    }
+
+    /// Every run that is a member here or has written anything. Each stays until it is retired.
+    pub fn authors(&self) -> Vec<RunId> {
+        let protocol = self.0.read();
+        let members = protocol.roster.all().map(|seat| seat.run.id);
+        members.chain(protocol.replica.authors()).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The runs that have ended, and of whose writings some are still held.
+    pub fn ended_authors(&self) -> Vec<RunId> {
+        let protocol = self.0.read();
+        protocol.replica.authors().filter(|&run| protocol.fates.get(run).is_some()).collect()
+    }
+
+    /// Writes one of this host's rows. It is seen here at once, and spreads as fast as the write
+    /// budget allows. A row that loses or is known already is not written, unless its author is
+    /// dead or this host owns the machine: then this host becomes its author.
+    pub fn publish(&self, row: Row) {
+        if self.0.step(|protocol, now| protocol.publish(row, now)) {
+            self.0.meters.rows_written.increment(1);
+        }
+    }
+
+    /// Shows a row that was heard in an answer or read from the bucket, on this host alone.
+    pub fn learn(&self, row: Row) {
+        self.0.step(|protocol, now| protocol.replica.learn(row, now));
+    }
+
+    /// The winning row for `key`, which may be [`Value::Gone`] for some minutes after a deletion.
+    pub fn get(&self, key: &LogName) -> Option<Row> {
+        self.0.read().replica.get(key)
+    }
+
+    /// Up to `limit` rows of one kind that are not Gone, by name.
+    pub fn list(&self, kind: Kind, after: Option<&Name>, limit: usize) -> Vec<Row> {
+        self.0.read().replica.list(kind, after, limit)
+    }
+
+    /// The winning rows that `author` wrote, but for Gone ones.
+    pub fn rows_by(&self, author: RunId) -> Vec<Row> {
+        let protocol = self.0.read();
+        let mut rows: Vec<Row> = protocol.replica.rows_by(author, |_| true).collect();
+        if author == protocol.me.id {
+            let unsent = protocol.replica.unsent_rows();
+            rows.extend(unsent.filter(|row| row.value != Value::Gone).cloned());
+        }
+        rows
+    }
+
+    /// Those of this host's own rows that are about machines which it does not own.
+    pub fn rows_for_others(&self) -> Vec<Row> {
+        let protocol = self.0.read();
+        let (replica, me) = (&protocol.replica, protocol.me.id);
+        let is_anothers =
+            |value: &Value| matches!(value, Value::Machine(it) if it.owner != Some(me));
+        let unsent = replica.unsent_rows().filter(|row| is_anothers(&row.value));
+        replica.rows_by(me, is_anothers).chain(unsent.cloned()).collect()
+    }
+
+    /// The rows of an `author` that has ended which perhaps only this host has, because earlier
+    /// ones never came. Nobody else would know to take them over.
+    pub fn stranded_rows(&self, author: RunId) -> Vec<Row> {
+        self.0.read().replica.stranded_rows(author)
+    }
+
+    /// How many machines are in view, and a digest of their settings, owners and epochs.
+    pub fn digest(&self) -> (usize, String) {
+        let (machines, sum) = self.0.read().replica.machines();
+        (machines, format!("{sum:016x}"))
+    }
+
+    /// How many of the machines in view name `owner` as theirs.
+    pub fn owned_by(&self, owner: RunId) -> usize {
+        self.0.read().replica.owned_by(owner)
+    }
+
+    /// Sizes and counts.
+    pub fn stats(&self) -> Stats {
+        self.0.read().stats()
+    }
+}

@@ -1,0 +1,242 @@
+//! Failure detection: foca's SWIM, with its timers kept here and its effects handed back.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foca::{Foca, NoCustomBroadcast, Notification, PostcardCodec, State, Timer};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use roost_types::{Instant, Run, RunId};
+use serde::{Deserialize, Serialize};
+
+use crate::Status;
+use crate::hash::{self, Sums};
+use crate::message::PAYLOAD_BYTES;
+
+/// How often news of members is sent on while there is any. An idle host sets no such timer.
+const GOSSIP_EVERY: Duration = Duration::from_millis(200);
+
+const CONFIG: foca::Config = foca::Config {
+    probe_period: Duration::from_millis(500),
+    probe_rtt: Duration::from_millis(200),
+    num_indirect_probes: NonZero::new(3).expect("not zero"),
+    max_transmissions: NonZero::new(10).expect("not zero"),
+    suspect_to_down_after: Duration::from_secs(3),
+    remove_down_after: Some(Duration::from_secs(600)),
+    max_packet_size: NonZero::new(PAYLOAD_BYTES).expect("not zero"),
+    notify_down_members: true,
+    // Foca's own periodic messages stop on a host that is alone, which is when they matter most.
+    // The protocol's rounds take their place.
+    periodic_announce: None,
+    periodic_announce_to_down_members: None,
+    periodic_gossip: None,
+};
+
+/// Who a member is to foca. There, being declared down is final, so a run that is wrongly declared
+/// down begins its next *life*. That costs it neither its lease nor its machines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub run: Run,
+    life: u32,
+}
+
+impl foca::Identity for Identity {
+    /// Not the address: nothing says which of two runs at one address is the later.
+    type Addr = RunId;
+
+    fn renew(&self) -> Option<Self> {
+        Some(Self { run: self.run.clone(), life: self.life.checked_add(1)? })
+    }
+
+    fn addr(&self) -> RunId {
+        self.run.id
+    }
+
+    fn win_addr_conflict(&self, other: &Self) -> bool {
+        self.life > other.life
+    }
+}
+
+/// What one host holds of a member.
+pub type Rumour = foca::Member<Identity>;
+
+/// What foca has asked for.
+#[derive(Default)]
+struct Requests {
+    now: Instant,
+    timers: BTreeMap<(Instant, u64), Timer<Identity>>,
+    timers_set: u64,
+    packets: Vec<(SocketAddr, Bytes)>,
+    verdicts: Vec<(Run, Status)>,
+    rejoins: u64,
+}
+
+impl Requests {
+    fn at(&mut self, now: Instant) -> &mut Self {
+        self.now = now;
+        self
+    }
+}
+
+impl foca::Runtime<Identity> for Requests {
+    fn notify(&mut self, notification: Notification<'_, Identity>) {
+        match notification {
+            Notification::MemberUp(who) => self.verdicts.push((who.run.clone(), Status::Alive)),
+            Notification::MemberDown(who) => self.verdicts.push((who.run.clone(), Status::Dead)),
+            Notification::Rejoin(_) => self.rejoins += 1,
+            _ => {}
+        }
+    }
+
+    fn send_to(&mut self, to: Identity, packet: &[u8]) {
+        self.packets.push((to.run.address, Bytes::copy_from_slice(packet)));
+    }
+
+    fn submit_after(&mut self, timer: Timer<Identity>, after: Duration) {
+        self.timers_set += 1;
+        self.timers.insert((self.now + after, self.timers_set), timer);
+    }
+}
+
+/// One run's part in SWIM.
+pub struct Membership {
+    foca: Foca<Identity, PostcardCodec, Xoshiro256PlusPlus, NoCustomBroadcast>,
+    requests: Requests,
+    next_gossip: Instant,
+}
+
+impl Membership {
+    pub fn new(run: Run, seed: u64) -> Self {
+        let random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self {
+            foca: Foca::new(Identity { run, life: 0 }, CONFIG, random, PostcardCodec),
+            requests: Requests::default(),
+            next_gossip: Instant::default(),
+        }
+    }
+
+    /// Starts afresh as another run, which knows the same members.
+    pub fn begin_run(&mut self, run: Run, seed: u64, now: Instant) {
+        let old = std::mem::replace(self, Self::new(run, seed));
+        self.requests.rejoins = old.rejoins();
+        self.adopt(old.others(), now);
+    }
+
+    /// Takes a packet in, and says whether it could be read.
+    pub fn on_packet(&mut self, packet: &[u8], now: Instant) -> bool {
+        self.foca.handle_data(packet, self.requests.at(now)).is_ok()
+    }
+
+    /// Does what is due.
+    pub fn on_time(&mut self, now: Instant) {
+        while let Some(due) = self.requests.timers.first_entry().filter(|due| due.key().0 <= now) {
+            let timer = due.remove();
+            if self.was_refuted(&timer) {
+                continue;
+            }
+            let suspect = match &timer {
+                Timer::ChangeSuspectToDown { member_id, .. } => Some(member_id.clone()),
+                _ => None,
+            };
+            note(self.foca.handle_timer(timer, self.requests.at(now)));
+            // Foca ignores timers from this host's earlier life, and would suspect for ever.
+            if let Some(who) =
+                suspect.filter(|who| self.foca.iter_members().any(|it| it.id() == who))
+            {
+                let down = std::iter::once(Rumour::down(who));
+                note(self.foca.apply_many(down, true, self.requests.at(now)));
+            }
+        }
+        if self.has_news() && self.next_gossip <= now {
+            self.next_gossip = now + GOSSIP_EVERY;
+            note(self.foca.gossip(self.requests.at(now)));
+        }
+    }
+
+    /// Foca would keep a member that refuted a suspicion, and yet tell it that it is down.
+    fn was_refuted(&self, timer: &Timer<Identity>) -> bool {
+        let Timer::ChangeSuspectToDown { member_id, incarnation, .. } = timer else { return false };
+        let mut active = self.foca.iter_members();
+        !active.any(|member| member.id() == member_id && member.incarnation() == *incarnation)
+    }
+
+    fn has_news(&self) -> bool {
+        self.foca.updates_backlog() > 0 && self.foca.num_members() > 0
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        let timer = self.requests.timers.first_key_value().map(|(&(due, _), _)| due);
+        timer.into_iter().chain(self.has_news().then_some(self.next_gossip)).min()
+    }
+
+    /// Calls on a run that is held to be dead. If it is not, both soon know.
+    pub fn knock(&mut self, run: Run, now: Instant) {
+        note(self.foca.announce(Identity { run, life: 0 }, self.requests.at(now)));
+    }
+
+    /// Takes in what another host holds, without sending it on.
+    pub fn adopt(&mut self, rumours: impl Iterator<Item = Rumour>, now: Instant) {
+        note(self.foca.apply_many(rumours, false, self.requests.at(now)));
+    }
+
+    /// Declares a run down in every life that it could have.
+    pub fn bury(&mut self, run: Run, tell_others: bool, now: Instant) {
+        let down = std::iter::once(Rumour::down(Identity { run, life: u32::MAX }));
+        note(self.foca.apply_many(down, tell_others, self.requests.at(now)));
+    }
+
+    pub fn myself(&self) -> Rumour {
+        Rumour::alive(self.foca.identity().clone())
+    }
+
+    /// The others that are not down, as alive: a suspicion is left to those who hold it.
+    pub fn others(&self) -> impl Iterator<Item = Rumour> {
+        let alive =
+            |member: &Rumour| Rumour::new(member.id().clone(), member.incarnation(), State::Alive);
+        self.foca.iter_members().map(alive)
+    }
+
+    /// Equal on two hosts that hold the same lives of the same runs to be up.
+    pub fn sums(&self) -> Sums {
+        let mut sums = Sums::default();
+        for who in self.foca.iter_members().map(Rumour::id).chain([self.foca.identity()]) {
+            hash::toggle(&mut sums, who.run.id, who.life.into());
+        }
+        sums
+    }
+
+    /// Every member's status. Foca tells of no suspicion unless it is asked.
+    pub fn statuses(&self) -> impl Iterator<Item = (&Run, Status)> {
+        self.foca.iter_membership_state().map(|member| {
+            let status = match member.state() {
+                State::Alive => Status::Alive,
+                State::Suspect => Status::Suspect,
+                State::Down => Status::Dead,
+            };
+            (&member.id().run, status)
+        })
+    }
+
+    pub fn take_packets(&mut self) -> Vec<(SocketAddr, Bytes)> {
+        std::mem::take(&mut self.requests.packets)
+    }
+
+    pub fn take_verdicts(&mut self) -> Vec<(Run, Status)> {
+        std::mem::take(&mut self.requests.verdicts)
+    }
+
+    /// How often this host has been declared down and has come back.
+    pub fn rejoins(&self) -> u64 {
+        self.requests.rejoins
+    }
+}
+
+/// Foca recovers by itself from every error that a timer or a well-formed call can meet.
+fn note(outcome: Result<(), foca::Error>) {
+    if let Err(error) = outcome {
+        tracing::debug!(%error, "SWIM skipped a step");
+    }
+}

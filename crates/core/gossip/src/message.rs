@@ -1,0 +1,245 @@
+//! What hosts send each other.
+
+use bytes::Bytes;
+use roost_types::codec::{DecodeError, Format};
+use roost_types::{FleetFormat, MAX_DATAGRAM_BYTES, Run, RunId};
+use serde::{Deserialize, Serialize};
+
+use crate::fates::Fact;
+use crate::hash::Sums;
+use crate::membership::Rumour;
+
+/// What a datagram's contents may take, leaving room for the fields around them.
+pub const PAYLOAD_BYTES: usize = MAX_DATAGRAM_BYTES - 50;
+
+/// Counts one author's entries, from 1. A *version* is the last one of an unbroken row of them.
+pub type Seq = u64;
+
+/// A run's id in eight bytes: as a varint, a random number takes nine or ten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Id([u8; 8]);
+
+impl From<RunId> for Id {
+    fn from(run: RunId) -> Self {
+        Self(run.0.to_le_bytes())
+    }
+}
+
+impl From<Id> for RunId {
+    fn from(id: Id) -> Self {
+        Self(u64::from_le_bytes(id.0))
+    }
+}
+
+/// One datagram.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Datagram {
+    pub from: Id,
+    pub message: Message,
+}
+
+impl Format for Datagram {
+    const NAME: &'static str = "a gossip datagram";
+    const VERSION: u8 = 2;
+}
+
+/// What a datagram says. None is acknowledged or sent again: the next round makes up for a loss.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// One of foca's own.
+    Swim(Bytes),
+    /// Entries, pushed or asked for.
+    Deltas(Vec<Delta>),
+    /// Fresh entries, which the receiver passes on to its own one of that many groups.
+    Relay { groups: u16, deltas: Vec<Delta> },
+    /// Runs that are over. Fresh facts are passed on by whoever had not heard them.
+    Facts { fresh: bool, facts: Vec<Fact> },
+    /// Opens a round of repair. The receiver answers only where it differs.
+    Digest(Box<Digest>),
+    /// Members that the sender holds to be alive.
+    Members(Vec<Rumour>),
+    /// The sender's version of each author.
+    Versions(Vec<(Id, Seq)>),
+    /// The same without the ids, for a host that follows the same authors: from the `first`.
+    DenseVersions { authors: u64, first: u32, versions: Vec<Seq> },
+    /// Asks for stretches of authors' entries: after the first number, up to the second.
+    Want(Vec<(Id, Seq, Seq)>),
+    /// What the sender still holds of some authors. The receiver answers where it differs.
+    Audit(Vec<Holding>),
+    /// Answers an audit.
+    Survivors(Vec<Survivors>),
+}
+
+/// Everything that a host knows, in a few hashes.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub members: Sums,
+    pub facts: Sums,
+    pub authors: u64,
+    pub versions: u64,
+    pub holdings: u64,
+}
+
+/// All of an author's entries in `after + 1 ..= after + span` that nothing has superseded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delta {
+    pub author: Id,
+    pub after: Seq,
+    pub span: u64,
+    /// Each with its distance from the one before. They are encoded one by one, so that one that
+    /// cannot be read does not take the others with it.
+    pub entries: Vec<(u64, Bytes)>,
+}
+
+/// The sum of one author's surviving rows, at one version.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub author: Id,
+    pub version: Seq,
+    pub sum: u32,
+}
+
+/// Which of an author's entries in `after + 1 ..= after + span` the sender still holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Survivors {
+    pub author: Id,
+    pub after: Seq,
+    pub span: u64,
+    pub gaps: Vec<u64>,
+}
+
+/// A call, for what is too large for datagrams.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// A newcomer asks who is in the fleet.
+    Join(Rumour),
+    /// Asks for a page of what follows these versions.
+    Page(Vec<(Id, Seq)>),
+}
+
+impl Format for Request {
+    const NAME: &'static str = "a gossip request";
+    const VERSION: u8 = 2;
+}
+
+/// The answer to a [`Request`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The host has not caught up itself, or could not read the request.
+    Declined,
+    /// Answers a join.
+    Fleet(Fleet),
+    /// Entries, and whether more would have followed.
+    Page { deltas: Vec<Delta>, more: bool },
+    /// Another reply, under LZ4. It is sent from [`FleetFormat::COMPRESSED_PAGES`] on.
+    Compressed { length: u32, bytes: Bytes },
+}
+
+impl Reply {
+    /// The reply as it is sent in `format`.
+    pub fn compress(self, format: FleetFormat) -> Self {
+        if format < FleetFormat::COMPRESSED_PAGES {
+            return self;
+        }
+        let plain = self.encode();
+        let bytes = Bytes::from(lz4_flex::compress(&plain));
+        match u32::try_from(plain.len()) {
+            Ok(length) if bytes.len() < plain.len() => Self::Compressed { length, bytes },
+            _ => self,
+        }
+    }
+
+    /// Reads a reply that was sent in any format up to `max`.
+    pub fn read(bytes: &[u8], max: FleetFormat) -> Result<Self, DecodeError> {
+        /// LZ4 cannot expand more, so a longer length is a lie and gets no memory.
+        const MAX_RATIO: usize = 255;
+        let malformed = DecodeError::Malformed(Self::NAME);
+        match Self::decode(bytes)? {
+            Self::Compressed { length, bytes } => {
+                let length = length as usize;
+                if max < FleetFormat::COMPRESSED_PAGES || length > bytes.len() * MAX_RATIO {
+                    return Err(malformed);
+                }
+                Self::decode(&lz4_flex::decompress(&bytes, length).map_err(|_| malformed)?)
+            }
+            reply => Ok(reply),
+        }
+    }
+}
+
+impl Format for Reply {
+    const NAME: &'static str = "a gossip reply";
+    const VERSION: u8 = 2;
+}
+
+/// Who is in the fleet, and who has been.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fleet {
+    pub live: Vec<Rumour>,
+    pub dead: Vec<Run>,
+    pub facts: Vec<Fact>,
+}
+
+/// How many bytes `value` takes when encoded.
+pub fn size_of<T: Serialize>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting bytes cannot fail")
+}
+
+/// Splits `items` into batches that each fit a datagram, making each only when it is asked for.
+pub fn batches<T: Serialize>(items: impl IntoIterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
+    let mut items = items.into_iter().map(|item| (size_of(&item), item)).peekable();
+    std::iter::from_fn(move || {
+        let (mut bytes, first) = items.next()?;
+        let mut batch = vec![first];
+        while let Some((size, item)) = items.next_if(|(size, _)| bytes + size <= PAYLOAD_BYTES) {
+            bytes += size;
+            batch.push(item);
+        }
+        Some(batch)
+    })
+}
+
+/// The rising numbers that `gaps` lead to from `after`.
+pub fn follow_gaps(after: Seq, gaps: impl IntoIterator<Item = u64>) -> impl Iterator<Item = Seq> {
+    gaps.into_iter().scan(after, |seq, gap| {
+        *seq = seq.saturating_add(gap);
+        Some(*seq)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check, check_bytes, check_format};
+
+        check_format::<Datagram>("gossip-datagram", Kept::Sent);
+        check_format::<Request>("gossip-request", Kept::Sent);
+
+        let read = |bytes: &[u8]| Reply::read(bytes, FleetFormat::NEWEST).ok();
+        let is_plain = |reply: &Reply| !matches!(reply, Reply::Compressed { .. });
+        check("gossip-reply", Kept::Sent, |reply, _| is_plain(reply).then(|| reply.encode()), read);
+        check_bytes("gossip-page", |format| page().compress(format).encode());
+    }
+
+    fn page() -> Reply {
+        let entries = vec![(1, Bytes::from_static(b"much the same as the row before")); 8];
+        let deltas = vec![Delta { author: RunId(7).into(), after: 0, span: 8, entries }];
+        Reply::Page { deltas, more: false }
+    }
+
+    #[test]
+    fn a_page_is_compressed_only_in_a_format_that_has_that_and_read_only_by_a_host_that_does() {
+        let (old, new, plain) = (FleetFormat(1), FleetFormat::COMPRESSED_PAGES, page().encode());
+        assert_eq!(page().compress(old).encode(), plain);
+        let sent = page().compress(new).encode();
+        assert!(sent.len() < plain.len() / 2);
+        assert_eq!(Reply::read(&sent, new).unwrap().encode(), plain);
+        assert!(Reply::read(&sent, old).is_err());
+        let lie = Reply::Compressed { length: u32::MAX, bytes: sent.into() };
+        assert!(Reply::read(&lie.encode(), new).is_err());
+    }
+}

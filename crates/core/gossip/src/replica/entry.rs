@@ -1,0 +1,134 @@
+//! What an author writes, as it is sent.
+
+use bytes::Bytes;
+use roost_types::{
+    Epoch, Kind, LogName, MachineRow, Name, Ports, Position, Row, RunId, Settings, Sketch, Value,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Summary;
+
+/// How often a row has been written again, under the same stamp, by another author.
+pub type Claim = u16;
+
+/// One numbered item of an author's. Its version is that of the message that carries it. A host
+/// that cannot read an entry still hands it on, so new kinds may be added at the end.
+#[derive(Debug, Serialize, Deserialize)]
+enum Encoded {
+    Pulse(Pulse),
+    Row {
+        row: Row,
+        claim: Claim,
+    },
+    /// Nearly every row is a machine that its author owns, so that has a short form.
+    Owned {
+        name: Name,
+        stamp: Position,
+        epoch: Epoch,
+        /// None for the built-in image.
+        image: Option<Name>,
+        memory_mib: u32,
+        disk_mib: u32,
+        idle_timeout_ms: u64,
+        volume: Option<Name>,
+        public: bool,
+    },
+}
+
+/// What a host says of itself now and then. Each replaces the one before.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub summary: Summary,
+    /// The gaps between the numbers of its awake machines' rows: about a byte a machine.
+    pub awake: Vec<u64>,
+}
+
+/// An entry that has been read.
+pub enum Entry {
+    Pulse(Pulse),
+    Row { row: Row, claim: Claim },
+}
+
+fn fits_short_form(settings: &Settings) -> bool {
+    settings.port == Settings::DEFAULT_PORT
+        && !settings.outbound
+        && settings.public_ports == Ports::default()
+        && settings.sketch == Sketch::default()
+}
+
+impl Entry {
+    pub fn encode(self, author: RunId) -> Bytes {
+        let encoded = match self {
+            Self::Pulse(pulse) => Encoded::Pulse(pulse),
+            Self::Row {
+                row:
+                    Row {
+                        key: LogName { kind: Kind::Machine, name },
+                        stamp,
+                        value: Value::Machine(MachineRow { epoch, owner, settings }),
+                    },
+                claim: 0,
+            } if owner == Some(author) && fits_short_form(&settings) => Encoded::Owned {
+                name,
+                stamp,
+                epoch,
+                image: Some(settings.image).filter(|name| name.as_str() != Settings::PROBE_IMAGE),
+                memory_mib: settings.memory_mib,
+                disk_mib: settings.disk_mib,
+                idle_timeout_ms: settings.idle_timeout_ms,
+                volume: settings.volume,
+                public: settings.public,
+            },
+            Self::Row { row, claim } => Encoded::Row { row, claim },
+        };
+        postcard::to_extend(&encoded, Vec::with_capacity(48))
+            .expect("encoding into memory cannot fail")
+            .into()
+    }
+
+    pub fn decode(bytes: &[u8], author: RunId) -> Option<Self> {
+        let (encoded, []) = postcard::take_from_bytes(bytes).ok()? else { return None };
+        Some(match encoded {
+            Encoded::Pulse(pulse) => Self::Pulse(pulse),
+            Encoded::Row { row, claim } => Self::Row { row, claim },
+            Encoded::Owned {
+                name,
+                stamp,
+                epoch,
+                image,
+                memory_mib,
+                disk_mib,
+                idle_timeout_ms,
+                volume,
+                public,
+            } => {
+                let image = image.or_else(|| Settings::PROBE_IMAGE.parse().ok())?;
+                let settings = Settings {
+                    image,
+                    memory_mib,
+                    disk_mib,
+                    idle_timeout_ms,
+                    volume,
+                    public,
+                    public_ports: Ports::default(),
+                    port: Settings::DEFAULT_PORT,
+                    outbound: false,
+                    sketch: Sketch::default(),
+                };
+                let value = Value::Machine(MachineRow { epoch, owner: Some(author), settings });
+                let key = LogName { kind: Kind::Machine, name };
+                Self::Row { row: Row { key, stamp, value }, claim: 0 }
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        roost_fixtures::check_postcard::<Encoded>("gossip-entry", roost_fixtures::Kept::Sent);
+    }
+}

@@ -1,0 +1,68 @@
+//! What rows have in common, kept once.
+
+use hashbrown::HashTable;
+use roost_types::{RunId, Value};
+
+use super::entry::Claim;
+use crate::hash;
+
+/// Names a shape for as long as some row has it.
+pub type ShapeId = u32;
+
+/// All that one author's machines share if they were made alike.
+#[derive(PartialEq)]
+pub struct Shape {
+    pub author: RunId,
+    pub claim: Claim,
+    /// With whatever differs from row to row left blank.
+    pub value: Value,
+}
+
+impl Shape {
+    fn hash(&self) -> u64 {
+        hash::pair(self.author.0, hash::value(&self.value))
+    }
+}
+
+/// Every shape that a row has.
+#[derive(Default)]
+pub struct Shapes {
+    /// Each with the number of its rows.
+    slots: Vec<(Shape, u32)>,
+    free: Vec<ShapeId>,
+    by_hash: HashTable<ShapeId>,
+}
+
+impl Shapes {
+    pub fn get(&self, id: ShapeId) -> &Shape {
+        &self.slots[id as usize].0
+    }
+
+    /// Counts one more row of this shape.
+    pub fn hold(&mut self, shape: Shape) -> ShapeId {
+        let hash = shape.hash();
+        if let Some(&id) = self.by_hash.find(hash, |&id| *self.get(id) == shape) {
+            self.slots[id as usize].1 += 1;
+            return id;
+        }
+        let id = self.free.pop().unwrap_or(self.slots.len() as ShapeId);
+        match self.slots.get_mut(id as usize) {
+            Some(slot) => *slot = (shape, 1),
+            None => self.slots.push((shape, 1)),
+        }
+        self.by_hash.insert_unique(hash, id, |&id| self.slots[id as usize].0.hash());
+        id
+    }
+
+    /// Counts one fewer.
+    pub fn release(&mut self, id: ShapeId) {
+        let (shape, rows) = &mut self.slots[id as usize];
+        *rows -= 1;
+        if *rows == 0
+            && let Ok(entry) = self.by_hash.find_entry(shape.hash(), |&it| it == id)
+        {
+            entry.remove();
+            self.free.push(id);
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! The winning row of each key, kept small: every host holds one for every machine in the fleet.
+//!
+//! A row is its name and about a dozen bytes in an arena. The rest of it is a shape, which it shares.
+//! The indexes hold only its place in the arena, and read its key there.
+
+use std::mem::take;
+
+use hashbrown::HashTable;
+use roost_types::{Epoch, Kind, LogName, Name, Position, Row, RunId, Sketch, Value};
+use serde::{Deserialize, Serialize};
+
+use super::arena::{Arena, Index};
+use super::entry::Claim;
+use super::shapes::{Shape, ShapeId, Shapes};
+use super::sorted::Sorted;
+use crate::message::Seq;
+
+/// A hash table that grows reads all its rows while requests wait, so there are this many small ones.
+const HASH_TABLES: usize = 64;
+/// Two names, and every number at its largest.
+const MAX_RECORD_BYTES: usize = 192;
+
+/// A kind and a name. They sort as a [`LogName`] does.
+type Key<'a> = (u8, &'a [u8]);
+
+/// What is a row's own. In the arena it is postcard, so a small number takes one byte.
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    kind: Kind,
+    name: &'a [u8],
+    shape: ShapeId,
+    seq: Seq,
+    stamp: Position,
+    /// A machine's epoch, or a token's expiry.
+    number: u64,
+    sketch: Sketch,
+    /// Empty if there is none.
+    volume: &'a [u8],
+}
+
+/// A row, and which entry of which author it came in.
+pub struct Held<'a> {
+    record: Record<'a>,
+    shape: &'a Shape,
+}
+
+impl Held<'_> {
+    pub fn key(&self) -> LogName {
+        LogName { kind: self.record.kind, name: name(self.record.name) }
+    }
+
+    pub fn stamp(&self) -> Position {
+        self.record.stamp
+    }
+
+    pub fn author(&self) -> RunId {
+        self.shape.author
+    }
+
+    pub fn seq(&self) -> Seq {
+        self.record.seq
+    }
+
+    pub fn claim(&self) -> Claim {
+        self.shape.claim
+    }
+
+    /// The value without a machine's epoch, volume and sketch, or a token's expiry.
+    pub fn outline(&self) -> &Value {
+        &self.shape.value
+    }
+
+    pub fn is_gone(&self) -> bool {
+        matches!(self.outline(), Value::Gone)
+    }
+
+    pub fn is_by_owner(&self) -> bool {
+        is_owned_by(self.outline(), self.author())
+    }
+
+    pub fn row(self) -> Row {
+        self.row_at(self.key())
+    }
+
+    /// The row, for a caller that has its key already.
+    pub fn row_at(&self, key: LogName) -> Row {
+        let (record, mut value) = (&self.record, self.outline().clone());
+        match &mut value {
+            Value::Machine(machine) => {
+                machine.epoch = Epoch(record.number);
+                machine.settings.sketch = record.sketch;
+                machine.settings.volume = (!record.volume.is_empty()).then(|| name(record.volume));
+            }
+            Value::Token { expires_unix_ms } => *expires_unix_ms = record.number,
+            Value::Gone | Value::Volume { .. } | Value::Image => {}
+        }
+        Row { key, stamp: record.stamp, value }
+    }
+}
+
+pub fn is_owned_by(value: &Value, run: RunId) -> bool {
+    matches!(value, Value::Machine(machine) if machine.owner == Some(run))
+}
+
+/// Rows by key.
+pub struct Table {
+    arena: Arena,
+    shapes: Shapes,
+    /// For looking a key up, which every request does.
+    by_hash: [HashTable<Index>; HASH_TABLES],
+    /// For listing. Gone rows are left out, so that a list never wades through them.
+    by_key: Sorted<Index>,
+    gone_count: usize,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        Self {
+            arena: Arena::default(),
+            shapes: Shapes::default(),
+            by_hash: std::array::from_fn(|_| HashTable::new()),
+            by_key: Sorted::default(),
+            gone_count: 0,
+        }
+    }
+}
+
+impl Table {
+    pub fn len(&self) -> usize {
+        self.by_hash.iter().map(HashTable::len).sum()
+    }
+
+    pub fn gone_count(&self) -> usize {
+        self.gone_count
+    }
+
+    /// The row at an index that [`Table::insert`] gave, and that has not been removed.
+    pub fn at(&self, index: Index) -> Held<'_> {
+        let (record, _) = read(&self.arena, index);
+        Held { shape: self.shapes.get(record.shape), record }
+    }
+
+    pub fn get(&self, key: &LogName) -> Option<Held<'_>> {
+        let key = key_of(key);
+        let (table, hash) = place(key);
+        let index = self.by_hash[table].find(hash, |&it| key_at(&self.arena, it) == key)?;
+        Some(self.at(*index))
+    }
+
+    /// The rows of one kind that are not Gone, by name.
+    pub fn after(&self, kind: Kind, after: Option<&Name>) -> impl Iterator<Item = Held<'_>> {
+        let start = (kind as u8, after.map_or("", Name::as_str).as_bytes());
+        let later = self.by_key.from(move |it| key_at(&self.arena, it) <= start);
+        later.map(|index| self.at(index)).take_while(move |held| held.record.kind == kind)
+    }
+
+    /// Adds a row whose key is not in the table.
+    pub fn insert(&mut self, row: Row, claim: Claim, author: RunId, seq: Seq) -> Index {
+        let Row { key, stamp, mut value } = row;
+        let (number, sketch, volume) = match &mut value {
+            Value::Machine(it) => {
+                (take(&mut it.epoch).0, take(&mut it.settings.sketch), it.settings.volume.take())
+            }
+            Value::Token { expires_unix_ms } => (take(expires_unix_ms), Sketch::default(), None),
+            Value::Gone | Value::Volume { .. } | Value::Image => Default::default(),
+        };
+        let (is_gone, kind, key) = (value == Value::Gone, key.kind, key_of(&key));
+        let shape = self.shapes.hold(Shape { author, claim, value });
+        let volume = volume.as_ref().map_or("", Name::as_str).as_bytes();
+        let record = Record { kind, name: key.1, shape, seq, stamp, number, sketch, volume };
+        let mut buffer = [0; MAX_RECORD_BYTES];
+        let bytes = postcard::to_slice(&record, &mut buffer).expect("the buffer fits any record");
+        let index = self.arena.insert(bytes);
+
+        let (arena, (table, hash)) = (&self.arena, place(key));
+        self.by_hash[table].insert_unique(hash, index, |&it| place(key_at(arena, it)).1);
+        if is_gone {
+            self.gone_count += 1;
+        } else {
+            self.by_key.insert(index, |it| key_at(arena, it) < key);
+        }
+        index
+    }
+
+    /// Removes a key's row, and says which entry of which author it came in.
+    pub fn remove(&mut self, key: &LogName) -> Option<(RunId, Seq)> {
+        let (arena, key) = (&self.arena, key_of(key));
+        let (table, hash) = place(key);
+        let (index, _) =
+            self.by_hash[table].find_entry(hash, |&it| key_at(arena, it) == key).ok()?.remove();
+        if self.by_key.remove(|it| key_at(arena, it).cmp(&key)).is_none() {
+            self.gone_count -= 1;
+        }
+        let (Record { shape, seq, .. }, record_bytes) = read(arena, index);
+        let author = self.shapes.get(shape).author;
+        self.shapes.release(shape);
+        self.arena.remove(index, record_bytes);
+        Some((author, seq))
+    }
+}
+
+/// A record, and how many bytes it takes.
+fn read(arena: &Arena, index: Index) -> (Record<'_>, usize) {
+    let bytes = arena.at(index);
+    let (record, rest) = postcard::take_from_bytes(bytes).expect("the table wrote it");
+    (record, bytes.len() - rest.len())
+}
+
+/// A record begins with its kind and the length of its name, which take a byte each.
+fn key_at(arena: &Arena, index: Index) -> Key<'_> {
+    let bytes = arena.at(index);
+    (bytes[0], &bytes[2..2 + usize::from(bytes[1])])
+}
+
+fn key_of(key: &LogName) -> Key<'_> {
+    (key.kind as u8, key.name.as_str().as_bytes())
+}
+
+/// A key's hash table, and its hash there. A table reads only the ends of a hash.
+fn place((_, name): Key) -> (usize, u64) {
+    let hash = xxhash_rust::xxh3::xxh3_64(name);
+    ((hash >> 32) as usize % HASH_TABLES, hash)
+}
+
+fn name(bytes: &[u8]) -> Name {
+    str::from_utf8(bytes).ok().and_then(|text| text.parse().ok()).expect("it was a name")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+    use roost_types::{MachineRow, Settings};
+
+    use super::*;
+
+    /// Numbers of every length, and names of three.
+    fn any_row(random: &mut Xoshiro256PlusPlus) -> Row {
+        let mut number = || random.random::<u64>() >> random.random_range(0..64);
+        let name = |it: u64| format!("{:x>1$}", it % 1500, [1, 20, 63][it as usize % 3]).parse();
+        let settings = Settings {
+            volume: name(number()).ok().filter(|_| number() % 2 == 0),
+            sketch: Sketch::of_snapshots(name(number()).ok().as_ref()),
+            idle_timeout_ms: number() % 50,
+            ..Settings::default()
+        };
+        let machine = MachineRow { epoch: Epoch(number()), owner: Some(RunId(1)), settings };
+        let (kind, value) = match number() % 8 {
+            0 => (Kind::Machine, Value::Gone),
+            1 => (Kind::Volume, Value::Volume { size_mib: number() as u32 }),
+            2 => (Kind::Token, Value::Token { expires_unix_ms: number() }),
+            3 => (Kind::Image, Value::Image),
+            _ => (Kind::Machine, Value::Machine(machine)),
+        };
+        let stamp = Position { generation: number() as u32, index: number() };
+        Row { key: LogName { kind, name: name(number()).unwrap() }, stamp, value }
+    }
+
+    #[test]
+    fn it_holds_what_a_plain_map_would_while_it_fills_and_empties() {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+        let (mut table, mut map) =
+            (Table::default(), BTreeMap::<LogName, (Row, RunId, Seq)>::new());
+        for step in 0..60_000 {
+            let (row, author, seq) =
+                (any_row(&mut random), RunId(step % 3), u64::MAX >> (step % 64));
+            let key = row.key.clone();
+            let held = table.get(&key).map(|it| (it.author(), it.seq(), it.row()));
+            assert_eq!(held.map(|(author, seq, row)| (row, author, seq)).as_ref(), map.get(&key));
+            assert_eq!(table.remove(&key), map.remove(&key).map(|(_, author, seq)| (author, seq)));
+            if step / 15_000 % 2 == 0 {
+                table.insert(row.clone(), 0, author, seq);
+                map.insert(key.clone(), (row, author, seq));
+            }
+            if step % 500 == 0 {
+                let listed = map.values().map(|it| &it.0).filter(|row| row.value != Value::Gone);
+                assert_eq!(table.len() - table.gone_count(), listed.clone().count());
+                let later = listed.filter(|row| row.key.kind == key.kind && row.key > key).cloned();
+                assert!(table.after(key.kind, Some(&key.name)).map(Held::row).eq(later));
+            }
+        }
+    }
+}

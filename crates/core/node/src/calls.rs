@@ -1,0 +1,349 @@
+//! What hosts ask of each other, besides gossip and forwarded requests.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_types::codec::Format;
+use roost_types::{
+    CallError, Code, Drivers, Epoch, Instant, Life, LogName, Name, RunId, Service, TraceId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::PATIENCE;
+use crate::machine::{Epochs, Order, Report};
+use crate::recent::Recent;
+use crate::routing::{Bounce, Route, RoutedCall};
+use crate::this_run::ThisRun;
+
+/// How much earlier than its caller a host gives up, so that its reason gets back in time.
+const WAY_BACK: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// Has the machine's owner, or its next owner, do something.
+    Order {
+        name: Name,
+        order: Order,
+        if_epoch: Option<Epoch>,
+        life: Option<Life>,
+        attempt: Option<Attempt>,
+    },
+    /// Asks the owner about a machine. Nobody becomes the owner for this.
+    Status {
+        name: Name,
+    },
+    Drain(bool),
+    Ping,
+    Console {
+        name: Name,
+        life: Life,
+    },
+    /// Asks a run whether it has a slot to give.
+    Vacancy,
+    /// Tells one of a lease's watchers that its holder does not answer.
+    Watch(RunId),
+}
+
+/// Tells one try at a client's call from the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub call: u64,
+    /// How many tries before this one got no answer, and may yet arrive.
+    pub unanswered: u32,
+    /// The last epoch in which it may act: the next after the one that its sender knows. A host that
+    /// gets the machine any later may do so after another has answered the call.
+    pub last_epoch: Option<Epoch>,
+}
+
+/// For calls that have been tried again, [`Attempt::unanswered`] of the latest try. It is kept until
+/// the earlier ones are past their deadline.
+pub(crate) type Repeats = Recent<u64, u32, { PATIENCE.as_secs() + 1 }>;
+
+impl Call {
+    /// An order for one run, in whatever epoch, that no [`Courier`] will try again.
+    pub fn order(name: &Name, order: Order) -> Self {
+        Self::Order { name: name.clone(), order, if_epoch: None, life: None, attempt: None }
+    }
+
+    fn machine(&self) -> Option<&Name> {
+        match self {
+            Self::Order { name, .. } | Self::Status { name } | Self::Console { name, .. } => {
+                Some(name)
+            }
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Report(Box<Report>),
+    /// The order is not finished, but data is moving. Giving it again waits on.
+    Working,
+    Done,
+    /// Whether its lease is live.
+    Pong(bool),
+    Console(Vec<u8>),
+    /// What it can run, if it has a slot to give.
+    Vacancy(Option<Drivers>),
+    /// Its lease is live, and it does not hold the machine.
+    NotHere,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    /// The client's request that this is done for, if any.
+    trace: Option<TraceId>,
+    /// Only this run may act on it. Its caller goes elsewhere once that has ended, and the next run
+    /// at the same address must not then carry out a copy that was held up on the way.
+    to: RunId,
+    pass_on_to: Option<SocketAddr>,
+    call: Call,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Response(Result<Answer, Bounce>);
+
+impl Format for Request {
+    const NAME: &'static str = "a call between hosts";
+    const VERSION: u8 = 4;
+}
+
+impl Format for Response {
+    const NAME: &'static str = "an answer between hosts";
+    const VERSION: u8 = 4;
+}
+
+/// Answers a call from another host.
+pub(crate) async fn answer(run: &Arc<ThisRun>, request: &[u8], deadline: Instant) -> Bytes {
+    let outcome = match Request::decode(request) {
+        Ok(request @ Request { trace: Some(id), .. }) => {
+            let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
+            let outcome = id.follow(carry_out(run, request, deadline)).await;
+            let (machine, bounce) = (machine.as_ref().map(Name::as_str), outcome.as_ref().err());
+            tracing::debug!(request = %id, machine, relays, ?bounce, "answered another host");
+            outcome
+        }
+        Ok(request) => carry_out(run, request, deadline).await,
+        Err(error) => Err(Bounce::Failed(Code::Unavailable.because(error))),
+    };
+    Response(outcome).encode().into()
+}
+
+async fn carry_out(
+    run: &Arc<ThisRun>,
+    Request { to, pass_on_to, call, .. }: Request,
+    deadline: Instant,
+) -> Result<Answer, Bounce> {
+    match pass_on_to {
+        Some(owner) => run.call(Route { owner, via: None, run: to }, call, deadline).await,
+        None if to == run.id() => run.obey(call, deadline - WAY_BACK).await,
+        None => Err(Bounce::Moved(None)),
+    }
+}
+
+impl ThisRun {
+    /// Makes a call on another host.
+    pub async fn call(
+        &self,
+        route: Route,
+        call: Call,
+        deadline: Instant,
+    ) -> Result<Answer, Bounce> {
+        let (trace, pass_on_to) = (TraceId::current(), route.via.map(|_| route.owner));
+        let request = Request { trace, to: route.run, pass_on_to, call }.encode().into();
+        let to = route.via.unwrap_or(route.owner);
+        match self.host.parts.network.call(to, Service::Node, request, deadline).await {
+            Ok(response) => match Response::decode(&response) {
+                Ok(Response(outcome)) => outcome,
+                Err(error) => Err(Bounce::Failed(Code::Interrupted.because(error))),
+            },
+            Err(CallError::NotDelivered) => Err(Bounce::Unreachable),
+            Err(CallError::Unanswered) => Err(Bounce::Unanswered),
+        }
+    }
+
+    /// Makes a call on `peer`, which may be this host.
+    pub async fn call_on(
+        self: &Arc<Self>,
+        peer: &roost_types::Run,
+        call: Call,
+        deadline: Instant,
+    ) -> Result<Answer, Bounce> {
+        if peer.id == self.id() {
+            return self.obey(call, deadline).await;
+        }
+        self.unless_ended(peer.id, self.call(Route::to(peer), call, deadline)).await
+    }
+
+    /// Whether a later try has come first. The client may have its answer, and have moved on.
+    fn is_overtaken(&self, Attempt { call, unanswered, .. }: Attempt) -> bool {
+        let now = self.env.now();
+        let latest = self.repeats.get(&call, now).unwrap_or(0);
+        if unanswered > latest {
+            self.repeats.note(call, unanswered, now);
+        }
+        unanswered < latest
+    }
+
+    /// Carries out a call on this host.
+    pub async fn obey(self: &Arc<Self>, call: Call, deadline: Instant) -> Result<Answer, Bounce> {
+        match call {
+            Call::Order { attempt: Some(attempt), .. } if self.is_overtaken(attempt) => {
+                Err(Bounce::Moved(None))
+            }
+            Call::Order { name, order, if_epoch, life, attempt } => {
+                let last = attempt.and_then(|attempt| attempt.last_epoch);
+                self.order(&name, order, Epochs { only: if_epoch, last, life }, deadline).await
+            }
+            Call::Status { name } => {
+                let report = self.machines.report(&name);
+                let answer = report.map_or(Answer::NotHere, |it| Answer::Report(Box::new(it)));
+                self.lease.is_live().then_some(answer).ok_or(Bounce::Moved(None))
+            }
+            Call::Console { name, life } => {
+                let console = self.machines.console(&name, life).filter(|_| self.lease.is_live());
+                console.map(Answer::Console).ok_or(Bounce::Moved(None))
+            }
+            Call::Drain(draining) => {
+                self.machines.set_draining(draining);
+                self.advertise();
+                Ok(Answer::Done)
+            }
+            Call::Vacancy => Ok(Answer::Vacancy(self.machines.vacancy())),
+            Call::Watch(peer) => {
+                self.suspect(peer);
+                Ok(Answer::Done)
+            }
+            Call::Ping => Ok(Answer::Pong(self.lease.is_live())),
+        }
+    }
+}
+
+/// An order on its way to a machine's owner.
+pub(crate) struct Courier<'a> {
+    pub node: &'a crate::Node,
+    pub name: &'a Name,
+    pub order: &'a Order,
+    pub if_epoch: Option<Epoch>,
+    pub life: Option<Life>,
+    pub deadline: Instant,
+    pub attempt: Attempt,
+}
+
+impl Courier<'_> {
+    fn call(&self, last_epoch: Option<Epoch>) -> Call {
+        let (name, order) = (self.name.clone(), self.order.clone());
+        Call::Order {
+            name,
+            order,
+            if_epoch: self.if_epoch,
+            life: self.life,
+            attempt: Some(Attempt { last_epoch, ..self.attempt }),
+        }
+    }
+}
+
+impl RoutedCall for Courier<'_> {
+    type Output = Answer;
+
+    async fn here(&mut self) -> Result<Answer, Bounce> {
+        self.node.this_run().obey(self.call(None), self.deadline).await
+    }
+
+    async fn there(&mut self, route: Route) -> Result<Answer, Bounce> {
+        let run = self.node.this_run();
+        let row = run.gossip().get(&LogName::machine(self.name));
+        let last_epoch = row.and_then(|row| Some(row.machine()?.epoch.next()));
+        let outcome = run.call(route, self.call(last_epoch), self.deadline).await;
+        self.attempt.unanswered += u32::from(matches!(outcome, Err(Bounce::Unanswered)));
+        outcome
+    }
+
+    /// A second try under a new epoch would be told that it changed nothing, which may be untrue.
+    fn may_repeat(&self) -> bool {
+        self.order.may_repeat() && self.if_epoch.is_none()
+    }
+
+    fn needs_slot(&self) -> bool {
+        self.order.needs_slot(self.if_epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use roost_types::{MachineRow, Position, Row, Settings, Value};
+
+    use super::*;
+    use crate::machine::{Create, Detail, Offer};
+
+    /// The largest call and the largest answer.
+    fn samples() -> [Vec<u8>; 2] {
+        let (name, settings, epoch) = ("vole".parse().unwrap(), Settings::default(), Epoch(3));
+        let machine = MachineRow { epoch, owner: Some(RunId(7)), settings: settings.clone() };
+        let (key, value) = (LogName::machine(&name), Value::Machine(machine));
+        let row = Row { key, stamp: Position::default(), value };
+        let detail = Detail::Profile(Arc::default());
+        let life = Some(Life(epoch));
+        let report = Report {
+            row,
+            epoch,
+            life,
+            host: "host".parse().ok(),
+            is_awake: true,
+            was_suspended: false,
+            detail,
+        };
+        let request = roost_fence::record::RequestId([1; 16]);
+        let create =
+            Create { request, call: 1, life, settings, profile: Arc::default(), forked: None };
+        let attempt = Some(Attempt { call: 1, unanswered: 2, last_epoch: Some(epoch) });
+        let offer = Offer { create, since: Position::default() };
+        let call = Call::Order {
+            name,
+            order: Order::Create(offer.into()),
+            if_epoch: Some(epoch),
+            life,
+            attempt,
+        };
+        [
+            Request { trace: None, to: RunId(7), pass_on_to: "10.0.0.1:7".parse().ok(), call }
+                .encode(),
+            Response(Ok(Answer::Report(report.into()))).encode(),
+        ]
+    }
+
+    fn is_refused_or_read_whole<T: Format>(bytes: &[u8]) -> bool {
+        let Ok(bytes) = T::decode(bytes).map(|value| value.encode()) else { return true };
+        T::decode(&bytes).is_ok_and(|again| again.encode() == bytes)
+    }
+
+    proptest! {
+        #[test]
+        fn junk_and_mutations_from_a_peer_never_panic(
+            junk in vec(prop_oneof![0..16u8, any::<u8>()], 0..100),
+            damage in vec((any::<prop::sample::Index>(), prop_oneof![0..16u8, any::<u8>()]), 1..4),
+        ) {
+            let mut samples = samples();
+            for bytes in &mut samples {
+                damage.iter().for_each(|(at, byte)| *at.get_mut(bytes) = *byte);
+            }
+            for bytes in samples.iter().chain([&[&[Request::VERSION], &junk[..]].concat()]) {
+                prop_assert!(is_refused_or_read_whole::<Request>(bytes));
+                prop_assert!(is_refused_or_read_whole::<Response>(bytes));
+            }
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Request>("call", Kept::Sent);
+        check_format::<Response>("call-answer", Kept::Sent);
+    }
+}

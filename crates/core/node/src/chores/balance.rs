@@ -1,0 +1,118 @@
+//! Giving hosts that have well under their share the machines that they rank first for.
+//!
+//! A machine only ever moves to its first choice, so it cannot go back and forth. A move may cost a
+//! cold wake, and nobody is waiting for it. So the fleet as a whole moves few machines a second,
+//! those that have least to lose go first, and nothing moves while any host is missing or a dead
+//! one's machines are being rescued.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_gossip::{Member, Status};
+use roost_types::{Instant, Name, RunId};
+
+use super::Pace;
+use super::moves::hand_over;
+use crate::this_run::ThisRun;
+
+const FLEET_MOVES_PER_S: usize = 40;
+const MOVES_AT_ONCE: usize = 8;
+/// In a large fleet a round is as long as it takes to earn one move.
+const SHORTEST_ROUND: Duration = Duration::from_secs(3);
+/// How long a host must have been up and willing before it is given sleeping machines.
+const SETTLE_FOR: Duration = Duration::from_secs(5);
+/// And this much more for each that came just before or after it. Many come at once after an outage
+/// or a split, and then the fleet has rescues to finish.
+const SETTLE_A_COMPANION: Duration = Duration::from_secs(1);
+/// Then it is given running ones too, if it still has less than half of its share.
+const SETTLE_LONG_FOR: Duration = Duration::from_secs(60);
+
+struct Balancer {
+    run: Arc<ThisRun>,
+    willing_since: BTreeMap<RunId, Instant>,
+    /// The needy, and how many hosts and own machines there were, when none of those was for them.
+    /// Hashing always leaves a few hosts of a large fleet short, and ranking every machine is dear.
+    fruitless: (Vec<RunId>, usize, u32),
+    /// How many machines dead hosts still owned in the last round.
+    orphans: usize,
+}
+
+struct Move {
+    name: Name,
+    taker: Member,
+    even_if_awake: bool,
+}
+
+pub async fn keep(run: Arc<ThisRun>) {
+    let (willing_since, fruitless) = Default::default();
+    let mut balancer = Balancer { run: run.clone(), willing_since, fruitless, orphans: 0 };
+    while !run.machines.is_closing() {
+        let (began, pace) = (run.env.now(), Pace::new(&run, FLEET_MOVES_PER_S, 0));
+        let round = SHORTEST_ROUND.max(pace.every);
+        if run.lease.is_live() && !run.machines.summary().draining {
+            let mut moves = balancer.plan();
+            moves.truncate(round.div_duration_f64(pace.every).round() as usize);
+            let run = &run;
+            let make = |it: Move| async move {
+                hand_over(run, &it.name, &it.taker, it.even_if_awake).await;
+            };
+            run.paced(moves, pace, MOVES_AT_ONCE, make).await;
+        }
+        run.env.doze(began + run.env.jitter(round) - run.env.now()).await;
+    }
+}
+
+impl Balancer {
+    /// The moves that would be right now, the cheapest first.
+    fn plan(&mut self) -> Vec<Move> {
+        let (run, now) = (self.run.clone(), self.run.env.now());
+        let mut members = run.gossip().members();
+        members.retain(|m| m.status == Status::Alive && !m.summary.draining && m.summary.slots > 0);
+        let since = |m: &Member| self.willing_since.get(&m.run.id).copied().unwrap_or(now);
+        self.willing_since = members.iter().map(|m| (m.run.id, since(m))).collect();
+        let age = |m: &Member| now - self.willing_since[&m.run.id];
+
+        // A move would queue for the bucket behind the rescues, with its machine out of service.
+        // Orphans that no host can take must not stop balancing for ever, so only a change counts.
+        let dead = run.gossip().ended_authors().into_iter();
+        let orphans = dead.map(|owner| run.gossip().owned_by(owner)).sum();
+        if std::mem::replace(&mut self.orphans, orphans) != orphans && orphans > 0 {
+            return Vec::new();
+        }
+
+        let sum = |of: fn(&Member) -> u32| members.iter().map(|m| f64::from(of(m))).sum::<f64>();
+        let fleet_fullness = sum(|m| m.summary.machines) / sum(|m| m.summary.slots).max(1.0);
+        let share = |m: &Member| fleet_fullness * f64::from(m.summary.slots);
+        let is_short = |m: &&Member| f64::from(m.summary.machines + 2) < 0.9 * share(m);
+        let short = members.iter().filter(|m| m.run.id != run.id()).filter(is_short);
+        let companions = short.clone().filter(|m| age(m) <= SETTLE_LONG_FOR).count().max(1) - 1;
+        let settled = (SETTLE_FOR + SETTLE_A_COMPANION * companions as u32).min(SETTLE_LONG_FOR);
+        let mut needy: BTreeMap<_, _> =
+            short.filter(|m| age(m) > settled).map(|m| (m.run.id, m.clone())).collect();
+        let state =
+            (needy.keys().copied().collect(), members.len(), run.machines.summary().machines);
+        // Behind a split, a host's first choice is only the first on its side.
+        if needy.is_empty() || state == self.fruitless || !run.gossip().missing().is_empty() {
+            return Vec::new();
+        }
+
+        // One that has made no commit since it came has nothing in the cache to lose.
+        let mut owned = run.machines.owned();
+        owned.sort_by_key(|(_, record, is_awake)| (*is_awake, record.position.index));
+        let (mut moves, mut is_fruitless) = (Vec::new(), true);
+        for (name, _, is_awake) in owned {
+            let Some(first) = run.willing(&name).next() else { continue };
+            let Some(taker) = needy.get_mut(&first.run.id) else { continue };
+            let has = f64::from(taker.summary.machines);
+            let is_starved = has < share(taker) / 2.0 && age(taker) > SETTLE_LONG_FOR;
+            is_fruitless = false;
+            if has < share(taker) && (!is_awake || is_starved) {
+                taker.summary.machines += 1;
+                moves.push(Move { name, taker: first, even_if_awake: is_starved });
+            }
+        }
+        self.fruitless = if is_fruitless { state } else { Default::default() };
+        moves
+    }
+}

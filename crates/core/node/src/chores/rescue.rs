@@ -1,0 +1,141 @@
+//! Rescue of the machines that nobody has asked for. One that is asked for is rescued at once, by
+//! the request. Either way only ownership moves: no memory or disk is read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_store::Class;
+use roost_types::{Kind, LogName, Row};
+
+use super::Pace;
+use crate::Node;
+use crate::machine::Order;
+use crate::this_run::ThisRun;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// How long gossip is given to hear of a lease that was listed. The term counts from the listing anyway.
+const MEET_WITHIN: Duration = Duration::from_millis(1500);
+/// Looking for wards goes through all that the dead have written, so more of that is looked at less often.
+const PAUSE_A_ROW: Duration = Duration::from_micros(100);
+/// A takeover is four or five bucket calls.
+const FLEET_RESCUES_PER_S: usize = 100;
+/// Each host may do so many, until the fleet as a whole does the most.
+const LEAST_RESCUES_PER_S: usize = 5;
+const MOST_FLEET_RESCUES_PER_S: usize = 720;
+/// But a host that has far more than its share, as after a wipe, takes no longer than this.
+const RESCUE_WITHIN_S: usize = 180;
+const RESCUES_AT_ONCE: usize = 32;
+
+/// Looks at the leases of hosts that gossip has doubts about, or has never heard of.
+pub async fn watch_the_missing(run: Arc<ThisRun>) {
+    loop {
+        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
+        let (gossip, roll) = (run.gossip(), run.lookout.roll.lock().clone());
+        let overdue = roll.iter().filter(|(_, seen)| run.env.now() - seen.since > MEET_WITHIN);
+        let unmet = gossip.strangers(overdue.map(|(&peer, _)| peer));
+        for peer in gossip.missing().into_iter().chain(unmet) {
+            if run.is_watcher_of(peer) {
+                run.suspect(peer);
+            }
+        }
+    }
+}
+
+/// Looks up the rows that went with their author, such as a host that was revoked behind a partition.
+pub async fn find_the_lost(run: Arc<ThisRun>) {
+    loop {
+        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
+        if !run.lease.is_live() || run.machines.is_closing() {
+            continue;
+        }
+        let lost: Vec<_> = std::iter::from_fn(|| run.gossip().take_lost()).collect();
+        if !lost.is_empty() {
+            let pace = pace(&run, lost.len());
+            run.paced(lost, pace, RESCUES_AT_ONCE, |log| republish(&run, log)).await;
+        }
+    }
+}
+
+/// Finds an owner for each orphan that this host is the steward of.
+pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
+    let mut rows_of_the_dead = 0;
+    loop {
+        run.env.doze(run.env.jitter(LOOK_EVERY + PAUSE_A_ROW * rows_of_the_dead)).await;
+        if !run.lease.is_live() || run.machines.is_closing() {
+            continue;
+        }
+        let rows = wards(&run, &mut rows_of_the_dead);
+        if !rows.is_empty() {
+            let pace = pace(&run, rows.len());
+            run.paced(rows, pace, RESCUES_AT_ONCE, |row| adopt(&node, &run, row)).await;
+        }
+    }
+}
+
+fn pace(run: &ThisRun, rows: usize) -> Pace {
+    let least_per_s = LEAST_RESCUES_PER_S.min(MOST_FLEET_RESCUES_PER_S / run.live_hosts());
+    Pace::new(run, FLEET_RESCUES_PER_S, least_per_s.max(rows.div_ceil(RESCUE_WITHIN_S)))
+}
+
+/// The rows that need something done and are this host's to see to: a dead author's if this host
+/// ranks first for them, and its own if they are about machines without a live owner.
+fn wards(run: &Arc<ThisRun>, rows_of_the_dead: &mut u32) -> Vec<Row> {
+    let gossip = run.gossip();
+    let dead = gossip.ended_authors();
+    for row in dead.iter().flat_map(|&author| gossip.stranded_rows(author)) {
+        gossip.publish(row);
+    }
+    *rows_of_the_dead = 0;
+    let rows = dead.iter().flat_map(|&author| gossip.rows_by(author));
+    let rows = rows.inspect(|_| *rows_of_the_dead += 1);
+    let mut rows: Vec<_> = rows.filter(|row| gossip.is_first(row.name().as_str())).collect();
+    let (mut strangers, mut homeless) = (Vec::new(), 0_u32);
+    for row in gossip.rows_for_others() {
+        match row.machine().map(|machine| machine.owner) {
+            _ if run.is_orphan(&row) => {
+                let has_taker = run.takers(row.name()).next().is_some();
+                homeless += u32::from(!has_taker);
+                rows.extend(has_taker.then_some(row));
+            }
+            Some(Some(owner)) if gossip.member(owner).is_none() => strangers.push(owner),
+            _ => {}
+        }
+    }
+    metrics::gauge!("roost_orphans_waiting").set(homeless);
+    // An owner's lease may have been removed so long ago that gossip has forgotten it. One at a
+    // time: after a whole fleet's restart, every host has rows of every dead run.
+    if let Some(chosen) = (run.env.random() as usize).checked_rem(strangers.len()) {
+        run.suspect(strangers[chosen]);
+    }
+    rows
+}
+
+/// If this fails, the next audit of the index finds the row missing.
+pub(super) async fn republish(run: &ThisRun, log: LogName) {
+    if let Ok(Some(tail)) = run.fence.log(log.clone()).tail(Class::Background).await {
+        run.gossip().publish(tail.record.row(&log));
+    }
+}
+
+async fn adopt(node: &Node, run: &Arc<ThisRun>, row: Row) {
+    let is_current = || run.gossip().get(&row.key).is_some_and(|now| now.stamp == row.stamp);
+    // While requests are queueing for the bucket, it is left for a later round.
+    if !is_current() || !run.machines.takeovers.is_calm() || !run.host.parts.chunks.is_calm() {
+        return;
+    }
+    if row.key.kind != Kind::Machine {
+        // Its author may have deleted it just before dying.
+        return republish(run, row.key).await;
+    }
+    if run.is_orphan(&row) && run.takers(row.name()).next().is_some() {
+        let order = Order::Take { from: None, even_if_awake: false };
+        if let Err(error) = node.order(row.name().into(), order).await {
+            tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");
+        }
+    }
+    // Nobody took it. Under a live author it stays listed, and that author tries again. The bucket
+    // is asked first, because its owner may have deleted it just before dying.
+    if is_current() {
+        republish(run, row.key).await;
+    }
+}

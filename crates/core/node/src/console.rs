@@ -1,0 +1,26 @@
+//! Reading a machine's console. It goes round the machine's actor, which a guest that will not boot
+//! keeps busy just when the console is wanted.
+
+use roost_types::{Code, Epoch, LogName, Result};
+
+use crate::calls::{Answer, Call};
+use crate::{MachineInfo, Node, PATIENCE, Target};
+
+impl Node {
+    /// The end of what a machine has printed on its present owner. This is not activity.
+    pub async fn console(&self, target: Target<'_>) -> Result<(Vec<u8>, Epoch)> {
+        let deadline = self.env().now() + PATIENCE;
+        let MachineInfo { epoch, life, .. } = self.machine(target).await?;
+        let (run, name) = (self.this_run(), target.name);
+        let row = run.gossip().get(&LogName::machine(name));
+        let owner = row.and_then(|row| run.gossip().member(row.machine()?.owner?));
+        if let (Some(owner), Some(life)) = (owner, life)
+            && let Ok(Answer::Console(bytes)) =
+                run.call_on(&owner.run, Call::Console { name: name.clone(), life }, deadline).await
+        {
+            return Ok((bytes, epoch));
+        }
+        let why = format!("the console of machine {name} is on its host, which cannot be reached");
+        Err(Code::Unavailable.because(why))
+    }
+}

@@ -1,0 +1,198 @@
+//! Creating and forking: choosing a name, and answering a repeated request as before.
+
+use std::time::Duration;
+
+use roost_fence::record::{Receipt, RequestId};
+use roost_types::{Code, Epoch, Error, Instant, Life, LogName, Name, Profile, Result, Settings};
+use serde::Serialize;
+
+use crate::machine::{Create, Detail, Forked, Order};
+use crate::{Extras, MachineInfo, MachineState, Node, PATIENCE, Target, names};
+
+/// The least time that a fork is given once its parent has been saved.
+const PLACE_WITHIN: Duration = Duration::from_millis(800);
+
+/// A new machine and, for a fork, the epoch that its parent was in.
+type Made = (MachineInfo, Epoch);
+
+/// The name that a request for a new machine takes.
+struct Naming {
+    request: RequestId,
+    call: u32,
+    name: Name,
+    /// The only life of the name that the caller's token may begin.
+    life: Option<Life>,
+    /// Whether the request may have been made before.
+    may_be_repeat: bool,
+}
+
+impl Naming {
+    fn create(&self, settings: Settings, profile: Profile, forked: Option<Forked>) -> Create {
+        let Self { request, call, life, .. } = *self;
+        Create { request, call, life, settings, profile: profile.into(), forked }
+    }
+}
+
+impl Node {
+    /// Creates a machine, asleep. It is durable when this returns.
+    pub async fn create(
+        &self,
+        name: Option<Name>,
+        settings: Settings,
+        idempotency_key: Option<&str>,
+    ) -> Result<MachineInfo> {
+        self.create_with(name, settings, &Extras::default(), idempotency_key).await
+    }
+
+    /// The same as [`Node::create`], with labels, an environment or a timeout.
+    pub async fn create_with(
+        &self,
+        name: Option<Name>,
+        mut settings: Settings,
+        extras: &Extras,
+        idempotency_key: Option<&str>,
+    ) -> Result<MachineInfo> {
+        settings.validate()?;
+        let profile = extras.apply(&Profile::default(), &mut settings, self.unix_time_ms())?;
+        let deadline = self.env().now() + PATIENCE;
+        let naming = self.naming(name, idempotency_key, &("create", &settings, extras))?;
+        let create = naming.create(settings, profile, None);
+        Ok(self.place_new(&naming, create, deadline).await?.0)
+    }
+
+    /// Creates a machine with the memory and root disk of `parent`, now or at a checkpoint.
+    ///
+    /// Also returns the parent's epoch.
+    pub async fn fork(
+        &self,
+        parent: Target<'_>,
+        name: Option<Name>,
+        checkpoint: Option<String>,
+        idempotency_key: Option<&str>,
+    ) -> Result<(MachineInfo, Epoch)> {
+        self.fork_with(parent, name, checkpoint, &Extras::default(), idempotency_key).await
+    }
+
+    /// The same as [`Node::fork`], with other labels, more environment or a timeout.
+    pub async fn fork_with(
+        &self,
+        parent: Target<'_>,
+        name: Option<Name>,
+        checkpoint: Option<String>,
+        extras: &Extras,
+        idempotency_key: Option<&str>,
+    ) -> Result<(MachineInfo, Epoch)> {
+        let began = self.env().now();
+        let what = ("fork", parent.name, &checkpoint, extras);
+        let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
+        if let Some(made) = self.already_made(&naming, began + PATIENCE).await? {
+            return Ok(made);
+        }
+        let share_by = began + PATIENCE - PLACE_WITHIN;
+        loop {
+            let share = Order::Share { checkpoint: checkpoint.clone() };
+            let report = self.order_by(parent, share, share_by).await?;
+            let (Some(row), Detail::Shared(forked, inherited)) =
+                (report.row.machine(), report.detail)
+            else {
+                return Err(crate::api::strange_answer());
+            };
+            let mut settings = Settings { volume: None, ..row.settings.clone() };
+            let profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
+            let create = naming.create(settings, profile, Some(*forked));
+            // A large parent may have used up the time in moving data, which is allowed for.
+            let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
+            match self.place_under_a_name(&naming, create, deadline).await {
+                // The share closed before it was pinned. The parent opens another, or is gone.
+                Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
+                placed => return placed,
+            }
+        }
+    }
+
+    /// Places a machine that starts from its image.
+    async fn place_new(
+        &self,
+        naming: &Naming,
+        mut create: Create,
+        deadline: Instant,
+    ) -> Result<Made> {
+        create.forked = self.start_from_image(&create.settings, deadline).await?;
+        match self.place_under_a_name(naming, create.clone(), deadline).await {
+            // The image that this host remembered may have been deleted or replaced.
+            Err(error)
+                if error.code == Code::Unavailable
+                    && create.forked.is_some()
+                    && self.env().now() + PLACE_WITHIN < deadline =>
+            {
+                self.host.images.forget(&create.settings.image);
+                create.forked = self.start_from_image(&create.settings, deadline).await?;
+                self.place_under_a_name(naming, create, deadline).await
+            }
+            placed => placed,
+        }
+    }
+
+    /// The same for the same key and `request`; with no key, never the same.
+    pub(crate) fn request_id(&self, key: Option<&str>, request: &impl Serialize) -> RequestId {
+        let fresh = key.is_none().then(|| [self.env().random(), self.env().random()]);
+        let bytes = postcard::to_stdvec(&(key, fresh, request)).expect("a request is plain data");
+        RequestId(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    fn naming(
+        &self,
+        name: Option<Name>,
+        key: Option<&str>,
+        what: &impl Serialize,
+    ) -> Result<Naming> {
+        let request = self.request_id(key, &(&name, what));
+        let name = name.unwrap_or_else(|| names::for_request(request));
+        name.validate_for_machine()?;
+        let call = self.env().random() as u32;
+        Ok(Naming { request, call, name, life: None, may_be_repeat: key.is_some() })
+    }
+
+    async fn already_made(&self, naming: &Naming, deadline: Instant) -> Result<Option<Made>> {
+        if !naming.may_be_repeat {
+            return Ok(None);
+        }
+        let record = match self.this_run().read(&LogName::machine(&naming.name), deadline).await {
+            Err(error) if error.code == Code::NotFound => return Ok(None),
+            record => record?,
+        };
+        let Some(made) = record.machine().filter(|it| it.receipt.request == naming.request) else {
+            return Ok(None);
+        };
+        made.life().check(naming.life)?;
+        Ok(Some(first_answer(&naming.name, made.settings.clone(), made.receipt.clone())))
+    }
+
+    async fn place_under_a_name(
+        &self,
+        naming: &Naming,
+        create: Create,
+        deadline: Instant,
+    ) -> Result<Made> {
+        let (settings, receipt) = self.place(&naming.name, &create, deadline).await?;
+        Ok(first_answer(&naming.name, settings, receipt))
+    }
+}
+
+fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
+    let machine = MachineInfo {
+        name: name.clone(),
+        settings,
+        state: MachineState::Asleep,
+        was_suspended: false,
+        host: Some(receipt.host),
+        epoch: receipt.epoch,
+        life: Some(Life(receipt.epoch)),
+        profile: None,
+    };
+    (machine, receipt.parent_epoch.unwrap_or_default())
+}
+
+pub(crate) fn name_taken(log: &LogName) -> Error {
+    Code::NameTaken.because(format!("there is already a {log}"))
+}

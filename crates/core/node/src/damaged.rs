@@ -1,0 +1,118 @@
+//! Deleting a machine, volume, image or token whose log is damaged. No host can own such a thing, so
+//! the host that was asked does it.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_fence::damage::Remains;
+use roost_fence::index::Fate;
+use roost_fence::lease::Standing;
+use roost_fence::record::Record;
+use roost_store::Class;
+use roost_types::{Code, Epoch, Instant, Kind, LogName, Name, Result, RunId};
+
+use crate::calls::{Answer, Call};
+use crate::routing::Bounce;
+use crate::this_run::ThisRun;
+
+const CLASS: Class = Class::Waiting;
+const HOSTS_ASKED_AT_ONCE: usize = 32;
+
+impl ThisRun {
+    /// Finishes a delete that has had this `outcome`, if that says that the log is damaged.
+    pub async fn or_delete_damaged(
+        self: &Arc<Self>,
+        outcome: Result<()>,
+        log: LogName,
+        deadline: Instant,
+    ) -> Result<()> {
+        match outcome {
+            Err(error) if error.code == Code::Damaged => {
+                self.delete_damaged(log, deadline).await.map(drop)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Deletes what lives at a damaged `log`, and returns an epoch that it never passed.
+    pub async fn delete_damaged(
+        self: &Arc<Self>,
+        log: LogName,
+        deadline: Instant,
+    ) -> Result<Epoch> {
+        let deleted = self.see_through(self.clone().write_grave(log, deadline));
+        let late = |_| Code::Interrupted.because("the bucket did not answer in time");
+        self.env.timeout_at(deadline, deleted).await.map_err(late)?
+    }
+
+    async fn write_grave(self: Arc<Self>, name: LogName, deadline: Instant) -> Result<Epoch> {
+        let changed = || Code::Interrupted.because(format!("{name} changed meanwhile"));
+        let log = self.fence.log(name.clone());
+        let remains = log.remains(CLASS).await?.ok_or_else(changed)?;
+        match name.kind {
+            Kind::Machine => self.check_nobody_answers(&name.name, &remains, deadline).await?,
+            Kind::Volume => self.check_unattached(&name, &remains).await?,
+            Kind::Token | Kind::Image => {}
+        }
+        let grave = log.delete_damaged(&remains, CLASS).await?.map_err(|_| changed())?;
+        tracing::warn!(log = %name, "deleted a damaged log");
+        self.gossip().publish(grave.row(&name));
+        self.bury(name.clone(), remains.birth().position);
+        Ok(grave.epoch)
+    }
+
+    /// The lost entry may have named any host as the owner, so each one that has a lease is asked.
+    async fn check_nobody_answers(
+        self: &Arc<Self>,
+        name: &Name,
+        remains: &Remains,
+        deadline: Instant,
+    ) -> Result<()> {
+        let mut runs = self.lease_holders().await?;
+        let machine = remains.readable.as_ref().and_then(Record::machine);
+        runs.extend(machine.and_then(|machine| Some(machine.owner.as_ref()?.id)));
+        let checks = runs.into_iter().map(|run| self.check_not_held(run, name, deadline));
+        stream::iter(Vec::from_iter(checks)).buffered(HOSTS_ASKED_AT_ONCE).try_collect().await
+    }
+
+    async fn check_not_held(
+        self: &Arc<Self>,
+        run: RunId,
+        name: &Name,
+        deadline: Instant,
+    ) -> Result<()> {
+        let lease = self.fence.read_lease(run, CLASS).await?.map(|lease| lease.record);
+        let Some(lease) = lease.filter(|lease| lease.standing != Standing::Ended) else {
+            return Ok(());
+        };
+        let answer: Result<Answer, Bounce> =
+            self.call_on(&lease.run, Call::Status { name: name.clone() }, deadline).await;
+        match answer {
+            Ok(Answer::NotHere) => return Ok(()),
+            // The caller's next try goes to this owner, which can delete it in the usual way.
+            Ok(Answer::Report(report)) => self.gossip().learn(report.row),
+            _ => self.suspect(run),
+        }
+        let why = format!("host {} may still be answering for machine {name}", lease.run.host);
+        Err(Code::Unavailable.because(why))
+    }
+
+    /// The lost entry may have named another holder, so the replica is consulted too. If that lags, the
+    /// fence still refuses the holder's writes.
+    async fn check_unattached(&self, volume: &LogName, remains: &Remains) -> Result<()> {
+        let gossip = self.gossip().clone();
+        let mut holders = self.env.offload(move || crate::volumes::holders(&gossip)).await;
+        let mut holder = holders.remove(&volume.name);
+        if let Some(last) = remains.readable.as_ref().and_then(|it| it.volume()?.holder.as_ref()) {
+            let machine = LogName::machine(&last.machine);
+            match self.fence.fate_of(machine, last.birth, CLASS).await {
+                Ok(Fate::Over(_) | Fate::Pending) => {}
+                Err(error) if !error.is_damage() => return Err(error.into()),
+                Ok(Fate::Alive(_)) | Err(_) => holder = Some(last.machine.clone()),
+            }
+        }
+        let attached =
+            |to| Code::VolumeAttached.because(format!("{volume} is attached to machine {to}"));
+        holder.map(attached).map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,156 @@
+//! Images, as a host uses them. They are made by `roost image`, which writes to the bucket itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_chunks::Manifest;
+use roost_fence::record::{Image, Record};
+use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings};
+
+use crate::machine::Forked;
+use crate::routing::not_found;
+use crate::{Node, PATIENCE};
+
+const MAX_REMEMBERED: usize = 256;
+
+/// An image, as the API shows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ImageInfo {
+    /// Its name.
+    pub name: Name,
+    /// The memory that its snapshot has.
+    pub memory_mib: u32,
+    /// The least root disk that its machines may have.
+    pub disk_mib: u32,
+    /// What it takes up in the bucket.
+    pub stored_bytes: u64,
+    /// False while it is being built, or if that was cut short.
+    pub is_ready: bool,
+}
+
+/// The ready images that this host has read. One that has been deleted since cannot be pinned.
+#[derive(Default)]
+pub(crate) struct KnownImages(Mutex<BTreeMap<Name, Arc<Record>>>);
+
+impl KnownImages {
+    pub fn forget(&self, name: &Name) {
+        self.0.lock().remove(name);
+    }
+}
+
+impl Node {
+    /// The settings that a machine of this image has unless it asks for others.
+    pub async fn default_settings(&self, image: &Name) -> Result<Settings> {
+        let settings = Settings { image: image.clone(), ..Settings::default() };
+        if settings.needs() == Drivers::NONE {
+            return Ok(settings);
+        }
+        let Image { memory_mib, disk_mib, .. } =
+            self.ready_image(image, self.env().now() + PATIENCE).await?;
+        Ok(Settings { memory_mib, disk_mib, ..settings })
+    }
+
+    /// An image, as the bucket has it.
+    pub async fn image(&self, name: &Name) -> Result<ImageInfo> {
+        let log = LogName::image(name);
+        let record = self.this_run().look_up(&log, self.env().now() + PATIENCE).await?;
+        let image = record.image().ok_or_else(|| not_found(&log))?;
+        let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
+        Ok(ImageInfo {
+            name: name.clone(),
+            memory_mib: image.memory_mib,
+            disk_mib: image.disk_mib,
+            stored_bytes: spaces.into_iter().map(Manifest::live_bytes).sum(),
+            is_ready: image.is_ready,
+        })
+    }
+
+    /// Every image by name, as the bucket has them.
+    pub async fn images(&self) -> Result<Vec<ImageInfo>> {
+        let listed = async {
+            let mut images = Vec::new();
+            let names = self.this_run().fence.image_names().await?;
+            for name in &names {
+                match self.image(name).await {
+                    Err(error) if matches!(error.code, Code::NotFound | Code::Damaged) => {}
+                    image => images.push(image?),
+                }
+            }
+            Ok(images)
+        };
+        let late = |_| Code::Unavailable.because("the bucket is not answering");
+        self.env().timeout(PATIENCE, listed).await.map_err(late)?
+    }
+
+    /// Deletes an image. Its machines are not affected.
+    pub async fn delete_image(&self, name: &Name) -> Result<()> {
+        let (run, log) = (self.this_run(), LogName::image(name));
+        let deleted = async move {
+            let grave = run.fence.delete_image(&log.name).await?.ok_or_else(|| not_found(&log))?;
+            run.gossip().publish(grave.row(&log));
+            if let roost_fence::record::State::Grave(grave) = grave.state {
+                grave.birth.into_iter().for_each(|birth| run.bury(log.clone(), birth.position));
+            }
+            Ok(())
+        };
+        let (run, deadline) = (self.this_run(), self.env().now() + PATIENCE);
+        run.or_delete_damaged(run.see_through(deleted).await, LogName::image(name), deadline).await
+    }
+
+    /// What a new machine with these settings starts from, unless it is a probe.
+    pub(crate) async fn start_from_image(
+        &self,
+        settings: &Settings,
+        deadline: Instant,
+    ) -> Result<Option<Forked>> {
+        if settings.needs() == Drivers::NONE {
+            return Ok(None);
+        }
+        let (name, refuse) = (&settings.image, |why| Err(Code::Unprocessable.because(why)));
+        let image = self.ready_image(name, deadline).await?;
+        if settings.disk_mib < image.disk_mib {
+            return refuse(format!("image {name} needs a disk_mib of {} or more", image.disk_mib));
+        }
+        // A host that has not been heard from yet has no slots either.
+        let members = self.host.gossip.members();
+        let lacks =
+            |it: &roost_gossip::Summary| it.slots > 0 && !it.drivers.covers(settings.needs());
+        if members.iter().all(|it| it.status == roost_gossip::Status::Dead || lacks(&it.summary)) {
+            return refuse(format!(
+                "no host can run image {name}: their logs say why, such as no QEMU"
+            ));
+        }
+        // The snapshot is of one machine's hardware. Any other boots.
+        let is_alike = (settings.memory_mib, settings.disk_mib)
+            == (image.memory_mib, image.disk_mib)
+            && settings.volume.is_none();
+        let origin = image.origin(&LogName::image(name));
+        let snapshot = if is_alike { image.snapshot } else { image.snapshot.without_memory() };
+        Ok(Some(Forked { snapshot, origin, parent_epoch: Default::default() }))
+    }
+
+    async fn ready_image(&self, name: &Name, deadline: Instant) -> Result<Image> {
+        let (log, known) = (LogName::image(name), &self.host.images.0);
+        let stamp = self.host.gossip.get(&log).map(|row| row.stamp);
+        let remembered = known.lock().get(name).filter(|it| Some(it.stamp) >= stamp).cloned();
+        let record = match remembered {
+            Some(record) => Some(record),
+            None => match self.this_run().look_up(&log, deadline).await {
+                Err(error) if error.code == Code::NotFound => None,
+                record => Some(Arc::new(record?)),
+            },
+        };
+        let image = record.as_ref().and_then(|record| record.image()).filter(|it| it.is_ready);
+        let (Some(image), Some(record)) = (image, &record) else {
+            let why = format!("there is no image {name}; `roost image` makes them");
+            return Err(Code::Unprocessable.because(why));
+        };
+        let mut known = known.lock();
+        if known.len() >= MAX_REMEMBERED {
+            known.pop_first();
+        }
+        known.insert(name.clone(), record.clone());
+        Ok(image.clone())
+    }
+}

@@ -1,0 +1,380 @@
+//! How a machine comes to be this host's: by being created here, or taken over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_fence::collect::strays;
+use roost_fence::index::Marker;
+use roost_fence::log::{Fenced, Log, Writer};
+use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, Snapshot, State};
+use roost_store::{Class, Widths};
+use roost_types::{Code, Epoch, Instant, Life, LogName, Name, Run, Settings};
+
+use super::disks::Spaces;
+use super::mailbox::Mailbox;
+use super::orders::{Create, Detail, Offer, Order, Report};
+use super::owner::Owner;
+use super::registry::{Mail, Notice, Slot, Terms};
+use crate::calls::{Answer, Call};
+use crate::routing::Bounce;
+use crate::this_run::ThisRun;
+
+/// How often to aim at a log again after someone else has written the position first.
+const CLAIM_ATTEMPTS: usize = 4;
+
+/// How many takeovers that someone waits for are under way. Each is four calls in a row: all at once,
+/// they would all be slow, and keep the machines that have been taken over from being read.
+pub(super) const TAKEOVERS: Widths =
+    Widths { target: Duration::from_secs(1), narrowest: 4, first: 32, widest: 256 };
+/// A claim that has no answer is repeated for ever, and must not keep its turn.
+const LONGEST_TURN: Duration = Duration::from_secs(4);
+
+/// What the actor of one name works with, whether or not it owns a machine of that name.
+pub(super) struct Desk {
+    pub run: Arc<ThisRun>,
+    pub name: Name,
+    pub notice: Arc<Notice>,
+    pub mailbox: Mailbox,
+    pub slot: Option<Slot>,
+    /// The spaces of the machine just claimed, if they have been read ahead for its first wake.
+    pub read_ahead: Option<Spaces>,
+}
+
+/// How an attempt to get the machine ended, short of a bounce.
+enum Arrival {
+    /// It is this host's now.
+    Claimed { machine: Writer, volume: Option<Box<Writer>>, wakes: bool },
+    /// It had been created by this very request before.
+    Repeated(Report),
+}
+
+impl Desk {
+    /// The actor: works through `mail` and all that follows it, and ends when it owns nothing.
+    pub async fn act(mut self, mut mail: Box<Mail>) {
+        loop {
+            if !mail.is_abandoned() {
+                self.take_on(mail).await;
+                self.slot = None;
+            }
+            match self.run.machines.next_or_retire(&self.name, &self.mailbox) {
+                Some(next) => mail = next,
+                None => return,
+            }
+        }
+    }
+
+    async fn take_on(&mut self, mail: Box<Mail>) {
+        let is_create = matches!(*mail, Mail::Order { order: Order::Create(_), .. });
+        let class = self.class_for(&mail);
+        match (Box::pin(self.arrive(&mail)).await, *mail) {
+            (Ok(Arrival::Claimed { machine, volume, wakes }), mail) => {
+                let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
+                // If this fails, the first wake tries again.
+                let _ = Box::pin(owner.claim_volume(class)).await;
+                // Before any mail, which may be an order to suspend it.
+                if wakes {
+                    let _ = Box::pin(owner.wake()).await;
+                }
+                owner.serve(Box::new(mail)).await;
+            }
+            (Ok(Arrival::Repeated(report)), Mail::Order { reply, .. }) => {
+                drop(reply.send(Ok(report)))
+            }
+            (Ok(Arrival::Repeated(_)), Mail::Request { .. }) => {
+                unreachable!("requests create nothing")
+            }
+            (Err(bounce), mail) => {
+                // A herd that came to the wrong host is sent on after one look at the bucket.
+                let is_for_all = !is_create && matches!(bounce, Bounce::Moved(Some(_)));
+                while is_for_all && let Some(queued) = self.mailbox.take() {
+                    queued.bounce(bounce.clone());
+                }
+                mail.bounce(bounce);
+            }
+        }
+    }
+
+    fn class_for(&self, mail: &Mail) -> Class {
+        match mail {
+            Mail::Order { order: Order::Take { from: None, .. } | Order::Tidy(_), .. }
+                if self.mailbox.is_empty() =>
+            {
+                Class::Background
+            }
+            _ => Class::Waiting,
+        }
+    }
+
+    async fn arrive(&mut self, mail: &Mail) -> Result<Arrival, Bounce> {
+        let log = self.run.fence.log(LogName::machine(&self.name));
+        let mut wake_in = None;
+        let needs_slot = match mail {
+            Mail::Order { order: Order::Create(offer), terms, .. } => {
+                return self.create(&log, offer, terms).await;
+            }
+            Mail::Order { order: Order::Release { .. } | Order::Tidy(_), .. } => {
+                return Err(Bounce::Moved(None));
+            }
+            Mail::Order {
+                order: Order::Take { from: Some(from), even_if_awake }, terms, ..
+            } => {
+                wake_in = self.invite(from, *even_if_awake, terms.deadline).await?;
+                true
+            }
+            Mail::Order { order, terms, .. } => order.needs_slot(terms.epochs.only),
+            Mail::Request { .. } => true,
+        };
+        for _ in 0..CLAIM_ATTEMPTS {
+            if let Ok(machine) = self.take_over_in_turn(&log, mail, needs_slot).await? {
+                let wakes = wake_in == Some(machine.last().epoch);
+                return Ok(Arrival::Claimed { machine, volume: None, wakes });
+            }
+        }
+        Err(Bounce::Moved(None))
+    }
+
+    fn take_slot(&mut self, is_needed: bool) -> Result<(), Bounce> {
+        if self.slot.is_none() {
+            self.slot = Some(Slot::take(&self.run, is_needed)?);
+        }
+        Ok(())
+    }
+
+    /// Has a live owner release the machine, once there is a slot for it here.
+    ///
+    /// If its guest is to go on running, returns the epoch that follows the release.
+    async fn invite(
+        &mut self,
+        from: &Run,
+        even_if_awake: bool,
+        deadline: Instant,
+    ) -> Result<Option<Epoch>, Bounce> {
+        self.take_slot(true)?;
+        let call = Call::order(&self.name, Order::Release { even_if_awake });
+        let Answer::Report(report) = self.run.call_on(from, call, deadline).await? else {
+            return Ok(None);
+        };
+        self.run.gossip().learn(report.row);
+        Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
+    }
+
+    async fn take_over_in_turn(
+        &mut self,
+        log: &Log,
+        mail: &Mail,
+        needs_slot: bool,
+    ) -> Result<Result<Writer, Fenced>, Bounce> {
+        if !matches!(mail, Mail::Request { .. }) {
+            return self.take_over(log, mail, needs_slot).await;
+        }
+        let run = self.run.clone();
+        let turn = run.machines.takeovers.enter(1).await.map_err(|swamped| {
+            metrics::counter!("roost_wakes_refused_total").increment(1);
+            Bounce::Failed(Code::Overloaded.because(swamped.to_string()))
+        })?;
+        let mut taking = std::pin::pin!(self.take_over(log, mail, needs_slot));
+        let in_time = run.env.timeout(LONGEST_TURN, &mut taking).await;
+        drop(turn);
+        match in_time {
+            Ok(taken) => taken,
+            Err(_) => taking.await,
+        }
+    }
+
+    /// Claims the machine if nobody may be answering for it.
+    async fn take_over(
+        &mut self,
+        log: &Log,
+        mail: &Mail,
+        needs_slot: bool,
+    ) -> Result<Result<Writer, Fenced>, Bounce> {
+        let (run, class) = (self.run.clone(), self.class_for(mail));
+        // The replica usually names the owner, so its lease can be read beside the log.
+        let read_lease = async {
+            let owner = run.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
+            if let Some(owner) = owner.filter(|&owner| run.gossip().has_ended(owner)) {
+                let _ = run.fence.lease_end(owner, class).await;
+            }
+        };
+        let (tail, ()) = futures::join!(log.tail(class), read_lease);
+        let tail = tail?.ok_or(Bounce::Moved(None))?;
+        let last = &tail.record;
+        let moved = || Bounce::Moved(Some(run.observe(log.name(), last)));
+        let machine = last.machine().ok_or_else(moved)?;
+        let vacancy = run.fence.vacancy(last, &run.lease, self.class_for(mail)).await?;
+        let vacancy = vacancy.ok_or_else(moved)?;
+        if let Some(owner) = machine.owner.as_ref().filter(|owner| owner.id != run.id()) {
+            run.gossip().announce_ended(owner.id);
+        }
+        // The owner checks too, but a refusal should leave the machine where it is.
+        mail.check_token(machine).inspect_err(|_| drop(moved()))?;
+        // A restore and a delete have no use for the saved state, and are the ways out if it is damaged.
+        if !matches!(mail, Mail::Order { order: Order::Delete | Order::Restore { .. }, .. }) {
+            log.check_packs(&tail, machine.saved.usable().packs(), self.class_for(mail)).await?;
+        }
+        if needs_slot && !run.host.parts.driver.drivers().covers(machine.settings.needs()) {
+            drop(moved());
+            return Err(Bounce::Full);
+        }
+        self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
+        if !run.lease.is_live() {
+            return Err(lapsed());
+        }
+
+        let (owner, saved) = (Some(run.lease.run().clone()), machine.saved.usable());
+        let read_ahead = self.read_ahead_for(mail, &machine.settings, &saved);
+        let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
+        let claimed = log.take_over(vacancy, state, self.class_for(mail)).await;
+        if let Ok(writer) = &claimed {
+            self.read_ahead = read_ahead;
+            run.host.bin.discard(strays(log.name(), writer.last(), &tail.objects));
+            let how = if machine.owner.is_some() { "rescue" } else { "move" };
+            metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
+            tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
+        }
+        Ok(claimed)
+    }
+
+    /// Begins to read what a waiting request's wake will need, beside the claim and not after it.
+    /// This only fills the cache, so it needs no right to the machine. But the claim may be refused,
+    /// and so it is not done when the bucket is short of room.
+    fn read_ahead_for(&self, mail: &Mail, settings: &Settings, saved: &Snapshot) -> Option<Spaces> {
+        let run = &self.run;
+        let wakes = matches!(mail, Mail::Request { .. });
+        (wakes && run.machines.takeovers.is_calm() && run.host.parts.chunks.is_calm()).then(|| {
+            let spaces = Spaces::open(run, settings, saved);
+            run.env.spawn(spaces.clone().prefetch());
+            spaces
+        })
+    }
+
+    async fn create(
+        &mut self,
+        log: &Log,
+        Offer { create, since }: &Offer,
+        terms: &Terms,
+    ) -> Result<Arrival, Bounce> {
+        if self.run.machines.is_on_probation() {
+            // Not `Full`: it has room, and will soon be allowed to use it.
+            return Err(Bounce::Moved(None));
+        }
+        let has_slot = self.take_slot(true);
+        // Most names are new. Nothing but a marker is written if that guess is wrong.
+        let mut is_guessing = has_slot.is_ok()
+            && create.settings.volume.is_none()
+            && create.life.is_none()
+            && self.run.gossip().get(log.name()).is_none();
+        let mut volume_refusal = None;
+        for _ in 0..CLAIM_ATTEMPTS {
+            let tail = match std::mem::take(&mut is_guessing) {
+                true => None,
+                false => log.tail_near(*since, Class::Waiting).await?,
+            };
+            let last = tail.as_ref().map(|tail| &tail.record);
+            if let Some(last) = last.filter(|last| last.machine().is_some()) {
+                self.run.observe(log.name(), last);
+                return answer_repeated_create(self, last, create).map(Arrival::Repeated);
+            }
+            if let Some(tail) = &tail
+                && log.has_buried(create.call, tail, *since).await?
+            {
+                let why = format!("{} was created, and has been deleted since", log.name());
+                return Err(Bounce::Failed(Code::Interrupted.because(why)));
+            }
+            Record::next_life(last).check(create.life)?;
+            volume_refusal.take().map_or(has_slot.clone(), Err)?;
+            match self.give_birth(log, last, create, terms).await {
+                Ok(Ok(arrival)) => return Ok(arrival),
+                Ok(Err(Fenced)) => {}
+                // The volume may have gone to an earlier copy of this very request.
+                Err(Bounce::Failed(error)) if error.code == Code::VolumeAttached => {
+                    volume_refusal = Some(Bounce::Failed(error));
+                }
+                Err(bounce) => return Err(bounce),
+            }
+        }
+        Err(Bounce::Later(Code::Unavailable.because(format!("{} is contended", log.name()))))
+    }
+
+    /// Writes all that must exist before a birth, and then the birth.
+    async fn give_birth(
+        &self,
+        log: &Log,
+        last: Option<&Record>,
+        create: &Create,
+        terms: &Terms,
+    ) -> Result<Result<Arrival, Fenced>, Bounce> {
+        let (run, class) = (&self.run, Class::Waiting);
+        let position = last.map(Record::next).unwrap_or_default();
+        let birth = Birth::attempt(position, create.call, run.env.random());
+        let Life(epoch) = Record::next_life(last);
+
+        let marker = Marker { log: log.name().clone(), position };
+        let marked = async { Ok(run.fence.mark(&marker, class).await?) };
+        let pinned = async {
+            match &create.forked {
+                Some(fork) if !run.fence.pin(&fork.origin, &self.name, birth, class).await? => Err(
+                    Bounce::Failed(Code::Unavailable.because("the parent changed during the fork")),
+                ),
+                _ => Ok(()),
+            }
+        };
+        futures::try_join!(marked, pinned)?;
+        let mut volume = None;
+        if let Some(name) = &create.settings.volume {
+            let holder = Holder { machine: self.name.clone(), birth };
+            volume = Some(Box::new(run.reserve_volume(name, holder, epoch).await?));
+        }
+        // On every attempt: once the caller has given up it may create the machine elsewhere, and
+        // delete it again. A birth aimed before then can only find its position taken.
+        if !run.lease.is_live() {
+            return Err(lapsed());
+        }
+        let now = run.env.now();
+        if now >= terms.deadline || !terms.begin(now) {
+            return Err(Bounce::Failed(Code::Unavailable.because("the bucket was too slow")));
+        }
+
+        let owner = run.lease.run().clone();
+        let machine = Machine {
+            birth,
+            receipt: Receipt {
+                request: create.request,
+                epoch,
+                host: owner.host.clone(),
+                parent_epoch: create.forked.as_ref().map(|fork| fork.parent_epoch),
+            },
+            owner: Some(owner),
+            settings: create.settings.clone(),
+            profile: create.profile.clone(),
+            saved: create.forked.as_ref().map(|fork| fork.snapshot.clone()).unwrap_or_default(),
+            checkpoints: Vec::new(),
+            shares: Vec::new(),
+            origin: create.forked.as_ref().map(|fork| fork.origin.clone()),
+        };
+        let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
+        Ok(claimed.map(|machine| Arrival::Claimed { machine, volume, wakes: false }))
+    }
+}
+
+fn lapsed() -> Bounce {
+    Bounce::Later(Code::Unavailable.because("the new host's lease has lapsed"))
+}
+
+/// The first answer again if `create` is what made the machine in `record`, or else a refusal.
+pub(super) fn answer_repeated_create(
+    desk: &Desk,
+    record: &Record,
+    create: &Create,
+) -> Result<Report, Bounce> {
+    if let Some(machine) = record.machine() {
+        machine.life().check(create.life)?;
+    }
+    match record.machine() {
+        Some(Machine { receipt, birth, .. }) if receipt.request == create.request => {
+            let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };
+            Ok(desk.notice.report(&desk.name, record, created))
+        }
+        _ => Err(Bounce::Failed(crate::create::name_taken(&LogName::machine(&desk.name)))),
+    }
+}

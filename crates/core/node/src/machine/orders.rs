@@ -1,0 +1,159 @@
+//! What a machine's actor can be told to do, and what it reports.
+
+use std::sync::Arc;
+
+use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
+use roost_types::{HostName, Life, Position, Profile, Row, Run, Settings};
+use serde::{Deserialize, Serialize};
+
+use super::scribe::Edit;
+use crate::{CheckpointInfo, Timeout};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Claim the name, and own the new machine.
+    Create(Box<Offer>),
+    /// Own the machine if it is an orphan, or if `from` will release it. Nobody is waiting.
+    Take {
+        from: Option<Run>,
+        even_if_awake: bool,
+    },
+    /// Save the machine and leave it without an owner.
+    Release {
+        even_if_awake: bool,
+    },
+    Wake,
+    Suspend,
+    Flush,
+    Delete,
+    Checkpoint {
+        id: String,
+    },
+    ListCheckpoints,
+    DropCheckpoint {
+        id: String,
+    },
+    Restore {
+        id: String,
+    },
+    /// Keep a checkpoint's packs, or the present's, for a fork.
+    Share {
+        checkpoint: Option<String>,
+    },
+    Tidy(Tidy),
+    SetTimeout(Timeout),
+    /// End the guest, keep its disks, and forget its memory.
+    Reboot,
+    /// End the guest, if there is one, as if it had crashed. Its host is about to exit.
+    Kill,
+}
+
+/// An order goes ahead of all that is less urgent, and ends any wait for the guest on its behalf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Ordinary,
+    Restore,
+    Reboot,
+    Delete,
+}
+
+/// A step in letting go of what was kept for forks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Tidy {
+    CloseShare(Position),
+    DropShare(Position),
+    /// The machine born at this position has removed its pin.
+    ForgetOrigin(Position),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Create {
+    pub request: RequestId,
+    /// The same in each host's copy of one call, but unlike `request`, not in a client's repeat.
+    pub call: u32,
+    /// The only life of the name that the caller's token may begin.
+    pub life: Option<Life>,
+    pub settings: Settings,
+    pub profile: Arc<Profile>,
+    pub forked: Option<Forked>,
+}
+
+/// A [`Create`] on its way to one host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub create: Create,
+    /// The name's log had got at least this far before any host was offered the call.
+    pub since: Position,
+}
+
+/// What a fork starts from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forked {
+    pub snapshot: Snapshot,
+    pub origin: Origin,
+    pub parent_epoch: roost_types::Epoch,
+}
+
+impl Order {
+    /// Whether doing it twice is as good as doing it once, and answers the same.
+    pub fn may_repeat(&self) -> bool {
+        !matches!(
+            self,
+            Self::Delete | Self::Reboot | Self::Restore { .. } | Self::DropCheckpoint { .. }
+        )
+    }
+
+    pub(super) fn urgency(&self) -> Urgency {
+        match self {
+            Self::Delete => Urgency::Delete,
+            Self::Reboot | Self::Kill => Urgency::Reboot,
+            Self::Restore { .. } => Urgency::Restore,
+            _ => Urgency::Ordinary,
+        }
+    }
+
+    /// What to commit with the machine's present state, if this order asks for that state to be kept.
+    pub(super) fn snapshot_edit(&self) -> Option<Edit> {
+        match self {
+            Self::Checkpoint { id } => Some(Edit::Checkpoint(id.clone())),
+            Self::Share { checkpoint: None } => Some(Edit::Share(None)),
+            _ => None,
+        }
+    }
+
+    /// An orphan can be deleted even when the fleet is full. But taking it raises its epoch, so a
+    /// conditional delete may be refused, and must not then leave a host over its slots.
+    pub fn needs_slot(&self, if_epoch: Option<roost_types::Epoch>) -> bool {
+        !matches!(self, Self::Delete) || if_epoch.is_some()
+    }
+}
+
+/// A machine as its owner sees it, after an order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub row: Row,
+    pub epoch: roost_types::Epoch,
+    /// None once it has been deleted.
+    pub life: Option<Life>,
+    pub host: Option<HostName>,
+    /// False only if the guest is gone and its state is in the bucket.
+    pub is_awake: bool,
+    pub was_suspended: bool,
+    pub detail: Detail,
+}
+
+/// What some orders answer besides.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Detail {
+    None,
+    /// `call` is the [`Create::call`] that the machine was born of.
+    Created {
+        receipt: Receipt,
+        call: u32,
+    },
+    Checkpoints(Vec<CheckpointInfo>),
+    Shared(Box<Forked>, Arc<Profile>),
+    Profile(Arc<Profile>),
+    /// It was released while it ran, and is meant never to sleep: no request may come to wake it.
+    WakeIt,
+}

@@ -1,0 +1,198 @@
+//! Saving a running guest's state, to put it to sleep or to keep a snapshot of it.
+//!
+//! No time limit ends a guest. If one has not paused in time, the capture is abandoned and the guest
+//! carries on with all that it had.
+
+use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_driver::GuestError;
+use roost_fence::record::Resume;
+use roost_types::{Code, Instant};
+use tokio::sync::OwnedMutexGuard;
+
+use super::{Guest, Loss, Owner, Step};
+use crate::machine::door::Door;
+use crate::machine::orders::{Report, Urgency};
+use crate::machine::registry::{Mail, Reply};
+use crate::machine::scribe::{Capture, Contents, Edit};
+use crate::routing::Bounce;
+
+/// How long requests in flight are given to finish before a guest is asked to pause for a sleep.
+const GRACE: Duration = Duration::from_secs(3);
+/// How long the answers that a guest gave just before it paused have to be read.
+const LAST_ANSWERS: Duration = Duration::from_millis(250);
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
+
+/// Why a guest's state was not taken.
+pub(super) enum Uncaptured {
+    /// The guest carries on, and this is what to tell whoever asked.
+    Refused(Bounce),
+    Crashed,
+}
+
+/// Held from before a guest is asked to pause until it has been resumed.
+type Pause = OwnedMutexGuard<()>;
+
+impl Owner<'_> {
+    /// Ends the guest, if there is one and it pauses `by` then, and queues its state.
+    pub(super) async fn sleep(&mut self, by: Instant) -> Result<(), Uncaptured> {
+        let Guest::Running { door, .. } = &self.guest else { return Ok(()) };
+        let (door, run) = (door.clone(), self.desk.run.clone());
+        // The guest is left at least as long to pause as its requests had to finish.
+        let grace = door.shut(GRACE.min((by - run.env.now()) / 2));
+        if let Err(overtaken) = self.unless_overtaken(Urgency::Ordinary, grace).await {
+            door.reopen();
+            return Err(Uncaptured::Refused(overtaken));
+        }
+        let has_cut_clients_off = door.is_in_use() & door.guest.hang_up();
+        let (mut capture, _pause) = self.capture(&door, by).await.map_err(|why| {
+            door.reopen();
+            match why {
+                Uncaptured::Refused(Bounce::Failed(error)) if has_cut_clients_off => {
+                    Uncaptured::Refused(Bounce::Failed(error.after_possible_effect()))
+                }
+                why => why,
+            }
+        })?;
+        door.shut(LAST_ANSWERS).await;
+        capture.sleep = Some(run.machines.sleeps.begin(&self.desk.notice, run.env.now()));
+        self.guest = Guest::Gone(Some(capture.resume.clone()));
+        door.slam().await;
+        run.machines.set_door(&self.desk.notice, None);
+        self.scribe.submit(Contents::All(capture), Edit::None, None);
+        metrics::counter!("roost_sleeps_total").increment(1);
+        Ok(())
+    }
+
+    /// Commits the present state together with `edit`. A guest pauses only while it is captured.
+    pub(super) async fn snapshot(&mut self, edit: Edit, by: Instant, reply: Reply<Report>) -> Step {
+        let Guest::Running { door, .. } = &self.guest else {
+            self.scribe.submit(Contents::None, edit, Some(reply));
+            return Continue(());
+        };
+        let (door, began) = (door.clone(), self.desk.run.env.now());
+        let (capture, pause) = match self.capture(&door, by).await {
+            Ok(captured) => captured,
+            Err(why) => return self.fail_to_save(why, reply).await,
+        };
+        self.resume(&door, pause);
+        self.scribe.submit(Contents::All(capture), edit, Some(reply));
+
+        // The capture serves every call that was already waiting for one.
+        let shares_it = |mail: &Mail| {
+            matches!(mail, Mail::Order { order, terms, .. }
+                if terms.arrived < began && order.snapshot_edit().is_some())
+        };
+        while let Some(mail) = self.desk.mailbox.take_if(shares_it) {
+            let Mail::Order { order, terms, reply } = *mail else { unreachable!("it is an order") };
+            let edit = order.snapshot_edit().expect("it asks for a snapshot");
+            match self.vet(&order, &terms).and_then(|()| self.begin(&terms)) {
+                Ok(()) => self.scribe.submit(Contents::None, edit, Some(reply)),
+                Err(refusal) => drop(reply.send(Err(refusal))),
+            }
+        }
+        Continue(())
+    }
+
+    /// Tells the caller that nothing was saved, and recovers if the guest has crashed.
+    pub(super) async fn fail_to_save(&mut self, why: Uncaptured, reply: Reply<Report>) -> Step {
+        match why {
+            Uncaptured::Refused(refusal) => {
+                drop(reply.send(Err(refusal)));
+                Continue(())
+            }
+            Uncaptured::Crashed => {
+                let why = format!("machine {} crashed before it could be saved", self.desk.name);
+                drop(reply.send(Err(Bounce::Failed(Code::Interrupted.because(why)))));
+                self.recover(Loss::Crashed).await
+            }
+        }
+    }
+
+    /// Pauses the guest and takes its state. The guest stays paused only if this succeeds.
+    async fn capture(
+        &mut self,
+        door: &Arc<Door>,
+        by: Instant,
+    ) -> Result<(Box<Capture>, Pause), Uncaptured> {
+        let mut pause = None;
+        let capturing = self.while_flushing(self.pause_and_copy(door, &mut pause, by));
+        let devices = self.unless_overtaken(Urgency::Ordinary, capturing).await;
+        let devices = devices.unwrap_or_else(|overtaken| Err(Uncaptured::Refused(overtaken)));
+        let too_large = || Uncaptured::Refused(self.not_saved("its device state is too large"));
+        match devices.and_then(|it| self.spaces.store_devices(it).ok_or_else(too_large)) {
+            Ok(devices) => {
+                let Guest::Running { has_new_memory, .. } = &mut self.guest else {
+                    unreachable!("only a running guest is captured")
+                };
+                let resume = Resume { devices, volume_writes: self.spaces.volume_writes() };
+                let capture = Capture::new(&self.spaces, resume, std::mem::take(has_new_memory));
+                Ok((capture, pause.expect("the guest is paused")))
+            }
+            Err(why) => {
+                if matches!(why, Uncaptured::Refused(_)) {
+                    metrics::counter!("roost_captures_abandoned_total").increment(1);
+                }
+                pause.into_iter().for_each(|pause| self.resume(door, pause));
+                Err(why)
+            }
+        }
+    }
+
+    /// Returns the guest's device state. `pause` is filled once the guest may need resuming.
+    async fn pause_and_copy(
+        &self,
+        door: &Door,
+        pause: &mut Option<Pause>,
+        by: Instant,
+    ) -> Result<Bytes, Uncaptured> {
+        let (env, copied) = (&self.desk.run.env, self.spaces.memory.writes());
+        let mut capturing = std::pin::pin!(async {
+            *pause = Some(door.pauses.clone().lock_owned().await);
+            loop {
+                match door.guest.capture().await {
+                    Err(error) if error.is_retryable() && env.now() < by => {
+                        env.sleep(SHORTAGE_PAUSE).await;
+                    }
+                    captured => return captured,
+                }
+            }
+        });
+        let captured = match env.timeout_at(by, &mut capturing).await {
+            Ok(captured) => captured,
+            // The guest has paused, and only the host's own work is left, however slow that is.
+            Err(_) if self.spaces.memory.writes() != copied => capturing.await,
+            Err(_) => return Err(Uncaptured::Refused(self.too_busy())),
+        };
+        captured.map_err(|error| match error {
+            GuestError::Gone => Uncaptured::Crashed,
+            error => Uncaptured::Refused(self.not_saved(error)),
+        })
+    }
+
+    /// Lets the guest run on. The actor does not wait, since a guest may be slow at this too.
+    fn resume(&self, door: &Door, pause: Pause) {
+        let guest = door.guest.clone();
+        self.desk.run.env.spawn(async move {
+            tokio::select! {
+                biased;
+                () = guest.exited() => {}
+                // It fails only for a guest that has ended, which the actor sees for itself.
+                _ = guest.resume() => {}
+            }
+            drop(pause);
+        });
+    }
+
+    pub(super) fn too_busy(&self) -> Bounce {
+        self.not_saved("its guest is busy. If it has hung, reboot the machine")
+    }
+
+    fn not_saved(&self, why: impl std::fmt::Display) -> Bounce {
+        let why = format!("machine {} was not saved, and is still running: {why}", self.desk.name);
+        Bounce::Failed(Code::Unavailable.because(why))
+    }
+}

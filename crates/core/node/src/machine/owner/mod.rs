@@ -1,0 +1,538 @@
+//! A machine's life on its owner: waking, sleeping, and going back.
+
+mod capture;
+mod obey;
+mod timeout;
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use roost_driver::{Disk, GuestError, Launch};
+use roost_fence::log::Writer;
+use roost_fence::record::{Machine, Record, Resume};
+use roost_store::Class;
+use roost_types::{Code, Drivers, Error, Instant, Settings, Task};
+
+use self::capture::Uncaptured;
+use self::timeout::Alarm;
+use super::arrival::Desk;
+use super::disks::{Spaces, Volume};
+use super::door::{Admission, BackDoor, Door, Pass, Tenure};
+use super::orders::{Detail, Order, Report, Urgency};
+use super::registry::Mail;
+use super::scribe::{self, Contents, Edit, Scribe, Trouble};
+use crate::routing::Bounce;
+
+/// How long an idle guest is given to pause. Requests that come meanwhile wait, and must still be in time.
+const IDLE_PAUSE_LIMIT: Duration = Duration::from_secs(6);
+/// How long a guest is given to start, unless giving up on it would lose something.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often orders that wait for room in the queue of commits look for it.
+const ROOM_POLL: Duration = Duration::from_millis(20);
+/// How often a running machine is looked at, at the least and at the most.
+const LONGEST_NAP: Duration = Duration::from_secs(4);
+const SHORTEST_NAP: Duration = Duration::from_millis(5);
+/// While this many sleeps are waiting for the bucket, an idle guest is left running.
+const MAX_SLEEPS_IN_FLIGHT: u32 = 2;
+
+/// Whether the machine is still this host's.
+type Step = ControlFlow<()>;
+
+pub(super) struct Owner<'a> {
+    desk: &'a mut Desk,
+    settings: Settings,
+    alarm: Alarm,
+    scribe: Scribe,
+    tenure: Arc<Tenure>,
+    spaces: Spaces,
+    /// Whether the reads made so far were for the coming wake, which they make a cold one.
+    has_read_ahead: bool,
+    volume_task: Option<Task>,
+    guest: Guest,
+}
+
+enum Guest {
+    /// Asleep, with memory that can be resumed on these terms, or none.
+    Gone(Option<Resume>),
+    Running {
+        door: Arc<Door>,
+        look_at: Instant,
+        has_new_memory: bool,
+    },
+}
+
+/// Why a guest's memory has been lost.
+#[derive(Clone, Copy)]
+enum Loss {
+    Crashed,
+    /// It had not paused when its host had to exit.
+    Killed,
+    /// A commit has failed for good.
+    Unsaved,
+    /// It wrote to its disks and then failed to start. No client has seen those writes.
+    Unstarted,
+}
+
+enum Event {
+    Trouble(Trouble),
+    Crashed,
+    Due,
+    Doomed,
+    Mail(Box<Mail>),
+}
+
+impl<'a> Owner<'a> {
+    /// Takes charge of the machine that `writer` has claimed, and of its volume if that has been.
+    pub fn new(desk: &'a mut Desk, writer: Writer, volume: Option<Writer>) -> Self {
+        let machine = machine_of(writer.last());
+        let settings = machine.settings.clone();
+        let mut owner = Self {
+            tenure: tenure(desk, writer.last()),
+            has_read_ahead: desk.read_ahead.is_some(),
+            spaces: (desk.read_ahead.take())
+                .unwrap_or_else(|| Spaces::open(&desk.run, &settings, &machine.saved)),
+            alarm: Alarm::new(&desk.run, &machine.profile),
+            guest: Guest::Gone(machine.saved.resume.clone()),
+            scribe: Scribe::start(&desk.run, desk.notice.clone(), writer),
+            volume_task: None,
+            settings,
+            desk,
+        };
+        volume.into_iter().for_each(|volume| owner.attach(volume));
+        owner
+    }
+
+    /// Serves, beginning with `first`, until the machine is no longer this host's.
+    pub async fn serve(mut self, first: Box<Mail>) {
+        let mut event = Event::Mail(first);
+        while self.handle(event).await.is_continue() {
+            // A mailbox that is never empty must not keep this thread from other work.
+            tokio::task::coop::consume_budget().await;
+            event = self.next_event().await;
+        }
+        self.stop_answering().await;
+        *self.desk.notice.record.lock() = None;
+        self.desk.notice.is_epoch_ending.store(false, SeqCst);
+        // This desk may go on to serve a stranger's machine of the same name.
+        self.desk.notice.console.clear();
+    }
+
+    async fn next_event(&mut self) -> Event {
+        let Self { desk, guest, spaces, alarm, scribe, .. } = self;
+        let env = &desk.run.env;
+        let running = async {
+            let Guest::Running { door, look_at, .. } = &*guest else {
+                return std::future::pending().await;
+            };
+            tokio::select! {
+                biased;
+                () = door.guest.exited() => Event::Crashed,
+                () = spaces.disk.filling() => Event::Due,
+                () = env.sleep_until(*look_at) => Event::Due,
+            }
+        };
+        let mut running = std::pin::pin!(running);
+        loop {
+            // An order to save a running guest stays in the mailbox until there is room for its pages.
+            let is_running = matches!(guest, Guest::Running { .. });
+            let [may_move, may_copy] = [true, false].map(|it| !is_running || scribe.has_room(it));
+            let is_ready = |mail: &Mail| match mail {
+                Mail::Order { order, .. } if !mail.is_abandoned() => match order {
+                    Order::Suspend | Order::Release { .. } | Order::Flush => may_move,
+                    Order::Checkpoint { .. } | Order::Share { checkpoint: None } => may_copy,
+                    _ => true,
+                },
+                _ => true,
+            };
+            let mail = async {
+                let mail = desk.mailbox.take_if(is_ready);
+                match &mail {
+                    Some(_) => {}
+                    None if desk.mailbox.is_empty() => desk.mailbox.posted().await,
+                    None => drop(env.timeout(ROOM_POLL, desk.mailbox.posted()).await),
+                }
+                mail
+            };
+            return tokio::select! {
+                biased;
+                trouble = scribe.trouble() => Event::Trouble(trouble),
+                () = alarm.doom(env) => Event::Doomed,
+                event = &mut running => event,
+                mail = mail => match mail {
+                    Some(mail) => Event::Mail(mail),
+                    None => continue,
+                },
+            };
+        }
+    }
+
+    /// Waits for `work`, unless an order comes that is more urgent and will not be refused.
+    async fn unless_overtaken<T>(
+        &self,
+        urgency: Urgency,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Bounce> {
+        let mailbox = &self.desk.mailbox;
+        let overtakes = |mail: &Mail| match mail {
+            // Its checkpoint may be in a commit that is under way, so it can be neither done nor refused yet.
+            Mail::Order { order: Order::Restore { id }, .. } if !has_checkpoint(self.desk, id) => {
+                false
+            }
+            _ => mail.urgency() > urgency,
+        };
+        let overtaken = async {
+            loop {
+                let Some(mail) = mailbox.take_if(overtakes) else {
+                    mailbox.posted().await;
+                    continue;
+                };
+                match &*mail {
+                    Mail::Order { order, terms, .. } if !mail.is_abandoned() => {
+                        match self.vet(order, terms) {
+                            Ok(()) => return mailbox.put_back(mail),
+                            Err(refusal) => mail.bounce(refusal),
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => Ok(done),
+            () = overtaken => Err(scribe::overtaken(&self.desk.name)),
+        }
+    }
+
+    /// The larger steps are boxed, so that a sleeping machine's task stays small.
+    async fn handle(&mut self, event: Event) -> Step {
+        match event {
+            Event::Trouble(Trouble::Fenced) => Break(()),
+            Event::Trouble(Trouble::Unsaved) => Box::pin(self.recover(Loss::Unsaved)).await,
+            Event::Crashed => Box::pin(self.recover(Loss::Crashed)).await,
+            Event::Due => Box::pin(self.look_after()).await,
+            Event::Doomed => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
+            Event::Mail(mail) if mail.is_abandoned() => Continue(()),
+            Event::Mail(mail) => match *mail {
+                Mail::Request { admission, arrived, reply } => {
+                    drop(reply.send(Box::pin(self.admit(admission, arrived)).await));
+                    Continue(())
+                }
+                Mail::Order { order, terms, reply } => {
+                    Box::pin(self.obey(order, terms, reply)).await
+                }
+            },
+        }
+    }
+
+    async fn admit(&mut self, admission: Admission, arrived: Instant) -> Result<Pass, Bounce> {
+        admission.check(&self.settings, self.tenure.life)?;
+        let door = self.wake().await?;
+        let waited = (arrived <= door.opened).then(|| door.opened - arrived);
+        // The end of the run slams the door, perhaps before it has stopped this task.
+        door.enter(admission, waited).unwrap_or(Err(Bounce::Moved(None)))
+    }
+
+    pub async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
+        // Writes that the last guest made may be lost with it, and that must not be within an epoch.
+        if self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed()) {
+            Box::pin(self.go_back(Contents::None, Edit::GoBack(None)))
+                .await
+                .map_err(|_| Bounce::Moved(None))?;
+        }
+        let resume = match &self.guest {
+            Guest::Running { door, .. } => return Ok(door.clone()),
+            Guest::Gone(resume) => resume.clone(),
+        };
+        let run = self.desk.run.clone();
+        if run.machines.is_closing() {
+            return Err(Bounce::Later(Code::Unavailable.because("its host is shutting down")));
+        }
+        self.claim_volume(Class::Waiting).await?;
+        let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
+        if resume.is_none() {
+            let fresh = Spaces::open(&run, &self.settings, &Default::default());
+            (self.spaces.memory, self.spaces.devices) = (fresh.memory, fresh.devices);
+            self.guest = Guest::Gone(None);
+        }
+        let fetches =
+            if std::mem::take(&mut self.has_read_ahead) { 0 } else { self.spaces.fetches() };
+        let fetches_before = resume.as_ref().map(|_| fetches);
+        let disk_writes = self.spaces.disk_writes();
+        self.desk.notice.is_starting.store(true, SeqCst);
+        let starting = self.start_in_turn(resume.as_ref());
+        let started = self.unless_overtaken(Urgency::Ordinary, starting).await.flatten();
+        let door = started.map(|guest| {
+            let (tenure, spaces) = (self.tenure.clone(), self.spaces.clone());
+            let door = guest.map(|guest| Door::open(guest, tenure, spaces, fetches_before));
+            run.machines.set_door(&self.desk.notice, door.clone());
+            door
+        });
+        self.desk.notice.is_starting.store(false, SeqCst);
+        // The guest ran before it failed, and its disks no longer go with the saved memory.
+        if door.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
+            let _ = Box::pin(self.recover(Loss::Unstarted)).await;
+        }
+        let Some(door) = door? else {
+            metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
+            self.go_back(Contents::None, Edit::ForgetMemory).await?;
+            return Box::pin(self.wake()).await;
+        };
+
+        let first_look = self.settings.idle_timeout().map_or(LONGEST_NAP, |t| t.min(LONGEST_NAP));
+        let (look_at, has_new_memory) =
+            (self.alarm.no_later(door.opened, first_look), resume.is_none());
+        self.guest = Guest::Running { door: door.clone(), look_at, has_new_memory };
+        Ok(door)
+    }
+
+    /// Starts the guest when its turn comes, and passes the turn on if it must wait for the bucket.
+    async fn start_in_turn(
+        &self,
+        resume: Option<&Resume>,
+    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, Bounce> {
+        let run = &self.desk.run;
+        // Turns are for starts that keep the host's own threads busy. A microVM waits in its driver.
+        if self.settings.needs() != Drivers::NONE {
+            return self.start_guest(resume).await;
+        }
+        let mut turn = Some(run.machines.turnstile.turn(&run.env).await.map_err(Bounce::Failed)?);
+        let fetches = self.spaces.fetches();
+        let mut starting = std::pin::pin!(self.start_guest(resume));
+        std::future::poll_fn(|context| {
+            let progress = starting.as_mut().poll(context);
+            turn.take_if(|_| self.spaces.fetches() != fetches);
+            progress
+        })
+        .await
+    }
+
+    /// None if the saved memory cannot be resumed on this host.
+    async fn start_guest(
+        &self,
+        resume: Option<&Resume>,
+    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, Bounce> {
+        let run = &self.desk.run;
+        let (env, deadline) = (&run.env, run.env.now() + START_TIMEOUT);
+        let too_late = |late| Bounce::Later(self.cannot_start(late));
+        let resume = match resume {
+            Some(resume) => {
+                let loading = self.spaces.load_devices(env, &resume.devices);
+                Some(env.timeout_at(deadline, loading).await.map_err(too_late)?)
+            }
+            None => None,
+        };
+        let resume =
+            resume.transpose().map_err(|error| Bounce::Failed(self.cannot_start(error)))?;
+        let (console, is_resuming) = (&self.desk.notice.console, resume.is_some());
+        if resume.is_none() {
+            console.note(format_args!("booting, in epoch {}", self.tenure.epoch));
+        }
+        let launch = Launch {
+            console: console.clone(),
+            name: self.desk.name.clone(),
+            settings: self.settings.clone(),
+            memory: self.spaces.memory.clone(),
+            disk: self.spaces.disk.clone(),
+            volume: self.spaces.volume.clone().map(|volume| volume as Arc<dyn Disk>),
+            resume,
+            outbound: self
+                .settings
+                .outbound
+                .then(|| Arc::new(BackDoor(self.tenure.clone(), self.spaces.disk.clone())) as _),
+        };
+        let disk_writes = self.spaces.disk_writes();
+        let starting = async {
+            let mut starting = run.host.parts.driver.start(launch);
+            match env.timeout_at(deadline, &mut starting).await {
+                // Its saved memory no longer goes with its disks, so this guest has the only copy.
+                Err(_) if is_resuming && disk_writes != self.spaces.disk_writes() => {
+                    Ok(starting.await)
+                }
+                started => started,
+            }
+        };
+        // Each has its own limit: a guest that has started is never dropped for the other's sake.
+        let (started, _) =
+            futures::join!(starting, env.timeout_at(deadline, self.spaces.prefetch_disks()));
+        let error = match started.map_err(too_late)? {
+            Ok(guest) => return Ok(Some(guest)),
+            Err(error) => error,
+        };
+        if let GuestError::Overloaded(why) = error {
+            return Err(Bounce::Failed(Code::Overloaded.because(why)));
+        }
+        tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
+        console.note(&error);
+        match error {
+            GuestError::CannotResume(_) => Ok(None),
+            error if error.is_retryable() => Err(Bounce::Later(self.cannot_start(error))),
+            error => Err(Bounce::Failed(self.cannot_start(error))),
+        }
+    }
+
+    fn cannot_start(&self, why: impl std::fmt::Display) -> Error {
+        Code::Unavailable.because(format!("machine {} cannot start: {why}", self.desk.name))
+    }
+
+    /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
+    pub async fn claim_volume(&mut self, class: Class) -> Result<(), Bounce> {
+        let is_held = self.spaces.volume.is_some();
+        if let Some(volume) = self.settings.volume.as_ref().filter(|_| !is_held) {
+            let record = self.record();
+            let machine = machine_of(&record);
+            let writer = self.desk.run.claim_volume(volume, machine, record.epoch, class).await?;
+            self.attach(writer);
+        }
+        Ok(())
+    }
+
+    fn attach(&mut self, writer: Writer) {
+        let (volume, task) = Volume::open(&self.desk.run, writer);
+        (self.spaces.volume, self.volume_task) = (Some(volume), Some(task));
+    }
+
+    /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
+    async fn look_after(&mut self) -> Step {
+        let run = &self.desk.run;
+        let Guest::Running { door, look_at, .. } = &mut self.guest else { return Continue(()) };
+        let now = run.env.now();
+        *look_at = self.alarm.no_later(now, LONGEST_NAP);
+        // With the bucket away, a sleep would only move the guest's pages into this process.
+        let can_sleep = run.lease.is_live()
+            && !run.machines.sleeps.is_behind(now)
+            && self.scribe.has_room(true)
+            && self.desk.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
+        match self.alarm.idle_timeout(self.settings.idle_timeout(), door.opened, now) {
+            Some(timeout) if can_sleep => match door.shut_if_idle(timeout).await {
+                Ok(()) => return self.sleep_for_idleness().await,
+                Err(idle_at) => *look_at = idle_at.clamp(now + SHORTEST_NAP, *look_at),
+            },
+            Some(_) => *look_at = now + LONGEST_NAP / 16,
+            None => {}
+        }
+        // A flush that the bucket holds up may leave the next one overdue in the moment that it lands.
+        if self.spaces.disk.needs_flush(now) {
+            *look_at = (*look_at).min(now + LONGEST_NAP / 32);
+        }
+        self.flush_if_due();
+        Continue(())
+    }
+
+    async fn sleep_for_idleness(&mut self) -> Step {
+        match self.sleep(self.desk.run.env.now() + IDLE_PAUSE_LIMIT).await {
+            Ok(()) => {}
+            Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
+            // It is still at work, perhaps on a request whose client has given up.
+            Err(Uncaptured::Refused(_)) => {
+                if let Guest::Running { look_at, .. } = &mut self.guest {
+                    *look_at = self.alarm.no_later(self.desk.run.env.now(), LONGEST_NAP);
+                }
+            }
+        }
+        Continue(())
+    }
+
+    fn flush_if_due(&self) {
+        if self.spaces.disk.needs_flush(self.desk.run.env.now()) && !self.scribe.has_pages() {
+            self.scribe.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
+        }
+    }
+
+    /// Waits for the guest to do `work`, for which it may first need room on its root disk.
+    async fn while_flushing<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return done,
+                () = self.spaces.disk.filling() => self.flush_if_due(),
+                () = self.desk.run.env.sleep(LONGEST_NAP / 4) => self.flush_if_due(),
+            }
+        }
+    }
+
+    /// Nothing more leaves this host in the present epoch.
+    async fn stop_answering(&mut self) {
+        self.tenure.is_over.store(true, SeqCst);
+        self.desk.notice.is_epoch_ending.store(true, SeqCst);
+        if let Guest::Running { door, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
+            door.slam().await;
+            self.desk.run.machines.set_door(&self.desk.notice, None);
+        }
+    }
+
+    /// Begins a new epoch after a guest has been lost. What it wrote to its root disk is kept if it can be.
+    async fn recover(&mut self, loss: Loss) -> Step {
+        let (why, keeps_disk) = match loss {
+            Loss::Crashed => ("crashed", true),
+            Loss::Killed => ("killed", true),
+            Loss::Unsaved => ("unsaved", false),
+            Loss::Unstarted => ("unstarted", false),
+        };
+        tracing::warn!(machine = %self.desk.name, why, "lost a guest; going back to saved state");
+        metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
+        let console = &self.desk.notice.console;
+        console.note(format_args!("the guest was lost ({why}); going back to saved state"));
+        let has_recovered = keeps_disk && self.keep_disk_and(Edit::GoBack(None)).await.is_ok()
+            || self.go_back(Contents::None, Edit::GoBack(None)).await.is_ok();
+        if has_recovered { Continue(()) } else { Break(()) }
+    }
+
+    /// Begins a new epoch with every write that the guest has made to its root disk. If there are any
+    /// since memory was saved, the commit drops that memory.
+    async fn keep_disk_and(&mut self, edit: Edit) -> Result<Report, Bounce> {
+        // Only a guest that is gone has made its last write.
+        self.stop_answering().await;
+        self.go_back(Contents::Disk(self.spaces.disk.freeze()), edit).await
+    }
+
+    /// Begins a new epoch, from a checkpoint or else from the last commit and `contents`.
+    async fn go_back(&mut self, contents: Contents, edit: Edit) -> Result<Report, Bounce> {
+        self.stop_answering().await;
+        let committing = self.scribe.commit_with(contents, edit);
+        let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
+        let report = report?;
+        self.scribe.clear_trouble();
+        let record = self.record();
+        let saved = &machine_of(&record).saved;
+        let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
+        self.spaces = Spaces { volume, ..Spaces::open(&self.desk.run, &self.settings, saved) };
+        self.guest = Guest::Gone(saved.resume.clone());
+        self.tenure = tenure(self.desk, &record);
+        self.alarm = Alarm::new(&self.desk.run, &machine_of(&record).profile);
+        Ok(report)
+    }
+
+    fn record(&self) -> Arc<Record> {
+        self.desk.notice.record.lock().clone().expect("an owner has a record")
+    }
+
+    fn report(&self) -> Report {
+        self.desk.notice.report(&self.desk.name, &self.record(), Detail::None)
+    }
+}
+
+fn has_checkpoint(desk: &Desk, id: &str) -> bool {
+    let record = desk.notice.record.lock();
+    scribe::checkpoint(machine_of(record.as_ref().expect("an owner has a record")), id).is_ok()
+}
+
+fn machine_of(record: &Record) -> &Machine {
+    record.machine().expect("an owner's record holds a machine")
+}
+
+fn tenure(desk: &Desk, record: &Record) -> Arc<Tenure> {
+    Arc::new(Tenure {
+        env: desk.run.env.clone(),
+        lease: desk.run.lease.clone(),
+        chunks: desk.run.host.parts.chunks.clone(),
+        epoch: record.epoch,
+        life: machine_of(record).life(),
+        settings: machine_of(record).settings.clone(),
+        profile: machine_of(record).profile.clone(),
+        is_over: AtomicBool::new(false),
+    })
+}

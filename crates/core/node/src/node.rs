@@ -1,0 +1,237 @@
+//! The host as a whole: one run after another, for as long as the process lives.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use roost_chunks::Chunks;
+use roost_driver::Driver;
+use roost_fence::Fence;
+use roost_fence::collect::Bin;
+use roost_fence::fleet::FleetMember;
+use roost_fence::lease::Lease;
+use roost_gossip::{Gossip, Status};
+use roost_store::Bucket;
+use roost_types::{Env, HostName, Instant, LogName, Name, Network, Result, Row, RunId, Service};
+
+use crate::api::Hints;
+use crate::images::KnownImages;
+use crate::machine::{Admission, Pass};
+use crate::routing::{Bounce, LAST_ANSWERS};
+use crate::this_run::ThisRun;
+use crate::tokens::TokenLookups;
+use crate::{calls, chores};
+
+/// How long a new row usually takes to get to every host.
+const NEWS_TAKES: Duration = Duration::from_millis(250);
+
+/// What a host is told about itself.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its name.
+    pub host: HostName,
+    /// Where its peers reach it.
+    pub address: SocketAddr,
+    /// How many machines it may own.
+    pub slots: u32,
+    /// How many guests may be starting at once, apart from those that wait for the bucket.
+    pub starts_at_once: usize,
+}
+
+/// The world that a host acts on.
+#[derive(Clone)]
+pub struct Parts {
+    /// Time, tasks and chance.
+    pub env: Env,
+    /// The bucket.
+    pub bucket: Bucket,
+    /// Its standing with the fleet record, which it has already joined.
+    pub fleet: FleetMember,
+    /// Its peers.
+    pub network: Arc<dyn Network>,
+    /// Its cache, and the way to the chunks in the bucket.
+    pub chunks: Chunks,
+    /// Runs its guests.
+    pub driver: Arc<dyn Driver>,
+}
+
+/// What outlasts a run.
+pub(crate) struct Host {
+    pub config: Config,
+    pub parts: Parts,
+    pub gossip: Gossip,
+    pub bin: Bin,
+    pub hints: Hints,
+    pub token_lookups: TokenLookups,
+    pub images: KnownImages,
+}
+
+/// One host of the fleet.
+#[derive(Clone)]
+pub struct Node {
+    pub(crate) host: Arc<Host>,
+    current: Arc<RwLock<Arc<ThisRun>>>,
+    is_leaving: Arc<AtomicBool>,
+}
+
+impl Node {
+    /// Takes a lease, however long the bucket is away, and begins to join the fleet.
+    pub async fn start(config: Config, parts: Parts) -> Self {
+        let env = parts.env.clone();
+        let (lease, watched) = take_lease(&config, &parts).await;
+        let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.run().clone());
+        let bin = Bin::start(Fence::new(env.clone(), parts.bucket.clone()));
+        let host = Arc::new(Host {
+            config,
+            parts,
+            gossip,
+            bin,
+            hints: Hints::default(),
+            token_lookups: TokenLookups::default(),
+            images: KnownImages::default(),
+        });
+        let run = ThisRun::new(host.clone(), lease, false);
+        watched.get_or_init(|| Arc::downgrade(&run));
+        let node = Self { host, current: Arc::new(RwLock::new(run)), is_leaving: Arc::default() };
+        env.spawn(node.clone().rejoin_when_revoked());
+        node
+    }
+
+    /// A host that finds itself revoked kills its guests and rejoins as a new run, owning nothing.
+    async fn rejoin_when_revoked(self) {
+        loop {
+            let run = self.this_run();
+            chores::start(&self, &run);
+            run.lease.over().await;
+            run.end().await;
+            if self.is_leaving.load(SeqCst) {
+                return;
+            }
+            tracing::error!(run = %run.id(), "this host's lease was revoked; rejoining");
+            metrics::counter!("roost_leases_lost_total").increment(1);
+
+            let (lease, watched) = take_lease(&self.host.config, &self.host.parts).await;
+            self.host.gossip.begin_run(lease.run().clone());
+            self.host.gossip.announce_ended(run.id());
+            let next = ThisRun::new(self.host.clone(), lease, true);
+            watched.get_or_init(|| Arc::downgrade(&next));
+            *self.current.write() = next.clone();
+            // `shut_down` may have found the old run, and nobody would hand over for this one.
+            if self.is_leaving.load(SeqCst) {
+                // It has had no time to run a guest.
+                let _ = chores::leave(&next).await;
+                return;
+            }
+        }
+    }
+
+    pub(crate) fn this_run(&self) -> Arc<ThisRun> {
+        self.current.read().clone()
+    }
+
+    pub(crate) fn env(&self) -> &Env {
+        &self.host.parts.env
+    }
+
+    /// The date by the bucket's clock, which timeouts and expiries go by.
+    pub fn unix_time_ms(&self) -> u64 {
+        self.host.parts.bucket.unix_time_ms()
+    }
+
+    /// This host's name.
+    pub fn name(&self) -> &HostName {
+        &self.host.config.host
+    }
+
+    /// The run whose lease it holds, or last held.
+    pub fn run_id(&self) -> RunId {
+        self.this_run().id()
+    }
+
+    /// The peer ports of the other hosts that are not known to be dead.
+    pub fn peers(&self) -> Vec<SocketAddr> {
+        let members = self.host.gossip.members().into_iter();
+        let addresses = members.filter(|m| m.status != Status::Dead).map(|m| m.run.address);
+        addresses.filter(|&address| address != self.host.config.address).collect()
+    }
+
+    /// Whether it holds a lease, and has caught up with its peers' rows or else the bucket's.
+    pub fn is_ready(&self) -> bool {
+        self.this_run().lease.is_live() && self.host.gossip.is_caught_up()
+    }
+
+    /// Whether the replica says that a `port` of `name` needs no token. Its owner checks again.
+    ///
+    /// The bucket is never asked, since anyone may ask this. For a name that the replica lacks, the
+    /// answer is None until it has caught up, and now and then until `doubt` is over, in case the
+    /// machine is brand new. A request begins with no `doubt`, and keeps it between its tries.
+    pub fn is_public(
+        &self,
+        name: &Name,
+        port: Option<u16>,
+        doubt: &mut Option<Instant>,
+    ) -> Option<bool> {
+        let (now, gossip) = (self.env().now(), &self.host.gossip);
+        if let Some(machine) = gossip.get(&LogName::machine(name)).as_ref().and_then(Row::machine) {
+            return Some(machine.settings.is_public_on(port));
+        }
+        let until = || if self.this_run().doubts.spend(now) { now + NEWS_TAKES } else { now };
+        (gossip.is_caught_up() && now >= *doubt.get_or_insert_with(until)).then_some(false)
+    }
+
+    /// Holds a request until its machine runs on this host, taking the machine over and waking it
+    /// if need be.
+    pub async fn admit(&self, name: &Name, admission: Admission) -> Result<Pass, Bounce> {
+        self.this_run().admit(name, admission).await
+    }
+
+    /// Completes once this host has heard that the lease of `run` has ended, and no sooner than a
+    /// moment from now: what a host sent just before it ended its own lease may be on its way.
+    pub async fn lease_ended(&self, run: RunId) {
+        loop {
+            self.env().doze(LAST_ANSWERS).await;
+            if self.host.gossip.has_ended(run) {
+                return;
+            }
+        }
+    }
+
+    /// Takes a datagram from a peer.
+    pub fn on_datagram(&self, datagram: &[u8]) {
+        self.host.gossip.on_datagram(datagram);
+    }
+
+    /// Answers a call from a peer.
+    pub async fn on_call(&self, service: Service, request: Bytes, deadline: Instant) -> Bytes {
+        match service {
+            Service::Gossip => self.host.gossip.on_call(request).await,
+            Service::Node => calls::answer(&self.this_run(), &request, deadline).await,
+        }
+    }
+
+    /// Hands every machine over with its memory, saves those that nobody can take, and ends the
+    /// lease. The host can still forward requests afterwards.
+    pub async fn shut_down(&self) -> Result<(), chores::Unsaved> {
+        self.is_leaving.store(true, SeqCst);
+        chores::leave(&self.this_run()).await
+    }
+}
+
+/// A lease that is renewed only while the run that is then put in the cell is responsive.
+async fn take_lease(config: &Config, parts: &Parts) -> (Lease, Arc<OnceLock<Weak<ThisRun>>>) {
+    let watched = Arc::new(OnceLock::<Weak<ThisRun>>::new());
+    let cell = watched.clone();
+    let pulse = move || {
+        if let Some(run) = cell.get().and_then(Weak::upgrade) {
+            run.advertise();
+        }
+    };
+    let fence = Fence::new(parts.env.clone(), parts.bucket.clone());
+    let acquire = fence.acquire_lease(config.host.clone(), config.address, pulse);
+    let lease = parts.fleet.take_lease(acquire).await;
+    tracing::info!(host = %config.host, run = %lease.run().id, "took a lease");
+    (lease, watched)
+}

@@ -1,0 +1,115 @@
+//! Giving a machine labels, an environment and a timeout, and finding it by its labels.
+
+use roost_types::{
+    Kind, Life, Name, OnTimeout, Pairs, Ports, Profile, Purpose, Result, Settings, Sketch,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::machine::Order;
+use crate::{Node, Target};
+
+/// How many rows are copied out of the replica at a time.
+const ROWS_AT_ONCE: usize = 512;
+
+/// What a new machine is to have besides its settings. A fork keeps its parent's labels and
+/// environment unless told otherwise, and never its timeout.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Extras {
+    /// What it is for.
+    pub purpose: Purpose,
+    /// Replaces a parent's labels.
+    pub labels: Option<Pairs>,
+    /// Added to a parent's environment.
+    pub environment: Pairs,
+    /// How long from now until its timeout.
+    pub timeout_s: Option<u32>,
+    /// Replaces what a parent does at its timeout.
+    pub on_timeout: Option<OnTimeout>,
+    /// Makes every port public, or none, as E2B does.
+    pub public: Option<bool>,
+    /// Replaces [`Settings::outbound`].
+    pub outbound: Option<bool>,
+    /// For a fork by a token's holder, the life of the new name that the token is for. It is no
+    /// part of what makes one request a repeat of another.
+    #[serde(skip)]
+    pub life: Option<Life>,
+}
+
+impl Extras {
+    /// The new machine's profile, with `settings` made to agree.
+    pub(crate) fn apply(
+        &self,
+        parent: &Profile,
+        settings: &mut Settings,
+        now_unix_ms: u64,
+    ) -> Result<Profile> {
+        let mut environment = parent.environment.clone();
+        environment.extend(self.environment.clone());
+        let profile = Profile {
+            purpose: self.purpose.clone(),
+            created_unix_ms: now_unix_ms,
+            labels: self.labels.as_ref().unwrap_or(&parent.labels).clone(),
+            environment,
+            timeout_unix_ms: self.timeout_s.map(|seconds| after(now_unix_ms, seconds)),
+            on_timeout: self.on_timeout.unwrap_or(parent.on_timeout),
+        };
+        settings.sketch = profile.sketch();
+        if let Some(public) = self.public {
+            settings.public = public;
+            settings.public_ports = if public { Ports::All } else { Ports::default() };
+        }
+        settings.outbound = self.outbound.unwrap_or(settings.outbound);
+        profile.validate().map(|()| profile)
+    }
+}
+
+/// A change to a machine's timeout.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Timeout {
+    /// It has none any more.
+    Never,
+    /// It comes in this many seconds.
+    In(u32),
+    /// It comes in this many seconds, unless it was to come later.
+    InAtLeast(u32),
+}
+
+impl Timeout {
+    pub(crate) fn apply(self, old_unix_ms: Option<u64>, now_unix_ms: u64) -> Option<u64> {
+        match self {
+            Self::Never => None,
+            Self::In(seconds) => Some(after(now_unix_ms, seconds)),
+            Self::InAtLeast(seconds) => old_unix_ms.max(Some(after(now_unix_ms, seconds))),
+        }
+    }
+}
+
+fn after(unix_ms: u64, seconds: u32) -> u64 {
+    unix_ms + u64::from(seconds) * 1000
+}
+
+impl Node {
+    /// Changes a machine's timeout, durably. This wakes nothing, and writes no row.
+    pub async fn set_timeout(&self, target: Target<'_>, timeout: Timeout) -> Result<()> {
+        self.order(target, Order::SetTimeout(timeout)).await.map(drop)
+    }
+
+    /// Up to `limit` names of Linux machines, in order, that may have what `wanted` stands for.
+    /// This is from the replica: [`Node::machine`] tells which of them really do.
+    pub fn candidates(&self, wanted: Sketch, after: Option<&Name>, limit: usize) -> Vec<Name> {
+        let fits = |settings: &Settings| {
+            settings.sketch.may_match(wanted) && settings.image.as_str() != Settings::PROBE_IMAGE
+        };
+        let (mut found, mut after) = (Vec::new(), after.cloned());
+        while found.len() < limit {
+            let rows = self.host.gossip.list(Kind::Machine, after.as_ref(), ROWS_AT_ONCE);
+            let Some(last) = rows.last() else { break };
+            after = Some(last.name().clone());
+            let fitting =
+                rows.iter().filter(|row| row.machine().is_some_and(|m| fits(&m.settings)));
+            found.extend(fitting.map(|row| row.name().clone()));
+        }
+        found.truncate(limit);
+        found
+    }
+}

@@ -1,0 +1,452 @@
+//! The state machine that takes one call to its machine's owner.
+//!
+//! The driver gives the [`Router`] an [`Event`], carries out the [`Action`] that it gets back, and
+//! gives it the outcome as the next event. Each [`State`] names what the router is waiting for.
+//!
+//! ```text
+//!             ┌─► LookingUp ──► AwaitingRow ──────────────────────────────┐
+//!             │       │                                                   │
+//! ─► choose ──┴───────┴─► Attempting ─► done, or failed                   │
+//!     ▲  │                    ├─► BackingOff ─────────────────────────────┤
+//!     │  │                    ├─► AwaitingOwnLease ─► BackingOff ─────────┤
+//!     │  │                    └─► AwaitingReplacedOwner ──────────────────┤
+//!     │  └─► AwaitingVerdict, AwaitingTurn, AwaitingSlot ─────────────────┤
+//!     └───────────────────────────────────────────────────────────────────┘
+//! ```
+
+use std::time::Duration;
+
+use roost_fence::watch::Verdict;
+use roost_gossip::Status;
+use roost_types::{Code, Error, Instant, LogName, Name, Position, Result, Row, Run, RunId};
+
+use super::view::View;
+use super::{Bounce, Route};
+use crate::backlog::Held;
+
+/// How often one call may ask the bucket where its machine is.
+pub(super) const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
+/// How long a call waits for this host's lapsed lease before it tries again.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
+/// How long a call for an orphan waits for a slot to come free.
+pub(super) const AWAIT_SLOT_FOR: Duration = Duration::from_secs(2);
+/// The first pause after a setback, and how many times it is doubled for later ones.
+const FIRST_BACKOFF: Duration = Duration::from_millis(2);
+const MAX_DOUBLINGS: u32 = 6;
+
+/// What the router is waiting for.
+#[derive(Debug, PartialEq)]
+pub(super) enum State {
+    /// Nothing: the call is new, is about to start over, or has failed.
+    Idle,
+    /// The bucket's answer, because the replica lacks the machine or has been shown to be behind.
+    /// If the bucket fails, the call goes by the row that was `known`.
+    LookingUp { known: Option<Row> },
+    /// A row from gossip or a turn to ask the bucket, having neither.
+    AwaitingRow,
+    /// The outcome of an attempt.
+    Attempting(Hop),
+    /// The failure detector's verdict on an owner that seems dead. A call that is sent to a dead
+    /// host may have to be refused as perhaps done, while one that waits can still be served.
+    AwaitingVerdict,
+    /// Its turn among the calls that waited for an owner whose lease has now ended. If all went at
+    /// once, their takeovers and wakes would hold up the survivors' own machines. It keeps its place
+    /// meanwhile, so that later calls count it as ahead of them.
+    AwaitingTurn(Held),
+    /// A host that can take the machine, which has no owner.
+    AwaitingSlot,
+    /// The end of the lease of an `owner` at whose address another run has answered. That run reads
+    /// the bucket each time it is asked, so it is not asked again before `until`.
+    AwaitingReplacedOwner { owner: RunId, until: Instant },
+    /// This host's own lease, after a host has said to try later. If that has lapsed too, the bucket
+    /// is probably away for all, and calls must not keep asking.
+    AwaitingOwnLease,
+    /// The end of a pause, after an attempt that showed no better place to try.
+    BackingOff,
+}
+
+/// Where one attempt is made.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Hop {
+    /// On this host, which owns the machine or is to take it.
+    Here,
+    /// At the host that seems to own the machine.
+    Owner(Route),
+    /// At a host that is to take the machine, which has no owner.
+    Taker(Route),
+}
+
+/// What has happened since the router was last asked.
+#[derive(Debug)]
+pub(super) enum Event {
+    /// The call is new, or its wait is over.
+    Ready,
+    /// The bucket gave the machine's row and its owner, or failed to.
+    LookedUp(Result<(Row, Option<Run>)>),
+    /// The attempt did not succeed. `may_repeat` says whether the call is safe to make twice.
+    Bounced { bounce: Bounce, may_repeat: bool },
+}
+
+/// What the driver is to do next.
+#[derive(Debug, PartialEq)]
+pub(super) enum Action {
+    /// Read the machine's record from the bucket.
+    LookUp,
+    /// Make the call.
+    Attempt(Hop),
+    /// Wait until this time.
+    Sleep(Instant),
+    /// Wait a moment, or until the failure detector has news.
+    AwaitDetector,
+    /// Wait until this host's lease is live, or else until this time.
+    AwaitOwnLease(Instant),
+    /// Go on at once, with a fresh view. This host may have taken a new lease during an attempt.
+    StartOver,
+    /// Give the client this error.
+    Fail(Error),
+}
+
+/// One call's way to its machine's owner.
+pub(super) struct Router {
+    log: LogName,
+    deadline: Instant,
+    state: State,
+    location: Location,
+    owner: SilentOwner,
+    takeover: Takeover,
+    setbacks: Setbacks,
+}
+
+/// How far the call trusts the replica, and what it has asked the bucket.
+#[derive(Default)]
+struct Location {
+    /// The stamp of the row by which the last hop was chosen.
+    followed: Option<Position>,
+    /// The owner that the bucket named. Only this gives the address of one that gossip has not met.
+    owner_in_bucket: Option<Run>,
+    /// Whether there is reason to think that the replica's row is out of date.
+    is_doubted: bool,
+    /// Whether the call has been let into the queue of those that wait for a turn to look up.
+    is_queued: bool,
+    looked_up_at: Option<Instant>,
+}
+
+/// What the call does about an owner that does not answer.
+#[derive(Default)]
+struct SilentOwner {
+    /// Its place among the calls that wait for that owner's lease to end.
+    held: Option<Held>,
+    /// Whether the next attempt goes through a third host. Attempts take the two ways by turns.
+    try_relay: bool,
+}
+
+/// The search for a host to take a machine that has no owner.
+#[derive(Default)]
+struct Takeover {
+    needs_slot: bool,
+    /// The hosts that did not take it, in this pass down its ranking.
+    declined: Vec<RunId>,
+    /// Whether one of those could not be reached.
+    missed_one: bool,
+    /// When the first pass ended with no taker.
+    fruitless_since: Option<Instant>,
+}
+
+/// What has gone wrong so far.
+#[derive(Default)]
+struct Setbacks {
+    count: u32,
+    /// Whether an attempt went unanswered. Then no error may say that the call had no effect.
+    may_have_acted: bool,
+    /// What the client is told if the deadline comes.
+    last_error: Option<Error>,
+}
+
+impl Hop {
+    /// The way to the other host, if the attempt is not made on this one.
+    pub fn route(self) -> Option<Route> {
+        match self {
+            Self::Here => None,
+            Self::Owner(route) | Self::Taker(route) => Some(route),
+        }
+    }
+}
+
+impl Location {
+    fn may_look_up(&self, now: Instant) -> bool {
+        self.looked_up_at.is_none_or(|last| now - last > LOOK_UP_EVERY)
+    }
+}
+
+/// The state to enter, and the action that it waits for.
+type Transition = (State, Action);
+
+const START_OVER: Transition = (State::Idle, Action::StartOver);
+
+fn attempt(hop: Hop) -> Transition {
+    (State::Attempting(hop), Action::Attempt(hop))
+}
+
+impl Router {
+    /// For a call on the machine `name`, of which no attempt is to begin after `deadline`.
+    pub fn new(name: &Name, deadline: Instant, needs_slot: bool) -> Self {
+        Self {
+            log: LogName::machine(name),
+            deadline,
+            state: State::Idle,
+            location: Location::default(),
+            owner: SilentOwner::default(),
+            takeover: Takeover { needs_slot, ..Takeover::default() },
+            setbacks: Setbacks::default(),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Takes in the outcome of the last action, and gives the next.
+    pub fn step(&mut self, view: &impl View, event: Event) -> Action {
+        let (state, action) = match (std::mem::replace(&mut self.state, State::Idle), event) {
+            (State::LookingUp { known }, Event::LookedUp(found)) => {
+                self.on_lookup(view, known, found)
+            }
+            (State::Attempting(hop), Event::Bounced { bounce, may_repeat }) => {
+                self.on_bounce(view, hop, bounce, may_repeat)
+            }
+            (State::AwaitingReplacedOwner { owner, until }, Event::Ready) => {
+                self.await_replaced_owner(view, owner, until)
+            }
+            (State::AwaitingOwnLease, Event::Ready) => self.pause(view, State::BackingOff),
+            (State::AwaitingTurn(place), Event::Ready) => {
+                drop(place);
+                self.choose(view)
+            }
+            (State::BackingOff, Event::Ready) => START_OVER,
+            (
+                State::Idle | State::AwaitingRow | State::AwaitingVerdict | State::AwaitingSlot,
+                Event::Ready,
+            ) => self.choose(view),
+            (state, event) => unreachable!("{event:?} is no outcome of {state:?}"),
+        };
+        self.state = state;
+        action
+    }
+
+    /// Decides afresh where the call should go.
+    fn choose(&mut self, view: &impl View) -> Transition {
+        let (now, name) = (view.now(), &self.log.name);
+        if now >= self.deadline {
+            let late = || {
+                Code::Unavailable.because(format!("the host of machine {name} is not answering"))
+            };
+            let error = self.setbacks.last_error.take().unwrap_or_else(late);
+            return self.fail(error);
+        }
+        if let Some(held) = self.owner.held.take_if(|held| view.has_ended(held.owner)) {
+            let turn = self.deadline.min(now + held.delay(now));
+            return (State::AwaitingTurn(held), Action::Sleep(turn));
+        }
+        if view.owns(name) {
+            return attempt(Hop::Here);
+        }
+        // The replica may lag by any amount, so only the bucket can say that there is no such machine.
+        let known = view.row(&self.log);
+        if known.is_some() && !(self.location.is_doubted && self.location.may_look_up(now)) {
+            return self.follow(view, known);
+        }
+        if view.spend_fleet_lookup() {
+            (self.location.looked_up_at, self.location.is_doubted) = (Some(now), false);
+            return (State::LookingUp { known }, Action::LookUp);
+        }
+        // Gossip may bring the row while the call waits. A flood is refused rather than held.
+        if known.is_none() && !std::mem::replace(&mut self.location.is_queued, true) {
+            if let Err(flood) = view.spend_host_lookup() {
+                return self.fail(flood);
+            }
+            let why = "this host has yet to learn where the machine is, and lookups are queued";
+            self.setbacks.last_error = Some(Code::Unavailable.because(why));
+        }
+        self.follow(view, known)
+    }
+
+    fn on_lookup(
+        &mut self,
+        view: &impl View,
+        known: Option<Row>,
+        found: Result<(Row, Option<Run>)>,
+    ) -> Transition {
+        match found {
+            Ok((row, owner)) => {
+                self.location.owner_in_bucket = owner;
+                self.follow(view, Some(row))
+            }
+            Err(error) if error.code == Code::NotFound => self.fail(error),
+            Err(error)
+                if matches!(error.code, Code::Overloaded | Code::Damaged) && known.is_none() =>
+            {
+                self.fail(error)
+            }
+            Err(error) => {
+                self.setbacks.last_error = Some(error);
+                self.follow(view, known)
+            }
+        }
+    }
+
+    /// Goes where the machine's row says.
+    fn follow(&mut self, view: &impl View, row: Option<Row>) -> Transition {
+        let Some(row) = row else { return self.pause(view, State::AwaitingRow) };
+        self.location.followed = Some(row.stamp);
+        match row.machine().and_then(|machine| machine.owner) {
+            Some(owner) if !view.has_ended(owner) => self.go_to_owner(view, owner),
+            _ => self.go_to_taker(view),
+        }
+    }
+
+    fn go_to_owner(&mut self, view: &impl View, owner: RunId) -> Transition {
+        if owner == view.me().id {
+            return attempt(Hop::Here);
+        }
+        let verdict = view.verdict(owner);
+        let (address, seems_dead) = match (view.member(owner), &self.location.owner_in_bucket) {
+            (Some(member), _) => (member.run.address, member.status == Status::Dead),
+            // Most likely it died before this host began, and another run has its address.
+            (None, _) if verdict != Verdict::Renewing && view.is_unmet(owner) => {
+                return self.await_verdict(view, owner);
+            }
+            (None, Some(named)) if named.id == owner => (named.address, false),
+            (None, _) => {
+                view.suspect(owner);
+                self.location.is_doubted = true;
+                return (State::AwaitingVerdict, Action::AwaitDetector);
+            }
+        };
+        let is_predecessor = address == view.me().address;
+        if is_predecessor
+            || verdict == Verdict::Silent
+            || seems_dead && verdict != Verdict::Renewing
+        {
+            return self.await_verdict(view, owner);
+        }
+        let other_way = || self.owner.try_relay.then(|| view.any_relay(owner)).flatten();
+        let via = view.working_relay(owner).or_else(other_way);
+        attempt(Hop::Owner(Route { owner: address, via, run: owner }))
+    }
+
+    fn go_to_taker(&mut self, view: &impl View) -> Transition {
+        let (name, search, me) = (&self.log.name, &mut self.takeover, view.me().id);
+        match view.taker(name, &search.declined) {
+            Some(taker) if taker.id != me => return attempt(Hop::Taker(Route::to(&taker))),
+            Some(_) => return attempt(Hop::Here),
+            None if !search.needs_slot && !search.declined.contains(&me) => {
+                return attempt(Hop::Here);
+            }
+            None => search.declined.clear(),
+        }
+        let why = view.why_no_taker(name, std::mem::take(&mut search.missed_one));
+        let error = Code::Unavailable.because(format!("machine {name} is safe, but {why}"));
+        let now = view.now();
+        if now - *search.fruitless_since.get_or_insert(now) > AWAIT_SLOT_FOR {
+            return self.fail(error);
+        }
+        self.setbacks.last_error = Some(error);
+        (State::AwaitingSlot, Action::AwaitDetector)
+    }
+
+    fn on_bounce(
+        &mut self,
+        view: &impl View,
+        hop: Hop,
+        bounce: Bounce,
+        may_repeat: bool,
+    ) -> Transition {
+        if bounce == Bounce::Unanswered && !may_repeat {
+            let what = format!("machine {} or its host failed during the request", self.log.name);
+            return self.fail(Code::Interrupted.because(what));
+        }
+        self.setbacks.may_have_acted |= bounce == Bounce::Unanswered;
+        match (bounce, hop) {
+            (Bounce::Failed(error), _) => return self.fail(error),
+            (Bounce::Later(error), _) => {
+                self.setbacks.last_error = Some(error);
+                hop.route().inspect(|route| view.suspect(route.run));
+                let until = self.deadline.min(view.now() + OUTAGE_PAUSE);
+                return (State::AwaitingOwnLease, Action::AwaitOwnLease(until));
+            }
+            (Bounce::Moved(Some(row)), _) if Some(row.stamp) > self.location.followed => {
+                view.learn(row);
+                return START_OVER;
+            }
+            (Bounce::Moved(Some(row)), Hop::Owner(Route { run: owner, .. }))
+                if row.machine().is_some_and(|machine| machine.owner == Some(owner)) =>
+            {
+                view.suspect(owner);
+                self.hold(view, owner);
+                let until = self.deadline.min(view.now() + LOOK_UP_EVERY);
+                return self.await_replaced_owner(view, owner, until);
+            }
+            (Bounce::Moved(_) | Bounce::Full, Hop::Owner(route)) => {
+                // Another run may have the owner's address by now.
+                view.suspect(route.run);
+                self.location.is_doubted = true;
+            }
+            (Bounce::Moved(_), Hop::Here | Hop::Taker(_)) => self.location.is_doubted = true,
+            (Bounce::Full, Hop::Here) => self.takeover.declined.push(view.me().id),
+            (
+                bounce @ (Bounce::Full | Bounce::Unreachable | Bounce::Unanswered),
+                Hop::Taker(to),
+            ) => {
+                self.takeover.missed_one |= bounce != Bounce::Full;
+                self.takeover.declined.push(to.run);
+                return START_OVER;
+            }
+            (Bounce::Unreachable | Bounce::Unanswered, Hop::Owner(route)) => {
+                self.hold(view, route.run);
+                self.owner.try_relay = route.via.is_none();
+                // If the owner lives, it may have handed the machine on without this host's hearing.
+                self.location.is_doubted = self.location.is_doubted
+                    || view.verdict(route.run) == Verdict::Renewing
+                        && self.location.may_look_up(view.now())
+                        && view.spend_recheck();
+            }
+            (Bounce::Unreachable | Bounce::Unanswered, Hop::Here) => {}
+        }
+        self.pause(view, State::BackingOff)
+    }
+
+    fn await_verdict(&mut self, view: &impl View, owner: RunId) -> Transition {
+        view.suspect(owner);
+        self.hold(view, owner);
+        (State::AwaitingVerdict, Action::AwaitDetector)
+    }
+
+    fn await_replaced_owner(&self, view: &impl View, owner: RunId, until: Instant) -> Transition {
+        if view.now() < until && !view.has_ended(owner) {
+            (State::AwaitingReplacedOwner { owner, until }, Action::AwaitDetector)
+        } else {
+            START_OVER
+        }
+    }
+
+    fn hold(&mut self, view: &impl View, owner: RunId) {
+        // A call that was in the dead host's hands until its lease ended has waited enough.
+        if !view.has_ended(owner) {
+            self.owner.held.get_or_insert_with(|| view.hold(owner));
+        }
+    }
+
+    /// Waits in `state`, for longer after each setback.
+    fn pause(&mut self, view: &impl View, state: State) -> Transition {
+        let pause = view.jitter(FIRST_BACKOFF * (1 << self.setbacks.count.min(MAX_DOUBLINGS)));
+        self.setbacks.count += 1;
+        (state, Action::Sleep(self.deadline.min(view.now() + pause)))
+    }
+
+    fn fail(&self, error: Error) -> Transition {
+        let error =
+            if self.setbacks.may_have_acted { error.after_possible_effect() } else { error };
+        (State::Idle, Action::Fail(error))
+    }
+}

@@ -1,0 +1,321 @@
+//! The router by itself, in a fleet that each test describes.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use roost_fence::watch::Verdict;
+use roost_gossip::{Member, Status, Summary};
+use roost_types::{
+    Code, Epoch, Instant, LogName, MachineRow, Name, Position, Result, Row, Run, RunId, Settings,
+    Value,
+};
+
+use super::router::{AWAIT_SLOT_FOR, Action, Event, Hop, LOOK_UP_EVERY, Router, State};
+use super::view::{FailureDetector, View};
+use super::{Bounce, Route};
+use crate::PATIENCE;
+use crate::backlog::{Backlog, Held};
+
+const ME: u64 = 1;
+const OWNER: u64 = 2;
+const THIRD: u64 = 3;
+
+fn run(id: u64) -> Run {
+    let address = ([10, 0, 0, id as u8], 7).into();
+    Run { id: RunId(id), host: format!("host-{id}").parse().unwrap(), address }
+}
+
+fn vole() -> Name {
+    "vole".parse().unwrap()
+}
+
+/// The machine's row as of `epoch`.
+fn row(epoch: u64, owner: u64) -> Row {
+    let stamp = Position { generation: epoch as u32, index: 0 };
+    let (epoch, owner) = (Epoch(epoch), Some(RunId(owner)));
+    let value = Value::Machine(MachineRow { epoch, owner, settings: Settings::default() });
+    Row { key: LogName::machine(&vole()), stamp, value }
+}
+
+/// What one host believes. The router's reports are written down here.
+struct Fleet {
+    me: Run,
+    now: Instant,
+    row: RefCell<Option<Row>>,
+    members: Vec<(Run, Status)>,
+    ended: Vec<RunId>,
+    verdict: Verdict,
+    takers: Vec<Run>,
+    may_look_up: bool,
+    is_flooded: bool,
+    backlog: Backlog,
+    suspected: Cell<Option<RunId>>,
+}
+
+/// Three healthy hosts, of which another than this one owns the machine.
+fn fleet() -> (Fleet, Router) {
+    let fleet = Fleet {
+        me: run(ME),
+        now: Instant::default(),
+        row: Some(row(1, OWNER)).into(),
+        members: [ME, OWNER, THIRD].map(|id| (run(id), Status::Alive)).into(),
+        ended: Vec::new(),
+        verdict: Verdict::Unknown,
+        takers: vec![run(THIRD), run(ME)],
+        may_look_up: true,
+        is_flooded: false,
+        backlog: Backlog::default(),
+        suspected: Cell::default(),
+    };
+    (fleet, Router::new(&vole(), Instant::default() + PATIENCE, true))
+}
+
+impl View for Fleet {
+    fn now(&self) -> Instant {
+        self.now
+    }
+    fn jitter(&self, duration: Duration) -> Duration {
+        duration
+    }
+    fn me(&self) -> &Run {
+        &self.me
+    }
+    fn owns(&self, _: &Name) -> bool {
+        false
+    }
+    fn row(&self, _: &LogName) -> Option<Row> {
+        self.row.borrow().clone()
+    }
+    fn learn(&self, row: Row) {
+        self.row.replace(Some(row));
+    }
+    fn taker(&self, _: &Name, declined: &[RunId]) -> Option<Run> {
+        self.takers.iter().find(|run| !declined.contains(&run.id)).cloned()
+    }
+    fn why_no_taker(&self, _: &Name, missed_one: bool) -> &'static str {
+        if missed_one { "unreachable" } else { "full" }
+    }
+    fn hold(&self, owner: RunId) -> Held {
+        self.backlog.hold(owner, self.now)
+    }
+    fn spend_fleet_lookup(&self) -> bool {
+        self.may_look_up
+    }
+    fn spend_host_lookup(&self) -> Result<()> {
+        if self.is_flooded { Err(Code::Overloaded.because("flood")) } else { Ok(()) }
+    }
+    fn spend_recheck(&self) -> bool {
+        true
+    }
+}
+
+impl FailureDetector for Fleet {
+    fn member(&self, peer: RunId) -> Option<Member> {
+        let (run, status) = self.members.iter().find(|(run, _)| run.id == peer)?.clone();
+        Some(Member { run, status, summary: Summary::default() })
+    }
+    fn has_ended(&self, peer: RunId) -> bool {
+        self.ended.contains(&peer)
+    }
+    fn is_unmet(&self, _: RunId) -> bool {
+        false
+    }
+    fn verdict(&self, _: RunId) -> Verdict {
+        self.verdict
+    }
+    fn working_relay(&self, _: RunId) -> Option<SocketAddr> {
+        None
+    }
+    fn any_relay(&self, _: RunId) -> Option<SocketAddr> {
+        Some(run(THIRD).address)
+    }
+    fn suspect(&self, peer: RunId) {
+        self.suspected.set(Some(peer));
+    }
+    fn failed_to_reach(&self, _: RunId) {}
+    fn reached(&self, _: RunId, _: Option<SocketAddr>) {}
+}
+
+impl Router {
+    /// The next action that takes time or ends the call.
+    fn next(&mut self, fleet: &Fleet, event: Event) -> Action {
+        match self.step(fleet, event) {
+            Action::StartOver => self.step(fleet, Event::Ready),
+            action => action,
+        }
+    }
+}
+
+fn bounced(bounce: Bounce) -> Event {
+    Event::Bounced { bounce, may_repeat: true }
+}
+
+fn to_owner(id: u64) -> Action {
+    Action::Attempt(Hop::Owner(Route::to(&run(id))))
+}
+
+fn to_taker(id: u64) -> Action {
+    Action::Attempt(Hop::Taker(Route::to(&run(id))))
+}
+
+#[track_caller]
+fn failure(action: Action) -> (Code, String) {
+    match action {
+        Action::Fail(error) => (error.code, error.message),
+        other => panic!("it did not fail: {other:?}"),
+    }
+}
+
+#[test]
+fn a_redirect_with_a_newer_row_is_followed_at_once() {
+    let (fleet, mut router) = fleet();
+    assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
+    assert_eq!(router.next(&fleet, bounced(Bounce::Moved(Some(row(2, THIRD))))), to_owner(THIRD));
+    let moved_here = bounced(Bounce::Moved(Some(row(3, ME))));
+    assert_eq!(router.next(&fleet, moved_here), Action::Attempt(Hop::Here));
+}
+
+#[test]
+fn a_redirect_to_nowhere_leads_to_the_bucket_but_only_once_a_second() {
+    let (mut fleet, mut router) = fleet();
+    router.next(&fleet, Event::Ready);
+    router.next(&fleet, bounced(Bounce::Moved(None)));
+    assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+    let away = Event::LookedUp(Err(Code::Unavailable.because("away")));
+    assert_eq!(router.next(&fleet, away), to_owner(OWNER));
+    router.next(&fleet, bounced(Bounce::Moved(None)));
+    assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
+    router.next(&fleet, bounced(Bounce::Moved(None)));
+    fleet.now = fleet.now + 2 * LOOK_UP_EVERY;
+    assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+}
+
+#[test]
+fn only_the_bucket_says_that_there_is_no_such_machine() {
+    let (mut fleet, mut router) = fleet();
+    (fleet.row, fleet.may_look_up) = (None.into(), false);
+    router.next(&fleet, Event::Ready);
+    assert_eq!(*router.state(), State::AwaitingRow);
+    // A call that is already waiting is not refused as part of a later flood.
+    fleet.is_flooded = true;
+    assert!(matches!(router.next(&fleet, Event::Ready), Action::Sleep(_)));
+    assert_eq!(failure(self::fleet().1.next(&fleet, Event::Ready)).0, Code::Overloaded);
+    fleet.may_look_up = true;
+    assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+    let none = Event::LookedUp(Err(Code::NotFound.because("none")));
+    assert_eq!(failure(router.next(&fleet, none)).0, Code::NotFound);
+}
+
+#[test]
+fn an_owner_that_gossip_has_not_met_is_called_at_the_address_in_the_bucket() {
+    let (fleet, mut router) = fleet();
+    fleet.learn(row(1, 9));
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+    assert_eq!(router.next(&fleet, Event::LookedUp(Ok((row(1, 9), Some(run(9)))))), to_owner(9));
+}
+
+#[test]
+fn an_unreachable_owner_is_tried_directly_and_through_a_relay_by_turns_with_growing_pauses() {
+    let (fleet, mut router) = fleet();
+    for (relay, pause_ms) in [(None, 2), (Some(run(THIRD).address), 4), (None, 8)] {
+        let route = Route { via: relay, ..Route::to(&run(OWNER)) };
+        assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Owner(route)));
+        let pause = Action::Sleep(fleet.now + Duration::from_millis(pause_ms));
+        assert_eq!(router.next(&fleet, bounced(Bounce::Unreachable)), pause);
+    }
+}
+
+#[test]
+fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_for_its_turn() {
+    let (mut fleet, mut router) = fleet();
+    let _earlier = fleet.hold(RunId(OWNER));
+    fleet.verdict = Verdict::Silent;
+    router.next(&fleet, Event::Ready);
+    assert_eq!(*router.state(), State::AwaitingVerdict);
+    assert_eq!(fleet.suspected.get(), Some(RunId(OWNER)));
+    fleet.ended.push(RunId(OWNER));
+    assert!(matches!(router.next(&fleet, Event::Ready), Action::Sleep(until) if until > fleet.now));
+    assert!(matches!(router.state(), State::AwaitingTurn(_)));
+    assert_eq!(router.next(&fleet, Event::Ready), to_taker(THIRD));
+}
+
+#[test]
+fn an_owner_that_gossip_calls_dead_is_tried_only_while_it_renews_its_lease() {
+    let (mut fleet, mut router) = fleet();
+    fleet.members = vec![(run(OWNER), Status::Dead)];
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    fleet.verdict = Verdict::Renewing;
+    assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
+    // It may have handed the machine on.
+    router.next(&fleet, bounced(Bounce::Unreachable));
+    assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+}
+
+#[test]
+fn another_run_at_the_owners_address_is_not_asked_again_at_once() {
+    let (mut fleet, mut router) = fleet();
+    router.next(&fleet, Event::Ready);
+    router.next(&fleet, bounced(Bounce::Moved(Some(row(1, OWNER)))));
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    assert!(matches!(router.state(), State::AwaitingReplacedOwner { .. }));
+    fleet.now = fleet.now + LOOK_UP_EVERY;
+    assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
+}
+
+#[test]
+fn an_orphan_goes_down_its_ranking_and_is_refused_with_the_reason_of_the_last_pass() {
+    let (mut fleet, mut router) = fleet();
+    fleet.ended.push(RunId(OWNER));
+    let mut pass = |fleet: &Fleet, first_answer| {
+        assert_eq!(router.next(fleet, Event::Ready), to_taker(THIRD));
+        assert_eq!(router.next(fleet, bounced(first_answer)), Action::Attempt(Hop::Here));
+        router.next(fleet, bounced(Bounce::Full));
+        router.next(fleet, Event::Ready)
+    };
+    assert_eq!(pass(&fleet, Bounce::Full), Action::AwaitDetector);
+    fleet.now = fleet.now + 2 * AWAIT_SLOT_FOR;
+    let expected = (Code::Unavailable, "machine vole is safe, but unreachable".into());
+    assert_eq!(failure(pass(&fleet, Bounce::Unreachable)), expected);
+}
+
+#[test]
+fn a_call_that_needs_no_slot_is_made_here_when_no_host_has_one() {
+    let (mut fleet, _) = fleet();
+    (fleet.ended, fleet.takers) = (vec![RunId(OWNER)], Vec::new());
+    let mut router = Router::new(&vole(), fleet.now + PATIENCE, false);
+    assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Here));
+}
+
+#[test]
+fn a_call_that_is_put_off_waits_for_this_hosts_lease_and_ends_with_the_reason_it_was_given() {
+    let (mut fleet, mut router) = fleet();
+    router.next(&fleet, Event::Ready);
+    let later = bounced(Bounce::Later(Code::Unavailable.because("no bucket")));
+    assert!(matches!(router.next(&fleet, later), Action::AwaitOwnLease(_)));
+    router.next(&fleet, Event::Ready);
+    assert_eq!(*router.state(), State::BackingOff);
+    fleet.now = fleet.now + PATIENCE;
+    assert_eq!(failure(router.next(&fleet, Event::Ready)), (Code::Unavailable, "no bucket".into()));
+}
+
+#[test]
+fn after_an_unanswered_attempt_no_error_says_that_the_call_had_no_effect() {
+    let (fleet, mut router) = fleet();
+    router.next(&fleet, Event::Ready);
+    router.next(&fleet, bounced(Bounce::Unanswered));
+    router.next(&fleet, Event::Ready);
+    let gone = bounced(Bounce::Failed(Code::NotFound.because("gone")));
+    assert_eq!(failure(router.next(&fleet, gone)).0, Code::Interrupted);
+}
+
+#[test]
+fn a_call_that_is_not_safe_to_repeat_is_sent_again_only_if_it_was_never_delivered() {
+    let (fleet, mut router) = fleet();
+    let once_only = |bounce| Event::Bounced { bounce, may_repeat: false };
+    router.next(&fleet, Event::Ready);
+    router.next(&fleet, once_only(Bounce::Unreachable));
+    assert!(matches!(router.next(&fleet, Event::Ready), Action::Attempt(_)));
+    assert_eq!(failure(router.next(&fleet, once_only(Bounce::Unanswered))).0, Code::Interrupted);
+}

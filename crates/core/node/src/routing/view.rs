@@ -1,0 +1,188 @@
+//! What the router knows of the fleet. No method here waits, or does I/O of its own.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_fence::watch::Verdict;
+use roost_gossip::{Member, Status};
+use roost_types::{Instant, LogName, Name, Result, Row, Run, RunId};
+
+use crate::backlog::Held;
+use crate::this_run::ThisRun;
+
+/// This host, its replica and its budgets for lookups.
+pub(super) trait View: FailureDetector {
+    fn now(&self) -> Instant;
+
+    /// A random duration of about `duration`.
+    fn jitter(&self, duration: Duration) -> Duration;
+
+    /// This host's own run.
+    fn me(&self) -> &Run;
+
+    /// Whether this host owns the machine. That is certain, unlike what the replica says.
+    fn owns(&self, name: &Name) -> bool;
+
+    /// The replica's row for a machine that is not known to be deleted.
+    fn row(&self, log: &LogName) -> Option<Row>;
+
+    /// Gives the replica a newer row.
+    fn learn(&self, row: Row);
+
+    /// The best host that seems able to take the orphan `name`, other than those that have `declined`.
+    fn taker(&self, name: &Name, declined: &[RunId]) -> Option<Run>;
+
+    /// Why there is none, for the client. `missed_one` says that a taker could not be reached.
+    fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str;
+
+    /// Takes a place among the calls that wait for the lease of `owner` to end.
+    fn hold(&self, owner: RunId) -> Held;
+
+    /// Spends this host's share of the lookups that the whole fleet may make, if any is left.
+    fn spend_fleet_lookup(&self) -> bool;
+
+    /// Spends this host's own budget for lookups, or refuses the call as part of a flood.
+    fn spend_host_lookup(&self) -> Result<()>;
+
+    /// Spends the budget for looking up a machine whose owner is alive but out of reach.
+    fn spend_recheck(&self) -> bool;
+}
+
+/// All that routing needs of failure detection. Everything here is a hint: a wrong answer costs
+/// time or a refusal, and never gives a machine a second owner.
+pub(super) trait FailureDetector {
+    /// What gossip says of `peer`, if it has heard of it.
+    fn member(&self, peer: RunId) -> Option<Member>;
+
+    /// Whether this host has heard that the lease of `peer` has ended.
+    fn has_ended(&self, peer: RunId) -> bool;
+
+    /// Whether `peer` had a lease at the last listing, although gossip has not heard of it.
+    fn is_unmet(&self, peer: RunId) -> bool;
+
+    /// What has lately been seen of the lease of `peer`.
+    fn verdict(&self, peer: RunId) -> Verdict;
+
+    /// The third host through which `peer` has lately been reached, if that host is still there.
+    fn working_relay(&self, peer: RunId) -> Option<SocketAddr>;
+
+    /// Some third host through which `peer` might be reached.
+    fn any_relay(&self, peer: RunId) -> Option<SocketAddr>;
+
+    /// Asks for `peer` to be looked into.
+    fn suspect(&self, peer: RunId);
+
+    /// Reports that a call could not be got to `peer`.
+    fn failed_to_reach(&self, peer: RunId);
+
+    /// Reports that `peer` answered, through `via` if that is given.
+    fn reached(&self, peer: RunId, via: Option<SocketAddr>);
+}
+
+/// The view that a real host has.
+pub(super) struct HostView<'a>(pub &'a Arc<ThisRun>);
+
+impl View for HostView<'_> {
+    fn now(&self) -> Instant {
+        self.0.env.now()
+    }
+
+    fn jitter(&self, duration: Duration) -> Duration {
+        self.0.env.jitter(duration)
+    }
+
+    fn me(&self) -> &Run {
+        self.0.lease.run()
+    }
+
+    fn owns(&self, name: &Name) -> bool {
+        self.0.owns(name)
+    }
+
+    fn row(&self, log: &LogName) -> Option<Row> {
+        self.0.gossip().get(log).filter(|row| row.machine().is_some())
+    }
+
+    fn learn(&self, row: Row) {
+        self.0.gossip().learn(row);
+    }
+
+    fn taker(&self, name: &Name, declined: &[RunId]) -> Option<Run> {
+        self.0.takers(name).map(|member| member.run).find(|run| !declined.contains(&run.id))
+    }
+
+    fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str {
+        self.0.why_no_taker(name, missed_one)
+    }
+
+    fn hold(&self, owner: RunId) -> Held {
+        self.0.lookout.backlog.hold(owner, self.now())
+    }
+
+    fn spend_fleet_lookup(&self) -> bool {
+        self.0.fleet_lookups.spend_as_one_of(self.0.fleet_size(), self.now())
+    }
+
+    fn spend_host_lookup(&self) -> Result<()> {
+        self.0.allow_lookup()
+    }
+
+    fn spend_recheck(&self) -> bool {
+        self.0.second_thoughts.spend(self.now())
+    }
+}
+
+impl FailureDetector for HostView<'_> {
+    fn member(&self, peer: RunId) -> Option<Member> {
+        self.0.gossip().member(peer)
+    }
+
+    fn has_ended(&self, peer: RunId) -> bool {
+        self.0.gossip().has_ended(peer)
+    }
+
+    fn is_unmet(&self, peer: RunId) -> bool {
+        self.0.is_unmet(peer)
+    }
+
+    fn verdict(&self, peer: RunId) -> Verdict {
+        self.0.concern(peer).0
+    }
+
+    fn working_relay(&self, peer: RunId) -> Option<SocketAddr> {
+        // A host that has left is about to exit, with whatever it is passing on.
+        self.0.concern(peer).1.filter(|relay| self.0.third_hosts(peer).contains(relay))
+    }
+
+    fn any_relay(&self, peer: RunId) -> Option<SocketAddr> {
+        self.0.third_host(peer)
+    }
+
+    fn suspect(&self, peer: RunId) {
+        self.0.suspect(peer);
+    }
+
+    fn failed_to_reach(&self, peer: RunId) {
+        self.0.failed_to_reach(peer);
+    }
+
+    fn reached(&self, peer: RunId, via: Option<SocketAddr>) {
+        self.0.reached(peer, via);
+    }
+}
+
+impl ThisRun {
+    /// The live hosts other than this one and `peer`.
+    fn third_hosts(&self, peer: RunId) -> Vec<SocketAddr> {
+        let mut others = self.gossip().members();
+        others.retain(|m| m.status == Status::Alive && m.run.id != peer && m.run.id != self.id());
+        others.into_iter().map(|member| member.run.address).collect()
+    }
+
+    /// A live host other than this one and `peer`, chosen at random.
+    pub fn third_host(&self, peer: RunId) -> Option<SocketAddr> {
+        let others = self.third_hosts(peer);
+        Some(others[(self.env.random() as usize).checked_rem(others.len())?])
+    }
+}

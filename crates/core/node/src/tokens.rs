@@ -1,0 +1,187 @@
+//! Which machine tokens stand. Only their ids come here; the host keeps the secrets to itself.
+//!
+//! A token stands while its log says so, and the replica is a list of those that do. So a lost row
+//! can cost a look in the bucket, but never brings a revoked token back.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use roost_fence::index::Marker;
+use roost_fence::record::{Birth, Grave, Machine, Record, State, Token};
+use roost_store::Class;
+use roost_types::{Code, Epoch, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
+
+use crate::routing::not_found;
+use crate::this_run::ThisRun;
+use crate::{Node, PATIENCE};
+
+/// How many tokens, or names for one new token, may be being looked up at once.
+const LANES: usize = 32;
+const MAX_REMEMBERED_DEAD: usize = 1 << 16;
+const CATCH_UP_POLL: Duration = Duration::from_millis(20);
+
+/// A token, as the API lists it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TokenInfo {
+    /// Its id, from which the token cannot be worked out.
+    pub id: Name,
+    /// When it stops being good.
+    pub expires_unix_ms: u64,
+}
+
+/// Keeps each token that the replica lacks to one look in the bucket, however often it is shown.
+#[derive(Default)]
+pub(crate) struct TokenLookups {
+    /// Requests with the same token queue in the same lane, and the first finds out for all.
+    lanes: [tokio::sync::Mutex<()>; LANES],
+    /// The replica forgets a deletion after some minutes.
+    dead: Mutex<BTreeSet<Name>>,
+}
+
+impl Node {
+    /// For each name, the machine that a token made now is for: the one that has the name, or else
+    /// the next to have it. The bucket is asked, since the replica may show an earlier machine.
+    pub async fn lives(&self, names: &[Name], deadline: Instant) -> Result<Vec<Life>> {
+        let run = &self.this_run();
+        let life = |name: Name| async move {
+            let log = run.fence.log(LogName::machine(&name));
+            let tail = log.tail_near(run.known_position(log.name()), Class::Waiting).await?;
+            let last = tail.as_ref().map(|tail| &tail.record);
+            Ok(last
+                .and_then(Record::machine)
+                .map_or_else(|| Record::next_life(last), Machine::life))
+        };
+        let lives = stream::iter(names.to_vec()).map(life).buffered(LANES).try_collect();
+        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
+        self.env().timeout_at(deadline, lives).await.map_err(late)?
+    }
+
+    /// Records a new token, durably. Its `id` has never been used before.
+    pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
+        let run = self.this_run();
+        run.see_through(run.clone().create_token(token, machines)).await
+    }
+
+    /// Revokes a token, durably. Other hosts hear of it by gossip.
+    pub async fn revoke_token(&self, id: &Name) -> Result<()> {
+        let run = self.this_run();
+        let (log, deadline) = (LogName::token(id), run.env.now() + PATIENCE);
+        let revoked = run.see_through(run.clone().revoke_token(log.clone(), Class::Waiting)).await;
+        run.or_delete_damaged(revoked, log, deadline).await
+    }
+
+    /// A token and the machines that it is for, as the bucket has them.
+    pub async fn token(&self, id: &Name) -> Result<(TokenInfo, Vec<Name>)> {
+        let log = LogName::token(id);
+        match self.this_run().look_up(&log, self.env().now() + PATIENCE).await?.state {
+            State::Token(token) => {
+                let Token { expires_unix_ms, machines, .. } = *token;
+                Ok((TokenInfo { id: id.clone(), expires_unix_ms }, machines))
+            }
+            _ => Err(not_found(&log)),
+        }
+    }
+
+    /// Up to `limit` tokens by id, from this host's replica.
+    pub fn tokens(&self, after: Option<&Name>, limit: usize) -> Vec<TokenInfo> {
+        self.host.gossip.list(Kind::Token, after, limit).iter().filter_map(info).collect()
+    }
+
+    /// Whether the token `id` was made and has not been revoked. Its expiry is the caller's to check.
+    ///
+    /// The bucket is asked only about one that `seems_ours`, since anyone may ask this.
+    pub async fn token_stands(
+        &self,
+        id: &Name,
+        seems_ours: bool,
+        deadline: Instant,
+    ) -> Result<bool> {
+        let (env, gossip, log) = (self.env(), &self.host.gossip, LogName::token(id));
+        // Until then the replica may have a token's birth from one host, and lack its end.
+        while !gossip.is_caught_up() {
+            if env.now() >= deadline {
+                return Err(Code::Unavailable.because("this host has not caught up with the fleet"));
+            }
+            env.sleep(CATCH_UP_POLL).await;
+        }
+        match self.known_to_stand(&log) {
+            None if seems_ours => Box::pin(self.look_up_token(&log, deadline)).await,
+            known => Ok(known == Some(true)),
+        }
+    }
+
+    fn known_to_stand(&self, log: &LogName) -> Option<bool> {
+        match self.host.gossip.get(log) {
+            Some(row) => Some(row.value != Value::Gone),
+            None => self.host.token_lookups.dead.lock().contains(&log.name).then_some(false),
+        }
+    }
+
+    async fn look_up_token(&self, log: &LogName, deadline: Instant) -> Result<bool> {
+        let TokenLookups { lanes, dead } = &self.host.token_lookups;
+        let lane = log.name.as_str().bytes().map(usize::from).sum::<usize>() % LANES;
+        let turn = self.env().timeout_at(deadline, lanes[lane].lock()).await;
+        let _turn = turn.map_err(|_| Code::Overloaded.because("too many tokens are not known"))?;
+        if let Some(stands) = self.known_to_stand(log) {
+            return Ok(stands);
+        }
+        metrics::counter!("roost_token_lookups_total").increment(1);
+        match self.this_run().read(log, deadline).await {
+            Ok(_) => Ok(true),
+            // Nobody is given a token before its birth has landed, so this is final.
+            Err(error) if error.code == Code::NotFound => {
+                let mut dead = dead.lock();
+                if dead.len() >= MAX_REMEMBERED_DEAD {
+                    dead.clear();
+                }
+                dead.insert(log.name.clone());
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// The token in `row`, if it is about one that stands.
+pub(crate) fn info(row: &Row) -> Option<TokenInfo> {
+    let Value::Token { expires_unix_ms } = row.value else { return None };
+    Some(TokenInfo { id: row.name().clone(), expires_unix_ms })
+}
+
+impl ThisRun {
+    async fn create_token(self: Arc<Self>, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
+        let (log, position) = (LogName::token(&token.id), Position::default());
+        self.fence.mark(&Marker { log: log.clone(), position }, Class::Waiting).await?;
+        let birth = Birth { position, nonce: self.env.random() };
+        let expires_unix_ms = token.expires_unix_ms;
+        let state = State::Token(Box::new(Token { birth, machines, expires_unix_ms }));
+        let log = self.fence.log(log);
+        // Only an audit that gave up waiting for this birth can have taken its place.
+        let writer = log.claim(None, Epoch::default(), state, Class::Waiting).await;
+        let writer = writer.map_err(|_| Code::Unavailable.because("the bucket was too slow"))?;
+        self.gossip().publish(writer.last().row(log.name()));
+        Ok(())
+    }
+
+    /// An id has one life, so this is harmless however late it lands.
+    pub async fn revoke_token(self: Arc<Self>, log: LogName, class: Class) -> Result<()> {
+        let log = self.fence.log(log);
+        let last = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?.record;
+        let Some(birth) = last.birth() else {
+            self.observe(log.name(), &last);
+            return Err(not_found(log.name()));
+        };
+        // If this host dies before telling anyone, an audit wonders at this and finds the grave.
+        let stamp = last.next();
+        self.fence.mark(&Marker { log: log.name().clone(), position: stamp }, class).await?;
+        let grave = State::Grave(Grave { birth: Some(birth), ..Grave::default() });
+        // Nothing but a grave can follow a token, so whoever wins, it is revoked.
+        drop(log.claim(Some(&last), last.epoch, grave, class).await);
+        self.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
+        self.bury(log.name().clone(), birth.position);
+        Ok(())
+    }
+}

@@ -1,0 +1,49 @@
+//! A host's way to the bucket.
+//!
+//! A [`Backend`] makes one attempt at one call. A [`Bucket`] is what the rest of the host uses: it
+//! shares the store between [`Class`]es of work, times attempts out, and repeats what is safe to.
+
+mod backend;
+mod bucket;
+mod budget;
+mod clock;
+mod conditions;
+mod health;
+mod memory;
+mod meters;
+mod pace;
+mod s3;
+mod sluice;
+
+use std::sync::Arc;
+
+use roost_types::Env;
+
+pub use backend::{
+    Backend, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+};
+pub use bucket::Bucket;
+pub use budget::Class;
+pub use conditions::ConditionsError;
+pub use memory::MemoryBackend;
+pub use s3::{ConnectError, S3Backend, prefix_of};
+pub use sluice::{Sluice, Swamped, Turn, Widths};
+
+/// Makes a client for an `s3://` URL at an endpoint, or at Amazon's if none is given.
+type Connect = fn(&Env, &str, Option<&str>) -> Result<Arc<dyn Backend>, ConnectError>;
+
+/// What a test build has put in place of [`connect`].
+#[cfg(feature = "test-hooks")]
+pub static CONNECT_HOOK: std::sync::OnceLock<Connect> = std::sync::OnceLock::new();
+
+/// Makes a client for `url` at `endpoint`, or at Amazon's if none is given.
+pub fn connect(
+    env: &Env,
+    url: &str,
+    endpoint: Option<&str>,
+) -> Result<Arc<dyn Backend>, ConnectError> {
+    let connect: Connect = |_, url, endpoint| Ok(Arc::new(S3Backend::connect(url, endpoint)?));
+    #[cfg(feature = "test-hooks")]
+    let connect = CONNECT_HOOK.get().unwrap_or(&connect);
+    connect(env, url, endpoint)
+}

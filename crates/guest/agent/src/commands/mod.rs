@@ -1,0 +1,247 @@
+//! Commands and terminals. A command belongs to the agent, not to the client that started it: it
+//! runs on when that client leaves, and sleeps and wakes with the machine.
+
+mod spawn;
+mod transcript;
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use roost_types::Pairs;
+use rustix::process::{self, Pid};
+use tokio::process::Child;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::spawn::{Pipe, spawn};
+use self::transcript::{Channel, Reader, Transcript};
+use crate::accounts::User;
+use crate::protocol::process::{
+    Attach, End, Event, Input, KEEP_AWAKE, Listed, Resize, Running, SendSignal, Signal, Start,
+    Told, Which,
+};
+use crate::protocol::{Code, Empty, Fault};
+
+/// The machine is not put to sleep for idleness while any process has a lock on this file.
+pub const AWAKE_LOCK: &str = "/run/roost/awake";
+
+const LOCK_RETRY: Duration = Duration::from_millis(20);
+const MAX_RUNNING: usize = 256;
+/// How many commands that have ended are kept for clients that were away.
+const MAX_ENDED: usize = 16;
+const READ_BYTES: usize = 32 << 10;
+/// What a command leaves in the background may hold its pipes for ever. After the command itself
+/// has exited, this is how long they are waited for, and how much more is taken from each.
+const LAST_WORDS: Duration = Duration::from_millis(250);
+const LAST_WORDS_BYTES: usize = 1 << 20;
+
+/// The commands that the agent knows of, oldest first.
+#[derive(Default)]
+pub struct Commands(Mutex<VecDeque<Arc<Command>>>);
+
+struct Command {
+    listed: Listed,
+    transcript: Transcript,
+    /// Locked for a whole write, so that two clients' bytes are not mixed.
+    input: tokio::sync::Mutex<Option<Pipe>>,
+    terminal: Mutex<Option<Pipe>>,
+    exited: CancellationToken,
+}
+
+impl Commands {
+    /// Starts a command, and gives its events.
+    pub fn start(
+        &self,
+        start: Start,
+        user: &User,
+        environment: &Pairs,
+    ) -> Result<impl Stream<Item = Result<Told, Fault>> + use<>, Fault> {
+        self.make_room()?;
+        let wish = start.process.envs.get(KEEP_AWAKE).or(environment.get(KEEP_AWAKE));
+        let awake = wish.is_some_and(|wish| wish == "1").then(stay_awake).transpose()?;
+        let (child, pipes) = spawn(&start, user, environment)?;
+        let pid = child.id().expect("it has not been waited for");
+        let command = Arc::new(Command {
+            listed: Listed { config: start.process, pid, tag: start.tag },
+            transcript: Transcript::new(),
+            input: pipes.input.into(),
+            terminal: pipes.terminal.into(),
+            exited: CancellationToken::new(),
+        });
+        let reader = command.transcript.read(None)?;
+        self.0.lock().push_back(command.clone());
+        tokio::spawn(async move {
+            command.attend(child, pipes.outputs).await;
+            drop(awake);
+        });
+        Ok(events(pid, reader))
+    }
+
+    fn make_room(&self) -> Result<(), Fault> {
+        let mut commands = self.0.lock();
+        let ended = commands.iter().filter(|command| command.transcript.has_ended()).count();
+        if commands.len() - ended >= MAX_RUNNING {
+            let why = format!("a machine may run {MAX_RUNNING} commands at once");
+            return Err(Code::ResourceExhausted.because(why));
+        }
+        // First the oldest of those whose end some client has heard, then the oldest of any.
+        let mut excess = ended.saturating_sub(MAX_ENDED);
+        for may_go in [Transcript::is_told, Transcript::has_ended] {
+            commands.retain(|command| {
+                let goes = excess > 0 && may_go(&command.transcript);
+                excess -= usize::from(goes);
+                !goes
+            });
+        }
+        Ok(())
+    }
+
+    /// Gives the events of a command that runs, or whose end the client may have missed.
+    pub fn attach(
+        &self,
+        Attach { process, offset }: Attach,
+    ) -> Result<impl Stream<Item = Result<Told, Fault>> + use<>, Fault> {
+        let command = self.find(&process, |c| offset.is_some() || !c.transcript.is_told())?;
+        Ok(events(command.listed.pid, command.transcript.read(offset)?))
+    }
+
+    pub fn list(&self) -> Running {
+        let commands = self.0.lock();
+        let running = commands.iter().filter(|command| !command.exited.is_cancelled());
+        Running { processes: running.map(|command| command.listed.clone()).collect() }
+    }
+
+    pub fn signal(&self, SendSignal { process, signal }: SendSignal) -> Result<Empty, Fault> {
+        let pid = self.running(&process)?.listed.pid;
+        let signal = match signal {
+            Signal::Interrupt => process::Signal::INT,
+            Signal::Terminate => process::Signal::TERM,
+            Signal::Kill => process::Signal::KILL,
+        };
+        let group = Pid::from_raw(pid.cast_signed()).expect("a process id is positive");
+        process::kill_process_group(group, signal).map_err(|error| Fault::of(pid, error))?;
+        Ok(Empty {})
+    }
+
+    pub fn resize(&self, Resize { process, pty }: Resize) -> Result<Empty, Fault> {
+        let terminal = self.running(&process)?.terminal.lock().clone();
+        let terminal =
+            terminal.ok_or_else(|| Code::FailedPrecondition.because("it has no terminal"))?;
+        terminal.resize(pty.size).map_err(|error| Fault::of("its terminal", error))?;
+        Ok(Empty {})
+    }
+
+    /// Returns once the kernel has taken all of `input`.
+    pub async fn feed(&self, which: &Which, input: Input) -> Result<Empty, Fault> {
+        let (Input::Stdin(bytes) | Input::Pty(bytes)) = input;
+        let command = self.running(which)?;
+        let input = command.input.lock().await;
+        let closed = || Code::FailedPrecondition.because("its stdin is closed, or was never open");
+        let written =
+            command.exited.run_until_cancelled(input.as_ref().ok_or_else(closed)?.write(&bytes.0));
+        written.await.ok_or_else(closed)?.map_err(|error| Fault::of("its stdin", error))?;
+        Ok(Empty {})
+    }
+
+    pub async fn close_input(&self, which: &Which) -> Result<Empty, Fault> {
+        let command = self.running(which)?;
+        if command.terminal.lock().is_some() {
+            return Err(Code::FailedPrecondition.because("a terminal's input ends with Ctrl-D"));
+        }
+        *command.input.lock().await = None;
+        Ok(Empty {})
+    }
+
+    fn running(&self, which: &Which) -> Result<Arc<Command>, Fault> {
+        self.find(which, |command| !command.exited.is_cancelled())
+    }
+
+    fn find(&self, which: &Which, fits: impl Fn(&Command) -> bool) -> Result<Arc<Command>, Fault> {
+        let is_meant = |command: &&Arc<Command>| match which {
+            Which::Pid(pid) => command.listed.pid == *pid,
+            Which::Tag(tag) => command.listed.tag.as_ref() == Some(tag),
+        };
+        let found = self.0.lock().iter().rfind(is_meant).filter(|command| fits(command)).cloned();
+        found.ok_or_else(|| match which {
+            Which::Pid(pid) => Code::NotFound.because(format!("no command has the pid {pid}")),
+            Which::Tag(tag) => Code::NotFound.because(format!("no command has the tag {tag:?}")),
+        })
+    }
+}
+
+impl Command {
+    async fn attend(&self, mut child: Child, outputs: Vec<(Channel, Pipe)>) {
+        let waiting = async {
+            let status = child.wait().await;
+            self.exited.cancel();
+            status
+        };
+        let copying = outputs.into_iter().map(|(channel, pipe)| self.copy(channel, pipe));
+        let (status, _) = tokio::join!(waiting, join_all(copying));
+        self.transcript.finish(end_of(status));
+        *self.terminal.lock() = None;
+        *self.input.lock().await = None;
+    }
+
+    async fn copy(&self, channel: Channel, pipe: Pipe) {
+        let mut buffer = vec![0; READ_BYTES];
+        let mut enough = std::pin::pin!(async {
+            self.exited.cancelled().await;
+            tokio::time::sleep(LAST_WORDS).await;
+        });
+        let mut late_bytes = 0;
+        while late_bytes < LAST_WORDS_BYTES {
+            let length = tokio::select! {
+                biased;
+                length = pipe.read(&mut buffer) => length,
+                () = &mut enough => break,
+            };
+            if length == 0 {
+                return;
+            }
+            late_bytes += if self.exited.is_cancelled() { length } else { 0 };
+            self.transcript.write(channel, &buffer[..length]).await;
+        }
+        // Whatever holds the pipe now would die of SIGPIPE if nobody read it.
+        tokio::spawn(async move { while pipe.read(&mut buffer).await > 0 {} });
+    }
+}
+
+/// Keeps the machine awake until the task is dropped. Init asks whether anyone does by taking the
+/// lock itself for a moment, and so may any process, so it may have to be waited for.
+fn stay_awake() -> Result<AbortOnDropHandle<()>, Fault> {
+    let file = File::open(AWAKE_LOCK).map_err(|error| Fault::of(AWAKE_LOCK, error))?;
+    Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        while file.try_lock_shared().is_err() {
+            tokio::time::sleep(LOCK_RETRY).await;
+        }
+        std::future::pending().await
+    })))
+}
+
+fn events(pid: u32, reader: Reader) -> impl Stream<Item = Result<Told, Fault>> {
+    let start = Event::Start { pid, offset: reader.began_at };
+    let rest = stream::unfold(Some(reader), async |reader| {
+        let mut reader = reader?;
+        let event = reader.next().await;
+        let reader = (!matches!(event, Event::End(_))).then_some(reader);
+        Some((event, reader))
+    });
+    stream::iter([start]).chain(rest).map(|event| Ok(Told { event }))
+}
+
+fn end_of(status: io::Result<ExitStatus>) -> End {
+    let code = status.as_ref().ok().and_then(ExitStatus::code);
+    let signal = status.as_ref().ok().and_then(ExitStatusExt::signal);
+    let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+    let error = (code != Some(0)).then(|| status.clone());
+    End { exit_code: code.unwrap_or(-1), exited: code.is_some(), signal, status, error }
+}

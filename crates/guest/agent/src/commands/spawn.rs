@@ -1,0 +1,146 @@
+//! Starting a process as a user, in a session of its own, on pipes or on a terminal.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use roost_types::Pairs;
+use rustix::process::{Gid, Uid};
+use rustix::pty::{self, OpenptFlags};
+use rustix::termios::{Winsize, tcsetwinsize};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::process::{Child, Command};
+
+use super::transcript::Channel;
+use crate::accounts::User;
+use crate::protocol::process::{Output, Size, Start};
+use crate::protocol::{Code, Fault};
+
+const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+/// The agent's end of a pipe or a terminal.
+#[derive(Clone)]
+pub struct Pipe(Arc<AsyncFd<OwnedFd>>);
+
+impl Pipe {
+    fn new(fd: impl Into<OwnedFd>) -> io::Result<Self> {
+        let fd = fd.into();
+        rustix::io::ioctl_fionbio(&fd, true)?;
+        Ok(Self(Arc::new(crate::pollable(fd)?)))
+    }
+
+    /// 0 at the end. A terminal tells of its end by an error.
+    pub async fn read(&self, buffer: &mut [u8]) -> usize {
+        let read = |fd: &OwnedFd| Ok(rustix::io::read(fd, &mut *buffer)?);
+        self.0.async_io(Interest::READABLE, read).await.unwrap_or(0)
+    }
+
+    pub async fn write(&self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let mut ready = self.0.writable().await?;
+            // A full terminal that nobody holds any more would otherwise be tried for ever.
+            if ready.ready().is_write_closed() {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            }
+            if let Ok(written) = ready.try_io(|fd| Ok(rustix::io::write(fd, bytes)?)) {
+                bytes = &bytes[written?..];
+            }
+        }
+        Ok(())
+    }
+
+    pub fn resize(&self, Size { cols, rows }: Size) -> io::Result<()> {
+        let size = Winsize { ws_row: rows, ws_col: cols, ws_xpixel: 0, ws_ypixel: 0 };
+        Ok(tcsetwinsize(&self.0, size)?)
+    }
+}
+
+/// The agent's ends of what a process was given.
+#[derive(Default)]
+pub struct Pipes {
+    pub input: Option<Pipe>,
+    pub terminal: Option<Pipe>,
+    pub outputs: Vec<(Channel, Pipe)>,
+}
+
+/// Starts what `start` asks for. `environment` is the machine's.
+pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, Pipes), Fault> {
+    let program = &start.process;
+    let directory = user.resolve(program.cwd.as_deref().unwrap_or_default());
+    if !directory.is_dir() {
+        let why = format!("there is no directory {} to start in", directory.display());
+        return Err(Code::InvalidArgument.because(why));
+    }
+    let mut command = Command::new(&program.cmd);
+    command.args(&program.args).current_dir(directory).env_clear();
+    command.env("PATH", PATH).env("HOME", &user.home).env("SHELL", &user.shell);
+    command.env("USER", &user.name).env("LOGNAME", &user.name).env("LANG", "C.UTF-8");
+    command.envs(environment).envs(&program.envs);
+    roost_init::limits::confine(command.as_std_mut())
+        .map_err(|error| Fault::of("cannot make a command's cgroup", error))?;
+    become_on_exec(&mut command, user, start.pty.is_some());
+    let pipes = match start.pty {
+        Some(terminal) => on_terminal(&mut command, terminal.size, user),
+        None => on_pipes(&mut command, start.stdin.unwrap_or(true)),
+    };
+    let pipes = pipes.map_err(|error| Fault::of("cannot make a command's pipes", error))?;
+    let cannot =
+        |error| Code::InvalidArgument.because(format!("cannot run {}: {error}", program.cmd));
+    Ok((command.spawn().map_err(cannot)?, pipes))
+}
+
+fn on_pipes(command: &mut Command, has_input: bool) -> io::Result<Pipes> {
+    let mut pipes = Pipes::default();
+    let ((stdout, its_stdout), (stderr, its_stderr)) = (io::pipe()?, io::pipe()?);
+    command.stdin(Stdio::null()).stdout(its_stdout).stderr(its_stderr);
+    pipes.outputs.push((Output::Stdout, Pipe::new(stdout)?));
+    pipes.outputs.push((Output::Stderr, Pipe::new(stderr)?));
+    if has_input {
+        let (its_stdin, stdin) = io::pipe()?;
+        command.stdin(its_stdin);
+        pipes.input = Some(Pipe::new(stdin)?);
+    }
+    Ok(pipes)
+}
+
+fn on_terminal(command: &mut Command, size: Size, user: &User) -> io::Result<Pipes> {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let ours = pty::openpt(flags)?;
+    pty::unlockpt(&ours)?;
+    let its = pty::ioctl_tiocgptpeer(&ours, flags)?;
+    std::os::unix::fs::fchown(&its, Some(user.uid), None)?;
+    command.stdin(its.try_clone()?).stdout(its.try_clone()?).stderr(its);
+    let ours = Pipe::new(ours)?;
+    ours.resize(size)?;
+    let outputs = vec![(Output::Pty as Channel, ours.clone())];
+    Ok(Pipes { input: Some(ours.clone()), terminal: Some(ours), outputs })
+}
+
+#[allow(unsafe_code)]
+fn become_on_exec(command: &mut Command, user: &User, has_terminal: bool) {
+    use rustix::{process, stdio, thread};
+    let (uid, gid) = (Uid::from_raw(user.uid), Gid::from_raw(user.gid));
+    let groups: Vec<_> = user.groups.iter().copied().map(Gid::from_raw).chain([gid]).collect();
+    let become_user = move || {
+        // A signal that the agent was started ignoring would stay ignored, and Ctrl-C do nothing.
+        for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT] {
+            // SAFETY: the default action runs none of our code.
+            unsafe { libc::signal(signal, libc::SIG_DFL) };
+        }
+        process::setsid()?;
+        if has_terminal {
+            process::ioctl_tiocsctty(stdio::stdin())?;
+        } else {
+            // Or the user could not open /dev/stdout. Its input may be /dev/null, which is not ours.
+            rustix::fs::fchown(stdio::stdout(), Some(uid), Some(gid))?;
+            rustix::fs::fchown(stdio::stderr(), Some(uid), Some(gid))?;
+        }
+        thread::set_thread_groups(&groups)?;
+        thread::set_thread_gid(gid)?;
+        Ok(thread::set_thread_uid(uid)?)
+    };
+    // SAFETY: between fork and exec this only makes system calls: it allocates and locks nothing.
+    unsafe { command.pre_exec(become_user) };
+}

@@ -1,0 +1,164 @@
+//! `/files`: downloads and uploads. Both stream, so a file may be larger than the guest's memory.
+
+use std::fmt::Display;
+use std::fs::{File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use flate2::write::MultiGzDecoder;
+use futures::{Stream, StreamExt, TryStreamExt};
+use http::HeaderMap;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use roost_types::Pairs;
+use rustix::fs::OFlags;
+use tokio::io::AsyncReadExt;
+use tokio::sync::mpsc;
+use tokio_util::io::ReaderStream;
+
+use super::entry::{name_of, set_metadata};
+use super::{aside, at, make_directories};
+use crate::accounts::User;
+use crate::protocol::filesystem::Written;
+use crate::protocol::{Code, Fault};
+
+const METADATA_HEADER_PREFIX: &str = "x-metadata-";
+const PIECE_BYTES: usize = 128 << 10;
+const PIECES_AHEAD: usize = 4;
+
+fn bad(why: impl Display) -> Fault {
+    Code::InvalidArgument.because(why)
+}
+
+/// Opens nothing but a plain file: a pipe or a device could hold a thread for ever.
+fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, Fault> {
+    let flags = (OFlags::NONBLOCK | OFlags::NOCTTY).bits().cast_signed();
+    let file = options.custom_flags(flags).open(path).map_err(at(path))?;
+    match file.metadata().map_err(at(path))?.is_file() {
+        true => Ok(file),
+        false => Err(bad(format!("{} is a directory or a special file", path.display()))),
+    }
+}
+
+/// A file's length and its bytes.
+pub async fn download(
+    user: &User,
+    path: Option<&str>,
+) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), Fault> {
+    let path = user.resolve(path.ok_or_else(|| bad("the query has no path"))?);
+    let (first, rest_bytes, file) = aside(move || {
+        let file = open(&path, File::options().read(true))?;
+        // Files in /proc and /sys do not know their lengths, so what is small is measured by reading.
+        let mut first = Vec::new();
+        (&file).take(PIECE_BYTES as u64).read_to_end(&mut first).map_err(at(&path))?;
+        let rest_bytes = match file.metadata().map_err(at(&path))?.len() {
+            _ if first.len() < PIECE_BYTES => 0,
+            0 => (&file)
+                .take(64 * PIECE_BYTES as u64)
+                .read_to_end(&mut first)
+                .map(|_| 0)
+                .map_err(at(&path))?,
+            length => length.saturating_sub(PIECE_BYTES as u64),
+        };
+        Ok((first, rest_bytes, file))
+    })
+    .await?;
+    let rest =
+        ReaderStream::with_capacity(tokio::fs::File::from(file).take(rest_bytes), PIECE_BYTES);
+    Ok((first.len() as u64 + rest_bytes, futures::stream::iter([Ok(first.into())]).chain(rest)))
+}
+
+/// Writes the one file that `body` is, or each file of the form that it is.
+pub async fn upload(
+    user: &User,
+    path: Option<&str>,
+    mode: Option<u32>,
+    headers: &HeaderMap,
+    body: impl Stream<Item = hyper::Result<Bytes>> + Send + Unpin + 'static,
+) -> Result<Vec<Written>, Fault> {
+    let pair = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
+        Some((
+            name.as_str().strip_prefix(METADATA_HEADER_PREFIX)?.into(),
+            value.to_str().ok()?.into(),
+        ))
+    };
+    let metadata = headers.iter().filter_map(pair).collect();
+    let is_gzip = match headers.get(CONTENT_ENCODING).map(http::HeaderValue::as_bytes) {
+        None | Some(b"identity") => false,
+        Some(b"gzip") => true,
+        Some(_) => return Err(bad("an upload may be compressed only with gzip")),
+    };
+    let upload = Upload { user: user.clone(), metadata, mode, is_gzip };
+    let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let Ok(boundary) = multer::parse_boundary(content_type.unwrap_or_default()) else {
+        let path = path.ok_or_else(|| bad("the query has no path"))?;
+        return Ok(vec![upload.save(user.resolve(path), body.map_err(bad)).await?]);
+    };
+    let (mut form, mut written) = (multer::Multipart::new(body, boundary), Vec::new());
+    while let Some(field) = form.next_field().await.map_err(bad)? {
+        if field.name() == Some("file") {
+            let path = path.or(field.file_name()).ok_or_else(|| bad("a file has no name"))?;
+            let path = user.resolve(path);
+            written.push(upload.clone().save(path, field.map_err(bad)).await?);
+        }
+    }
+    Ok(written)
+}
+
+#[derive(Clone)]
+struct Upload {
+    user: User,
+    metadata: Pairs,
+    mode: Option<u32>,
+    is_gzip: bool,
+}
+
+impl Upload {
+    async fn save(
+        self,
+        path: PathBuf,
+        mut pieces: impl Stream<Item = Result<Bytes, Fault>> + Unpin,
+    ) -> Result<Written, Fault> {
+        let (sender, receiver) = mpsc::channel(PIECES_AHEAD);
+        let writing = aside(move || {
+            make_directories(&self.user, path.parent().unwrap_or(&path))?;
+            let file = open(&path, File::options().write(true).create(true).truncate(true))?;
+            self.fill(&file, &path, receiver).map_err(at(&path))?;
+            let (name, metadata) = (name_of(&path), self.metadata);
+            Ok(Written { name, kind: "file", path: path.display().to_string(), metadata })
+        });
+        // The body is read to its end even if the write fails, so that the client hears why.
+        let reading = async move {
+            while let Some(piece) = pieces.try_next().await? {
+                drop(sender.send(piece).await);
+            }
+            Ok(())
+        };
+        let (written, read) = tokio::join!(writing, reading);
+        read.and(written)
+    }
+
+    fn fill(
+        &self,
+        mut file: &File,
+        path: &Path,
+        mut pieces: mpsc::Receiver<Bytes>,
+    ) -> io::Result<()> {
+        std::os::unix::fs::fchown(file, Some(self.user.uid), Some(self.user.gid))?;
+        if let Some(mode) = self.mode {
+            file.set_permissions(Permissions::from_mode(mode & 0o777))?;
+        }
+        set_metadata(file, path, &self.metadata)?;
+        let mut pieces = std::iter::from_fn(|| pieces.blocking_recv());
+        if self.is_gzip {
+            let mut decoder = MultiGzDecoder::new(file);
+            pieces.try_for_each(|piece| decoder.write_all(&piece))?;
+            decoder.finish()?;
+        } else {
+            pieces.try_for_each(|piece| file.write_all(&piece))?;
+        }
+        // On a volume this is what makes an answered upload an acknowledged write.
+        file.sync_all()
+    }
+}

@@ -1,0 +1,162 @@
+//! The messages of the service `filesystem.Filesystem`, and of `/files`.
+
+use roost_types::Pairs;
+use serde::{Deserialize, Serialize};
+
+use super::Empty;
+
+/// `Stat`, `MakeDir`, `Remove` and `ListDir`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct At {
+    /// Absolute, or from the user's home.
+    pub path: String,
+    /// How many levels to list; 0 counts as 1.
+    pub depth: u32,
+}
+
+/// `Move`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Move {
+    /// What to move.
+    pub source: String,
+    /// Its new path.
+    pub destination: String,
+}
+
+/// A file, a directory or a link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Entry {
+    /// The last part of its path.
+    pub name: String,
+    /// What it is, or what it links to.
+    #[serde(rename = "type")]
+    pub kind: Kind,
+    /// Its absolute path.
+    pub path: String,
+    /// Its size in bytes.
+    pub size: u64,
+    /// Its permission bits.
+    pub mode: u32,
+    /// The same, as `ls -l` shows them.
+    pub permissions: String,
+    /// Its user's name.
+    pub owner: String,
+    /// Its group's name.
+    pub group: String,
+    /// When it last changed, as in RFC 3339.
+    pub modified_time: String,
+    /// Whether it is a link.
+    pub is_symlink: bool,
+    /// Where it leads, if it is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub symlink_target: Option<String>,
+    /// What it was uploaded with.
+    pub metadata: Pairs,
+}
+
+/// What an [`Entry`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// A directory.
+    #[serde(rename = "FILE_TYPE_DIRECTORY")]
+    Directory,
+    /// A link that leads nowhere.
+    #[serde(rename = "FILE_TYPE_SYMLINK")]
+    BrokenLink,
+    /// Anything else.
+    #[serde(rename = "FILE_TYPE_FILE")]
+    File,
+}
+
+/// The answer to `Stat`, `MakeDir` and `Move`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Found {
+    /// What is there.
+    pub entry: Entry,
+}
+
+/// The answer to `ListDir`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Listing {
+    /// By name, each directory before what it holds.
+    pub entries: Vec<Entry>,
+}
+
+/// The query of `/files`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The file. A form may name its files itself.
+    pub path: Option<String>,
+    /// Whose home a relative path starts from, and who owns what is made.
+    pub username: Option<String>,
+    /// Roost's own: the permission bits of what is uploaded.
+    pub mode: Option<u32>,
+}
+
+/// A file that was uploaded.
+#[derive(Debug, Serialize)]
+pub struct Written {
+    /// The last part of its path.
+    pub name: String,
+    /// Always `file`.
+    #[serde(rename = "type")]
+    pub kind: &'static str,
+    /// Its absolute path.
+    pub path: String,
+    /// What it was uploaded with.
+    pub metadata: Pairs,
+}
+
+/// `WatchDir` and `CreateWatcher`.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct Watch {
+    /// The directory.
+    pub path: String,
+    /// Whether to watch those inside it too.
+    pub recursive: bool,
+    /// Whether changes come with their entries.
+    pub include_entry: bool,
+}
+
+/// A watcher that is polled.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Watcher {
+    /// Its id.
+    pub watcher_id: String,
+}
+
+/// The answer to `GetWatcherEvents`.
+#[derive(Debug, Serialize)]
+pub struct Changes {
+    /// What happened since the last.
+    pub events: Vec<Change>,
+}
+
+/// Something that happened in a watched directory.
+#[derive(Debug, Serialize)]
+pub struct Change {
+    /// A path from the directory.
+    pub name: String,
+    /// Such as `EVENT_TYPE_CREATE`.
+    #[serde(rename = "type")]
+    pub kind: &'static str,
+    /// What is there now, if that was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub entry: Option<Box<Entry>>,
+}
+
+/// One message of `WatchDir`'s stream.
+#[derive(Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Watched {
+    /// Always the first.
+    Start(Empty),
+    /// Something happened.
+    Filesystem(Change),
+    /// Nothing, for a while.
+    Keepalive(Empty),
+}

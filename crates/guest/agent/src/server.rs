@@ -1,0 +1,277 @@
+//! Takes the host's connections, and turns requests into calls and their outcomes into answers.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
+use http::request::Parts;
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode};
+use http_body::Frame;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, Limited, StreamBody};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use roost_init::protocol::HOST;
+use roost_types::Pairs;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpListener;
+use tokio::time::{Instant, timeout_at};
+
+use crate::accounts::{Accounts, User};
+use crate::commands::Commands;
+use crate::files::watch::{self, Watchers};
+use crate::files::{self, transfer};
+use crate::protocol::filesystem::{Transfer, Watched};
+use crate::protocol::process::{Event, Select, SendInput, StreamInput, Told};
+use crate::protocol::{
+    BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, Fault, MAX_MESSAGE_BYTES, STREAM_TYPE,
+    envelope, last_envelope, parse,
+};
+
+/// How often a silent stream says that it is alive, unless its client asks otherwise.
+const KEEPALIVE_S: u32 = 50;
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(100);
+
+type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
+
+#[derive(Default)]
+struct Agent {
+    commands: Commands,
+    watchers: Watchers,
+}
+
+/// Answers the host, and hangs up on anyone else.
+pub async fn serve(listener: TcpListener) -> Infallible {
+    let agent = Arc::new(Agent::default());
+    loop {
+        let Ok((stream, peer)) = listener.accept().await else {
+            tokio::time::sleep(SHORTAGE_PAUSE).await;
+            continue;
+        };
+        // Whoever may call the agent is root. A process in the guest cannot connect from the host's
+        // address unless it is root already.
+        if peer.ip() != HOST {
+            continue;
+        }
+        drop(stream.set_nodelay(true));
+        let agent = agent.clone();
+        tokio::spawn(async move {
+            let service =
+                service_fn(async |request| Ok::<_, Infallible>(agent.answer(request).await));
+            let http = hyper::server::conn::http1::Builder::new();
+            drop(http.serve_connection(TokioIo::new(stream), service).await);
+        });
+    }
+}
+
+impl Agent {
+    async fn answer(&self, request: Request<Incoming>) -> Answer {
+        let (head, body) = request.into_parts();
+        let outcome = match (&head.method, head.uri.path().rsplit_once('/')) {
+            (&Method::GET, Some(("", "health"))) => Ok(with_status(204, Answer::default())),
+            (&Method::GET | &Method::POST, Some(("", "files"))) => move_file(&head, body).await,
+            (&Method::POST, Some(("/process.Process", call))) => {
+                self.on_process(call, &head.headers, body).await
+            }
+            (&Method::POST, Some(("/filesystem.Filesystem", call))) => {
+                self.on_filesystem(call, &head.headers, body).await
+            }
+            _ => Err(no_call(head.uri.path())),
+        };
+        outcome.unwrap_or_else(|fault| match head.headers.get(CONTENT_TYPE) {
+            Some(kind) if kind == STREAM_TYPE => whole(STREAM_TYPE, last_envelope(Some(fault))),
+            _ => with_status(fault.code.status(), json(&fault)),
+        })
+    }
+
+    async fn on_process(
+        &self,
+        call: &str,
+        headers: &HeaderMap,
+        body: Incoming,
+    ) -> Result<Answer, Fault> {
+        let commands = &self.commands;
+        let idle = || Told { event: Event::Keepalive(Empty {}) };
+        Ok(match call {
+            "Start" => {
+                let start = only(body).await?;
+                streamed(
+                    headers,
+                    commands.start(start, &user(headers)?, &environment(headers))?,
+                    idle,
+                )
+            }
+            "Connect" => streamed(headers, commands.attach(only(body).await?)?, idle),
+            "List" => unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
+            "Update" => json(&commands.resize(unary(body).await?)?),
+            "SendSignal" => json(&commands.signal(unary(body).await?)?),
+            "SendInput" => {
+                let SendInput { process, input } = unary(body).await?;
+                json(&commands.feed(&process, input).await?)
+            }
+            "CloseStdin" => {
+                json(&commands.close_input(&unary::<Select>(body).await?.process).await?)
+            }
+            "StreamInput" => {
+                self.stream_input(Envelopes::new(body)).await?;
+                whole(STREAM_TYPE, [envelope(&Empty {}), last_envelope(None)].concat().into())
+            }
+            _ => return Err(no_call(call)),
+        })
+    }
+
+    async fn stream_input(&self, mut messages: Envelopes<Incoming>) -> Result<(), Fault> {
+        let mut which = None;
+        while let Some(message) = messages.next().await? {
+            match message {
+                StreamInput::Start(Select { process }) => which = Some(process),
+                StreamInput::Data { input } => {
+                    let unnamed = || Code::InvalidArgument.because("the stream names no command");
+                    self.commands.feed(which.as_ref().ok_or_else(unnamed)?, input).await?;
+                }
+                StreamInput::Keepalive(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn on_filesystem(
+        &self,
+        call: &str,
+        headers: &HeaderMap,
+        body: Incoming,
+    ) -> Result<Answer, Fault> {
+        let user = user(headers)?;
+        Ok(match call {
+            "Stat" => on_disk(files::stat, user, body).await?,
+            "MakeDir" => on_disk(files::make_directory, user, body).await?,
+            "Move" => on_disk(files::rename, user, body).await?,
+            "ListDir" => on_disk(files::list, user, body).await?,
+            "Remove" => on_disk(files::remove, user, body).await?,
+            "WatchDir" => {
+                let changes = watch::follow(&user, only(body).await?).await?;
+                streamed(headers, changes, || Watched::Keepalive(Empty {}))
+            }
+            "CreateWatcher" => json(&self.watchers.create(&user, unary(body).await?).await?),
+            "GetWatcherEvents" => json(&self.watchers.poll(&unary(body).await?)?),
+            "RemoveWatcher" => json(&self.watchers.remove(&unary(body).await?)?),
+            _ => return Err(no_call(call)),
+        })
+    }
+}
+
+async fn on_disk<Q: DeserializeOwned + Send + 'static, A: Serialize + 'static>(
+    call: fn(&User, Q) -> Result<A, Fault>,
+    user: User,
+    body: Incoming,
+) -> Result<Answer, Fault> {
+    let question = unary(body).await?;
+    files::aside(move || Ok(json(&call(&user, question)?))).await
+}
+
+async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, Fault> {
+    let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
+    let Transfer { path, username, mode } =
+        query.map_err(|error| Code::InvalidArgument.because(error))?;
+    let user = Accounts::read().user(username.as_deref())?;
+    if head.method == Method::POST {
+        let written =
+            transfer::upload(&user, path.as_deref(), mode, &head.headers, body.into_data_stream());
+        return Ok(json(&written.await?));
+    }
+    let (length, pieces) = transfer::download(&user, path.as_deref()).await?;
+    let mut answer = typed("application/octet-stream", StreamBody::new(pieces.map_ok(Frame::data)));
+    answer.headers_mut().insert(CONTENT_LENGTH, length.into());
+    Ok(answer)
+}
+
+fn no_call(call: &str) -> Fault {
+    Code::Unimplemented.because(format!("Roost's agent does not support {call}"))
+}
+
+/// The SDKs name a user as if to log in, with no password.
+fn user(headers: &HeaderMap) -> Result<User, Fault> {
+    let basic =
+        headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Basic "));
+    let login = basic.map(|basic| BASE64.decode(basic).unwrap_or_default());
+    let login = login.as_deref().map(String::from_utf8_lossy);
+    Accounts::read().user(login.as_ref().and_then(|login| login.split(':').next()))
+}
+
+fn environment(headers: &HeaderMap) -> Pairs {
+    let json = headers.get(ENVIRONMENT_HEADER).and_then(|value| BASE64.decode(value).ok());
+    json.and_then(|json| parse(&json).ok()).unwrap_or_default()
+}
+
+/// The message of a call that is no stream.
+async fn unary<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
+    let body = Limited::new(body, MAX_MESSAGE_BYTES).collect().await;
+    parse(&body.map_err(|error| Code::InvalidArgument.because(error))?.to_bytes())
+}
+
+/// The one message of a call that is answered with a stream. The body is read to its end: only then
+/// is it noticed when the client goes away.
+async fn only<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
+    let mut messages = Envelopes::new(body);
+    match (messages.next().await?, messages.next::<Empty>().await?) {
+        (Some(message), None) => Ok(message),
+        _ => Err(Code::InvalidArgument.because("the call takes one message")),
+    }
+}
+
+/// Sends `messages` until they end, fail, or outlast the client's timeout; and `idle` in silences.
+fn streamed<T: Serialize + 'static>(
+    headers: &HeaderMap,
+    messages: impl Stream<Item = Result<T, Fault>> + Send + 'static,
+    idle: fn() -> T,
+) -> Answer {
+    let number = |name| headers.get(name)?.to_str().ok()?.parse::<u32>().ok().filter(|n| *n > 0);
+    let silence =
+        Duration::from_secs(number("keepalive-ping-interval").unwrap_or(KEEPALIVE_S).into());
+    let deadline =
+        number("connect-timeout-ms").map(|ms| Instant::now() + Duration::from_millis(ms.into()));
+    let envelopes = stream::unfold(Some(messages.boxed()), move |messages| async move {
+        let mut messages = messages?;
+        let now = Instant::now();
+        if deadline.is_some_and(|deadline| deadline <= now) {
+            let late = Code::DeadlineExceeded.because("the client's timeout has passed");
+            return Some((last_envelope(Some(late)), None));
+        }
+        let until = deadline.map_or(now + silence, |deadline| deadline.min(now + silence));
+        Some(match timeout_at(until, messages.try_next()).await {
+            Ok(Ok(Some(message))) => (envelope(&message), Some(messages)),
+            Ok(ended) => (last_envelope(ended.err()), None),
+            Err(_) => (envelope(&idle()), Some(messages)),
+        })
+    });
+    typed(STREAM_TYPE, StreamBody::new(envelopes.map(|bytes| Ok(Frame::data(bytes)))))
+}
+
+fn json(message: &impl Serialize) -> Answer {
+    whole("application/json", serde_json::to_vec(message).expect("a message is plain data").into())
+}
+
+fn whole(content_type: &'static str, bytes: Bytes) -> Answer {
+    typed(content_type, Full::new(bytes).map_err(|never| match never {}))
+}
+
+fn typed(
+    content_type: &'static str,
+    body: impl http_body::Body<Data = Bytes, Error = io::Error> + Send + 'static,
+) -> Answer {
+    let mut answer = Response::new(body.boxed_unsync());
+    answer.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    answer
+}
+
+fn with_status(status: u16, mut answer: Answer) -> Answer {
+    *answer.status_mut() = StatusCode::from_u16(status).expect("it is a valid status");
+    answer
+}

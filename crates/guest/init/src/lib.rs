@@ -1,0 +1,105 @@
+//! The first process of a Linux guest. It sets the system up, keeps the agent running, and answers
+//! the few [`protocol`] calls that the host makes around a sleep.
+//!
+//! It is the `roost` binary itself, which every image carries in [`HOME`] with the libraries that it
+//! needs, so it asks nothing of the image's own files.
+
+mod calls;
+mod kernel;
+pub mod limits;
+mod oom;
+mod parking;
+pub mod protocol;
+mod setup;
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Context;
+use roost_types::Settings;
+use rustix::process::{Pid, WaitOptions};
+
+pub use self::kernel::keep_code_resident;
+
+/// The directory in every image that holds Roost's own programs.
+pub const HOME: &str = "/.roost";
+/// The dynamic loader in [`HOME`], through which those programs are run.
+pub const LOADER: &str = "ld.so";
+/// The first argument that makes `roost` a guest's init.
+pub const ARGUMENT: &str = "guest-init";
+
+/// Run after every boot, if it is there, so that a machine's servers come back after a crash.
+const START_SCRIPT: &str = "/etc/rc.local";
+const SEARCH_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+const AGENT_BACKLOG: i32 = 1024;
+const RESTART_AFTER: Duration = Duration::from_millis(200);
+
+/// Becomes a guest's init, and never returns, if this process was started as one.
+pub fn main_if_init() {
+    if std::env::args_os().nth(1).is_some_and(|first| first == ARGUMENT) && std::process::id() == 1
+    {
+        let Err(error) = run();
+        // The kernel then panics, and the host reports the end of the console.
+        eprintln!("roost-init: {error:#}");
+        std::process::exit(1);
+    }
+}
+
+fn run() -> anyhow::Result<std::convert::Infallible> {
+    setup::system()?;
+    oom::watch(limits::set_up().context("cannot make the cgroups")?)?;
+    // Init takes both ports before any other program runs, and never gives them up. So no process can
+    // answer in the agent's place, and the host's connections wait while the agent is restarted.
+    let calls = calls::listen().context("cannot listen for the host")?;
+    let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, Settings::AGENT_PORT))?;
+    rustix::net::listen(&listener, AGENT_BACKLOG)?;
+    // It comes before the agent, so that the two never make cgroups for commands at once.
+    run_start_script();
+    let mut agent = start_agent(&listener)?;
+    calls::serve(calls).context("cannot answer the host")?;
+    loop {
+        // Every orphan in the machine is reaped here.
+        let ended = rustix::process::wait(WaitOptions::empty());
+        if ended.is_ok_and(|ended| ended.is_some_and(|(pid, _)| pid == agent)) {
+            agent = loop {
+                std::thread::sleep(RESTART_AFTER);
+                if let Ok(agent) = start_agent(&listener) {
+                    break agent;
+                }
+            };
+        }
+    }
+}
+
+/// The agent gets its listening socket as its standard input.
+fn start_agent(listener: &TcpListener) -> anyhow::Result<Pid> {
+    let mut agent = own_program("roost");
+    agent.arg("guest-agent").stdin(OwnedFd::from(listener.try_clone()?));
+    let agent = limits::protect(&mut agent).and_then(|()| agent.spawn());
+    Ok(Pid::from_child(&agent.context("cannot start the agent")?))
+}
+
+fn run_start_script() {
+    let mut script = command(START_SCRIPT);
+    match limits::confine(&mut script).and_then(|()| script.spawn()) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+            eprintln!("roost-init: cannot run {START_SCRIPT}: {error}");
+        }
+        _ => {}
+    }
+}
+
+fn own_program(name: &str) -> Command {
+    let mut command = command(&format!("{HOME}/{LOADER}"));
+    command.args(["--library-path", HOME, &format!("{HOME}/{name}")]);
+    command
+}
+
+fn command(program: &str) -> Command {
+    let mut command = Command::new(program);
+    command.env_clear().envs([("PATH", SEARCH_PATH), ("HOME", "/root")]).process_group(0);
+    command
+}

@@ -1,0 +1,157 @@
+//! What is done once at each boot.
+
+use std::ffi::CStr;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use roost_types::PAGE_BYTES;
+use rustix::mount::MountFlags;
+
+use crate::kernel;
+use crate::protocol::{GUEST, HOST};
+
+/// While any process holds a `flock` on this, the machine does not count as idle.
+pub const AWAKE_LOCK: &str = "/run/roost/awake";
+const HOSTS: &str = "/run/roost/hosts";
+const ROOT_DEVICE: &str = "/dev/vda";
+const VOLUME_DEVICE: &str = "/dev/vdb";
+const VOLUME: &str = "/volume";
+/// The account that commands run as, unless they ask for another.
+const USER: &str = "user";
+const FIRST_USER_ID: u32 = 1000;
+
+/// Files in memory cannot be dropped or killed, so together they must leave room for programs.
+const FILESYSTEMS: [(&str, &str, &CStr); 7] = [
+    ("proc", "/proc", c""),
+    ("sysfs", "/sys", c""),
+    // Without this option, each command waits for the kernel's next grace period to enter its cgroup.
+    ("cgroup2", "/sys/fs/cgroup", c"favordynmods"),
+    ("devtmpfs", "/dev", c""),
+    ("devpts", "/dev/pts", c"gid=5,mode=620,ptmxmode=666"),
+    ("tmpfs", "/dev/shm", c"mode=1777,size=50%"),
+    ("tmpfs", "/run", c"mode=755,size=10%"),
+];
+
+const KERNEL_SETTINGS: [(&str, &str); 6] = [
+    // The host connects to 127.0.0.1, and so reaches servers that listen only there.
+    ("net/ipv4/conf/all/route_localnet", "1"),
+    ("net/ipv4/ip_unprivileged_port_start", "0"),
+    // What is still in the guest's cache is not covered by the host's flushes, so keep that short.
+    ("vm/dirty_expire_centisecs", "200"),
+    ("vm/dirty_writeback_centisecs", "200"),
+    // Or others would be given a turn while init is parked.
+    ("kernel/sched_rt_runtime_us", "-1"),
+    // Listing every process on the console would stall the guest for seconds at each kill.
+    ("vm/oom_dump_tasks", "0"),
+];
+
+/// Makes the system ready for its first process.
+pub fn system() -> anyhow::Result<()> {
+    for (kind, path, options) in FILESYSTEMS {
+        mount(kind, kind, path, MountFlags::NOSUID, options)?;
+    }
+    // The kernel has made this filesystem already, so only a remount changes its size.
+    rustix::mount::mount_remount("/dev", MountFlags::NOSUID, c"size=1m").context("/dev")?;
+    for (link, target) in [("fd", ""), ("stdin", "/0"), ("stdout", "/1"), ("stderr", "/2")] {
+        symlink(format!("/proc/self/fd{target}"), format!("/dev/{link}"))?;
+    }
+    for (setting, value) in KERNEL_SETTINGS {
+        fs::write(format!("/proc/sys/{setting}"), value).context(setting)?;
+    }
+    // Keeps the network card's IPv6 timers out of every wake. `::1` still works.
+    let _ = fs::write("/proc/sys/net/ipv6/conf/eth0/disable_ipv6", "1");
+    kernel::bring_up("lo", None).context("cannot bring up lo")?;
+    kernel::bring_up("eth0", Some(GUEST)).context("cannot bring up eth0")?;
+    kernel::add_default_route(HOST).context("cannot add a route")?;
+    fs::create_dir("/run/roost")?;
+    File::create(AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o666))?;
+    write_hosts("localhost")?;
+
+    // A machine whose disk is full or damaged must still boot, so that it can be put right.
+    for step in [grow_root, prepare_image, mount_volume] {
+        step().unwrap_or_else(|error| eprintln!("roost-init: {error:#}"));
+    }
+    Ok(())
+}
+
+/// It is kept in memory, so that giving a new machine its name writes nothing to its disk.
+pub fn write_hosts(name: &str) -> io::Result<()> {
+    fs::write(HOSTS, format!("127.0.0.1 localhost {name}\n"))
+}
+
+fn mount(from: &str, kind: &str, at: &str, flags: MountFlags, data: &CStr) -> anyhow::Result<()> {
+    let mounted = fs::create_dir_all(at)
+        .and_then(|()| Ok(rustix::mount::mount(from, at, kind, flags, data)?));
+    mounted.with_context(|| format!("cannot mount {at}"))
+}
+
+/// A machine's root disk may be larger than its image's.
+fn grow_root() -> anyhow::Result<()> {
+    let blocks = File::open(ROOT_DEVICE)?.seek(SeekFrom::End(0))? / PAGE_BYTES as u64;
+    kernel::grow_filesystem(&File::open("/")?, blocks).context("cannot grow the root filesystem")
+}
+
+/// What a root filesystem from elsewhere lacks. This happens once, while the image is built.
+fn prepare_image() -> anyhow::Result<()> {
+    let done = Path::new(crate::HOME).join("prepared");
+    if done.exists() {
+        return Ok(());
+    }
+    for directory in ["/etc/sudoers.d", "/root", "/tmp", VOLUME] {
+        fs::create_dir_all(directory).context(directory)?;
+    }
+    fs::set_permissions("/tmp", Permissions::from_mode(0o1777))?;
+    for stale in ["/etc/hosts", "/etc/hostname", "/etc/resolv.conf"] {
+        let _ = fs::remove_file(stale);
+    }
+    symlink(HOSTS, "/etc/hosts")?;
+    symlink("/proc/sys/kernel/hostname", "/etc/hostname")?;
+    fs::write("/etc/resolv.conf", format!("nameserver {HOST}\n"))?;
+    add_accounts().context("cannot add the accounts")?;
+    Ok(fs::write(done, "")?)
+}
+
+fn add_accounts() -> io::Result<()> {
+    let accounts = fs::read_to_string("/etc/passwd").unwrap_or_default();
+    let has = |field: usize, value: &str| {
+        accounts.lines().any(|line| line.split(':').nth(field) == Some(value))
+    };
+    let shell = if Path::new("/bin/bash").exists() { "/bin/bash" } else { "/bin/sh" };
+    let free_id = (FIRST_USER_ID..).find(|id| !has(2, &id.to_string())).unwrap_or(FIRST_USER_ID);
+    for (name, id, home) in [("root", 0, "/root"), (USER, free_id, "/home/user")] {
+        if !has(0, name) {
+            append("/etc/passwd", &format!("{name}:x:{id}:{id}::{home}:{shell}\n"))?;
+            append("/etc/shadow", &format!("{name}:*:::::::\n"))?;
+            append("/etc/group", &format!("{name}:x:{id}:\n"))?;
+            fs::create_dir_all(home)?;
+            chown(home, Some(id), Some(id))?;
+        }
+    }
+    fs::write("/etc/sudoers.d/roost", format!("{USER} ALL=(ALL) NOPASSWD: ALL\n"))
+}
+
+fn append(path: &str, line: &str) -> io::Result<()> {
+    File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())
+}
+
+/// Mounts the volume, after making a filesystem on it if it is blank.
+fn mount_volume() -> anyhow::Result<()> {
+    let Ok(mut device) = File::open(VOLUME_DEVICE) else { return Ok(()) };
+    // Should the rest fail, writes must fail too, and not land on the root disk as if they were safe.
+    mount("tmpfs", "tmpfs", VOLUME, MountFlags::RDONLY, c"")?;
+    // The superblock is here, and is the last thing that mke2fs writes.
+    let mut first = [0; PAGE_BYTES];
+    device.read_exact(&mut first)?;
+    let is_blank = first == [0; PAGE_BYTES];
+    if is_blank {
+        let lazily = "nodiscard,lazy_itable_init=1,lazy_journal_init=1";
+        let mut format = crate::own_program("mke2fs");
+        format.args(["-q", "-t", "ext4", "-b", "4096", "-m", "0", "-E", lazily, VOLUME_DEVICE]);
+        ensure!(format.status()?.success(), "cannot make a filesystem on the volume");
+    }
+    mount(VOLUME_DEVICE, "ext4", VOLUME, MountFlags::NOATIME, c"noinit_itable")?;
+    Ok(fs::set_permissions(VOLUME, Permissions::from_mode(0o1777))?)
+}

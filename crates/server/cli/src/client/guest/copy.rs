@@ -1,0 +1,159 @@
+//! `roost cp`.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use futures::TryStreamExt;
+use http::Method;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use roost_agent::protocol::Code;
+use roost_agent::protocol::filesystem::{At, Entry, Found, Kind, Listing, Transfer};
+use roost_types::Name;
+use tokio_util::io::ReaderStream;
+
+use super::{Agent, Body, is_fault, printable};
+use crate::client::api::Api;
+
+const PIECE_BYTES: usize = 128 << 10;
+const BYTES_TYPE: &str = "application/octet-stream";
+
+/// The flags of `roost cp`.
+#[derive(clap::Args)]
+pub struct Copy {
+    /// A file or directory: PATH here, or MACHINE:PATH
+    source: String,
+    /// What it becomes, or a directory to put it in: MACHINE:PATH, or PATH here
+    destination: String,
+    /// Whose home a path in the machine starts from, and who owns what is made there
+    #[arg(long, short, env = "ROOST_USER")]
+    user: Option<String>,
+}
+
+/// The machine and the path in it, unless this is a path here. `./a:b` is one.
+fn in_machine(place: &str) -> Option<(Name, &str)> {
+    let (machine, path) = place.split_once(':')?;
+    Some((machine.parse().ok()?, path))
+}
+
+/// Copies a file, or a directory and all that it holds but links and special files.
+pub async fn copy(api: &Api, Copy { source, destination, user }: Copy) -> anyhow::Result<()> {
+    match (in_machine(&source), in_machine(&destination)) {
+        (None, Some((machine, to))) => {
+            Agent::find(api, machine, user).await?.upload(source.as_ref(), to).await
+        }
+        (Some((machine, from)), None) => {
+            Agent::find(api, machine, user).await?.download(from, destination.as_ref()).await
+        }
+        _ => {
+            bail!("one of the two paths must be in a machine, as in brisk-vole:/tmp, and one here")
+        }
+    }
+}
+
+fn text(path: &Path) -> anyhow::Result<String> {
+    Ok(path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.into())
+}
+
+/// Where a copy of `source` goes.
+fn destination(source: &Path, given: &Path, is_directory: bool) -> PathBuf {
+    let is_inside = is_directory || given.as_os_str().as_encoded_bytes().ends_with(b"/");
+    source.file_name().filter(|_| is_inside).map_or_else(|| given.into(), |name| given.join(name))
+}
+
+/// A name that the agent gave, if it cannot lead out of its directory.
+fn plain(name: &str) -> anyhow::Result<&str> {
+    let is_plain = !matches!(name, "" | "." | "..") && !name.contains('/');
+    ensure!(is_plain, "the machine lists a file named {name:?}, which cannot be");
+    Ok(name)
+}
+
+fn skip(path: &Path) {
+    eprintln!("skipping {}: it is a link or a special file", printable(&path.to_string_lossy()));
+}
+
+impl Agent<'_> {
+    async fn at<T: serde::de::DeserializeOwned>(
+        &self,
+        call: &str,
+        path: &Path,
+    ) -> anyhow::Result<T> {
+        self.call(&format!("/filesystem.Filesystem/{call}"), &At { path: text(path)?, depth: 1 })
+            .await
+    }
+
+    fn file_url(&self, path: &Path, mode: Option<u32>) -> anyhow::Result<String> {
+        let query = Transfer { path: Some(text(path)?), username: self.user.clone(), mode };
+        Ok(format!("/files?{}", serde_urlencoded::to_string(query)?))
+    }
+
+    async fn upload(&self, from: &Path, to: &str) -> anyhow::Result<()> {
+        let is_directory = match self.at::<Found>("Stat", to.as_ref()).await {
+            Err(error) if is_fault(&error, Code::NotFound) => false,
+            found => found?.entry.kind == Kind::Directory,
+        };
+        let metadata =
+            fs::metadata(from).with_context(|| format!("cannot read {}", from.display()))?;
+        let mut unseen =
+            vec![(from.to_owned(), destination(from, to.as_ref(), is_directory), metadata)];
+        while let Some((from, to, metadata)) = unseen.pop() {
+            let cannot_read = || format!("cannot read {}", from.display());
+            if metadata.is_dir() {
+                match self.at::<Found>("MakeDir", &to).await {
+                    Err(error) if is_fault(&error, Code::AlreadyExists) => {}
+                    made => drop(made?),
+                }
+                for child in fs::read_dir(&from).with_context(cannot_read)? {
+                    let child = child.with_context(cannot_read)?;
+                    unseen.push((child.path(), to.join(child.file_name()), child.metadata()?));
+                }
+            } else if metadata.is_file() {
+                let url = self.file_url(&to, Some(metadata.permissions().mode()))?;
+                let body = || {
+                    let file = tokio::fs::File::from(File::open(&from).with_context(cannot_read)?);
+                    let pieces = ReaderStream::with_capacity(file, PIECE_BYTES).map_ok(Frame::data);
+                    Ok(StreamBody::new(pieces).boxed_unsync())
+                };
+                super::whole(self.send(Method::POST, &url, BYTES_TYPE, body).await?).await?;
+            } else {
+                skip(&from);
+            }
+        }
+        Ok(())
+    }
+
+    async fn download(&self, from: &str, to: &Path) -> anyhow::Result<()> {
+        let Found { entry } = self.at("Stat", from.as_ref()).await?;
+        let mut unseen =
+            vec![(PathBuf::from(from), destination(from.as_ref(), to, to.is_dir()), entry)];
+        while let Some((from, to, Entry { kind, mode, is_symlink, .. })) = unseen.pop() {
+            let cannot_write = || format!("cannot write {}", printable(&to.to_string_lossy()));
+            if kind == Kind::Directory {
+                fs::create_dir_all(&to).with_context(cannot_write)?;
+                for entry in self.at::<Listing>("ListDir", &from).await?.entries {
+                    let name = plain(&entry.name)?;
+                    match entry.permissions.starts_with(['-', 'd']) {
+                        true => unseen.push((from.join(name), to.join(name), entry)),
+                        false => skip(&from.join(name)),
+                    }
+                }
+                continue;
+            }
+            let url = self.file_url(&from, None)?;
+            let answer = self.send(Method::GET, &url, BYTES_TYPE, || Ok(Body::default())).await?;
+            let mut pieces = answer.into_body().into_data_stream();
+            let mut file = File::create(&to).with_context(cannot_write)?;
+            while let Some(piece) = pieces.try_next().await.context("the download broke off")? {
+                file.write_all(&piece).with_context(cannot_write)?;
+            }
+            // A machine may not make a file here set-user-id, or open to others' writes.
+            if !is_symlink && file.metadata()?.is_file() {
+                file.set_permissions(Permissions::from_mode(mode & 0o755))?;
+            }
+        }
+        Ok(())
+    }
+}

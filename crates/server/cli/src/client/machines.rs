@@ -1,0 +1,180 @@
+//! The commands that act on machines and their checkpoints.
+
+use http::Method;
+use roost_types::{Name, Settings};
+use serde_json::{Value, json};
+
+use super::api::Api;
+use super::table::{Column, Output, cell};
+
+const MACHINE_COLUMNS: &[Column] = &[
+    ("NAME", "name"),
+    ("STATE", "state"),
+    ("HOST", "host"),
+    ("EPOCH", "epoch"),
+    ("IMAGE", "image"),
+    ("MEMORY MIB", "memory_mib"),
+    ("VOLUME", "volume"),
+    ("ADDRESS", "address"),
+];
+
+/// The flags of `roost create`.
+#[derive(clap::Args)]
+pub struct Create {
+    /// A DNS label [default: one like brisk-vole-7k2m9q4xw0ad]
+    name: Option<Name>,
+    /// What it runs
+    #[arg(long, env = "ROOST_IMAGE", default_value = Settings::PROBE_IMAGE)]
+    image: Name,
+    /// The size of its memory
+    #[arg(long, env = "ROOST_MEMORY_MIB", value_name = "N")]
+    memory_mib: Option<u32>,
+    /// The size of its root disk
+    #[arg(long, env = "ROOST_DISK_MIB", value_name = "N")]
+    disk_mib: Option<u32>,
+    /// How long it stays awake with nothing to do; 0 for ever
+    #[arg(long, env = "ROOST_IDLE_TIMEOUT_MS", value_name = "N")]
+    idle_timeout_ms: Option<u64>,
+    /// A volume to attach
+    #[arg(long, env = "ROOST_VOLUME", value_name = "NAME")]
+    volume: Option<Name>,
+    /// Let its default port, and those in --public-ports, answer without a token
+    #[arg(long, env = "ROOST_PUBLIC", value_parser = super::yes_or_no())]
+    public: bool,
+    /// The other ports that --public opens
+    #[arg(long, env = "ROOST_PUBLIC_PORTS", value_name = "N,…", value_delimiter = ',')]
+    public_ports: Vec<u16>,
+    /// The port that its plain address reaches [default: 8080]
+    #[arg(long, env = "ROOST_DEFAULT_PORT", value_name = "N")]
+    default_port: Option<u16>,
+    /// Let it open connections to the internet
+    #[arg(long, env = "ROOST_OUTBOUND", value_parser = super::yes_or_no())]
+    outbound: bool,
+}
+
+/// What `roost checkpoint` can do.
+#[derive(clap::Subcommand)]
+pub enum Checkpoint {
+    /// Save a machine's memory and root disk as they are now, and print the checkpoint's id
+    Create {
+        /// The machine's name
+        machine: Name,
+    },
+    /// List a machine's checkpoints
+    #[command(alias = "list")]
+    Ls {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Delete a checkpoint
+    #[command(alias = "delete")]
+    Rm {
+        /// The machine's name
+        machine: Name,
+        /// The checkpoint's id
+        id: Name,
+    },
+}
+
+pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result<()> {
+    let body = without_nulls(json!({
+        "name": create.name,
+        "image": create.image,
+        "memory_mib": create.memory_mib,
+        "disk_mib": create.disk_mib,
+        "port": create.default_port,
+        "outbound": create.outbound,
+        "idle_timeout_ms": create.idle_timeout_ms,
+        "volume": create.volume,
+        "public": create.public,
+        "public_ports": create.public_ports,
+    }));
+    output.fields(&api.call(Method::POST, "/v1/machines", Some(body)).await?)
+}
+
+pub async fn list(api: &Api, output: Output) -> anyhow::Result<()> {
+    output.table(&api.list("machines").await?, "machines", MACHINE_COLUMNS)
+}
+
+pub async fn show(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
+    output.fields(&api.call(Method::GET, &format!("/v1/machines/{name}"), None).await?)
+}
+
+/// A guest may print anything, so what would command the terminal is spelled out instead.
+pub async fn logs(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
+    let console = api.call(Method::GET, &format!("/v1/machines/{name}/console"), None).await?;
+    let mut text = String::new();
+    for character in console["text"].as_str().unwrap_or_default().chars() {
+        match character {
+            '\r' => {}
+            '\n' | '\t' => text.push(character),
+            _ if character.is_control() => text.extend(character.escape_unicode()),
+            _ => text.push(character),
+        }
+    }
+    output.say(&console, format_args!("{}", text.trim_end()))
+}
+
+/// Suspends, wakes, flushes or reboots a machine. `outcome` says what is then true of it.
+pub async fn act(
+    api: &Api,
+    output: Output,
+    name: &Name,
+    action: &str,
+    outcome: &str,
+) -> anyhow::Result<()> {
+    let answer = api.call(Method::POST, &format!("/v1/machines/{name}/{action}"), None).await?;
+    output.say(&answer, format_args!("{name} {outcome}"))
+}
+
+pub async fn remove(api: &Api, output: Output, names: &[Name]) -> anyhow::Result<()> {
+    for name in names {
+        api.call(Method::DELETE, &format!("/v1/machines/{name}"), None).await?;
+        output.say(&json!({"deleted": name}), format_args!("{name} is deleted"))?;
+    }
+    Ok(())
+}
+
+pub async fn checkpoint(api: &Api, output: Output, command: Checkpoint) -> anyhow::Result<()> {
+    let path = |machine: &Name| format!("/v1/machines/{machine}/checkpoints");
+    match command {
+        Checkpoint::Create { machine } => {
+            let answer = api.call(Method::POST, &path(&machine), None).await?;
+            output.say(&answer, cell(&answer["id"]))
+        }
+        Checkpoint::Ls { machine } => {
+            let answer = api.call(Method::GET, &path(&machine), None).await?;
+            output.table(&answer, "checkpoints", &[("ID", "id")])
+        }
+        Checkpoint::Rm { machine, id } => {
+            api.call(Method::DELETE, &format!("{}/{id}", path(&machine)), None).await?;
+            output.say(&json!({"deleted": id}), format_args!("checkpoint {id} is deleted"))
+        }
+    }
+}
+
+pub async fn restore(api: &Api, output: Output, machine: &Name, id: &Name) -> anyhow::Result<()> {
+    let path = format!("/v1/machines/{machine}/restore");
+    let answer = api.call(Method::POST, &path, Some(json!({"checkpoint": id}))).await?;
+    output.say(&answer, format_args!("{machine} is back at checkpoint {id}"))
+}
+
+pub async fn fork(
+    api: &Api,
+    output: Output,
+    parent: &Name,
+    name: Option<Name>,
+    checkpoint: Option<Name>,
+) -> anyhow::Result<()> {
+    let body = without_nulls(json!({"name": name, "checkpoint": checkpoint}));
+    output
+        .fields(&api.call(Method::POST, &format!("/v1/machines/{parent}/fork"), Some(body)).await?)
+}
+
+/// Leaves out what the user left out, so that the defaults are the host's.
+fn without_nulls(mut body: Value) -> Value {
+    if let Some(fields) = body.as_object_mut() {
+        fields.retain(|_, value| !value.is_null());
+    }
+    body
+}

@@ -1,0 +1,220 @@
+//! The commands that call a running fleet's API.
+
+mod api;
+mod guest;
+mod hosts;
+mod images;
+mod machines;
+mod table;
+mod tokens;
+mod volumes;
+
+use clap::builder::BoolishValueParser;
+use clap::{ArgMatches, Args, FromArgMatches, Subcommand};
+use roost_types::{HostName, Name};
+
+use self::api::Api;
+use self::table::Output;
+
+/// A command that calls the API, with the flags that all such commands share.
+pub struct Call {
+    flags: Flags,
+    command: Command,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Fleet")]
+struct Flags {
+    /// Any host's address, or several with commas between [default: a running `roost dev`].
+    /// The token comes from ROOST_TOKEN
+    #[arg(long, env = "ROOST_URL", global = true, value_delimiter = ',')]
+    url: Vec<String>,
+    /// For an https:// URL, trust the authorities in this PEM file and not the system's
+    #[arg(long, env = "ROOST_CA_CERT", global = true, value_name = "FILE")]
+    ca_cert: Option<std::path::PathBuf>,
+    /// Print JSON, not text
+    #[arg(long, env = "ROOST_JSON", global = true, value_parser = yes_or_no())]
+    json: bool,
+    /// How long to keep trying while the fleet says to try again
+    #[arg(long, env = "ROOST_RETRY_S", global = true, value_name = "N", default_value_t = 30)]
+    retry_s: u32,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a machine; it boots at its first request
+    Create(machines::Create),
+    /// List the machines
+    #[command(alias = "list")]
+    Ls,
+    /// Show one machine
+    Show {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Print the end of a machine's console, since it came to its present host
+    Logs {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Run a command in a Linux machine, and exit as it does
+    Exec(guest::exec::Exec),
+    /// Open a shell in a Linux machine
+    Shell(guest::exec::Shell),
+    /// Copy files to or from a Linux machine
+    Cp(guest::copy::Copy),
+    /// Put a machine to sleep, with its memory and disks in the bucket
+    Suspend {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Wake a machine without sending it a request
+    Wake {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Make a machine's root disk durable
+    Flush {
+        /// The machine's name
+        machine: Name,
+    },
+    /// End a machine's guest, even a hung one; it keeps its disks, and boots at its next request
+    Reboot {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Delete machines; their volumes are kept
+    #[command(alias = "delete")]
+    Rm {
+        /// The machines' names
+        #[arg(required = true)]
+        machines: Vec<Name>,
+    },
+    /// Create, list and delete a machine's checkpoints
+    #[command(subcommand)]
+    Checkpoint(machines::Checkpoint),
+    /// Take a machine's memory and root disk back to a checkpoint; its volume stays as it is
+    Restore {
+        /// The machine's name
+        machine: Name,
+        /// The checkpoint's id
+        checkpoint: Name,
+    },
+    /// Make a new machine with another's memory and root disk
+    Fork {
+        /// The machine to copy
+        parent: Name,
+        /// The new machine's name [default: one like brisk-vole-7k2m9q4xw0ad]
+        name: Option<Name>,
+        /// The checkpoint to start from [default: now]
+        #[arg(long, env = "ROOST_CHECKPOINT", value_name = "ID")]
+        checkpoint: Option<Name>,
+    },
+    /// Create, list and delete volumes: disks that keep every acknowledged write
+    #[command(subcommand)]
+    Volume(volumes::Volume),
+    /// Make, list and revoke tokens that are good for some machines only
+    #[command(subcommand)]
+    Token(tokens::Token),
+    /// Build, import, list and delete the images that Linux machines start from
+    #[command(subcommand)]
+    Image(images::Image),
+    /// List the hosts, as one of them sees the fleet
+    Hosts,
+    /// Move a host's machines away, with their memory, and give it no more
+    Drain {
+        /// The host's name
+        host: HostName,
+        /// Let the host take machines again
+        #[arg(long, env = "ROOST_UNDO", value_parser = yes_or_no())]
+        undo: bool,
+    },
+}
+
+// By hand, because clap's own way to share flags would give them to `host` and `bucket` too.
+impl Subcommand for Call {
+    fn augment_subcommands(parent: clap::Command) -> clap::Command {
+        Command::augment_subcommands(parent).mut_subcommands(|command| {
+            if Self::has_subcommand(command.get_name()) {
+                Flags::augment_args(command)
+            } else {
+                command
+            }
+        })
+    }
+
+    fn augment_subcommands_for_update(parent: clap::Command) -> clap::Command {
+        Self::augment_subcommands(parent)
+    }
+
+    fn has_subcommand(name: &str) -> bool {
+        Command::has_subcommand(name)
+    }
+}
+
+impl FromArgMatches for Call {
+    fn from_arg_matches(parent: &ArgMatches) -> Result<Self, clap::Error> {
+        let command = Command::from_arg_matches(parent)?;
+        let own = parent.subcommand().map_or(parent, |(_, own)| own);
+        Ok(Self { flags: Flags::from_arg_matches(own)?, command })
+    }
+
+    fn update_from_arg_matches(&mut self, parent: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(parent).map(|call| *self = call)
+    }
+}
+
+/// Finds the fleet and runs one command on it.
+pub fn run(Call { flags, command }: Call) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        // Making an image needs the bucket, and no host.
+        if let Command::Image(images::Image::Make(make)) = command {
+            return images::make(Output { json: flags.json }, make).await;
+        }
+        let api = Api::find(&flags.url, flags.ca_cert.as_deref(), flags.retry_s)?;
+        dispatch(&api, Output { json: flags.json }, command).await
+    })
+}
+
+async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create(create) => machines::create(api, output, create).await,
+        Command::Ls => machines::list(api, output).await,
+        Command::Show { machine } => machines::show(api, output, &machine).await,
+        Command::Logs { machine } => machines::logs(api, output, &machine).await,
+        Command::Exec(exec) => guest::exec::exec(api, exec).await,
+        Command::Shell(shell) => guest::exec::shell(api, shell).await,
+        Command::Cp(copy) => guest::copy::copy(api, copy).await,
+        Command::Suspend { machine } => {
+            machines::act(api, output, &machine, "suspend", "is asleep").await
+        }
+        Command::Wake { machine } => {
+            machines::act(api, output, &machine, "wake", "is running").await
+        }
+        Command::Flush { machine } => {
+            machines::act(api, output, &machine, "flush", "has its root disk in the bucket").await
+        }
+        Command::Reboot { machine } => {
+            machines::act(api, output, &machine, "reboot", "will boot at its next request").await
+        }
+        Command::Rm { machines } => machines::remove(api, output, &machines).await,
+        Command::Checkpoint(command) => machines::checkpoint(api, output, command).await,
+        Command::Restore { machine, checkpoint } => {
+            machines::restore(api, output, &machine, &checkpoint).await
+        }
+        Command::Fork { parent, name, checkpoint } => {
+            machines::fork(api, output, &parent, name, checkpoint).await
+        }
+        Command::Volume(command) => volumes::run(api, output, command).await,
+        Command::Token(command) => tokens::run(api, output, command).await,
+        Command::Image(command) => images::run(api, output, command).await,
+        Command::Hosts => hosts::list(api, output).await,
+        Command::Drain { host, undo } => hosts::drain(api, output, &host, undo).await,
+    }
+}
+
+/// Lets a switch's variable be `1` or `yes` as well as `true`.
+fn yes_or_no() -> BoolishValueParser {
+    BoolishValueParser::new()
+}

@@ -1,0 +1,55 @@
+//! `roost token`.
+
+use http::Method;
+use roost_types::Name;
+use serde_json::json;
+
+use super::api::Api;
+use super::table::{Column, Output};
+
+const COLUMNS: &[Column] = &[("ID", "id"), ("EXPIRES UNIX MS", "expires_unix_ms")];
+
+/// What `roost token` can do.
+#[derive(clap::Subcommand)]
+pub enum Token {
+    /// Make a token for some machines' addresses and calls; it is shown only this once
+    Create {
+        /// The machines' names
+        #[arg(required = true)]
+        machines: Vec<Name>,
+        /// How long it is good for [default: a day]
+        #[arg(long, env = "ROOST_EXPIRES_IN_S", value_name = "N")]
+        expires_in_s: Option<u32>,
+    },
+    /// List the tokens
+    #[command(alias = "list")]
+    Ls,
+    /// Show what a token is good for
+    Show {
+        /// The token's id
+        id: Name,
+    },
+    /// Revoke a token
+    #[command(aliases = ["revoke", "delete"])]
+    Rm {
+        /// The token's id
+        id: Name,
+    },
+}
+
+pub async fn run(api: &Api, output: Output, command: Token) -> anyhow::Result<()> {
+    match command {
+        Token::Create { machines, expires_in_s } => {
+            let body = json!({"machines": machines, "expires_in_s": expires_in_s});
+            output.fields(&api.call(Method::POST, "/v1/tokens", Some(body)).await?)
+        }
+        Token::Ls => output.table(&api.list("tokens").await?, "tokens", COLUMNS),
+        Token::Show { id } => {
+            output.fields(&api.call(Method::GET, &format!("/v1/tokens/{id}"), None).await?)
+        }
+        Token::Rm { id } => {
+            api.call(Method::DELETE, &format!("/v1/tokens/{id}"), None).await?;
+            output.say(&json!({"revoked": id}), format_args!("token {id} is revoked"))
+        }
+    }
+}

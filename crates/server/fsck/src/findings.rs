@@ -1,0 +1,137 @@
+//! What can be wrong, in words for an operator: the fact, what it means, and what to do.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_fence::fork::parse_pin;
+use roost_fence::record::Record;
+use roost_fence::register::Register;
+use roost_fence::{Fence, FenceError};
+use roost_store::{Bucket, Class, Part, StoreError};
+use roost_types::codec::DecodeError;
+use roost_types::{Epoch, LogName, RunId};
+
+const READS_AT_ONCE: usize = 48;
+
+const PUT_BACK: &str = "Put the objects back from a copy made while no host was running";
+
+/// Something wrong with a log whose last entry can be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Problem {
+    /// In which space, and what its audit found.
+    Chunks(String, String),
+    /// The key that its marker should have.
+    NoMarker(String),
+    /// The generation that has no entry.
+    NoSeal(u32),
+    /// The key that its pin should have, if that is known.
+    NoPin(Option<String>),
+    /// Its volume, and what shows that the volume lacks entries.
+    VolumeBehind(LogName, String),
+    /// Its volume, and the later epoch in which it wrote to that.
+    MachineBehind(LogName, Epoch),
+}
+
+/// The findings for the `problems` of `log`, whose last entry is `record`.
+pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -> Vec<String> {
+    let last_checkpoint = record.and_then(|record| record.machine()?.checkpoints.last());
+    let or_restore = last_checkpoint.map_or_else(String::new, |checkpoint| {
+        format!(", or restore a checkpoint that has no problem (the last is {})", checkpoint.id)
+    });
+    let explain = |problem| match problem {
+        Problem::Chunks(space, found) => format!(
+            "{log}, {space}: {found}. Those pages are lost, and no guest is given wrong ones in \
+             their place. {PUT_BACK}{or_restore}, or delete it."
+        ),
+        Problem::NoMarker(key) => format!(
+            "{log} is not in the index, so a new fleet may not list it, and its space may never be \
+             collected. Write an empty object at {key}."
+        ),
+        Problem::NoSeal(generation) => format!(
+            "{log} has lost the entry that ended generation {generation:08x}, so an old owner that \
+             was paused is not fenced off. Its data is not affected. Put that entry back, or restart \
+             every host that has been running since."
+        ),
+        Problem::NoPin(key) => format!(
+            "{log} reads its parent's packs, but has no pin on them, so they may be collected. {}.",
+            key.map_or("Copy its data out".into(), |key| format!("Write an empty object at {key}"))
+        ),
+        Problem::VolumeBehind(volume, evidence) => format!(
+            "{volume}, which {log} uses, has lost data: {evidence}. Hosts refuse to start the \
+             machine. {PUT_BACK}, or delete both."
+        ),
+        Problem::MachineBehind(volume, epoch) => format!(
+            "{log} has lost data: its log ends before epoch {epoch}, in which it had {volume}. \
+             {PUT_BACK}, or delete the machine."
+        ),
+    };
+    problems.into_iter().map(explain).collect()
+}
+
+/// The finding for a log whose end cannot be read or is missing.
+pub fn unusable(log: &LogName, error: &FenceError) -> String {
+    match error {
+        FenceError::Unreadable { cause: DecodeError::Version { .. }, .. } => format!(
+            "{log}: {error}. Hosts of this version leave it alone. Use the version that wrote it."
+        ),
+        FenceError::Incomplete { .. } => format!(
+            "{error}. Objects were deleted, or this is a copy that was made while hosts were \
+             running. Hosts refuse to serve what is left. {PUT_BACK}, or delete it. If the API \
+             does not know it, delete the object named here."
+        ),
+        _ => format!("{log}: {error}. No host can take it over. {PUT_BACK}, or delete it."),
+    }
+}
+
+/// The finding for an object whose key Roost never writes.
+pub fn foreign(key: &str) -> String {
+    format!(
+        "{key} is not Roost's, but is among its objects, where it may hold up collection. Delete it."
+    )
+}
+
+/// The findings among the leases, pins and registers.
+pub async fn outside_logs(
+    bucket: &Bucket,
+    fence: &Fence,
+    class: Class,
+) -> Result<Vec<String>, FenceError> {
+    let mut keys = Vec::new();
+    for prefix in ["leases/", "forks/", "registers/"] {
+        keys.extend(bucket.list_all(prefix, class).await?.into_iter().map(|object| object.key));
+    }
+    let checks = stream::iter(keys).map(|key| check(bucket, fence, key, class));
+    let found: Vec<_> = checks.buffered(READS_AT_ONCE).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+async fn check(
+    bucket: &Bucket,
+    fence: &Fence,
+    key: String,
+    class: Class,
+) -> Result<Option<String>, FenceError> {
+    if let Some(name) = key.strip_prefix("leases/") {
+        let Some(run) = name.parse().ok().filter(|run: &RunId| run.to_string() == name) else {
+            return Ok(Some(foreign(&key)));
+        };
+        return match fence.read_lease(run, class).await {
+            Err(error) if error.is_damage() => Ok(Some(format!(
+                "{error}. It never counts as ended, so no host takes over the machines that it \
+                 covers. Make sure that no running host has logged taking the lease {run}, and \
+                 then delete it."
+            ))),
+            read => read.map(|_| None),
+        };
+    }
+    if key.starts_with("forks/") {
+        return Ok(parse_pin(&key).is_none().then(|| foreign(&key)));
+    }
+    match bucket.get(&key, Part::Whole, class).await {
+        Err(StoreError::NotFound) => Ok(None),
+        object => Ok(Register::parse(&object?.bytes).is_none().then(|| {
+            format!(
+                "{key} cannot be read. Nothing is lost, but a large fleet would be slower to list \
+                 its machines after losing every host. Delete it."
+            )
+        })),
+    }
+}

@@ -1,0 +1,311 @@
+//! The walk itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use roost_chunks::{Manifest, PackId, audit};
+use roost_fence::collect::{is_mark, seals};
+use roost_fence::fork::pin_key;
+use roost_fence::index::Marker;
+use roost_fence::log::Tail;
+use roost_fence::record::{Record, Snapshot, State, Volume};
+use roost_fence::{Fence, FenceError};
+use roost_store::{Bucket, Class, Part, StoreError};
+use roost_types::{Env, Kind, LogName};
+use serde::Serialize;
+use tokio::sync::OnceCell;
+
+use crate::findings::{self, Problem};
+
+const LOGS_AT_ONCE: usize = 48;
+/// How often to start on a log again when its owner has committed meanwhile.
+const ATTEMPTS: usize = 8;
+const CLASS: Class = Class::Waiting;
+
+/// What a walk found.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    /// How many machines there are.
+    pub machines: usize,
+    /// How many checkpoints they have.
+    pub checkpoints: usize,
+    /// How many volumes there are.
+    pub volumes: usize,
+    /// Packs that something refers to.
+    pub needed: Tally,
+    /// Entries that are kept as fences, tombstones or the last word of a log.
+    pub records: Tally,
+    /// What nothing needs, and collection has not removed yet.
+    pub garbage: Tally,
+    /// Empty if all is well. Each says what is wrong, what that means, and what to do.
+    pub problems: Vec<String>,
+    /// Logs that changed too fast to be checked.
+    pub unchecked: Vec<String>,
+}
+
+/// A number of objects, and their size.
+#[derive(Debug, Default, Serialize)]
+pub struct Tally {
+    /// How many.
+    pub objects: u64,
+    /// How large in all.
+    pub bytes: u64,
+}
+
+/// Checks every log in `bucket`, telling `progress` how many are done and of how many.
+pub async fn walk(
+    env: Env,
+    bucket: Bucket,
+    progress: impl Fn(usize, usize),
+) -> Result<Report, FenceError> {
+    let mut sizes = BTreeMap::new();
+    for kind in Kind::ALL {
+        let listed = bucket.list_all(&format!("{}s/", kind.as_str()), CLASS).await?;
+        sizes.extend(listed.iter().filter_map(|o| Some((PackId::parse(&o.key)?, o.size))));
+    }
+    let mut logs = BTreeMap::<LogName, Vec<PackId>>::new();
+    for pack in sizes.keys() {
+        logs.entry(pack.log.clone()).or_default().push(pack.clone());
+    }
+    let fence = Fence::new(env, bucket.clone());
+    let mut report = Report::default();
+    let mut markers = BTreeMap::new();
+    for object in bucket.list_all("index/", CLASS).await? {
+        match Marker::parse(&object.key).filter(|marker| marker.key() == object.key) {
+            Some(marker) => {
+                logs.entry(marker.log.clone()).or_default();
+                markers.insert(marker, object.size > 0);
+            }
+            None => report.problems.push(findings::foreign(&object.key)),
+        }
+    }
+    report.problems.extend(findings::outside_logs(&bucket, &fence, CLASS).await?);
+    let walker = Walker { bucket, fence, markers, audits: Mutex::default() };
+
+    let mut needed = BTreeSet::new();
+    let mut checks = stream::iter(logs.keys())
+        .map(|log| walker.check(log))
+        .buffered(LOGS_AT_ONCE)
+        .zip(stream::iter(logs.keys().enumerate()));
+    while let Some((checked, (index, log))) = checks.next().await {
+        match checked {
+            Ok(Some(checked)) => {
+                report.count(checked.record.as_ref());
+                report.problems.extend(findings::explain(
+                    log,
+                    checked.record.as_ref(),
+                    checked.problems,
+                ));
+                needed.extend(checked.needed);
+            }
+            Ok(None) => report.unchecked.push(log.to_string()),
+            Err(error) if error.is_damage() => {
+                report.problems.push(findings::unusable(log, &error))
+            }
+            Err(error) => return Err(error),
+        }
+        progress(index + 1, logs.len());
+    }
+    for objects in logs.values() {
+        let seals = seals(objects);
+        for pack in objects {
+            let tally = match pack.side {
+                _ if needed.contains(pack) => &mut report.needed,
+                None if seals.contains(&pack.position) => &mut report.records,
+                _ if is_mark(pack) => &mut report.records,
+                _ => &mut report.garbage,
+            };
+            tally.objects += 1;
+            tally.bytes += sizes[pack];
+        }
+    }
+    Ok(report)
+}
+
+impl Report {
+    fn count(&mut self, record: Option<&Record>) {
+        let machine = record.and_then(Record::machine);
+        self.machines += usize::from(machine.is_some());
+        self.checkpoints += machine.map_or(0, |machine| machine.checkpoints.len());
+        self.volumes += usize::from(record.and_then(Record::volume).is_some());
+    }
+}
+
+/// What is wrong with one manifest, found once however many forks share it.
+type SharedAudit = Arc<OnceCell<Vec<String>>>;
+
+struct Walker {
+    bucket: Bucket,
+    fence: Fence,
+    /// Each with whether it says that its birth landed.
+    markers: BTreeMap<Marker, bool>,
+    audits: Mutex<BTreeMap<[u8; 32], SharedAudit>>,
+}
+
+#[derive(Default)]
+struct Checked {
+    record: Option<Record>,
+    needed: BTreeSet<PackId>,
+    problems: Vec<Problem>,
+}
+
+impl Walker {
+    /// A log's owner may commit, and collect, at any moment. So a problem counts only if it is found
+    /// again in a tail that was read afterwards. None if no attempt could tell.
+    async fn check(&self, name: &LogName) -> Result<Option<Checked>, FenceError> {
+        let log = self.fence.log(name.clone());
+        let mut before = Checked::default();
+        for _ in 0..ATTEMPTS {
+            let tail = match log.tail(CLASS).await {
+                Err(FenceError::Store(StoreError::Busy)) => continue,
+                tail => tail?,
+            };
+            let end = tail.as_ref().map(|tail| tail.record.position);
+            for (marker, _) in
+                self.markers_of(name).filter(|&(it, &born)| born && Some(it.position) > end)
+            {
+                self.fence.check_birth(marker, CLASS).await?;
+            }
+            let Some(tail) = tail else { return Ok(Some(Checked::default())) };
+            let mut checked = self.check_tail(name, tail).await?;
+            let birth = |it: &Checked| it.record.as_ref().map(Record::birth);
+            let is_same_life = birth(&before) == birth(&checked);
+            let is_again = |problem: &Problem| is_same_life && before.problems.contains(problem);
+            if checked.problems.is_empty() || checked.problems.iter().any(is_again) {
+                checked.problems.retain(is_again);
+                return Ok(Some(checked));
+            }
+            before = checked;
+        }
+        Ok(None)
+    }
+
+    fn markers_of(&self, log: &LogName) -> impl Iterator<Item = (&Marker, &bool)> {
+        let first = Marker { log: log.clone(), position: Default::default() };
+        self.markers.range(first..).take_while(move |(marker, _)| marker.log == *log)
+    }
+
+    /// Checks that a machine and its volume are from the same time.
+    async fn check_volume(&self, record: &Record) -> Result<Option<Problem>, FenceError> {
+        let Some(machine) = record.machine() else { return Ok(None) };
+        let Some(name) = machine.settings.volume.as_ref().map(LogName::volume) else {
+            return Ok(None);
+        };
+        let tail = match self.fence.log(name.clone()).tail(CLASS).await {
+            // The volume's own check reports that.
+            Err(error) if error.is_damage() => return Ok(None),
+            tail => tail?.map(|tail| tail.record),
+        };
+        let is_held =
+            |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == machine.birth);
+        let held = tail.as_ref().and_then(|it| Some((it.epoch, it.volume().filter(is_held)?)));
+        Ok(match held {
+            None => Some(Problem::VolumeBehind(
+                name,
+                "its log does not show that it was attached".into(),
+            )),
+            Some((epoch, _)) if epoch > record.epoch => Some(Problem::MachineBehind(name, epoch)),
+            Some((_, volume)) => {
+                machine.check_volume(volume).err().map(|why| Problem::VolumeBehind(name, why))
+            }
+        })
+    }
+
+    async fn check_tail(&self, log: &LogName, tail: Tail) -> Result<Checked, FenceError> {
+        let record = &tail.record;
+        let mut problems = Vec::new();
+        for (what, manifest) in manifests(record) {
+            let found = self.audit(manifest).await?;
+            problems
+                .extend(found.iter().map(|problem| Problem::Chunks(what.clone(), problem.clone())));
+        }
+        if let Some(birth) = record.birth() {
+            let marker = Marker { log: log.clone(), position: birth.position };
+            if !self.markers.contains_key(&marker) && !self.exists(&marker.key()).await? {
+                problems.push(Problem::NoMarker(marker.key()));
+            }
+            let sealed: BTreeSet<_> = seals(&tail.objects).iter().map(|it| it.generation).collect();
+            let lived = birth.position.generation..record.position.generation;
+            problems.extend(lived.filter(|it| !sealed.contains(it)).take(1).map(Problem::NoSeal));
+        }
+        if let Some(machine) = record.machine().filter(|machine| machine.inherits(log)) {
+            let pin =
+                machine.origin.as_ref().map(|origin| pin_key(origin, &log.name, machine.birth));
+            let is_pinned = match &pin {
+                Some(pin) => self.exists(pin).await?,
+                None => false,
+            };
+            if !is_pinned {
+                problems.push(Problem::NoPin(pin));
+            }
+        }
+        problems.extend(self.check_volume(record).await?);
+        let mut needed = if record.birth().is_some() { record.packs(log) } else { BTreeSet::new() };
+        needed.extend(self.kept_for_forks(log, &tail).await?);
+        Ok(Checked { record: Some(tail.record), needed, problems })
+    }
+
+    /// The packs of this name's earlier lives that some fork still has a pin on.
+    async fn kept_for_forks(&self, log: &LogName, tail: &Tail) -> Result<Vec<PackId>, FenceError> {
+        let living = tail.record.birth().map(|birth| birth.position);
+        let mut kept = Vec::new();
+        for (marker, _) in self.markers_of(log) {
+            if Some(marker.position) != living
+                && let Some((_, _, grave)) = self.fence.find_grave(marker, tail).await?
+            {
+                for share in &grave.shares {
+                    if self.fence.has_pins(log, share.id, CLASS).await? {
+                        kept.extend(share.packs(log));
+                    }
+                }
+            }
+        }
+        Ok(kept)
+    }
+
+    async fn audit(&self, manifest: &Manifest) -> Result<Vec<String>, StoreError> {
+        let bytes = postcard::to_stdvec(manifest).expect("a manifest is plain data");
+        let shared = self.audits.lock().entry(blake3::hash(&bytes).into()).or_default().clone();
+        let run = async || {
+            let audit = audit(&self.bucket, manifest).await?;
+            Ok(audit.problems.iter().map(ToString::to_string).collect())
+        };
+        shared.get_or_try_init(run).await.cloned()
+    }
+
+    async fn exists(&self, key: &str) -> Result<bool, StoreError> {
+        match self.bucket.get(key, Part::Whole, CLASS).await {
+            Err(StoreError::NotFound) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+}
+
+fn manifests(record: &Record) -> Vec<(String, &Manifest)> {
+    match &record.state {
+        State::Grave(_) | State::Token(_) | State::Redacted(_) => Vec::new(),
+        State::Volume(volume) => vec![("data".into(), &volume.data)],
+        State::Image(image) => {
+            let Snapshot { memory, devices, disk, .. } = &image.snapshot;
+            vec![("memory".into(), memory), ("devices".into(), devices), ("disk".into(), disk)]
+        }
+        State::Machine(machine) => {
+            let checkpoints = machine.checkpoints.iter();
+            let checkpoints =
+                checkpoints.map(|kept| (format!("checkpoint {}", kept.id), &kept.snapshot));
+            let snapshots =
+                std::iter::once(("saved".to_owned(), &machine.saved)).chain(checkpoints);
+            let spaces = snapshots.flat_map(|(what, snapshot)| {
+                [
+                    ("memory", &snapshot.memory),
+                    ("devices", &snapshot.devices),
+                    ("disk", &snapshot.disk),
+                ]
+                .map(|(space, manifest)| (format!("{what} {space}"), manifest))
+            });
+            spaces.collect()
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! Who is asking. Every token, on an address or on the API, is judged here.
+//!
+//! A token that Roost makes is `e2b_` and the hex of `claims ++ tag`, which is the shape that E2B's
+//! tools expect of a key. The claims name each machine together with its [`Life`]. This host only
+//! reads that; the machine's owner compares it, so a token ends with its machine.
+//!
+//! A machine token's id is its hash, so no claim can be changed, and it is good because the fleet has
+//! that id on record. Its tag, made with the cluster key, only tells a token that gossip has yet to
+//! bring from junk that is not worth a look in the bucket. A sandbox's access token is on no record,
+//! and is good by its tag, which is made with the operator's token. `journal/tokens.md` says why.
+
+mod redact;
+
+use roost_node::{Credential, Node, TokenInfo};
+use roost_types::codec::Format;
+use roost_types::{Code, Env, Epoch, Error, Instant, Life, Name, Result};
+use serde::{Deserialize, Serialize};
+
+const PREFIX: &str = "e2b_";
+/// About 180 machines with the longest names, and 450 with generated ones.
+const MAX_TOKEN_BYTES: usize = 24 << 10;
+const ID_BYTES: usize = 16;
+const STRANGER_POLL: std::time::Duration = std::time::Duration::from_millis(16);
+
+/// What a request's token is good for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Caller {
+    /// It has none, or not a good one.
+    Stranger,
+    /// This machine's addresses. To anything else it is a stranger.
+    Sandbox(Name, Life),
+    /// These machines' addresses, and the calls on them.
+    Tenant(Vec<(Name, Life)>),
+    /// Everything.
+    Operator,
+}
+
+impl Caller {
+    /// What it has to show at the addresses of `machine`.
+    pub fn at_address(&self, machine: &Name) -> Credential {
+        match self {
+            Self::Sandbox(name, life) if name == machine => Credential::For(*life),
+            _ => self.for_calls(machine),
+        }
+    }
+
+    /// What it has to show for a call on `machine`.
+    pub fn for_calls(&self, machine: &Name) -> Credential {
+        match self {
+            Self::Stranger | Self::Sandbox(..) => Credential::None,
+            Self::Tenant(machines) => (machines.iter().find(|(name, _)| name == machine))
+                .map_or(Credential::None, |(_, life)| Credential::For(*life)),
+            Self::Operator => Credential::Operator,
+        }
+    }
+
+    /// The answer to what it may not do. `header` is where a token belongs.
+    pub fn refused(&self, header: &str) -> Error {
+        match self {
+            Self::Stranger | Self::Sandbox(..) => {
+                Code::Unauthorized.because(format!("send a good token in {header}"))
+            }
+            _ => Code::Forbidden.because("this token is good only for its own machines"),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Claims {
+    Machines { secret: [u8; 16], expires_unix_ms: u64, machines: Vec<(Name, Life)> },
+    Sandbox(Name, Life),
+}
+
+impl Format for Claims {
+    const NAME: &'static str = "a token";
+    const VERSION: u8 = 2;
+}
+
+/// What reads as one of Roost's tokens. Nothing in it is believed yet.
+struct Shown {
+    claims: Claims,
+    has_our_tag: bool,
+}
+
+/// The tokens that this host accepts.
+pub struct Tokens {
+    operator: blake3::Hash,
+    /// Only so that it can be kept from guests.
+    operators_text: Box<[u8]>,
+    /// One for each cluster key. New tokens are tagged with the first.
+    tag_keys: Vec<[u8; 32]>,
+}
+
+impl Tokens {
+    /// Accepts the operator's token, and the machine tokens of the fleet that has `cluster_key`.
+    pub fn new(operator: &str, cluster_key: &str, also: &[&str]) -> Self {
+        let derive = |key: &&str| blake3::derive_key("roost token tags v1", key.as_bytes());
+        let tag_keys = [cluster_key].iter().chain(also).map(derive).collect();
+        let operators_text = operator.as_bytes().into();
+        Self { operator: blake3::hash(operator.as_bytes()), operators_text, tag_keys }
+    }
+
+    /// Whose `token` is. Without a `node`, as in a host that is starting, it may be too soon to say.
+    pub async fn identify(
+        &self,
+        token: Option<&[u8]>,
+        node: Option<&Node>,
+        deadline: Instant,
+    ) -> Result<Caller> {
+        let Some(token) = token else { return Ok(Caller::Stranger) };
+        if self.is_operators(token) {
+            return Ok(Caller::Operator);
+        }
+        match self.read(token) {
+            Some(Shown { claims: Claims::Sandbox(name, life), has_our_tag: true }) => {
+                Ok(Caller::Sandbox(name, life))
+            }
+            Some(Shown {
+                claims: Claims::Machines { expires_unix_ms, machines, .. },
+                has_our_tag,
+            }) => {
+                let node = node.ok_or_else(crate::front::starting)?;
+                let stands = node.unix_time_ms() < expires_unix_ms
+                    && node.token_stands(&id_of(token), has_our_tag, deadline).await?;
+                Ok(if stands { Caller::Tenant(machines) } else { Caller::Stranger })
+            }
+            _ => Ok(Caller::Stranger),
+        }
+    }
+
+    /// Hashes are compared, in constant time, so timing tells nothing of a token, even its length.
+    fn is_operators(&self, token: &[u8]) -> bool {
+        blake3::hash(token) == self.operator
+    }
+
+    /// Refuses names that cannot fit in one token, before anything is looked up about them.
+    pub fn check_room(&self, machines: &[Name]) -> Result<()> {
+        let machines = machines.iter().map(|name| (name.clone(), Life(Epoch::default())));
+        self.mint(machines.collect(), 0).map(drop)
+    }
+
+    /// A new machine token, which is good once the node has recorded it.
+    pub fn mint(
+        &self,
+        machines: Vec<(Name, Life)>,
+        expires_unix_ms: u64,
+    ) -> Result<(TokenInfo, String)> {
+        let claims = Claims::Machines { secret: rand::random(), expires_unix_ms, machines };
+        let token = self.write(&claims);
+        if token.len() > MAX_TOKEN_BYTES {
+            return Err(Code::TooLarge.because("these are too many machines for one token"));
+        }
+        Ok((TokenInfo { id: id_of(token.as_bytes()), expires_unix_ms }, token))
+    }
+
+    /// What the holder of `token` is given to work in `machine` with: never more than it has.
+    pub fn for_sandbox(&self, machine: &Name, life: Life, token: &[u8]) -> String {
+        if self.is_operators(token) {
+            self.write(&Claims::Sandbox(machine.clone(), life))
+        } else {
+            String::from_utf8_lossy(token).into_owned()
+        }
+    }
+
+    /// The keys that may have tagged `claims`. New tokens are tagged with the first.
+    fn keys_for(&self, claims: &Claims) -> &[[u8; 32]] {
+        match claims {
+            Claims::Machines { .. } => &self.tag_keys,
+            Claims::Sandbox(..) => std::slice::from_ref(self.operator.as_bytes()),
+        }
+    }
+
+    fn write(&self, claims: &Claims) -> String {
+        let bytes = claims.encode();
+        let tag = blake3::keyed_hash(&self.keys_for(claims)[0], &bytes);
+        format!("{PREFIX}{}{tag}", hex::encode(bytes))
+    }
+
+    fn read(&self, token: &[u8]) -> Option<Shown> {
+        let digits = token.strip_prefix(PREFIX.as_bytes())?;
+        // A token has one spelling, or each of the others would be a new id with a good tag.
+        if token.len() > MAX_TOKEN_BYTES || digits.iter().any(u8::is_ascii_uppercase) {
+            return None;
+        }
+        let bytes = hex::decode(digits).ok()?;
+        let (encoded, tag) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+        let claims = Claims::decode(encoded).ok()?;
+        let has_our_tag =
+            self.keys_for(&claims).iter().any(|key| blake3::keyed_hash(key, encoded) == *tag);
+        Some(Shown { claims, has_our_tag })
+    }
+}
+
+fn id_of(token: &[u8]) -> Name {
+    blake3::hash(token).to_hex()[..2 * ID_BYTES].parse().expect("hex digits make a DNS label")
+}
+
+/// Whether a stranger may be let through to a `port` of `machine`. Its request is held until this
+/// host can tell, which a host that has no `node` yet cannot; at `deadline` the answer is no.
+pub async fn is_public<'a>(
+    env: &Env,
+    node: impl Fn() -> Option<&'a Node>,
+    machine: &Name,
+    port: Option<u16>,
+    deadline: Instant,
+) -> bool {
+    let mut doubt = None;
+    loop {
+        match node().and_then(|node| node.is_public(machine, port, &mut doubt)) {
+            None if env.now() < deadline => env.sleep(STRANGER_POLL).await,
+            answer => return answer == Some(true),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn minted(tokens: &Tokens) -> (TokenInfo, String) {
+        tokens.mint(vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7).unwrap()
+    }
+
+    #[test]
+    fn a_token_keeps_its_id_through_a_rotation_and_loses_only_its_tag() {
+        let (info, token) = minted(&Tokens::new("op", "old", &[]));
+        for (also, seems_ours) in [(&["old"][..], true), (&[], false)] {
+            let shown = Tokens::new("op", "new", also).read(token.as_bytes()).unwrap();
+            assert_eq!((&id_of(token.as_bytes()), shown.has_our_tag), (&info.id, seems_ours));
+        }
+    }
+
+    #[test]
+    fn a_token_in_capitals_is_not_a_token() {
+        let tokens = Tokens::new("op", "key", &[]);
+        let digits = minted(&tokens).1[PREFIX.len()..].to_uppercase();
+        assert!(tokens.read(format!("{PREFIX}{digits}").as_bytes()).is_none());
+    }
+
+    #[test]
+    fn an_access_token_ends_with_the_operators_token_and_is_kept_from_guests() {
+        let tokens = Tokens::new("op", "key", &[]);
+        let token = tokens.for_sandbox(&"vole".parse().unwrap(), Life(Epoch(1)), b"op");
+        assert!(tokens.read(token.as_bytes()).unwrap().has_our_tag);
+        assert!(!Tokens::new("new", "key", &[]).read(token.as_bytes()).unwrap().has_our_tag);
+        let mut headers = http::HeaderMap::new();
+        headers.insert("e2b-traffic-access-token", token.try_into().unwrap());
+        tokens.redact(&mut headers);
+        assert!(headers.is_empty());
+    }
+
+    proptest! {
+        /// A second spelling of a revoked token would be a new id that is worth a look in the bucket.
+        #[test]
+        fn a_changed_token_has_neither_the_id_nor_the_tag(
+            place: prop::sample::Index,
+            cut in 0..3usize,
+            junk in "[ -~]{0,3}",
+        ) {
+            let tokens = Tokens::new("op", "key", &[]);
+            let (info, token) = minted(&tokens);
+            let (mut changed, place) = (token.clone(), place.index(token.len() + 1));
+            changed.replace_range(place..token.len().min(place + cut), &junk);
+            if let Some(shown) = tokens.read(changed.as_bytes()) {
+                prop_assert_eq!(id_of(changed.as_bytes()) == info.id, changed == token);
+                prop_assert_eq!(shown.has_our_tag, changed == token);
+            }
+        }
+
+        #[test]
+        fn junk_never_seems_ours(junk: Vec<u8>) {
+            let token = format!("{PREFIX}{}", hex::encode([&[Claims::VERSION], &junk[..]].concat()));
+            let shown = Tokens::new("op", "key", &[]).read(token.as_bytes());
+            prop_assert!(!shown.is_some_and(|shown| shown.has_our_tag));
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Claims>("machine-token", Kept::Stored);
+    }
+}

@@ -1,0 +1,124 @@
+//! Saved moments of a machine: keeping them, going back to them, and starting new machines from them.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use http::StatusCode;
+use roost_node::{CheckpointInfo, Extras};
+use roost_types::Name;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Api;
+use super::extract::{IdempotencyKey, IfEpoch, InPath, Input, MachineCall, Named, Reply};
+use super::machines::{Machine, at_epoch};
+use crate::refusal::ErrorBody;
+
+/// A machine's memory and root disk at one moment.
+#[derive(Serialize, ToSchema)]
+pub struct Checkpoint {
+    id: String,
+    /// When it was made, by the bucket's clock.
+    created_unix_ms: u64,
+}
+
+impl From<CheckpointInfo> for Checkpoint {
+    fn from(checkpoint: CheckpointInfo) -> Self {
+        Self { id: checkpoint.id, created_unix_ms: checkpoint.created_unix_ms }
+    }
+}
+
+/// A machine's checkpoints, oldest first.
+#[derive(Serialize, ToSchema)]
+pub struct Checkpoints {
+    checkpoints: Vec<Checkpoint>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Identified {
+    /// The checkpoint's id.
+    id: String,
+}
+
+/// Where to go back to.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    /// A checkpoint's id.
+    checkpoint: String,
+}
+
+/// What to fork, and under which name.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Fork {
+    /// The new machine's name. By default, one like `brisk-vole-7k2m9q4xw0ad`.
+    #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+    name: Option<Name>,
+    /// A checkpoint's id. By default, the machine as it is now.
+    checkpoint: Option<String>,
+}
+
+/// Make a checkpoint
+#[utoipa::path(post, path = "/v1/machines/{name}/checkpoints", operation_id = "create_checkpoint",
+    tag = "checkpoints", params(Named, IfEpoch, IdempotencyKey),
+    responses((status = 201, description = "Memory and root disk are durable", body = Checkpoint,
+        links(("restore" = (operation_id = "restore", parameters(("name" = "$request.path.name")),
+            request_body = json!({"checkpoint": "$response.body#/id"})))))))]
+pub async fn create(call: MachineCall, IdempotencyKey(key): IdempotencyKey) -> Reply<Response> {
+    let checkpoint = call.node.checkpoint(call.target(), key.as_deref()).await?;
+    Ok(at_epoch(checkpoint.epoch, (StatusCode::CREATED, Json(Checkpoint::from(checkpoint)))))
+}
+
+/// List a machine's checkpoints
+#[utoipa::path(get, path = "/v1/machines/{name}/checkpoints", operation_id = "list_checkpoints",
+    tag = "checkpoints", params(Named, IfEpoch),
+    responses((status = 200, description = "All of them", body = Checkpoints)))]
+pub async fn list(call: MachineCall) -> Reply<Response> {
+    let (checkpoints, epoch) = call.node.checkpoints(call.target()).await?;
+    let checkpoints = checkpoints.into_iter().map(Checkpoint::from).collect();
+    Ok(at_epoch(epoch, Json(Checkpoints { checkpoints })))
+}
+
+/// Delete a checkpoint
+#[utoipa::path(delete, path = "/v1/machines/{name}/checkpoints/{id}",
+    operation_id = "delete_checkpoint", tag = "checkpoints", params(Named, Identified, IfEpoch),
+    responses((status = 204, description = "It is gone; forks of it are unharmed")))]
+pub async fn delete(call: MachineCall, InPath(path): InPath<Identified>) -> Reply<Response> {
+    Ok(at_epoch(call.node.delete_checkpoint(call.target(), path.id).await?, StatusCode::NO_CONTENT))
+}
+
+/// Take a machine back to a checkpoint
+#[utoipa::path(post, path = "/v1/machines/{name}/restore", tag = "checkpoints",
+    params(Named, IfEpoch), request_body = Restore,
+    responses((status = 200, description = "Memory and root disk went back, durably; the volume did not", body = Machine)))]
+pub async fn restore(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    Input(restore): Input<Restore>,
+) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.restore(call.target(), restore.checkpoint).await?))
+}
+
+/// Make a new machine from this one, copying no data
+#[utoipa::path(post, path = "/v1/machines/{name}/fork", tag = "checkpoints",
+    params(Named, IfEpoch, IdempotencyKey), request_body = Fork,
+    responses(
+        (status = 201, description = "It has that memory and root disk, and no volume", body = Machine),
+        (status = 507, description = "No slot is free", body = ErrorBody)))]
+pub async fn fork(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    IdempotencyKey(key): IdempotencyKey,
+    Input(fork): Input<Fork>,
+) -> Reply<Response> {
+    let extras = Extras { life: call.may_make(fork.name.as_ref())?, ..Extras::default() };
+    let (child, epoch) = call
+        .node
+        .fork_with(call.target(), fork.name, fork.checkpoint, &extras, key.as_deref())
+        .await?;
+    Ok(at_epoch(epoch, api.present(StatusCode::CREATED, child)))
+}

@@ -1,0 +1,299 @@
+//! Making, reading, connecting to, pausing and killing sandboxes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use chrono::{DateTime, SecondsFormat};
+use http::{HeaderMap, StatusCode};
+use roost_node::{Extras, MachineInfo, MachineState, Node, Target, Timeout};
+use roost_types::{Code, Name, OnTimeout, Pairs, Profile, Purpose, Result, Settings};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+
+use super::{profile_of, refuse_any, snapshots, unsupported};
+use crate::api::Api;
+use crate::api::extract::{Call, IdempotencyKey, Input, MachineCall, Reply, bearer};
+use crate::ingress::agent::counts_as_running;
+use crate::refusal::refusal_as;
+
+/// The SDKs choose their features by this version of E2B's own agent.
+const ENVD_VERSION: &str = "0.6.4";
+/// E2B's default.
+pub const DEFAULT_TIMEOUT_S: u32 = 300;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct NewSandbox {
+    #[serde(rename = "templateID")]
+    template: String,
+    timeout: Option<u32>,
+    #[serde(rename = "memoryMB")]
+    memory_mib: Option<u32>,
+    auto_pause: Option<bool>,
+    #[serde(rename = "allow_internet_access")]
+    outbound: Option<bool>,
+    network: Option<Network>,
+    metadata: Option<Pairs>,
+    env_vars: Option<Pairs>,
+    volume_mounts: Option<Vec<Mount>>,
+    cpu_count: Option<u32>,
+    auto_pause_memory: Option<bool>,
+    paused_retention_seconds: Option<IgnoredAny>,
+    mcp: Option<IgnoredAny>,
+    iam: Option<IgnoredAny>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Network {
+    allow_public_traffic: Option<bool>,
+    #[serde(flatten)]
+    rules: BTreeMap<String, IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+struct Mount {
+    name: Name,
+    path: String,
+}
+
+/// Where a guest has its volume.
+const VOLUME_PATH: &str = "/volume";
+
+impl NewSandbox {
+    fn check(&self) -> Result<()> {
+        refuse_any([
+            (self.cpu_count.is_some_and(|count| count != 1), "more than one CPU"),
+            (self.auto_pause_memory == Some(false), "pausing without memory"),
+            (self.paused_retention_seconds.is_some(), "paused retention"),
+            (self.mcp.is_some(), "the MCP gateway"),
+            (self.iam.is_some(), "IAM tokens"),
+            (self.network.as_ref().is_some_and(|net| !net.rules.is_empty()), "network rules"),
+        ])
+    }
+
+    fn volume(&self) -> Result<Option<Name>> {
+        match self.volume_mounts.as_deref().unwrap_or_default() {
+            [] => Ok(None),
+            [Mount { name, path }] if path == VOLUME_PATH => Ok(Some(name.clone())),
+            _ => Err(unsupported("mounts other than one volume at /volume")),
+        }
+    }
+
+    fn extras(&self) -> Extras {
+        // The SDKs send `false` only if their caller asked in so many words for a kill.
+        let is_doomed = self.auto_pause == Some(false);
+        Extras {
+            purpose: Purpose::Sandbox,
+            labels: Some(self.metadata.clone().unwrap_or_default()),
+            environment: self.env_vars.clone().unwrap_or_default(),
+            timeout_s: Some(self.timeout.unwrap_or(DEFAULT_TIMEOUT_S)),
+            on_timeout: Some(if is_doomed { OnTimeout::Delete } else { OnTimeout::Sleep }),
+            public: Some(
+                self.network.as_ref().and_then(|net| net.allow_public_traffic) == Some(true),
+            ),
+            outbound: Some(self.outbound.unwrap_or(true)),
+            life: None,
+        }
+    }
+
+    /// Makes it from the image, or else from the snapshot, that its template names.
+    async fn make(&self, node: &Node, key: Option<&str>) -> Result<MachineInfo> {
+        let (template, extras) = (snapshots::untagged(&self.template)?, self.extras());
+        refuse_any([(template.as_str() == Settings::PROBE_IMAGE, "`probe` as a template")])?;
+        let no_image = match node.default_settings(&template).await {
+            Err(error) if error.code == Code::Unprocessable => error,
+            usual => {
+                let usual = usual?;
+                let memory_mib = self.memory_mib.unwrap_or(usual.memory_mib);
+                let settings = Settings { memory_mib, volume: self.volume()?, ..usual };
+                return node.create_with(None, settings, &extras, key).await;
+            }
+        };
+        let snapshot = match snapshots::find(node, (&template).into()).await {
+            Err(error) if error.code == Code::NotFound => return Err(no_image),
+            snapshot => snapshot?,
+        };
+        refuse_any([
+            (self.volume()?.is_some(), "a volume on a sandbox made from a snapshot"),
+            (self.memory_mib.is_some_and(|mib| mib != snapshot.settings.memory_mib), "resizing"),
+        ])?;
+        Ok(node.fork_with((&template).into(), None, None, &extras, key).await?.0)
+    }
+}
+
+impl Api {
+    /// What a client needs in order to work in `machine`.
+    pub(super) fn introduce(&self, machine: &MachineInfo, headers: &HeaderMap) -> Value {
+        let key = bearer(headers).unwrap_or_default();
+        // The life is known of every machine that has been made, or found to be a sandbox.
+        let token = machine.life.map(|life| self.tokens.for_sandbox(&machine.name, life, key));
+        json!({
+            "sandboxID": machine.name,
+            "templateID": machine.settings.image,
+            "alias": machine.settings.image,
+            "clientID": "roost",
+            "envdVersion": ENVD_VERSION,
+            "envdAccessToken": token,
+            "domain": self.domain,
+            "cpuCount": 1,
+            "memoryMB": machine.settings.memory_mib,
+        })
+    }
+
+    /// All that E2B shows of a sandbox, but its token.
+    pub(super) fn detail(&self, machine: &MachineInfo, profile: &Profile) -> Value {
+        let MachineInfo { name, settings, .. } = machine;
+        let date = |unix_ms: u64| {
+            let date = DateTime::from_timestamp_millis(unix_ms.cast_signed()).unwrap_or_default();
+            date.to_rfc3339_opts(SecondsFormat::Millis, true)
+        };
+        let mounts = settings.volume.iter().map(|name| json!({"name": name, "path": VOLUME_PATH}));
+        let on_timeout = if profile.on_timeout == OnTimeout::Delete { "kill" } else { "pause" };
+        json!({
+            "sandboxID": name,
+            "templateID": settings.image,
+            "alias": settings.image,
+            "clientID": "roost",
+            "envdVersion": ENVD_VERSION,
+            "domain": self.domain,
+            "cpuCount": 1,
+            "memoryMB": settings.memory_mib,
+            "diskSizeMB": settings.disk_mib,
+            "state": self.state_name(machine),
+            "startedAt": date(profile.created_unix_ms),
+            "endAt": date(profile.timeout_unix_ms.unwrap_or_else(|| self.env.unix_time_ms())),
+            "metadata": profile.labels,
+            "allowInternetAccess": settings.outbound,
+            "network": {"allowPublicTraffic": settings.public},
+            "lifecycle": {"onTimeout": on_timeout, "autoResume": true},
+            "volumeMounts": mounts.collect::<Vec<_>>(),
+            "pausedRetentionSeconds": null,
+            "expiresAt": null,
+        })
+    }
+
+    pub(super) fn state_name(&self, machine: &MachineInfo) -> &'static str {
+        // E2B has no word for a state that is not known, and `paused` would say that it has been saved.
+        let is_unknown = machine.state == MachineState::Unknown;
+        if is_unknown || counts_as_running(&self.env, machine) { "running" } else { "paused" }
+    }
+}
+
+/// The machine, if it is one that E2B would call a sandbox. This is not activity.
+pub async fn find(node: &Node, target: Target<'_>) -> Result<MachineInfo> {
+    let machine = node.machine(target).await?;
+    let not =
+        |what| Err(Code::NotFound.because(format!("{} is {what}, not a sandbox", target.name)));
+    if machine.settings.image.as_str() == Settings::PROBE_IMAGE {
+        return not("a probe");
+    }
+    if matches!(profile_of(&machine)?.purpose, Purpose::SnapshotOf(_)) {
+        return not("a snapshot");
+    }
+    Ok(machine)
+}
+
+/// A new sandbox is expected to run. It exists whether or not this works, and any request wakes it.
+pub async fn start(node: &Node, machine: &MachineInfo) {
+    if let Err(error) = node.wake((&machine.name).into()).await {
+        tracing::warn!(machine = %machine.name, %error, "cannot start a new sandbox yet");
+    }
+}
+
+pub async fn create(
+    State(api): State<Arc<Api>>,
+    call: Call,
+    headers: HeaderMap,
+    IdempotencyKey(key): IdempotencyKey,
+    Input(new): Input<NewSandbox>,
+) -> Reply<(StatusCode, Json<Value>)> {
+    new.check()?;
+    let machine = new.make(&call.node, key.as_deref()).await?;
+    start(&call.node, &machine).await;
+    Ok((StatusCode::CREATED, Json(api.introduce(&machine, &headers))))
+}
+
+pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Json<Value>> {
+    let machine = find(&call.node, call.target()).await?;
+    Ok(Json(api.detail(&machine, profile_of(&machine)?)))
+}
+
+pub async fn kill(call: MachineCall) -> Reply<StatusCode> {
+    find(&call.node, call.target()).await?;
+    call.node.delete(call.target()).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Connect {
+    timeout: Option<u32>,
+    memory: Option<bool>,
+    #[serde(rename = "memoryMB")]
+    memory_mib: Option<IgnoredAny>,
+    cpu_count: Option<IgnoredAny>,
+}
+
+pub async fn connect(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    headers: HeaderMap,
+    Input(connect): Input<Connect>,
+) -> Reply<Json<Value>> {
+    refuse_any([
+        (connect.memory == Some(false), "rebooting on resume"),
+        (connect.memory_mib.is_some() || connect.cpu_count.is_some(), "resizing"),
+    ])?;
+    let machine = find(&call.node, call.target()).await?;
+    // A machine that came through Roost's own API keeps to its idle timeout, unless told otherwise.
+    let usual = (profile_of(&machine)?.purpose == Purpose::Sandbox).then_some(DEFAULT_TIMEOUT_S);
+    let extending = async {
+        let Some(seconds) = connect.timeout.or(usual) else { return Ok(()) };
+        call.node.set_timeout(call.target(), Timeout::InAtLeast(seconds)).await
+    };
+    tokio::try_join!(extending, call.node.wake(call.target()))?;
+    Ok(Json(api.introduce(&machine, &headers)))
+}
+
+#[derive(Deserialize)]
+pub struct Pause {
+    memory: Option<bool>,
+}
+
+pub async fn pause(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    Input(pause): Input<Pause>,
+) -> Reply<Response> {
+    refuse_any([(pause.memory == Some(false), "pausing without memory")])?;
+    let machine = find(&call.node, call.target()).await?;
+    let was_running = counts_as_running(&api.env, &machine);
+    // As in E2B, a paused sandbox is kept until it is killed, whatever its timeout would have done.
+    if profile_of(&machine)?.timeout_unix_ms.is_some() {
+        call.node.set_timeout(call.target(), Timeout::Never).await?;
+    }
+    call.node.suspend(call.target()).await?;
+    Ok(match machine.state {
+        MachineState::Asleep if !was_running => {
+            refusal_as(StatusCode::CONFLICT, "paused", "it is paused already", false)
+                .into_response()
+        }
+        _ => StatusCode::NO_CONTENT.into_response(),
+    })
+}
+
+#[derive(Deserialize)]
+pub struct NewTimeout {
+    timeout: u32,
+}
+
+pub async fn set_timeout(call: MachineCall, Input(new): Input<NewTimeout>) -> Reply<StatusCode> {
+    find(&call.node, call.target()).await?;
+    call.node.set_timeout(call.target(), Timeout::In(new.timeout)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,362 @@
+//! The parts of a call, checked. Whatever is wrong with one is told in Roost's own error shape.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::response::{IntoResponse, Response};
+use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use http::request::Parts;
+use http::{Extensions, HeaderMap, HeaderValue};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use roost_node::{Credential, Node, PATIENCE, Target};
+use roost_types::{Code, Epoch, Error, Instant, Life, Name};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
+use serde_json::{Map, Value};
+use utoipa::IntoParams;
+
+use super::Api;
+use crate::access::Caller;
+use crate::connections::Connection;
+use crate::front::{Arrival, starting};
+use crate::refusal::refusal;
+
+const MAX_BODY_BYTES: usize = 64 << 10;
+const MAX_KEY_BYTES: usize = 255;
+const BEARER_HEADER: &str = "`Authorization: Bearer <token>`";
+const MAX_PAGE: usize = 1000;
+
+/// What a handler gives when it does not succeed.
+pub struct Refused(Error);
+
+/// A handler's result.
+pub type Reply<T> = Result<T, Refused>;
+
+impl From<Error> for Refused {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refused {
+    fn into_response(self) -> Response {
+        let mut response = refusal(&self.0);
+        if self.0.code == Code::Unauthorized {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response.into_response()
+    }
+}
+
+fn bad(why: impl std::fmt::Display) -> Refused {
+    Code::BadRequest.because(why).into()
+}
+
+fn deadline(api: &Api, extensions: &Extensions) -> Instant {
+    extensions.get::<Arrival>().map_or_else(|| api.env.now(), |arrival| arrival.0) + PATIENCE
+}
+
+/// A call that cannot have lain in the kernel, through a stall, until its client gave up.
+pub struct Timely;
+
+impl FromRequestParts<Arc<Api>> for Timely {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
+        if api.env.now() >= deadline(api, &parts.extensions) {
+            return Err(Code::Unavailable
+                .because("this host has only just come out of a stall")
+                .into());
+        }
+        Ok(Self)
+    }
+}
+
+/// A call by the operator. This and [`MachineCall`] are the only ways for a handler to get at the node.
+pub struct Call {
+    pub node: Node,
+}
+
+impl FromRequestParts<Arc<Api>> for Call {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
+        let (node, _) = admit(parts, api, |caller| *caller == Caller::Operator).await?;
+        Ok(Self { node })
+    }
+}
+
+/// The node, for a caller that `may` make the call.
+async fn admit(
+    parts: &mut Parts,
+    api: &Arc<Api>,
+    may: impl FnOnce(&Caller) -> bool,
+) -> Reply<(Node, Caller)> {
+    let (node, deadline) = (api.node.get(), deadline(api, &parts.extensions));
+    let caller = api.tokens.identify(bearer(&parts.headers), node, deadline).await?;
+    Connection::note(&parts.extensions, &caller);
+    if !may(&caller) {
+        return Err(caller.refused(BEARER_HEADER).into());
+    }
+    if !parts.method.is_safe() {
+        Timely::from_request_parts(parts, api).await?;
+    }
+    Ok((node.ok_or_else(starting)?.clone(), caller))
+}
+
+pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    let (scheme, token) =
+        headers.get(AUTHORIZATION)?.as_bytes().split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii())
+}
+
+/// A call on the machine that its path names, by the operator or with a token for that machine.
+pub struct MachineCall {
+    pub node: Node,
+    caller: Caller,
+    name: Name,
+    if_epoch: Option<Epoch>,
+}
+
+impl MachineCall {
+    pub fn target(&self) -> Target<'_> {
+        let life = self.caller.for_calls(&self.name).life();
+        Target { name: &self.name, if_epoch: self.if_epoch, life }
+    }
+
+    /// A machine token makes no machine but under a name that it is good for. This gives the only
+    /// life of that name that it may begin.
+    pub fn may_make(&self, name: Option<&Name>) -> Reply<Option<Life>> {
+        match name.map(|name| self.caller.for_calls(name)) {
+            _ if self.caller == Caller::Operator => Ok(None),
+            Some(Credential::For(life)) => Ok(Some(life)),
+            _ => Err(self.caller.refused(BEARER_HEADER).into()),
+        }
+    }
+}
+
+/// How the document describes a [`MachineCall`], and how its path is read.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Named {
+    /// A DNS label.
+    #[param(value_type = String, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+    pub name: Name,
+}
+
+/// The header that makes a call on a machine conditional.
+#[derive(IntoParams)]
+#[into_params(names("Roost-If-Epoch"), parameter_in = Header)]
+pub struct IfEpoch(
+    /// The call gets 409, and does nothing, unless this is the machine's epoch.
+    #[param(nullable = false, format = "uint64", maximum = 18446744073709551615u64)]
+    Option<u64>,
+);
+
+impl IfEpoch {
+    fn read(headers: &HeaderMap) -> Reply<Self> {
+        let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+        let epoch = headers.get("roost-if-epoch").map(parse);
+        epoch
+            .map(|epoch| epoch.ok_or_else(|| bad("Roost-If-Epoch must be a number")))
+            .transpose()
+            .map(Self)
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for MachineCall {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
+        let InPath(Named { name }) = InPath::from_request_parts(parts, api).await?;
+        let (node, caller) =
+            admit(parts, api, |caller| caller.for_calls(&name) != Credential::None).await?;
+        let if_epoch = IfEpoch::read(&parts.headers)?.0.map(Epoch);
+        Ok(Self { node, caller, name, if_epoch })
+    }
+}
+
+/// The variable parts of a call's path.
+pub struct InPath<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for InPath<T> {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Reply<Self> {
+        Path::from_request_parts(parts, state).await.map(|Path(value)| Self(value)).map_err(bad)
+    }
+}
+
+/// The header that makes a call safe to repeat.
+#[derive(IntoParams)]
+#[into_params(names("Idempotency-Key"), parameter_in = Header)]
+pub struct IdempotencyKey(
+    /// A repeat with the same key, on any host, gets the first answer while what it made exists.
+    #[param(nullable = false, min_length = 1, max_length = 255)]
+    pub Option<String>,
+);
+
+impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        let Some(key) = parts.headers.get("idempotency-key") else { return Ok(Self(None)) };
+        match key.to_str() {
+            Ok(key) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Self(Some(key.to_owned()))),
+            _ => Err(bad(format!("Idempotency-Key must be 1 to {MAX_KEY_BYTES} ASCII characters"))),
+        }
+    }
+}
+
+/// Which part of a list is wanted.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// How many at most. More than 1,000 counts as 1,000.
+    #[param(minimum = 1, default = 1000, format = "uint64", maximum = 18446744073709551615u64)]
+    #[serde(default, deserialize_with = "blank_or_number")]
+    limit: Option<u64>,
+    /// Only names that sort after this text, which is usually the `next` of the page before.
+    after: Option<String>,
+}
+
+/// A client that fills in `?limit=&after=` leaves blank what it has no value for.
+fn blank_or_number<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    let text = String::deserialize(from)?;
+    (!text.is_empty()).then(|| text.parse()).transpose().map_err(serde::de::Error::custom)
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Page {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        Query::try_from_uri(&parts.uri).map(|Query(page)| page).map_err(bad)
+    }
+}
+
+impl Page {
+    /// The page's items, and the next `after` if there are more.
+    pub async fn of<T>(
+        &self,
+        list: impl AsyncFnOnce(Option<Name>, usize) -> Vec<T>,
+        name: impl FnOnce(&T) -> &Name,
+    ) -> Reply<(Vec<T>, Option<String>)> {
+        let limit = self.limit.map_or(MAX_PAGE, |limit| limit.min(MAX_PAGE as u64) as usize);
+        if limit == 0 {
+            return Err(bad("limit must be at least 1"));
+        }
+        let mut items = list(self.after.as_deref().and_then(Name::at_or_before), limit + 1).await;
+        let next = (items.len() > limit).then(|| name(&items[limit - 1]).to_string());
+        items.truncate(limit);
+        Ok((items, next))
+    }
+}
+
+/// Narrows a list of machines.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Search {
+    /// Only names that contain this.
+    pub search: Option<String>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Search {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        Query::try_from_uri(&parts.uri).map(|Query(search)| search).map_err(bad)
+    }
+}
+
+/// A JSON body, whatever its `Content-Type` says. No body counts as `{}`.
+pub struct Input<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Arc<Api>> for Input<T> {
+    type Rejection = Refused;
+
+    async fn from_request(request: Request, api: &Arc<Api>) -> Reply<Self> {
+        let deadline = deadline(api, request.extensions());
+        let body = Limited::new(request.into_body(), MAX_BODY_BYTES).collect();
+        match api.env.timeout_at(deadline, body).await {
+            Ok(Ok(body)) => parse(&body.to_bytes()).map(Self),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Code::TooLarge
+                .because(format!("a body may have {MAX_BODY_BYTES} bytes"))
+                .into()),
+            Ok(Err(_)) => Err(bad("the body ended early")),
+            Err(_) => Err(Code::Unavailable.because("the body did not arrive in time").into()),
+        }
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Reply<T> {
+    let body = match body.trim_ascii() {
+        [] if body.is_empty() => b"{}",
+        object @ [b'{', ..] => object,
+        // serde would take an array for the fields in order.
+        _ => return Err(bad("the body must be a JSON object")),
+    };
+    let mut json = serde_json::Deserializer::from_slice(body);
+    match serde_path_to_error::deserialize(&mut json) {
+        Ok(value) => json.end().map(|()| value).map_err(bad),
+        Err(error) => match with_whole_numbers(body) {
+            Some(fields) => serde_path_to_error::deserialize(fields).map_err(bad),
+            None => Err(bad(error)),
+        },
+    }
+}
+
+/// To JSON Schema, and in languages with one kind of number, `64.0` is an integer. None if no field
+/// is written like that.
+fn with_whole_numbers(body: &[u8]) -> Option<Value> {
+    let mut fields: Map<String, Value> = serde_json::from_slice(body).ok()?;
+    let is_whole = |number: &f64| number.fract() == 0.0 && (0.0..u64::MAX as f64).contains(number);
+    let mut has_any = false;
+    let items = fields.values_mut().flat_map(|field| match field {
+        Value::Array(items) => items.as_mut_slice(),
+        field => std::slice::from_mut(field),
+    });
+    for field in items.filter(|field| field.is_f64()) {
+        if let Some(number) = field.as_f64().filter(is_whole) {
+            (*field, has_any) = (Value::from(number as u64), true);
+        }
+    }
+    has_any.then(|| fields.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::api::machines::NewMachine;
+
+    fn complaint(body: &str) -> Option<String> {
+        parse::<NewMachine>(body.as_bytes()).err().map(|refused| refused.0.message)
+    }
+
+    #[test]
+    fn a_bad_body_is_refused_with_the_field_at_fault() {
+        assert_eq!(complaint(""), None);
+        assert!(complaint(r#"{"memory_mib": -1}"#).unwrap().starts_with("memory_mib: "));
+        assert!(complaint(r#"{"name": "No"}"#).unwrap().starts_with("name: "));
+        assert!(complaint(r#"{"memory": 1}"#).unwrap().contains("unknown field `memory`"));
+        assert_eq!(complaint(r#"{"memory_mib": 64.0, "disk_mib": 1e3}"#), None);
+        assert_eq!(complaint(r#"{"public_ports": [80.0, 81]}"#), None);
+        assert!(complaint(r#"{"memory_mib": 64.0, "port": 1.5}"#).unwrap().starts_with("port: "));
+        for junk in [" ", "[]", "null", "{", "{} {}"] {
+            assert!(complaint(junk).is_some(), "{junk}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_mutated_body_is_read_or_is_the_callers_mistake(place: usize, junk: Vec<u8>) {
+            let mut body = br#"{"name": "vole", "memory_mib": 64, "public": true}"#.to_vec();
+            let place = place % body.len();
+            body.splice(place..=place, junk);
+            if let Err(Refused(error)) = parse::<NewMachine>(&body) {
+                prop_assert_eq!(error.code, Code::BadRequest);
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The fleet as this host sees it, and how this host is doing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use http::StatusCode;
+use http::header::CONTENT_TYPE;
+use roost_node::{HostInfo, HostStatus, Node};
+use roost_types::{Code, HostName};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Api;
+use super::extract::{Call, InPath, Reply, Timely};
+use crate::front::starting;
+use crate::refusal::ErrorBody;
+
+/// The hosts that this one knows of.
+#[derive(Serialize, ToSchema)]
+pub struct Hosts {
+    /// The host that is answering.
+    #[serde(rename = "self")]
+    own: String,
+    hosts: Vec<Host>,
+}
+
+/// One host, as last heard.
+#[derive(Serialize, ToSchema)]
+struct Host {
+    name: String,
+    status: Health,
+    /// How many machines it may own.
+    slots: u32,
+    /// How many it does own.
+    machines: u32,
+    /// How many of them are awake.
+    running: u32,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+#[schema(as = HostStatus)]
+enum Health {
+    Alive,
+    Suspect,
+    Dead,
+    Draining,
+}
+
+impl From<HostInfo> for Host {
+    fn from(host: HostInfo) -> Self {
+        let status = match host.status {
+            HostStatus::Alive => Health::Alive,
+            HostStatus::Suspect => Health::Suspect,
+            HostStatus::Dead => Health::Dead,
+            HostStatus::Draining => Health::Draining,
+        };
+        let HostInfo { name, slots, machines, running, .. } = host;
+        Self { name: name.to_string(), status, slots, machines, running }
+    }
+}
+
+/// Equal on two hosts when they agree on every machine's settings, owner and epoch.
+#[derive(Serialize, ToSchema)]
+pub struct Replica {
+    machines: usize,
+    digest: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct NamedHost {
+    /// The host's `--name`.
+    #[param(value_type = String, pattern = "^[A-Za-z0-9._-]{1,63}$")]
+    name: HostName,
+}
+
+/// List hosts
+#[utoipa::path(get, path = "/v1/hosts", operation_id = "list_hosts", tag = "fleet",
+    responses((status = 200, description = "As this host sees them", body = Hosts)))]
+pub async fn hosts(Call { node }: Call) -> Json<Hosts> {
+    let hosts = node.hosts().into_iter().map(Host::from).collect();
+    Json(Hosts { own: node.name().to_string(), hosts })
+}
+
+/// Move a host's machines away
+#[utoipa::path(post, path = "/v1/hosts/{name}/drain", tag = "fleet", params(NamedHost),
+    responses((status = 202, description = "It takes no machine until it is undrained or restarted")))]
+pub async fn drain(call: Call, InPath(host): InPath<NamedHost>) -> Reply<StatusCode> {
+    call.node.drain(&host.name, true).await?;
+    Ok(StatusCode::ACCEPTED)
+}
+
+/// Let a drained host take machines again
+#[utoipa::path(delete, path = "/v1/hosts/{name}/drain", tag = "fleet", params(NamedHost),
+    responses((status = 204, description = "It is no longer draining")))]
+pub async fn undrain(call: Call, InPath(host): InPath<NamedHost>) -> Reply<StatusCode> {
+    call.node.drain(&host.name, false).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Sum up this host's replica
+#[utoipa::path(get, path = "/v1/replica", tag = "fleet",
+    responses((status = 200, description = "Its size and digest", body = Replica)))]
+pub async fn replica(call: Call) -> Json<Replica> {
+    let (machines, digest) = call.node.replica();
+    Json(Replica { machines, digest })
+}
+
+/// Whether to send requests to this host
+#[utoipa::path(get, path = "/healthz", tag = "host",
+    responses(
+        (status = 200, description = "It holds a lease, and has caught up", body = String),
+        (status = 503, description = "It is starting, stopping, stalled or cut off from the bucket", body = ErrorBody)))]
+pub async fn health(State(api): State<Arc<Api>>, _: Timely) -> Reply<&'static str> {
+    let node = api.node.get().ok_or_else(starting)?;
+    let why_not = if api.is_leaving.load(Relaxed) {
+        "this host is stopping"
+    } else if node.is_ready() {
+        return Ok("ok\n");
+    } else {
+        "this host has no live lease, or has not yet caught up"
+    };
+    Err(Code::Unavailable.because(why_not).into())
+}
+
+/// This host's metrics
+#[utoipa::path(get, path = "/metrics", tag = "host",
+    responses((status = 200, description = "Prometheus text", body = String)))]
+pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    crate::meters::read_process();
+    let is_ready = !api.is_leaving.load(Relaxed) && api.node.get().is_some_and(Node::is_ready);
+    metrics::gauge!("roost_ready").set(u8::from(is_ready));
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], api.metrics.render())
+}

@@ -1,0 +1,271 @@
+//! Making, reading, deleting, suspending and waking machines.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use http::StatusCode;
+use roost_node::{MachineInfo, MachineState};
+use roost_types::{Epoch, Name, Ports, Settings};
+use serde::{Deserialize, Serialize};
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
+
+use super::Api;
+use super::extract::{
+    Call, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply, Search,
+};
+use crate::refusal::ErrorBody;
+
+/// What to make a machine with.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewMachine {
+    /// A DNS label, but not `api` nor one that starts with a port and a hyphen. By default, one like
+    /// `brisk-vole-7k2m9q4xw0ad`.
+    #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+    name: Option<Name>,
+    /// What it runs.
+    #[schema(value_type = Option<String>, default = "probe", pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+    image: Option<Name>,
+    /// The size of its memory. A Linux image has its own default.
+    #[schema(default = 64, minimum = 1, maximum = 65536)]
+    memory_mib: Option<u32>,
+    /// The size of its root disk. A Linux image has its own default, which is also the least.
+    #[schema(default = 64, minimum = 1, maximum = 1048576)]
+    disk_mib: Option<u32>,
+    /// How long it stays awake with nothing to do; 0 for ever.
+    #[schema(default = 30000, format = "uint64", maximum = 18446744073709551615u64)]
+    idle_timeout_ms: Option<u64>,
+    /// The name of a volume to attach.
+    #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+    volume: Option<Name>,
+    /// Whether its default port, and those in `public_ports`, answer without a token.
+    #[schema(default = false)]
+    public: Option<bool>,
+    /// The ports that `public` opens besides the default one. The agent's, 49983, cannot be one.
+    #[schema(value_type = Option<Vec<Port>>, max_items = 64)]
+    public_ports: Option<Vec<u16>>,
+    /// The port that `<name>.<domain>` reaches; `<port>-<name>.<domain>` reaches any other.
+    #[schema(default = 8080, minimum = 1, maximum = 65535)]
+    port: Option<u16>,
+    /// Whether its guest may open connections to the internet.
+    #[schema(default = false)]
+    outbound: Option<bool>,
+}
+
+/// A TCP port.
+struct Port;
+
+impl ToSchema for Port {}
+
+impl PartialSchema for Port {
+    fn schema() -> RefOr<Schema> {
+        let integer = ObjectBuilder::new().schema_type(Type::Integer);
+        integer.minimum(Some(1)).maximum(Some(u16::MAX)).into()
+    }
+}
+
+impl NewMachine {
+    fn settings(&self, default: Settings) -> Settings {
+        Settings {
+            image: default.image,
+            memory_mib: self.memory_mib.unwrap_or(default.memory_mib),
+            disk_mib: self.disk_mib.unwrap_or(default.disk_mib),
+            idle_timeout_ms: self.idle_timeout_ms.unwrap_or(default.idle_timeout_ms),
+            volume: self.volume.clone(),
+            public: self.public.unwrap_or(default.public),
+            public_ports: self.public_ports.iter().flatten().copied().collect(),
+            port: self.port.unwrap_or(default.port),
+            outbound: self.outbound.unwrap_or(default.outbound),
+            sketch: default.sketch,
+        }
+    }
+}
+
+/// A machine: what it was made with, and how it stands.
+#[derive(Serialize, ToSchema)]
+pub struct Machine {
+    name: String,
+    image: String,
+    memory_mib: u32,
+    disk_mib: u32,
+    idle_timeout_ms: u64,
+    #[schema(required)]
+    volume: Option<String>,
+    public: bool,
+    public_ports: Vec<u16>,
+    /// True for a public sandbox made through E2B's API: every port but the agent's is open.
+    all_ports_public: bool,
+    port: u16,
+    outbound: bool,
+    /// The `Host` that reaches it, through any host. It never changes.
+    address: String,
+    state: Standing,
+    /// Its owner, if it has one.
+    #[schema(required)]
+    host: Option<String>,
+    /// Rises whenever it changes owner or goes back to saved state.
+    epoch: u64,
+}
+
+/// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
+/// `orphaned` means that it has no live owner, and `unknown` that its owner cannot be asked.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+#[schema(as = MachineState)]
+enum Standing {
+    Running,
+    Asleep,
+    Orphaned,
+    Unknown,
+}
+
+/// One page of machines, by name.
+#[derive(Serialize, ToSchema)]
+pub struct Machines {
+    machines: Vec<Machine>,
+    /// The `after` of the next page, if there is one.
+    #[schema(required)]
+    next: Option<String>,
+}
+
+/// Marks an answer with the epoch that its call acted on.
+pub fn at_epoch(epoch: Epoch, answer: impl IntoResponse) -> Response {
+    ([("roost-epoch", epoch.0)], answer).into_response()
+}
+
+impl Api {
+    fn describe(&self, machine: MachineInfo) -> Machine {
+        let MachineInfo { name, settings, state, host, epoch, .. } = machine;
+        Machine {
+            name: name.to_string(),
+            image: settings.image.to_string(),
+            memory_mib: settings.memory_mib,
+            disk_mib: settings.disk_mib,
+            idle_timeout_ms: settings.idle_timeout_ms,
+            volume: settings.volume.map(|volume| volume.to_string()),
+            public: settings.public,
+            public_ports: settings.public_ports.listed().to_vec(),
+            all_ports_public: settings.public && settings.public_ports == Ports::All,
+            port: settings.port,
+            outbound: settings.outbound,
+            address: format!("{name}.{}", self.domain),
+            state: match state {
+                MachineState::Running => Standing::Running,
+                MachineState::Asleep => Standing::Asleep,
+                MachineState::Orphaned => Standing::Orphaned,
+                MachineState::Unknown => Standing::Unknown,
+            },
+            host: host.map(|host| host.to_string()),
+            epoch: epoch.0,
+        }
+    }
+
+    /// The answer of a call that gives a machine.
+    pub(super) fn present(&self, status: StatusCode, machine: MachineInfo) -> Response {
+        at_epoch(machine.epoch, (status, Json(self.describe(machine))))
+    }
+}
+
+/// Make a machine
+#[utoipa::path(post, path = "/v1/machines", operation_id = "create_machine", tag = "machines",
+    params(IdempotencyKey), request_body = NewMachine,
+    responses(
+        (status = 201, description = "It is durable, and boots at its first request", body = Machine),
+        (status = 409, description = "The name is taken, or the volume attached", body = ErrorBody),
+        (status = 507, description = "No slot is free", body = ErrorBody)))]
+pub async fn create(
+    State(api): State<Arc<Api>>,
+    call: Call,
+    IdempotencyKey(key): IdempotencyKey,
+    Input(new): Input<NewMachine>,
+) -> Reply<Response> {
+    let settings = new.settings(match &new.image {
+        Some(image) => call.node.default_settings(image).await?,
+        None => Settings::default(),
+    });
+    let machine = call.node.create(new.name, settings, key.as_deref()).await?;
+    Ok(api.present(StatusCode::CREATED, machine))
+}
+
+/// List machines, from this host's replica, which may lag
+#[utoipa::path(get, path = "/v1/machines", operation_id = "list_machines", tag = "machines",
+    params(Page, Search), responses((status = 200, description = "One page", body = Machines)))]
+pub async fn list(
+    State(api): State<Arc<Api>>,
+    call: Call,
+    page: Page,
+    Search { search }: Search,
+) -> Reply<Json<Machines>> {
+    let list = async |after: Option<Name>, limit| match search.filter(|text| !text.is_empty()) {
+        Some(text) => call.node.search(text, after, limit).await,
+        None => call.node.machines(after.as_ref(), limit),
+    };
+    let (machines, next) = page.of(list, |machine| &machine.name).await?;
+    let machines = machines.into_iter().map(|machine| api.describe(machine)).collect();
+    Ok(Json(Machines { machines, next }))
+}
+
+/// Read a machine's status, which does not count as activity
+#[utoipa::path(get, path = "/v1/machines/{name}", operation_id = "show_machine", tag = "machines",
+    params(Named, IfEpoch),
+    responses((status = 200, description = "From its owner, if that can be reached", body = Machine)))]
+pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.machine(call.target()).await?))
+}
+
+/// Delete a machine
+#[utoipa::path(delete, path = "/v1/machines/{name}", operation_id = "delete_machine", tag = "machines",
+    params(Named, IfEpoch),
+    responses((status = 204, description = "It is gone; its volume is detached and kept")))]
+pub async fn delete(call: MachineCall) -> Reply<Response> {
+    Ok(at_epoch(call.node.delete(call.target()).await?, StatusCode::NO_CONTENT))
+}
+
+/// Put a machine to sleep
+#[utoipa::path(post, path = "/v1/machines/{name}/suspend", tag = "machines",
+    params(Named, IfEpoch),
+    responses((status = 200, description = "Memory and disks are durable, and the guest is gone", body = Machine)))]
+pub async fn suspend(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.suspend(call.target()).await?))
+}
+
+/// Wake a machine
+#[utoipa::path(post, path = "/v1/machines/{name}/wake", tag = "machines",
+    params(Named, IfEpoch), responses((status = 200, description = "It runs", body = Machine)))]
+pub async fn wake(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.wake(call.target()).await?))
+}
+
+/// Save a machine's root disk
+#[utoipa::path(post, path = "/v1/machines/{name}/flush", tag = "machines",
+    params(Named, IfEpoch),
+    responses((status = 200, description = "The root disk is durable", body = Machine)))]
+pub async fn flush(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.flush(call.target()).await?))
+}
+
+/// Reboot a machine, whatever its guest is doing
+#[utoipa::path(post, path = "/v1/machines/{name}/reboot", tag = "machines",
+    params(Named, IfEpoch),
+    responses((status = 200, description = "It has a new epoch and keeps its disks, and its next request boots it with fresh memory", body = Machine)))]
+pub async fn reboot(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
+    Ok(api.present(StatusCode::OK, call.node.reboot(call.target()).await?))
+}
+
+/// The last 32 KiB of a machine's console. They are in its host's memory, and do not move with it.
+#[derive(Serialize, ToSchema)]
+pub struct Console {
+    /// Whatever the guest chose to print, and the host's own lines, which start with `[roost]`.
+    text: String,
+}
+
+/// Read a machine's console, which does not count as activity
+#[utoipa::path(get, path = "/v1/machines/{name}/console", tag = "machines",
+    params(Named, IfEpoch), responses((status = 200, description = "From its owner", body = Console)))]
+pub async fn console(call: MachineCall) -> Reply<Response> {
+    let (bytes, epoch) = call.node.console(call.target()).await?;
+    Ok(at_epoch(epoch, Json(Console { text: String::from_utf8_lossy(&bytes).into_owned() })))
+}

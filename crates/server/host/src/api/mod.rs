@@ -1,0 +1,99 @@
+//! The API. Each route is declared once, and `/openapi.json` is made from the same declarations.
+
+mod checkpoints;
+mod dashboard;
+mod document;
+mod e2b;
+mod extract;
+mod fleet;
+mod images;
+mod machines;
+mod tokens;
+mod volumes;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::response::IntoResponse;
+use http::{Method, StatusCode};
+use metrics_exporter_prometheus::PrometheusHandle;
+use roost_node::Node;
+use roost_types::{Code, Env};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::access::Tokens;
+use crate::refusal::{refusal, refusal_as};
+
+/// What the handlers share.
+pub struct Api {
+    env: Env,
+    domain: String,
+    tokens: Arc<Tokens>,
+    metrics: PrometheusHandle,
+    node: OnceLock<Node>,
+    is_leaving: AtomicBool,
+}
+
+impl Api {
+    /// An API that refuses every call as retryable, until it is opened.
+    pub fn new(env: Env, domain: String, tokens: Arc<Tokens>, metrics: PrometheusHandle) -> Self {
+        Self { env, domain, tokens, metrics, node: OnceLock::new(), is_leaving: false.into() }
+    }
+
+    /// The host has a lease.
+    pub fn open(&self, node: Node) {
+        self.node.get_or_init(|| node);
+    }
+
+    /// Tells load balancers, through `/healthz`, to go elsewhere. Calls are still answered.
+    pub fn leave(&self) {
+        self.is_leaving.store(true, Relaxed);
+    }
+}
+
+fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(machines::create, machines::list))
+        .routes(routes!(machines::show, machines::delete))
+        .routes(routes!(machines::suspend))
+        .routes(routes!(machines::wake))
+        .routes(routes!(machines::flush))
+        .routes(routes!(machines::reboot))
+        .routes(routes!(machines::console))
+        .routes(routes!(checkpoints::create, checkpoints::list))
+        .routes(routes!(checkpoints::delete))
+        .routes(routes!(checkpoints::restore))
+        .routes(routes!(checkpoints::fork))
+        .routes(routes!(volumes::create, volumes::list))
+        .routes(routes!(volumes::show, volumes::delete))
+        .routes(routes!(tokens::create, tokens::list))
+        .routes(routes!(tokens::show, tokens::revoke))
+        .routes(routes!(images::list))
+        .routes(routes!(images::show, images::delete))
+        .routes(routes!(fleet::hosts))
+        .routes(routes!(fleet::drain, fleet::undrain))
+        .routes(routes!(fleet::replica))
+        .routes(routes!(fleet::health))
+        .routes(routes!(fleet::metrics))
+        .routes(routes!(document::serve))
+}
+
+/// Answers whatever is not for a machine's address.
+pub fn router(api: Arc<Api>) -> Router {
+    Router::from(routes())
+        .merge(dashboard::routes())
+        .merge(e2b::routes())
+        .fallback(no_path)
+        .method_not_allowed_fallback(no_method)
+        .with_state(api)
+}
+
+async fn no_path() -> impl IntoResponse {
+    refusal(&Code::NotFound.because("there is no such path; /openapi.json lists them"))
+}
+
+async fn no_method(method: Method) -> impl IntoResponse {
+    let message = format!("this path does not take {method}");
+    refusal_as(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", &message, false)
+}

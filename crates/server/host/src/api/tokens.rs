@@ -1,0 +1,124 @@
+//! Tokens for single machines.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use http::StatusCode;
+use roost_node::{PATIENCE, TokenInfo};
+use roost_types::{Code, Name};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Api;
+use super::extract::{Call, InPath, Input, Page, Reply};
+
+const DEFAULT_LIFE_S: u32 = 86_400;
+
+/// What to make a token for.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    /// Names of machines. For each, the token is good for the machine that has the name now, or for the
+    /// next one if the name is free, and only until that machine is deleted.
+    #[schema(value_type = Vec<Label>, min_items = 1)]
+    machines: Vec<Name>,
+    /// How long it is good for.
+    #[schema(default = 86400, minimum = 1, format = Int64, maximum = 4294967295u32)]
+    expires_in_s: Option<u32>,
+}
+
+/// A DNS label.
+#[derive(ToSchema)]
+#[schema(pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+struct Label(#[expect(dead_code, reason = "it only describes a `Name`")] String);
+
+/// A token for some machines' addresses, and for the calls on those machines.
+#[derive(Serialize, ToSchema)]
+pub struct Token {
+    /// What to revoke it by. It is no secret.
+    id: String,
+    /// The secret. Only the call that made it tells it, and it is kept nowhere.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    token: Option<String>,
+    /// What it is good for. A list leaves this out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Option<Vec<String>>, nullable = false)]
+    machines: Vec<Name>,
+    /// When it stops being good, by the bucket's clock.
+    expires_unix_ms: u64,
+}
+
+impl From<TokenInfo> for Token {
+    fn from(TokenInfo { id, expires_unix_ms }: TokenInfo) -> Self {
+        Self { id: id.to_string(), token: None, machines: Vec::new(), expires_unix_ms }
+    }
+}
+
+/// One page of tokens, by id.
+#[derive(Serialize, ToSchema)]
+pub struct Tokens {
+    tokens: Vec<Token>,
+    /// The `after` of the next page, if there is one.
+    #[schema(required)]
+    next: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Identified {
+    /// The token's id.
+    #[param(value_type = String, pattern = "^[0-9a-f]{32}$")]
+    id: Name,
+}
+
+/// Make a token for some machines
+#[utoipa::path(post, path = "/v1/tokens", operation_id = "create_token", tag = "tokens",
+    request_body = NewToken,
+    responses((status = 201, description = "It is durable, and good on every host", body = Token)))]
+pub async fn create(
+    State(api): State<Arc<Api>>,
+    call: Call,
+    Input(NewToken { machines, expires_in_s }): Input<NewToken>,
+) -> Reply<(StatusCode, Json<Token>)> {
+    if machines.is_empty() || expires_in_s == Some(0) {
+        let why = "a token needs at least one machine, and at least a second to live";
+        return Err(Code::BadRequest.because(why).into());
+    }
+    let life_ms = u64::from(expires_in_s.unwrap_or(DEFAULT_LIFE_S)) * 1000;
+    api.tokens.check_room(&machines)?;
+    let lives = call.node.lives(&machines, api.env.now() + PATIENCE / 2).await?;
+    let claimed = machines.iter().cloned().zip(lives).collect();
+    let (info, secret) = api.tokens.mint(claimed, call.node.unix_time_ms() + life_ms)?;
+    call.node.create_token(info.clone(), machines.clone()).await?;
+    tracing::info!(id = %info.id, ?machines, "made a token");
+    Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))
+}
+
+/// List tokens, from this host's replica, which may lag
+#[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens", tag = "tokens",
+    params(Page), responses((status = 200, description = "One page", body = Tokens)))]
+pub async fn list(call: Call, page: Page) -> Reply<Json<Tokens>> {
+    let list = async |after: Option<Name>, limit| call.node.tokens(after.as_ref(), limit);
+    let (tokens, next) = page.of(list, |token| &token.id).await?;
+    Ok(Json(Tokens { tokens: tokens.into_iter().map(Token::from).collect(), next }))
+}
+
+/// Read what a token is good for
+#[utoipa::path(get, path = "/v1/tokens/{id}", operation_id = "show_token", tag = "tokens",
+    params(Identified), responses((status = 200, description = "All but its secret", body = Token)))]
+pub async fn show(call: Call, InPath(path): InPath<Identified>) -> Reply<Json<Token>> {
+    let (info, machines) = call.node.token(&path.id).await?;
+    Ok(Json(Token { machines, ..info.into() }))
+}
+
+/// Revoke a token
+#[utoipa::path(delete, path = "/v1/tokens/{id}", operation_id = "revoke_token", tag = "tokens",
+    params(Identified),
+    responses((status = 204, description = "This host refuses it now, and the others once gossip reaches them")))]
+pub async fn revoke(call: Call, InPath(path): InPath<Identified>) -> Reply<StatusCode> {
+    call.node.revoke_token(&path.id).await?;
+    tracing::info!(id = %path.id, "revoked a token");
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,90 @@
+//! Volumes: disks that outlive machines, and keep every acknowledged write.
+
+use axum::Json;
+use http::StatusCode;
+use roost_node::VolumeInfo;
+use roost_types::Name;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::extract::{Call, IdempotencyKey, InPath, Input, Named, Page, Reply};
+use crate::refusal::ErrorBody;
+
+/// What to make a volume with.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewVolume {
+    /// A DNS label.
+    #[schema(value_type = String, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
+    name: Name,
+    #[schema(minimum = 1, maximum = 1048576)]
+    size_mib: u32,
+}
+
+/// A volume.
+#[derive(Serialize, ToSchema)]
+pub struct Volume {
+    name: String,
+    size_mib: u32,
+    /// The machine that it is attached to.
+    #[schema(required)]
+    machine: Option<String>,
+}
+
+impl From<VolumeInfo> for Volume {
+    fn from(volume: VolumeInfo) -> Self {
+        let machine = volume.machine.map(|machine| machine.to_string());
+        Self { name: volume.name.to_string(), size_mib: volume.size_mib, machine }
+    }
+}
+
+/// One page of volumes, by name.
+#[derive(Serialize, ToSchema)]
+pub struct Volumes {
+    volumes: Vec<Volume>,
+    /// The `after` of the next page, if there is one.
+    #[schema(required)]
+    next: Option<String>,
+}
+
+/// Make a volume
+#[utoipa::path(post, path = "/v1/volumes", operation_id = "create_volume", tag = "volumes",
+    params(IdempotencyKey), request_body = NewVolume,
+    responses(
+        (status = 201, description = "It is durable, and all zeros", body = Volume),
+        (status = 409, description = "The name is taken", body = ErrorBody)))]
+pub async fn create(
+    call: Call,
+    IdempotencyKey(key): IdempotencyKey,
+    Input(new): Input<NewVolume>,
+) -> Reply<(StatusCode, Json<Volume>)> {
+    let volume = call.node.create_volume(new.name, new.size_mib, key.as_deref()).await?;
+    Ok((StatusCode::CREATED, Json(volume.into())))
+}
+
+/// List volumes, from this host's replica, which may lag
+#[utoipa::path(get, path = "/v1/volumes", operation_id = "list_volumes", tag = "volumes",
+    params(Page), responses((status = 200, description = "One page", body = Volumes)))]
+pub async fn list(call: Call, page: Page) -> Reply<Json<Volumes>> {
+    let list = async |after: Option<Name>, limit| call.node.volumes(after.as_ref(), limit).await;
+    let (volumes, next) = page.of(list, |volume| &volume.name).await?;
+    Ok(Json(Volumes { volumes: volumes.into_iter().map(Volume::from).collect(), next }))
+}
+
+/// Read a volume's status
+#[utoipa::path(get, path = "/v1/volumes/{name}", operation_id = "show_volume", tag = "volumes",
+    params(Named), responses((status = 200, description = "The volume", body = Volume)))]
+pub async fn show(call: Call, InPath(path): InPath<Named>) -> Reply<Json<Volume>> {
+    Ok(Json(call.node.volume(&path.name).await?.into()))
+}
+
+/// Delete a volume
+#[utoipa::path(delete, path = "/v1/volumes/{name}", operation_id = "delete_volume", tag = "volumes",
+    params(Named),
+    responses(
+        (status = 204, description = "It is gone"),
+        (status = 409, description = "It is attached to a machine", body = ErrorBody)))]
+pub async fn delete(call: Call, InPath(path): InPath<Named>) -> Reply<StatusCode> {
+    call.node.delete_volume(&path.name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

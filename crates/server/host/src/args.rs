@@ -1,0 +1,141 @@
+//! The host's flags, and its secrets.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use roost_peer::Keys;
+use roost_types::{FleetFormat, HostName, Name};
+
+use crate::access::Tokens;
+
+/// A sandbox's token follows from the operator's, so its holder can test guesses at leisure.
+const ADVISED_TOKEN_BYTES: usize = 24;
+
+const SECRETS_HELP: &str = "\
+Secrets come from the environment:
+  AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY  for the bucket
+  ROOST_TOKEN             the operator's token
+  ROOST_CLUSTER_KEY       32 characters or more, the same on every host
+  ROOST_CLUSTER_KEY_ALSO  while the key is rotated: other keys to accept, one on each line";
+
+/// The flags of `roost host`.
+#[derive(Debug, clap::Args)]
+#[command(after_help = SECRETS_HELP)]
+pub struct Args {
+    /// What to call this host; it may come back under the same name or a new one
+    #[arg(long, env = "ROOST_NAME")]
+    pub(crate) name: HostName,
+    /// Where to serve the API and every machine's address
+    #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = resolve)]
+    pub(crate) listen: SocketAddr,
+    /// Serve HTTPS, and only that, with this PEM chain for *.<domain>; it is read again every 2 s
+    #[arg(long, env = "ROOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    pub(crate) tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert
+    #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    pub(crate) tls_key: Option<PathBuf>,
+    /// Where to listen for other hosts, on TCP and UDP
+    #[arg(long, env = "ROOST_PEER_LISTEN", value_name = "ADDR", value_parser = resolve)]
+    pub(crate) peer_listen: SocketAddr,
+    /// Where other hosts reach this one [default: --peer-listen]
+    #[arg(long, env = "ROOST_PEER_ADVERTISE", value_name = "ADDR", value_parser = resolve)]
+    pub(crate) peer_advertise: Option<SocketAddr>,
+    /// The fleet's bucket, through which its hosts also find each other
+    #[arg(long, env = "ROOST_BUCKET", value_name = "s3://BUCKET[/PREFIX]")]
+    pub(crate) bucket: String,
+    /// The object store, if it is not Amazon's
+    #[arg(long, env = "ROOST_BUCKET_ENDPOINT", value_name = "URL")]
+    pub(crate) bucket_endpoint: Option<String>,
+    /// The only place where this host keeps files; it may be deleted at any time
+    #[arg(long, env = "ROOST_CACHE", value_name = "DIR")]
+    pub(crate) cache: PathBuf,
+    /// The most that the cache may hold
+    #[arg(long, env = "ROOST_CACHE_MIB", value_name = "N", default_value = "4096")]
+    pub(crate) cache_mib: NonZero<u32>,
+    /// A machine's address is <name>.<domain>
+    #[arg(long, env = "ROOST_DOMAIN", default_value = "localhost", value_parser = domain)]
+    pub(crate) domain: String,
+    /// How many machines this host may own, awake or asleep
+    #[arg(long, env = "ROOST_SLOTS", value_name = "N", default_value_t = 1000)]
+    pub(crate) slots: u32,
+    /// The newest format to read or write. While one host has this, the fleet's format stays at or
+    /// below it, so that an upgrade can still be rolled back
+    #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
+    pub(crate) max_format: FleetFormat,
+    /// How Linux guests are run
+    #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
+    pub(crate) accel: roost_qemu::Accel,
+    /// Private ranges that machines with outbound network may reach, besides the internet
+    #[arg(long, env = "ROOST_OUTBOUND_ALLOW", value_name = "CIDR", value_delimiter = ',')]
+    pub(crate) outbound_allow: Vec<ipnet::Ipv4Net>,
+    /// How many threads serve requests [default: 2, or 1 on a single core]
+    #[arg(long, env = "ROOST_THREADS", value_name = "N")]
+    pub(crate) threads: Option<NonZero<u8>>,
+    /// How many blank `probe` guests to keep started, so that a wake need not wait for one
+    #[arg(long, env = "ROOST_SPARE_GUESTS", value_name = "N", default_value_t = 8)]
+    pub(crate) spare_guests: u8,
+}
+
+/// Refuses a peer address that would mean "yourself" to every other host.
+pub fn check_advertised(listen: SocketAddr, advertise: Option<SocketAddr>) -> anyhow::Result<()> {
+    let address = advertise.unwrap_or(listen);
+    ensure!(
+        !address.ip().is_unspecified() && advertise.is_none_or(|it| it.port() != 0),
+        "other hosts cannot reach this one at {address}: give --peer-advertise an address that they can"
+    );
+    Ok(())
+}
+
+/// `IP:PORT` or `NAME:PORT`. IPv4 is preferred, so that every host makes the same of `localhost`.
+pub fn resolve(text: &str) -> anyhow::Result<SocketAddr> {
+    match text.to_socket_addrs() {
+        Ok(found) => found.min_by_key(SocketAddr::is_ipv6).context("the name has no address"),
+        Err(error) => bail!("{error}; expected IP:PORT or NAME:PORT"),
+    }
+}
+
+fn domain(text: &str) -> anyhow::Result<String> {
+    let domain = text.trim_end_matches('.').to_ascii_lowercase();
+    let is_valid = domain.split('.').all(|label| label.parse::<Name>().is_ok());
+    ensure!(is_valid, "expected a DNS name with no port, such as example.com");
+    Ok(domain)
+}
+
+/// What a host must be told in its environment. There are no defaults.
+pub struct Secrets {
+    pub keys: Keys,
+    pub tokens: Tokens,
+}
+
+impl Secrets {
+    /// Reads them, and names the first that is missing or unfit.
+    pub fn from_environment() -> anyhow::Result<Self> {
+        let (keys, key) = (cluster_keys()?, secret("ROOST_CLUSTER_KEY")?);
+        let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
+        let also: Vec<_> = also.lines().collect();
+        let operator = secret("ROOST_TOKEN")?;
+        if operator.len() < ADVISED_TOKEN_BYTES {
+            tracing::warn!("ROOST_TOKEN is short enough to be guessed; try `openssl rand -hex 32`");
+        }
+        let tokens = Tokens::new(&operator, &key, &also);
+        secret("AWS_ACCESS_KEY_ID")?;
+        secret("AWS_SECRET_ACCESS_KEY")?;
+        Ok(Self { keys, tokens })
+    }
+}
+
+/// The key that this host sends with, and the others that it accepts.
+pub fn cluster_keys() -> anyhow::Result<Keys> {
+    let key = secret("ROOST_CLUSTER_KEY")?;
+    Keys::new(&key, &[]).context("ROOST_CLUSTER_KEY")?;
+    let also = std::env::var("ROOST_CLUSTER_KEY_ALSO").unwrap_or_default();
+    Keys::new(&key, &also.lines().collect::<Vec<_>>()).context("ROOST_CLUSTER_KEY_ALSO")
+}
+
+/// A variable that must be set.
+pub fn secret(variable: &str) -> anyhow::Result<String> {
+    let value = std::env::var(variable).ok().filter(|value| !value.is_empty());
+    value.with_context(|| format!("{variable} is not set, and a host does not start without it"))
+}

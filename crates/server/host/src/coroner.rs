@@ -1,0 +1,110 @@
+//! A second, idle process that outlives a crashed host by a moment, to end its lease.
+//!
+//! Peers cannot tell a dead host from a slow one, so they wait out a term. This computer's kernel
+//! can tell. Nothing rests on the coroner: if it dies too, or fails, the term is waited out.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::Context;
+use roost_fence::Fence;
+use roost_store::Bucket;
+use roost_types::{Env, RunId, SystemRuntime};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
+
+const NAME: &str = "roost-coroner";
+/// How long it outlives its host at most. Any later, and it would save the peers little.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The host's handle on its coroner. Dropping it dismisses the coroner.
+pub struct Coroner {
+    /// The bucket and, if there is one, its endpoint.
+    bucket: Vec<String>,
+    on_duty: Option<(RunId, Child)>,
+}
+
+impl Coroner {
+    pub fn new(bucket: &str, endpoint: Option<&str>) -> Self {
+        let bucket = std::iter::once(bucket).chain(endpoint).map(Into::into).collect();
+        Self { bucket, on_duty: None }
+    }
+
+    /// Sees to it that a coroner is waiting to end the lease of `run`.
+    pub fn appoint(&mut self, run: RunId) {
+        if let Some((ward, child)) = &mut self.on_duty
+            && *ward == run
+            && matches!(child.try_wait(), Ok(None))
+        {
+            return;
+        }
+        self.dismiss();
+        match self.spawn(run) {
+            Ok(child) => self.on_duty = Some((run, child)),
+            Err(error) => tracing::warn!(%error, "cannot start the coroner"),
+        }
+    }
+
+    fn spawn(&self, run: RunId) -> io::Result<Child> {
+        Command::new("/proc/self/exe")
+            .arg0(NAME)
+            .arg(run.to_string())
+            .args(&self.bucket)
+            // It needs the bucket's keys, and none of the fleet's.
+            .env_clear()
+            .envs(
+                std::env::vars_os()
+                    .filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ROOST_")),
+            )
+            .stdin(pidfd_open(getpid(), PidfdFlags::empty())?)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+    }
+
+    fn dismiss(&mut self) {
+        if let Some((_, mut child)) = self.on_duty.take() {
+            drop(child.kill().and_then(|()| child.wait()));
+        }
+    }
+}
+
+impl Drop for Coroner {
+    fn drop(&mut self) {
+        self.dismiss();
+    }
+}
+
+/// If this process was started as a coroner, is one and exits.
+pub fn main_if_coroner() {
+    let mut arguments = std::env::args_os();
+    if arguments.next().is_some_and(|name| name == NAME) {
+        let outcome = attend(arguments.filter_map(|argument| argument.into_string().ok()));
+        std::process::exit(outcome.is_err().into());
+    }
+}
+
+fn attend(mut arguments: impl Iterator<Item = String>) -> anyhow::Result<()> {
+    let run: RunId = arguments.next().context("no run")?.parse()?;
+    let (bucket, endpoint) = (arguments.next().context("no bucket")?, arguments.next());
+    await_death(io::stdin())?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let env = Env::new(SystemRuntime::current());
+        let backend = roost_store::connect(&env, &bucket, endpoint.as_deref())?;
+        let fence = Fence::new(env.clone(), Bucket::new(env, backend));
+        Ok(tokio::time::timeout(PATIENCE, fence.end_lease_of_dead(run)).await??)
+    })
+}
+
+/// A pidfd becomes readable when the last thread of its process has exited, and at no other time.
+/// So the host cannot send another byte; a pipe would say only that it had closed one.
+fn await_death(host: impl AsFd) -> anyhow::Result<()> {
+    let mut watched = [PollFd::new(&host, PollFlags::IN)];
+    rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
+    anyhow::ensure!(watched[0].revents().contains(PollFlags::IN), "the host cannot be watched");
+    Ok(())
+}

@@ -1,0 +1,298 @@
+//! `roost doctor`: would a host run here?
+//!
+//! Wherever it can, a check does the very thing that a host does, and not something like it.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::net::{SocketAddr, UdpSocket};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use roost_driver::ProbeDriver;
+use roost_fence::Fence;
+use roost_qemu::{Accel, Policy, QemuDriver};
+use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
+use roost_types::{Env, SystemRuntime};
+
+use crate::args::{Secrets, check_advertised, cluster_keys, resolve, secret};
+use crate::process::raise_descriptor_limit;
+
+/// Half are for clients' connections, and a running guest takes several.
+const ENOUGH_DESCRIPTORS: u64 = 16_384;
+const BUCKET_PATIENCE: Duration = Duration::from_secs(15);
+const TIMED_WRITES: usize = 5;
+/// A lease is renewed with one write, and lapses if a few of them in a row are late.
+const SLOW_WRITE: Duration = Duration::from_millis(300);
+
+/// The flags of `roost doctor`: those of `roost host`, so one environment serves both.
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Run it as the host's user, with the host's environment. What is not given \
+                        is not checked.\nIt exits with 1 if a host could not run."
+)]
+pub struct Args {
+    /// Where the host would serve the API and every machine's address
+    #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = resolve)]
+    listen: Option<SocketAddr>,
+    /// Its certificate chain, if it would serve HTTPS
+    #[arg(long, env = "ROOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// That certificate's private key
+    #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Where it would listen for other hosts
+    #[arg(long, env = "ROOST_PEER_LISTEN", value_name = "ADDR", value_parser = resolve)]
+    peer_listen: Option<SocketAddr>,
+    /// Where other hosts would reach it
+    #[arg(long, env = "ROOST_PEER_ADVERTISE", value_name = "ADDR", value_parser = resolve)]
+    peer_advertise: Option<SocketAddr>,
+    /// The fleet's bucket. A few small objects are written under selftest/, and removed
+    #[arg(long, env = "ROOST_BUCKET", value_name = "s3://BUCKET[/PREFIX]")]
+    bucket: Option<String>,
+    /// The object store, if it is not Amazon's
+    #[arg(long, env = "ROOST_BUCKET_ENDPOINT", value_name = "URL")]
+    bucket_endpoint: Option<String>,
+    /// Where it would keep its cache
+    #[arg(long, env = "ROOST_CACHE", value_name = "DIR")]
+    cache: Option<PathBuf>,
+    /// The most that the cache may hold
+    #[arg(long, env = "ROOST_CACHE_MIB", value_name = "N", default_value = "4096")]
+    cache_mib: NonZero<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Fine,
+    Skipped,
+    /// A host runs, but not as well as it could.
+    Weak,
+    Broken,
+}
+
+struct Finding {
+    verdict: Verdict,
+    what: String,
+    fix: Option<String>,
+}
+
+impl Verdict {
+    fn because(self, what: impl Display) -> Finding {
+        Finding { verdict: self, what: format!("{what:#}"), fix: None }
+    }
+}
+
+impl Finding {
+    fn fix(self, how: impl Display) -> Self {
+        Self { fix: Some(how.to_string()), ..self }
+    }
+}
+
+use Verdict::{Broken, Fine, Skipped, Weak};
+
+/// Prints a line for each check, and fails if a host could not run.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let _inside = runtime.enter();
+    let mut broken = 0;
+    let mut tell = |subject: &str, Finding { verdict, what, fix }| {
+        let mark = match verdict {
+            Fine => "ok",
+            Skipped => "-",
+            Weak => "warn",
+            Broken => "FAIL",
+        };
+        println!("{mark:<4}  {subject:<10}  {what}");
+        fix.iter().for_each(|fix| println!("{:18}fix: {fix}", ""));
+        broken += usize::from(verdict == Broken);
+    };
+    let without = |flag: &str| Skipped.because(format!("give {flag} to have it checked"));
+
+    tell("kernel", runtime.block_on(kernel()));
+    tell("QEMU", qemu());
+    tell("open files", descriptors());
+    tell("port", args.listen.map_or_else(|| without("--listen"), client_port));
+    if let Some((chain, key)) = args.tls_cert.zip(args.tls_key) {
+        tell("HTTPS", certificate(chain, key));
+    }
+    let peer = args.peer_listen.map(|listen| peer_port(listen, args.peer_advertise));
+    tell("peer port", peer.unwrap_or_else(|| without("--peer-listen")));
+    let folder = args.cache.as_deref().map(|folder| cache(folder, args.cache_mib.get().into()));
+    tell("cache", folder.unwrap_or_else(|| without("--cache")));
+    match &args.bucket {
+        Some(url) => {
+            tell("secrets", secrets());
+            tell("bucket", runtime.block_on(bucket(url, args.bucket_endpoint.as_deref())));
+        }
+        None => tell("bucket", without("--bucket")),
+    }
+    ensure!(broken == 0, "a host cannot run here: {broken} of the checks failed");
+    Ok(())
+}
+
+async fn kernel() -> Finding {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    match ProbeDriver::new().await {
+        Ok(_) => Fine.because(format!("Linux {release} has started a guest and read its memory")),
+        Err(error) => Broken.because(format!("on Linux {release}, {error}")).fix(
+            "use Linux 6.7 or later, with `sysctl kernel.yama.ptrace_scope=1`; a container must \
+             allow userfaultfd and process_vm_readv",
+        ),
+    }
+}
+
+/// A host without it runs probes, and is given no Linux machine.
+fn qemu() -> Finding {
+    if let Err(error) = QemuDriver::new(Accel::Auto, Policy::default().into()) {
+        return Weak.because(format!("Linux guests cannot run here: {error:#}")).fix(
+            "install QEMU 9 or later (on Debian 12: `apt install -t bookworm-backports \
+             qemu-system-x86`), and let the host's user open /dev/fuse and make user namespaces",
+        );
+    }
+    match File::options().read(true).write(true).open("/dev/kvm") {
+        Ok(_) => Fine.because("it and its jail are fit; a host tries KVM at its first boot"),
+        Err(error) => Weak
+            .because(format!("Linux guests will be emulated, and slow: /dev/kvm: {error}"))
+            .fix("use a computer with KVM, and put the host's user in the group kvm"),
+    }
+}
+
+fn descriptors() -> Finding {
+    match raise_descriptor_limit() {
+        limit @ ENOUGH_DESCRIPTORS.. => Fine.because(format!("a host may have {limit}")),
+        limit => Weak
+            .because(format!("a host may have only {limit}, and so {} clients", limit / 2))
+            .fix("set LimitNOFILE=262144 in its systemd unit, or raise `ulimit -Hn`"),
+    }
+}
+
+fn client_port(address: SocketAddr) -> Finding {
+    match roost_peer::socket::listen(address) {
+        Ok(_) => Fine.because(format!("{address} is free")),
+        Err(error) => cannot_listen(address, &error),
+    }
+}
+
+fn certificate(chain: PathBuf, key: PathBuf) -> Finding {
+    match crate::tls::acceptor(&Env::new(SystemRuntime::current()), chain, key) {
+        Ok(_) => Fine.because("the certificate and its key can be read, and fit"),
+        Err(error) => Broken
+            .because(error)
+            .fix("both must be PEM files that the host's user can read, and not only root"),
+    }
+}
+
+fn peer_port(address: SocketAddr, advertised: Option<SocketAddr>) -> Finding {
+    if let Err(error) = roost_peer::socket::listen(address).and_then(|_| UdpSocket::bind(address)) {
+        return cannot_listen(address, &error);
+    }
+    match check_advertised(address, advertised) {
+        Ok(()) => Fine.because(format!("{address} is free, on TCP and UDP")),
+        Err(error) => Broken.because(error),
+    }
+}
+
+fn cannot_listen(address: SocketAddr, error: &std::io::Error) -> Finding {
+    let finding = Broken.because(format!("cannot listen on {address}: {error}"));
+    match error.kind() {
+        std::io::ErrorKind::AddrInUse => finding.fix(format!(
+            "choose another port, unless this host is running already; \
+             `ss -lntup sport = :{}` tells who has it",
+            address.port()
+        )),
+        std::io::ErrorKind::PermissionDenied => {
+            finding.fix("choose a port above 1023, or set AmbientCapabilities=CAP_NET_BIND_SERVICE")
+        }
+        _ => finding.fix("choose an address that `ip address` lists"),
+    }
+}
+
+/// It leaves the cache as it is, since a host may be using it.
+fn cache(folder: &Path, wanted_mib: u64) -> Finding {
+    // A host makes the folder, and any above it.
+    let nearest = folder.ancestors().find(|it| it.exists()).unwrap_or(Path::new("."));
+    let free_mib = tempfile::tempfile_in(nearest)
+        .and_then(|_| Ok(rustix::fs::statvfs(nearest)?))
+        .map(|disk| (disk.f_bavail * disk.f_frsize) >> 20);
+    match free_mib {
+        Err(error) => Broken
+            .because(format!("cannot write in {}: {error}", nearest.display()))
+            .fix("give the host's user a folder of its own, and name it with --cache"),
+        Ok(free_mib) if free_mib < wanted_mib => Weak
+            .because(format!("{free_mib} MiB are free, and the cache may grow to {wanted_mib}"))
+            .fix("lower --cache-mib, unless the cache is what has filled the disk"),
+        Ok(free_mib) => Fine.because(format!("{} has {free_mib} MiB free", nearest.display())),
+    }
+}
+
+fn secrets() -> Finding {
+    match Secrets::from_environment() {
+        Ok(_) => Fine.because("all are set"),
+        Err(error) => Broken.because(error).fix(
+            "`roost host --help` lists them; `openssl rand -hex 32` makes a good key or token",
+        ),
+    }
+}
+
+async fn bucket(url: &str, endpoint: Option<&str>) -> Finding {
+    // Without them the S3 client would ask the cloud for a role's, which no host does.
+    if secret("AWS_ACCESS_KEY_ID").and(secret("AWS_SECRET_ACCESS_KEY")).is_err() {
+        return Skipped.because("it cannot be checked without its keys");
+    }
+    let env = Env::new(SystemRuntime::current());
+    let bucket = match roost_store::connect(&env, url, endpoint) {
+        Ok(backend) => Bucket::new(env.clone(), backend),
+        Err(error) => return Broken.because(error),
+    };
+    let key = format!("selftest/{:016x}", env.random());
+    let keys = cluster_keys().ok();
+    let examined = async {
+        // These errors say what to do. Without a key, which is reported apart, the rest is checked.
+        let fingerprints = |id: &str| keys.iter().flat_map(|keys| keys.fingerprints(id)).collect();
+        let fleet = Fence::new(env.clone(), bucket.clone()).check_fleet(fingerprints).await;
+        // If it is the bucket that failed, the checks below say more about why.
+        if let Some(refusal) = fleet.err().filter(|error| !error.is_transient()) {
+            return Err(Broken.because(refusal));
+        }
+        bucket.test_conditions().await.map_err(|error| Broken.because(error))?;
+        check_listing(&bucket, &key).await.map_err(|error| {
+            Broken
+                .because(format!("it cannot be listed, or hides what is missing: {error}"))
+                .fix("allow s3:ListBucket on the whole bucket, with no condition")
+        })?;
+        let timed = time_writes(&bucket, &key).await;
+        timed.map_err(|error| Broken.because(ConditionsError::Unavailable(error)))
+    };
+    match env.timeout(BUCKET_PATIENCE, examined).await {
+        Ok(Ok(write)) if write > SLOW_WRITE => Weak
+            .because(format!("a write takes {write:.0?}, so leases may lapse"))
+            .fix("use a bucket in the hosts' own region"),
+        Ok(Ok(write)) => Fine.because(format!("conditional writes work, and take {write:.0?}")),
+        Ok(Err(finding)) => finding,
+        Err(_) => Broken
+            .because(format!("it did not answer in {BUCKET_PATIENCE:?}"))
+            .fix("check --bucket-endpoint, the credentials, and the firewall between"),
+    }
+}
+
+async fn check_listing(bucket: &Bucket, missing_key: &str) -> Result<(), StoreError> {
+    bucket.list("selftest/", None, Class::Waiting).await?;
+    match bucket.get(missing_key, Part::Whole, Class::Waiting).await {
+        Ok(_) | Err(StoreError::NotFound) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// The median time of a small write.
+async fn time_writes(bucket: &Bucket, key: &str) -> Result<Duration, StoreError> {
+    let mut times = Vec::new();
+    for _ in 0..TIMED_WRITES {
+        let began = Instant::now();
+        bucket.put(key, vec!["timed".into()], Condition::None, Class::Waiting).await?;
+        times.push(began.elapsed());
+    }
+    bucket.delete(&[key.to_owned()], Class::Waiting).await?;
+    times.sort();
+    Ok(times[TIMED_WRITES / 2])
+}

@@ -1,0 +1,50 @@
+//! The drivers that this host has, as one.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use roost_driver::{Driver, Guest, GuestError, Launch, ProbeDriver};
+use roost_qemu::{Policy, QemuDriver};
+use roost_types::Drivers;
+
+use crate::args::Args;
+
+/// Gives each machine to the driver for its image.
+pub struct HostDrivers {
+    probe: ProbeDriver,
+    linux: Option<QemuDriver>,
+}
+
+impl HostDrivers {
+    /// A host that cannot run Linux guests says why, and runs probes.
+    pub async fn new(args: &Args, policy: Arc<Policy>) -> anyhow::Result<Self> {
+        let accel = args.accel;
+        let linux = tokio::task::spawn_blocking(move || QemuDriver::new(accel, policy));
+        let probe = ProbeDriver::new().await?.with_spares(args.spare_guests.into());
+        let linux = linux.await?.inspect_err(|error| {
+            tracing::warn!("this host cannot run Linux guests: {error:#}");
+        });
+        Ok(Self { probe, linux: linux.ok() })
+    }
+}
+
+#[async_trait]
+impl Driver for HostDrivers {
+    fn drivers(&self) -> Drivers {
+        self.linux.as_ref().map_or(Drivers::NONE, Driver::drivers)
+    }
+
+    async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
+        match &self.linux {
+            Some(linux) if launch.settings.needs() == Drivers::LINUX => linux.start(launch).await,
+            _ => self.probe.start(launch).await,
+        }
+    }
+}
+
+/// Where this host's guests may connect.
+pub fn outbound_policy(args: &Args) -> Policy {
+    let endpoints = args.bucket_endpoint.iter().flat_map(|list| list.split(','));
+    let servers = endpoints.filter_map(|url| Some(url.parse::<http::Uri>().ok()?.host()?.into()));
+    Policy::new(args.outbound_allow.clone(), servers.collect())
+}

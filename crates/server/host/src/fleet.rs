@@ -1,0 +1,75 @@
+//! `roost fleet`: shows the fleet record, and replaces the cluster key that it names.
+
+use anyhow::Context;
+use roost_fence::Fence;
+use roost_fence::fleet::FleetError;
+use roost_fence::lease::Standing;
+use roost_store::{Bucket, Class};
+use roost_types::{Env, FleetFormat, SystemRuntime};
+
+use crate::args::cluster_keys;
+
+/// The commands of `roost fleet`. They go to the bucket, and need no host.
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Show the fleet's identity and format, and the newest format that each host reads
+    Show(Location),
+    /// Make ROOST_CLUSTER_KEY the key of a fleet whose hosts have all stopped
+    ///
+    /// The old key is not needed. To change the key of a running fleet, rotate it as SECURITY.md says.
+    SetKey(Location),
+}
+
+/// Where the fleet keeps everything.
+#[derive(Debug, clap::Args)]
+pub struct Location {
+    /// The fleet's bucket, with its keys in the environment
+    #[arg(long, env = "ROOST_BUCKET", value_name = "s3://BUCKET[/PREFIX]")]
+    bucket: String,
+    /// The object store, if it is not Amazon's
+    #[arg(long, env = "ROOST_BUCKET_ENDPOINT", value_name = "URL")]
+    bucket_endpoint: Option<String>,
+}
+
+/// Runs the command.
+pub fn run(command: Command) -> anyhow::Result<()> {
+    let (Command::Show(location) | Command::SetKey(location)) = &command;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let env = Env::new(SystemRuntime::current());
+        let endpoint = location.bucket_endpoint.as_deref();
+        let backend = roost_store::connect(&env, &location.bucket, endpoint)?;
+        let fence = Fence::new(env.clone(), Bucket::new(env, backend));
+        let outcome = match command {
+            Command::Show(_) => show(&fence).await,
+            Command::SetKey(_) => set_key(&fence).await,
+        };
+        outcome.with_context(|| location.bucket.clone())
+    })
+}
+
+async fn show(fence: &Fence) -> anyhow::Result<()> {
+    let record = fence.read_fleet(Class::Waiting).await?.ok_or(FleetError::Absent)?;
+    let (oldest, newest) = (FleetFormat::OLDEST, FleetFormat::NEWEST);
+    println!("fleet   {}", record.id);
+    println!("format  {} (this build has {oldest} to {newest})", record.format);
+    for key in &record.keys {
+        println!("key     {key}");
+    }
+    for run in fence.leases(Class::Waiting).await? {
+        match fence.read_lease(run, Class::Waiting).await.map(|it| it.map(|it| it.record)) {
+            Ok(Some(lease)) if lease.standing != Standing::Ended => {
+                println!("host    {} reads up to format {}", lease.run.host, lease.max_format);
+            }
+            Ok(_) => {}
+            Err(error) => println!("host    unknown: {error}"),
+        }
+    }
+    Ok(())
+}
+
+async fn set_key(fence: &Fence) -> anyhow::Result<()> {
+    let keys = cluster_keys()?;
+    fence.set_fleet_keys(|id| keys.fingerprints(id)).await?;
+    println!("The fleet has the new key. Start its hosts with it.");
+    Ok(())
+}

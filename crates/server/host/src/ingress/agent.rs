@@ -1,0 +1,199 @@
+//! Requests for the agent in a Linux guest. They travel like any other; this is what differs.
+//!
+//! The host never reads what an agent answers, so a hostile one is no more than a hostile guest.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use http::header::{
+    AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, COOKIE, X_CONTENT_TYPE_OPTIONS,
+};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
+use parking_lot::Mutex;
+use roost_agent::protocol::{BASE64, ENVIRONMENT_HEADER};
+use roost_node::{MachineInfo, MachineState, Node, Target};
+use roost_peer::Content;
+use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
+
+use super::headers::TOKEN;
+use super::ticket::{Answer, Ticket};
+use crate::body::{Body, whole};
+use crate::refusal::{Reason, refusal_for_e2b};
+
+pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
+/// A client may look at a background command only some time after its stream broke. This is the SDKs'
+/// default timeout for a command.
+const INTERRUPTION_COUNTS_FOR: Duration = Duration::from_secs(60);
+/// Past this many, the older half is forgotten.
+const MAX_INTERRUPTIONS: usize = 16_384;
+/// The pause between two looks at a machine that is being rescued.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+/// The machine whose agent E2B's SDKs name in headers, when all sandboxes share the API's URL.
+///
+/// Only the agent's own paths are taken, and the API has no use for those. So no header can make a
+/// guest answer for a page or a call of the API, which a cache in front might then give to others.
+pub fn sandbox_addressed<B>(request: &Request<B>) -> Option<Result<Name>> {
+    let (headers, path) = (request.headers(), request.uri().path());
+    let machine = headers.get("e2b-sandbox-id").filter(|_| is_agents(path))?;
+    let port =
+        headers.get("e2b-sandbox-port").map_or(PORT, |port| port.to_str().ok()?.parse().ok());
+    if port != PORT {
+        let why = "E2b-Sandbox-Port must be the agent's; other ports are at <port>-<name>.<domain>";
+        return Some(Err(Code::BadRequest.because(why)));
+    }
+    Some(String::from_utf8_lossy(machine.as_bytes()).parse())
+}
+
+fn is_agents(path: &str) -> bool {
+    match path.rsplit_once('/') {
+        Some(("", "files" | "health")) => true,
+        Some(("/process.Process" | "/filesystem.Filesystem", call)) => {
+            call.bytes().all(|byte| byte.is_ascii_alphabetic())
+        }
+        _ => false,
+    }
+}
+
+/// Makes an agent's answer safe to give at the API's origin, where the dashboard keeps the operator's
+/// token. Root in the guest can replace the agent. So only the headers that describe the body pass,
+/// no browser may run that body, and no cache may keep it.
+pub fn confine(headers: &mut HeaderMap) {
+    let passes = |name: &HeaderName| {
+        let name = name.as_str();
+        ["roost-", "connect-", "grpc-"].iter().any(|start| name.starts_with(start))
+            || matches!(name, "content-type" | "content-length" | "content-encoding")
+            || matches!(name, "content-range" | "server-timing" | "retry-after")
+    };
+    let unsafe_names: Vec<_> = headers.keys().filter(|name| !passes(name)).cloned().collect();
+    for name in unsafe_names {
+        headers.remove(name);
+    }
+    for (name, value) in [
+        (CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-store"),
+    ] {
+        headers.insert(name, HeaderValue::from_static(value));
+    }
+}
+
+/// Makes E2B's token into Roost's, which the guest never sees. Nor does it see the API's token or
+/// cookies, which a client may well send with everything that goes to the API's own URL.
+pub fn adopt_token(headers: &mut HeaderMap) {
+    headers.remove("x-api-key");
+    headers.remove(COOKIE);
+    if headers.get_all(AUTHORIZATION).iter().any(|value| !value.as_bytes().starts_with(b"Basic ")) {
+        headers.remove(AUTHORIZATION);
+    }
+    if let Some(token) = headers.remove("x-access-token") {
+        headers.entry(TOKEN).or_insert(token);
+    }
+}
+
+/// Whether E2B would call this sandbox running. In E2B a sandbox runs until it is paused or its timeout
+/// comes, so one that is only waiting to be woken after a crash or a move counts too.
+pub fn counts_as_running(env: &Env, machine: &MachineInfo) -> bool {
+    let timeout_unix_ms = machine.profile.as_ref().and_then(|profile| profile.timeout_unix_ms);
+    let has_time_left = timeout_unix_ms.is_some_and(|at| at > env.unix_time_ms());
+    machine.state == MachineState::Running || (has_time_left && !machine.was_suspended)
+}
+
+/// The machines whose last call on the agent through this host was cut off, and when.
+///
+/// No wake is written to the bucket, so a machine's next owner cannot tell whether it was running when
+/// the last one crashed. For a machine with no timeout, the call that was cut off is the only evidence.
+#[derive(Clone, Default)]
+pub struct Interruptions(Arc<Mutex<HashMap<Name, Instant>>>);
+
+impl Interruptions {
+    /// Notes how a call on the agent of `machine` ends, now or in the course of its answer.
+    pub fn watch(&self, env: &Env, machine: &Name, outcome: Result<Answer>) -> Result<Answer> {
+        let mut answer = outcome.inspect_err(|error| {
+            if error.code.is_retryable() {
+                self.note(machine, env.now());
+            }
+        })?;
+        self.0.lock().remove(machine);
+        if let Content::Flow(flow) = answer.content {
+            let (this, env, machine) = (self.clone(), env.clone(), machine.clone());
+            let flow = flow.inspect_err(move |_| this.note(&machine, env.now()));
+            answer.content = Content::Flow(flow.boxed());
+        }
+        Ok(answer)
+    }
+
+    fn note(&self, machine: &Name, now: Instant) {
+        let mut noted = self.0.lock();
+        if noted.len() >= MAX_INTERRUPTIONS {
+            let mut times: Vec<_> = noted.values().copied().collect();
+            let median = *times.select_nth_unstable(MAX_INTERRUPTIONS / 2).1;
+            noted.retain(|_, at| *at > median);
+        }
+        noted.insert(machine.clone(), now);
+    }
+
+    fn is_recent(&self, machine: &Name, now: Instant) -> bool {
+        self.0.lock().get(machine).is_some_and(|at| now < *at + INTERRUPTION_COUNTS_FOR)
+    }
+}
+
+/// Answers `/health` in the agent's place. The SDKs ask it whenever a call breaks, as one does at a
+/// pause, so it must not wake the machine. They take any 502 to mean that the sandbox was killed, so
+/// that is said only of one that is known to be paused or deleted.
+pub async fn health(
+    env: &Env,
+    node: &Node,
+    interruptions: &Interruptions,
+    target: Target<'_>,
+    deadline: Instant,
+) -> Result<Response<Body>> {
+    let name = target.name;
+    let settled = async {
+        loop {
+            let machine = node.machine(target).await.map_err(|error| match error.code {
+                Code::Interrupted => Code::Unavailable.because(error.message),
+                _ => error,
+            })?;
+            let was_cut_off = interruptions.is_recent(name, env.now()) && !machine.was_suspended;
+            if was_cut_off || counts_as_running(env, &machine) {
+                return Ok(());
+            }
+            if machine.state == MachineState::Asleep {
+                return Err(Code::NotFound.because(format!("machine {name} is asleep")));
+            }
+            env.sleep(ASK_AGAIN_AFTER).await;
+        }
+    };
+    let late = |_| Code::Unavailable.because(format!("machine {name} has no host that answers"));
+    env.timeout_at(deadline, settled).await.map_err(late)??;
+    let mut response = Response::default();
+    *response.status_mut() = StatusCode::NO_CONTENT;
+    Ok(response)
+}
+
+/// A request's head. One that starts a command is given its machine's environment.
+pub fn with_environment(Ticket { port, head, .. }: &Ticket, environment: &Pairs) -> Bytes {
+    if *port != PORT || !head.starts_with(b"POST /process.Process/Start") {
+        return head.clone();
+    }
+    let json = serde_json::to_vec(environment).expect("it is plain data");
+    let last = format!("\r\n{ENVIRONMENT_HEADER}: {}\r\n\r\n", BASE64.encode(json));
+    [head.strip_suffix(b"\r\n\r\n").unwrap_or(head), last.as_bytes()].concat().into()
+}
+
+/// Words one of Roost's own errors for the SDKs. To them a 404 would be a missing file or process:
+/// a missing sandbox is a 502 that says "was not found".
+pub fn reword(mut response: Response<Body>) -> Response<Body> {
+    if response.status() == StatusCode::NOT_FOUND
+        && let Some(Reason { message, .. }) = response.extensions_mut().get_mut()
+    {
+        *message = format!("a running sandbox was not found: {message}");
+        *response.status_mut() = StatusCode::BAD_GATEWAY;
+    }
+    refusal_for_e2b(response, whole)
+}

@@ -1,0 +1,306 @@
+//! Which machine a request names, and which headers may cross between a client and a guest.
+
+use bytes::Bytes;
+use http::header::{
+    CONNECTION, CONTENT_LENGTH, COOKIE, EXPECT, HOST, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE,
+    TRANSFER_ENCODING, UPGRADE,
+};
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version};
+use roost_types::{Code, Name, Result};
+
+use super::http1::{MAX_HEAD_BYTES, MAX_HEADERS, Parsed, header_room, items_of};
+use super::ticket::Framing;
+
+pub const TOKEN: HeaderName = HeaderName::from_static("roost-token");
+pub const OWNER: HeaderName = HeaderName::from_static("roost-host");
+pub const EPOCH: HeaderName = HeaderName::from_static("roost-epoch");
+pub const WAKE: HeaderName = HeaderName::from_static("roost-wake");
+pub const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
+
+/// How many headers hosts add to an answer.
+const OWN_HEADERS: usize = 6;
+
+/// The machine whose address `request` is for, if it is for one.
+pub fn machine_addressed<B>(request: &Request<B>, domain: &str) -> Option<Name> {
+    let authority = match request.uri().authority() {
+        Some(authority) => authority.as_str(),
+        None => request.headers().get(HOST)?.to_str().ok()?,
+    };
+    let host = match authority.split_once(':') {
+        Some((host, port)) if port.bytes().all(|byte| byte.is_ascii_digit()) => host,
+        _ => authority,
+    };
+    let (label, rest) = host.strip_suffix('.').unwrap_or(host).split_once('.')?;
+    let is_address = rest.eq_ignore_ascii_case(domain) && !label.eq_ignore_ascii_case(Name::API);
+    is_address.then(|| label.to_ascii_lowercase().parse().ok())?
+}
+
+/// Writes the HTTP/1.1 head that the guest is to see, for a body of `length` if that is known.
+///
+/// hyper has checked that no part holds a line's end, nor the first line's parts a space. Only
+/// this function says how the body is framed, so a request cannot be read in two ways.
+pub fn write_request(request: &Parts, length: Option<u64>) -> Result<(Bytes, Framing)> {
+    let Parts { method, uri, version, headers, .. } = request;
+    if method == Method::CONNECT {
+        return Err(Code::BadRequest.because("a machine's address is not a proxy"));
+    }
+    let mut hosts = headers.get_all(HOST).into_iter().map(HeaderValue::as_bytes);
+    let (host, None) = (hosts.next(), hosts.next()) else {
+        return Err(Code::BadRequest.because("a request may have only one Host"));
+    };
+    let mut head = Lines(Vec::with_capacity(256));
+    let path = Some(uri.path()).filter(|path| !path.is_empty()).unwrap_or("/");
+    let [mark, query] = uri.query().map_or(["", ""], |query| ["?", query]);
+    for part in [method.as_str(), " ", path, mark, query, " HTTP/1.1\r\n"] {
+        head.0.extend_from_slice(part.as_bytes());
+    }
+    let host = uri.authority().map(|authority| authority.as_str().as_bytes()).or(host);
+    host.into_iter().for_each(|host| head.add("host", host));
+    let count = head.add_all(headers, *version == Version::HTTP_2);
+    if lists(headers, TE, "trailers") {
+        head.add("te", b"trailers");
+    }
+    let framing = match length {
+        // Only WebSockets: after an upgrade to HTTP/2, say, headers would pass unseen.
+        Some(0) if *version == Version::HTTP_11 && is_websocket(headers) => Framing::Tunnel,
+        Some(length) => Framing::Length(length),
+        None => Framing::Chunked,
+    };
+    match framing {
+        Framing::Tunnel => head.add("connection: upgrade\r\nupgrade", b"websocket"),
+        Framing::Length(0) if !headers.contains_key(CONTENT_LENGTH) => {}
+        Framing::Length(length) => {
+            head.add("content-length", itoa::Buffer::new().format(length).as_bytes());
+        }
+        Framing::Chunked => head.add("transfer-encoding", b"chunked"),
+    }
+    if count >= MAX_HEADERS || head.0.len() > MAX_HEAD_BYTES {
+        let limits = format!("{MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes in all");
+        return Err(Code::TooLarge.because(format!("a request may have {limits}")));
+    }
+    Ok((head.end(), framing))
+}
+
+/// Writes the trailers that the guest is to see.
+pub fn write_trailers(trailers: &HeaderMap) -> Bytes {
+    let mut lines = Lines(Vec::new());
+    lines.add_all(trailers, false);
+    lines.end()
+}
+
+struct Lines(Vec<u8>);
+
+impl Lines {
+    fn add(&mut self, name: &str, value: &[u8]) {
+        for part in [name.as_bytes(), b": ", value, b"\r\n"] {
+            self.0.extend_from_slice(part);
+        }
+    }
+
+    /// Adds those that a client may send its guest, and says how many they were.
+    fn add_all(&mut self, headers: &HeaderMap, is_http2: bool) -> usize {
+        let private = private(items(headers, CONNECTION));
+        let mut count = 0;
+        // HTTP/2 may split the `Cookie` header, and HTTP/1.1 may not (RFC 9113, section 8.2.3).
+        let mut crumbs = Vec::new();
+        for (name, value) in headers {
+            if is_http2 && name == COOKIE {
+                crumbs.push(value.as_bytes());
+            } else if may_cross(name) && !matches!(*name, HOST | EXPECT) && !private.contains(name)
+            {
+                self.add(name.as_str(), value.as_bytes());
+                count += 1;
+            }
+        }
+        if !crumbs.is_empty() {
+            self.add("cookie", &crumbs.join(&b"; "[..]));
+        }
+        count
+    }
+
+    fn end(mut self) -> Bytes {
+        self.0.extend_from_slice(b"\r\n");
+        self.0.into()
+    }
+}
+
+/// What a client is to see of the head of its guest's answer.
+pub fn read_answer(bytes: &Bytes) -> Option<(StatusCode, HeaderMap)> {
+    let mut room = header_room();
+    let head = Parsed::from(bytes, &mut room).ok()??;
+    let status = StatusCode::from_u16(head.status).ok()?;
+    let mut headers = read_all(bytes, head.headers, &private(head.items("connection")))?;
+    if status == StatusCode::SWITCHING_PROTOCOLS {
+        headers.insert(CONNECTION, HeaderValue::from_static("upgrade"));
+        headers.insert(UPGRADE, HeaderValue::from_static("websocket"));
+    } else if let Some(length) = head.length().ok()?
+        && status != StatusCode::NO_CONTENT
+    {
+        headers.insert(CONTENT_LENGTH, length.into());
+    }
+    Some((status, headers))
+}
+
+/// The same for its trailers.
+pub fn read_trailers(bytes: &Bytes) -> Option<HeaderMap> {
+    match httparse::parse_headers(bytes, &mut [httparse::EMPTY_HEADER; MAX_HEADERS]) {
+        Ok(httparse::Status::Complete((_, headers))) => read_all(bytes, headers, &[]),
+        _ => None,
+    }
+}
+
+fn read_all(
+    bytes: &Bytes,
+    headers: &[httparse::Header],
+    private: &[HeaderName],
+) -> Option<HeaderMap> {
+    let mut map = HeaderMap::with_capacity(headers.len() + OWN_HEADERS);
+    for header in headers {
+        let name = HeaderName::from_bytes(header.name.as_bytes()).ok()?;
+        if may_cross(&name) && name != SERVER_TIMING && !private.contains(&name) {
+            map.append(name, HeaderValue::from_maybe_shared(bytes.slice_ref(header.value)).ok()?);
+        }
+    }
+    Some(map)
+}
+
+/// False for what only Roost may say, what frames a body, and what concerns only one connection.
+fn may_cross(name: &HeaderName) -> bool {
+    let text = name.as_str();
+    !(text.starts_with("roost-")
+        || matches!(text, "keep-alive" | "proxy-connection")
+        || matches!(*name, CONNECTION | CONTENT_LENGTH | TE | TRANSFER_ENCODING | UPGRADE)
+        || matches!(*name, PROXY_AUTHENTICATE | PROXY_AUTHORIZATION))
+}
+
+/// The headers that the items of `Connection` keep to that connection.
+fn private<'a>(items: impl Iterator<Item = &'a [u8]>) -> Vec<HeaderName> {
+    items.filter_map(|item| HeaderName::from_bytes(item).ok()).filter(may_cross).collect()
+}
+
+fn is_websocket(headers: &HeaderMap) -> bool {
+    lists(headers, UPGRADE, "websocket") && lists(headers, CONNECTION, "upgrade")
+}
+
+fn items(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &[u8]> {
+    headers.get_all(name).into_iter().flat_map(|value| items_of(value.as_bytes()))
+}
+
+fn lists(headers: &HeaderMap, name: HeaderName, wanted: &str) -> bool {
+    items(headers, name).any(|item| item.eq_ignore_ascii_case(wanted.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn request(uri: &str, headers: &[(&str, &str)]) -> Request<()> {
+        let builder = Request::get(uri);
+        headers
+            .iter()
+            .fold(builder, |builder, (name, value)| builder.header(*name, value.as_bytes()))
+            .body(())
+            .unwrap()
+    }
+
+    fn prepared(request: Request<()>) -> Vec<String> {
+        let (head, _) = write_request(&request.into_parts().0, Some(0)).unwrap();
+        let text = str::from_utf8(&head).unwrap().strip_suffix("\r\n\r\n").unwrap();
+        let mut lines: Vec<_> = text.split("\r\n").map(String::from).collect();
+        lines.sort();
+        lines
+    }
+
+    #[test]
+    fn only_a_name_directly_under_the_domain_is_an_address() {
+        let addressed = |host| machine_addressed(&request("/", &[("host", host)]), "kestrel.run");
+        for host in ["vole.kestrel.run", "Vole.KESTREL.run:7070", "vole.kestrel.run.:80"] {
+            assert_eq!(addressed(host).unwrap().as_str(), "vole", "{host}");
+        }
+        for host in
+            ["kestrel.run", "a.b.kestrel.run", "vole.kestrel.runs", ".kestrel.run", "[::1]:7"]
+        {
+            assert_eq!(addressed(host), None, "{host}");
+        }
+    }
+
+    #[test]
+    fn the_guest_sees_nothing_of_roosts_or_of_the_connections() {
+        let headers = [
+            ("Host", "vole.localhost"),
+            ("Roost-Token", "secret"),
+            ("ROOST-Ticket", "forged"),
+            ("Connection", "Upgrade, X-Private, Host"),
+            ("Upgrade", "h2c"),
+            ("X-Private", "1"),
+            ("Keep-Alive", "5"),
+            ("Accept", "*/*"),
+        ];
+        assert_eq!(
+            prepared(request("/a?b", &headers)),
+            ["GET /a?b HTTP/1.1", "accept: */*", "host: vole.localhost"]
+        );
+    }
+
+    #[test]
+    fn an_http2_request_becomes_an_http1_request_for_the_same_machine() {
+        let headers = [("host", "other.localhost"), ("cookie", "a=1"), ("cookie", "b=2")];
+        let mut request = request("http://vole.localhost:7/x", &headers);
+        *request.version_mut() = Version::HTTP_2;
+        assert_eq!(machine_addressed(&request, "localhost").unwrap().as_str(), "vole");
+        assert_eq!(
+            prepared(request),
+            ["GET /x HTTP/1.1", "cookie: a=1; b=2", "host: vole.localhost:7"]
+        );
+    }
+
+    #[test]
+    fn trailers_cannot_forge_either() {
+        let forged = [("roost-epoch", "9"), ("server-timing", "x"), ("digest", "1")];
+        let written = write_trailers(request("/", &forged).headers());
+        assert_eq!(written, "server-timing: x\r\ndigest: 1\r\n\r\n");
+        let read = read_trailers(&[b"Roost-Epoch: 9\r\n", &written[..]].concat().into()).unwrap();
+        assert_eq!(read.keys().collect::<Vec<_>>(), ["digest"]);
+    }
+
+    fn junk_headers() -> impl Strategy<Value = Vec<(String, String)>> {
+        let name =
+            "(roost-[a-z]{0,3}|host|connection|upgrade|te|cookie|content-length|transfer-encoding)";
+        let value = "([ -~é]{0,20}(\\.localhost)?|chunked|content-length|7|websocket|upgrade)";
+        prop::collection::vec((name, value), 0..8)
+    }
+
+    proptest! {
+        #[test]
+        fn a_clients_junk_leaves_one_head_with_one_framing_and_no_roost_header(
+            headers in junk_headers(),
+            length: Option<u64>,
+        ) {
+            let headers: Vec<_> = headers.iter().map(|(name, value)| (&**name, &**value)).collect();
+            let request = request("/", &headers);
+            machine_addressed(&request, "localhost");
+            if let Ok((head, _)) = write_request(&request.into_parts().0, length) {
+                let mut room = [httparse::EMPTY_HEADER; 16];
+                let mut read = httparse::Request::new(&mut room);
+                prop_assert_eq!(read.parse(&head), Ok(httparse::Status::Complete(head.len())));
+                let count = |start| read.headers.iter().filter(|it| it.name.starts_with(start)).count();
+                prop_assert_eq!(count("roost-"), 0);
+                prop_assert_eq!(count("transfer-encoding"), usize::from(length.is_none()));
+                prop_assert!(count("content-length") <= usize::from(length.is_some()));
+            }
+        }
+
+        #[test]
+        fn a_guests_junk_never_leaves_a_roost_header(headers in junk_headers(), junk: Vec<u8>) {
+            let lines: String = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
+            let head = read_answer(&format!("HTTP/1.1 200 OK\r\n{lines}\r\n").into()).map(|it| it.1);
+            for read in [head, read_trailers(&format!("{lines}\r\n").into())].iter().flatten() {
+                prop_assert!(read.keys().all(|name| !name.as_str().starts_with("roost-")));
+            }
+            drop((read_answer(&junk.clone().into()), read_trailers(&junk.into())));
+        }
+    }
+}

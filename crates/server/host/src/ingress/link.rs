@@ -1,0 +1,326 @@
+//! One kept HTTP/1.1 connection to a guest. It has no task: the request that has it drives it.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::{FutureExt, TryStreamExt};
+use parking_lot::Mutex;
+use roost_driver::Stream;
+use roost_peer::{Broken, Content, Flow, Piece};
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::http1::{Head, Rest, Unreadable};
+use super::ticket::Framing;
+
+const HEAD_READ_BYTES: usize = 8 << 10;
+const BODY_READ_BYTES: usize = 64 << 10;
+/// How long a guest may go on sending on a WebSocket that its client has closed.
+const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// Why there is no answer.
+pub enum Failure {
+    /// Not one byte was written.
+    NotDelivered,
+    Unanswered,
+    Unreadable(Unreadable),
+}
+
+pub struct Link {
+    socket: Socket,
+    input: BytesMut,
+    /// What is still to come of the answer in hand.
+    rest: Rest,
+    may_keep: bool,
+    /// Writes what could not be written at once, since a guest may answer before it has read all.
+    /// It says whether the guest took everything.
+    upload: Option<AbortOnDropHandle<Result<bool, Broken>>>,
+}
+
+impl Link {
+    pub fn new(stream: Stream) -> Self {
+        let socket = Socket(Arc::new(Mutex::new(stream)));
+        Self { socket, input: BytesMut::new(), rest: Rest::NOTHING, may_keep: true, upload: None }
+    }
+
+    /// Tells, whenever it is called, whether the guest has yet to read any of the request in hand.
+    pub fn is_unread(&self) -> impl Fn() -> bool + use<> {
+        let socket = self.socket.clone();
+        move || socket.0.lock().is_unread()
+    }
+
+    /// Writes a request, to reach the guest `within` that time, and reads the head of its answer.
+    pub async fn send(
+        &mut self,
+        head: Bytes,
+        framing: Framing,
+        content: Content,
+        within: Duration,
+    ) -> Result<Head, Failure> {
+        let is_for_head = head.starts_with(b"HEAD ");
+        let (body, mut flow) = match content {
+            Content::Whole(body) => (body, None),
+            Content::Flow(flow) => (Bytes::new(), Some(flow)),
+        };
+        let tunnel = flow.take_if(|_| framing == Framing::Tunnel);
+        let mut unsent = head.chain(body);
+        self.socket.0.lock().deliver_within(within);
+        self.begin(&mut unsent).await?;
+        if unsent.has_remaining() || flow.is_some() {
+            self.spawn_upload(self.socket.clone().upload(unsent, framing, flow));
+        }
+        let head = loop {
+            if !matches!(self.fill(HEAD_READ_BYTES).await, Ok(1..)) {
+                return Err(Failure::Unanswered);
+            }
+            if let Some(head) =
+                Head::take(&mut self.input, is_for_head).map_err(Failure::Unreadable)?
+            {
+                break head;
+            }
+        };
+        (self.rest, self.may_keep) = (head.rest, head.may_keep);
+        if let Some(flow) = tunnel.filter(|_| head.switches.is_some()) {
+            self.spawn_upload(self.socket.clone().tunnel(flow));
+        }
+        Ok(head)
+    }
+
+    /// Writes at least one byte, and then as many as the guest has room for.
+    async fn begin(&mut self, unsent: &mut impl Buf) -> Result<(), Failure> {
+        let length = unsent.remaining();
+        let begun = poll_fn(|context| {
+            // A guest that has hung up, or spoken out of turn, would leave the request in doubt.
+            if self.socket.poll_read(context, &mut self.input, HEAD_READ_BYTES).is_ready() {
+                return Poll::Ready(false);
+            }
+            match self.socket.poll_write(context, unsent) {
+                Poll::Pending if unsent.remaining() == length => Poll::Pending,
+                _ => Poll::Ready(unsent.remaining() < length),
+            }
+        });
+        begun.await.then_some(()).ok_or(Failure::NotDelivered)
+    }
+
+    fn spawn_upload(
+        &mut self,
+        upload: impl Future<Output = Result<bool, Broken>> + Send + 'static,
+    ) {
+        self.upload = Some(AbortOnDropHandle::new(tokio::spawn(upload)));
+    }
+
+    /// Reads more, unless the client's side breaks first.
+    async fn fill(&mut self, room: usize) -> Result<usize, Broken> {
+        poll_fn(|context| {
+            self.poll_upload(context)?;
+            self.socket.poll_read(context, &mut self.input, room).map_err(|_| Broken)
+        })
+        .await
+    }
+
+    fn poll_upload(&mut self, context: &mut Context<'_>) -> Result<(), Broken> {
+        if let Some(Poll::Ready(ended)) = self.upload.as_mut().map(|it| it.poll_unpin(context)) {
+            self.upload = None;
+            self.may_keep &= ended.unwrap_or(Err(Broken))?;
+        }
+        Ok(())
+    }
+
+    /// The answer's body, if all of it came with the head.
+    pub fn take_whole(&mut self) -> Option<Bytes> {
+        let Rest::Bytes(length) = self.rest else { return None };
+        (length <= self.input.len() as u64).then(|| {
+            self.rest = Rest::NOTHING;
+            self.input.split_to(length as usize).freeze()
+        })
+    }
+
+    /// The next piece of the answer's body.
+    pub async fn next(&mut self) -> Result<Option<Piece>, Broken> {
+        loop {
+            let piece = self.rest.take(&mut self.input).map_err(|_| Broken)?;
+            if piece.is_some() || self.is_done() {
+                return Ok(piece);
+            }
+            if self.fill(BODY_READ_BYTES).await? == 0 {
+                return if self.rest == Rest::UntilClose { Ok(None) } else { Err(Broken) };
+            }
+        }
+    }
+
+    /// Whether all of the answer has been taken.
+    pub fn is_done(&self) -> bool {
+        self.rest == Rest::NOTHING
+    }
+
+    /// The link, if it is fit for another request.
+    pub fn into_idle(mut self) -> Option<Self> {
+        self.poll_upload(&mut Context::from_waker(std::task::Waker::noop())).ok()?;
+        if self.input.capacity() > HEAD_READ_BYTES && self.input.is_empty() {
+            self.input = BytesMut::new();
+        }
+        let is_clean = self.is_done() && self.upload.is_none() && self.input.is_empty();
+        (is_clean && self.may_keep).then_some(self)
+    }
+}
+
+/// The stream, for a reader and a writer that may be two tasks.
+#[derive(Clone)]
+struct Socket(Arc<Mutex<Stream>>);
+
+impl Socket {
+    fn poll_read(
+        &self,
+        context: &mut Context<'_>,
+        input: &mut BytesMut,
+        room: usize,
+    ) -> Poll<io::Result<usize>> {
+        if input.capacity() - input.len() < room / 2 {
+            input.reserve(room);
+        }
+        pin!(self.0.lock().read_buf(input)).poll(context)
+    }
+
+    /// Writes until nothing is left.
+    fn poll_write(&self, context: &mut Context<'_>, unsent: &mut impl Buf) -> Poll<io::Result<()>> {
+        let mut stream = self.0.lock();
+        while unsent.has_remaining() {
+            let mut slices = [IoSlice::new(&[]); 3];
+            let count = unsent.chunks_vectored(&mut slices);
+            match ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices[..count]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => unsent.advance(written),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// False if the guest takes no more. It may still have an answer to read.
+    async fn write(&self, mut unsent: impl Buf) -> bool {
+        poll_fn(|context| self.poll_write(context, &mut unsent)).await.is_ok()
+    }
+
+    async fn upload(
+        self,
+        unsent: impl Buf,
+        framing: Framing,
+        flow: Option<Flow>,
+    ) -> Result<bool, Broken> {
+        match (self.write(unsent).await, flow, framing) {
+            (true, Some(flow), Framing::Length(length)) => self.write_exactly(flow, length).await,
+            (true, Some(flow), _) => self.write_chunks(flow).await,
+            (is_written, ..) => Ok(is_written),
+        }
+    }
+
+    /// Whatever the flow holds, the guest gets no byte more than the head has promised it.
+    async fn write_exactly(&self, mut flow: Flow, mut left: u64) -> Result<bool, Broken> {
+        while left > 0 {
+            let Some(Piece::Data(bytes)) = flow.try_next().await? else { return Err(Broken) };
+            left = left.checked_sub(bytes.len() as u64).ok_or(Broken)?;
+            if !self.write(bytes).await {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn write_chunks(&self, mut flow: Flow) -> Result<bool, Broken> {
+        let trailers = loop {
+            match flow.try_next().await? {
+                // An empty chunk would be the last.
+                Some(Piece::Data(bytes)) if bytes.is_empty() => {}
+                Some(Piece::Data(bytes)) => {
+                    let line = format!("{:x}\r\n", bytes.len());
+                    if !self.write(Buf::chain(line.as_bytes(), bytes).chain(&b"\r\n"[..])).await {
+                        return Ok(false);
+                    }
+                }
+                Some(Piece::Trailers(trailers)) => break trailers,
+                None => break Bytes::from_static(b"\r\n"),
+            }
+        };
+        Ok(self.write(Buf::chain(&b"0\r\n"[..], trailers)).await)
+    }
+
+    async fn tunnel(self, mut flow: Flow) -> Result<bool, Broken> {
+        while let Some(Piece::Data(bytes)) = flow.try_next().await?
+            && self.write(bytes).await
+        {}
+        drop(poll_fn(|context| Pin::new(&mut *self.0.lock()).poll_shutdown(context)).await);
+        // The guest may have last words, but may not keep itself awake by never closing.
+        tokio::time::sleep(LAST_WORDS).await;
+        Err(Broken)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::UnixStream;
+
+    use super::*;
+
+    const OK: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi";
+
+    fn pair() -> (Link, UnixStream) {
+        let (near, far) = UnixStream::pair().unwrap();
+        (Link::new(Box::new(near)), far)
+    }
+
+    fn flow(pieces: &[&'static str]) -> Content {
+        let pieces: Vec<_> = pieces.iter().map(|text| Ok(Piece::Data((*text).into()))).collect();
+        Content::Flow(stream::iter(pieces).boxed())
+    }
+
+    async fn send(link: &mut Link, framing: Framing, content: Content) -> Result<Head, Failure> {
+        link.send("head ".into(), framing, content, Duration::MAX).await
+    }
+
+    #[tokio::test]
+    async fn a_body_cannot_end_early_or_run_over() {
+        let (mut link, mut guest) = pair();
+        let expected = b"head 1\r\na\r\n2\r\nbc\r\n0\r\n\r\n";
+        let mut seen = expected.map(|_| 0);
+        let (sent, ()) =
+            tokio::join!(send(&mut link, Framing::Chunked, flow(&["a", "", "bc"])), async {
+                guest.read_exact(&mut seen).await.unwrap();
+                guest.write_all(OK).await.unwrap();
+            });
+        assert!(sent.is_ok() && seen == *expected && link.take_whole().unwrap() == "hi");
+
+        let mut link = link.into_idle().unwrap();
+        let sent = send(&mut link, Framing::Length(2), flow(&["a", "bc"])).await;
+        assert!(matches!(sent, Err(Failure::Unanswered)));
+        drop(link);
+        let mut seen = String::new();
+        guest.read_to_string(&mut seen).await.unwrap();
+        assert_eq!(seen, "head a");
+    }
+
+    #[tokio::test]
+    async fn an_answer_is_heard_though_the_guest_reads_no_more_and_is_the_links_last() {
+        let (mut link, mut guest) = pair();
+        let body = Content::Whole(vec![0; 16 << 20].into());
+        let (sent, ()) = tokio::join!(send(&mut link, Framing::Length(16 << 20), body), async {
+            guest.read_u8().await.unwrap();
+            guest.write_all(OK).await.unwrap();
+        });
+        assert!(sent.is_ok() && link.take_whole().is_some() && link.into_idle().is_none());
+    }
+
+    #[tokio::test]
+    async fn what_a_guest_says_out_of_turn_is_nobodys_answer() {
+        let (mut link, mut guest) = pair();
+        guest.write_all(OK).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let sent = send(&mut link, Framing::Length(0), Content::Whole(Bytes::new())).await;
+        assert!(matches!(sent, Err(Failure::NotDelivered)));
+    }
+}

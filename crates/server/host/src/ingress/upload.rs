@@ -1,0 +1,124 @@
+//! A request's body, as a client sends it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use http_body::Body;
+use http_body_util::BodyExt;
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper_util::rt::TokioIo;
+use roost_peer::{Broken, Content, Flow, MAX_WHOLE_BYTES, Piece};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio_util::io::ReaderStream;
+
+use super::headers::write_trailers;
+use crate::access::Tokens;
+
+/// A client that sends nothing for this long in the middle of a body is taken to have gone. Until
+/// then it keeps its machine awake.
+const MAX_SILENCE: Duration = Duration::from_secs(60);
+const TUNNEL_READ_BYTES: usize = 16 << 10;
+/// A body this short is copied, or it would keep all 8 KiB of the buffer that it was read into.
+const COPIED_BYTES: usize = 4 << 10;
+
+/// Room for all the bodies that this process keeps. When it runs out, small bodies stream too.
+static KEPT_BYTES: Semaphore = Semaphore::const_new(32 << 20);
+
+/// A body's length, if that is known before it is read.
+pub fn length(body: &impl Body) -> Option<u64> {
+    if body.is_end_stream() { Some(0) } else { body.size_hint().exact() }
+}
+
+/// Takes a body in. A small one is read now, so that it can be sent again, and takes up room until
+/// the permit is dropped. Any other is left untouched.
+pub async fn receive<B>(
+    body: B,
+    tokens: &Arc<Tokens>,
+) -> Result<(Content, Option<SemaphorePermit<'static>>), Broken>
+where
+    B: Body<Data = Bytes> + Send + Unpin + 'static,
+{
+    if body.is_end_stream() {
+        return Ok((Content::Whole(Bytes::new()), None));
+    }
+    let room = length(&body)
+        .filter(|length| *length <= MAX_WHOLE_BYTES as u64)
+        .and_then(|length| KEPT_BYTES.try_acquire_many(length as u32).ok());
+    if room.is_none() {
+        return Ok((Content::Flow(flow(body, tokens.clone())), None));
+    }
+    let whole = body.collect().await.map_err(|_| Broken)?.to_bytes();
+    let whole = if whole.len() <= COPIED_BYTES { Bytes::copy_from_slice(&whole) } else { whole };
+    Ok((Content::Whole(whole), room))
+}
+
+/// A body that has none of Roost's headers or tokens in its trailers, and that cannot stall for ever.
+fn flow(body: impl Body<Data = Bytes> + Send + Unpin + 'static, tokens: Arc<Tokens>) -> Flow {
+    let next = |(mut body, tokens): (_, Arc<Tokens>)| async move {
+        let frame = tokio::time::timeout(MAX_SILENCE, BodyExt::frame(&mut body)).await;
+        let Some(frame) = frame.map_err(|_| Broken)? else { return Ok(None) };
+        let piece = match frame.map_err(|_| Broken)?.into_data() {
+            Ok(bytes) => Piece::Data(bytes),
+            Err(other) => {
+                let mut trailers = other.into_trailers().map_err(|_| Broken)?;
+                tokens.redact(&mut trailers);
+                Piece::Trailers(write_trailers(&trailers))
+            }
+        };
+        Ok(Some((piece, (body, tokens))))
+    };
+    stream::try_unfold((body, tokens), next).boxed()
+}
+
+/// A client's connection, which becomes a WebSocket if its guest agrees.
+pub struct Upgrade {
+    connection: OnUpgrade,
+    reader: oneshot::Sender<ReadHalf<TokioIo<Upgraded>>>,
+}
+
+impl Upgrade {
+    /// With what the client will send from then on.
+    pub fn new(connection: OnUpgrade) -> (Self, Content) {
+        let (reader, promised) = oneshot::channel();
+        let read = |reader| {
+            let bytes = ReaderStream::with_capacity(reader, TUNNEL_READ_BYTES);
+            bytes.map_ok(Piece::Data).map_err(|_| Broken)
+        };
+        let flow = promised.map_ok(read).map_err(|_| Broken).try_flatten_stream();
+        (Self { connection, reader }, Content::Flow(flow.boxed()))
+    }
+
+    /// Waits until the client has been told, and gives the way to it.
+    pub async fn complete(self) -> io::Result<WriteHalf<TokioIo<Upgraded>>> {
+        let connection = self.connection.await.map_err(io::Error::other)?;
+        let (reader, writer) = tokio::io::split(TokioIo::new(connection));
+        drop(self.reader.send(reader));
+        Ok(writer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body::Frame;
+    use http_body_util::StreamBody;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_may_be_slow_but_may_not_stop() {
+        let slow = stream::iter(0..3).then(|_| async {
+            tokio::time::sleep(MAX_SILENCE * 3 / 4).await;
+            Ok::<_, Broken>(Frame::data(Bytes::from("more")))
+        });
+        let tokens = Arc::new(Tokens::new("op", "key", &[]));
+        let mut upload = flow(StreamBody::new(slow.chain(stream::pending()).boxed()), tokens);
+        for _ in 0..3 {
+            upload.try_next().await.unwrap().unwrap();
+        }
+        upload.try_next().await.unwrap_err();
+    }
+}

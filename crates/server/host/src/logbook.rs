@@ -1,0 +1,75 @@
+//! One line in the log for each request, under the id that its client is given.
+
+use std::time::Duration;
+
+use http::{HeaderName, Response};
+use roost_node::Allowance;
+use roost_types::{Env, TraceId};
+use tracing::Level;
+
+use crate::refusal::Reason;
+
+const REQUEST_ID: HeaderName = HeaderName::from_static("roost-request-id");
+/// A flood of failures must not become a flood of lines, for which requests would wait.
+const TROUBLES_PER_S: u32 = 10;
+const TROUBLE_BURST: u32 = 100;
+const SLOW_WAKE: Duration = Duration::from_secs(1);
+
+/// What a request was for. Nothing else of it is logged: a guest's paths may hold secrets.
+#[derive(Clone, Copy)]
+pub enum Subject<'a> {
+    Machine(&'a str),
+    Call(&'a http::Method, &'a str),
+}
+
+/// Logs trouble as `info`, since nobody can turn on `debug` after the fact, and the rest as `debug`.
+pub struct Logbook {
+    env: Env,
+    troubles: Allowance,
+}
+
+impl Logbook {
+    pub fn new(env: Env) -> Self {
+        Self { env, troubles: Allowance::new(TROUBLES_PER_S, TROUBLE_BURST) }
+    }
+
+    /// Logs the answer to a request, and marks it with the request's id.
+    pub fn note<B>(&self, id: TraceId, subject: Subject, answer: &mut Response<B>, took: Duration) {
+        let value = id.to_string().try_into().expect("hex digits are fit for a header");
+        answer.headers_mut().insert(REQUEST_ID, value);
+
+        let header = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
+        let error = answer.extensions().get::<Reason>();
+        let (machine, method, path) = match subject {
+            Subject::Machine(name) => (Some(name), None, None),
+            Subject::Call(method, path) => (None, Some(method.as_str()), Some(path)),
+        };
+        let is_trouble = match error {
+            Some(_) => answer.status().is_server_error() && path != Some("/healthz"),
+            None => took > SLOW_WAKE && header("roost-wake").is_some_and(|wake| wake != "none"),
+        };
+        // A level must be a constant.
+        macro_rules! write_at {
+            ($level:expr) => {
+                tracing::event!(
+                    $level,
+                    request = %id,
+                    machine,
+                    method,
+                    path,
+                    status = answer.status().as_u16(),
+                    error = error.map(|error| error.message.as_str()),
+                    owner = header("roost-host"),
+                    wake = header("roost-wake"),
+                    took_us = took.as_micros() as u64,
+                    "answered"
+                )
+            };
+        }
+        if is_trouble && self.troubles.spend(self.env.now()) {
+            write_at!(Level::INFO);
+        } else {
+            write_at!(Level::DEBUG);
+        }
+    }
+}

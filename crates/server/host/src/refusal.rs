@@ -1,0 +1,73 @@
+//! Roost's own errors as HTTP, the same on addresses and on the API.
+
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderValue, Response, StatusCode};
+use roost_types::Error;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// The body of one of Roost's own errors. The `Roost-Error` header repeats its code.
+#[derive(Serialize, ToSchema)]
+pub struct ErrorBody<'a> {
+    #[schema(inline)]
+    error: Details<'a>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Details<'a> {
+    /// What kind of error it is, such as `not_found`.
+    code: &'a str,
+    /// What happened, for a person.
+    message: &'a str,
+    /// Whether the same request may succeed later.
+    retryable: bool,
+}
+
+/// What is wrong. It rides on the answer, for whoever has to word that in another way.
+#[derive(Clone)]
+pub struct Reason {
+    pub code: &'static str,
+    pub message: String,
+    pub retryable: bool,
+}
+
+/// The answer that tells a client of `error`.
+pub fn refusal(error: &Error) -> Response<String> {
+    let status = StatusCode::from_u16(error.code.status()).expect("every code has a valid status");
+    refusal_as(status, error.code.as_str(), &error.message, error.code.is_retryable())
+}
+
+/// The same, for an error that only HTTP has.
+pub fn refusal_as(
+    status: StatusCode,
+    code: &'static str,
+    message: &str,
+    retryable: bool,
+) -> Response<String> {
+    metrics::counter!("roost_errors_total", "code" => code).increment(1);
+    let body = ErrorBody { error: Details { code, message, retryable } };
+    let mut response = Response::new(serde_json::to_string(&body).expect("it is plain data"));
+    *response.status_mut() = status;
+    response.extensions_mut().insert(Reason { code, message: message.into(), retryable });
+    let headers = response.headers_mut();
+    headers.insert("roost-error", HeaderValue::from_static(code));
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    if retryable {
+        // A 502 tells of a guest or a host that has just failed. The next try is held until it can be
+        // served, so a pause would only add to the wait. A 503 tells of a shortage, which a pause relieves.
+        let pause_s = u16::from(status != StatusCode::BAD_GATEWAY);
+        headers.insert(RETRY_AFTER, pause_s.into());
+    }
+    response
+}
+
+/// If `response` is one of Roost's own errors, adds the two fields that E2B's SDKs look for.
+pub fn refusal_for_e2b<B>(mut response: Response<B>, body: fn(String) -> B) -> Response<B> {
+    if let Some(Reason { code, message, retryable }) = response.extensions_mut().remove() {
+        let (status, error) = (response.status(), Details { code, message: &message, retryable });
+        let json = serde_json::json!({"code": status.as_u16(), "message": message, "error": error});
+        *response.body_mut() = body(json.to_string());
+        response.headers_mut().remove(CONTENT_LENGTH);
+    }
+    response
+}

@@ -1,0 +1,87 @@
+//! HTTPS for clients, with a certificate that is renewed by replacing its files.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use parking_lot::RwLock;
+use roost_types::Env;
+use rustls::ServerConfig;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use tokio_rustls::TlsAcceptor;
+
+/// Reading the files again follows links and renames, as watching them would not.
+const REREAD_EVERY: Duration = Duration::from_secs(2);
+
+/// The certificate that new connections are shown.
+#[derive(Debug)]
+struct Certificate {
+    chain_file: PathBuf,
+    key_file: PathBuf,
+    current: RwLock<Arc<CertifiedKey>>,
+}
+
+/// Accepts connections with the certificate in these files, as they change from now on.
+pub fn acceptor(env: &Env, chain_file: PathBuf, key_file: PathBuf) -> anyhow::Result<TlsAcceptor> {
+    let current = RwLock::new(read(&chain_file, &key_file)?);
+    let certificate = Arc::new(Certificate { chain_file, key_file, current });
+    env.spawn(keep_current(env.clone(), certificate.clone()));
+    let mut config = ServerConfig::builder_with_provider(provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_cert_resolver(certificate);
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+#[allow(deprecated, reason = "it lacks only post-quantum key exchange, and is easier to build")]
+fn provider() -> CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
+fn read(chain_file: &Path, key_file: &Path) -> anyhow::Result<Arc<CertifiedKey>> {
+    let (chain_name, key_name) = (chain_file.display(), key_file.display());
+    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read {chain_name} (--tls-cert)"))?;
+    ensure!(!chain.is_empty(), "{chain_name} (--tls-cert) holds no PEM certificate");
+    let pem =
+        std::fs::read(key_file).with_context(|| format!("cannot read {key_name} (--tls-key)"))?;
+    // The parser's own complaint would quote the key.
+    let key = PrivateKeyDer::from_pem_slice(&pem).ok();
+    let key = key.with_context(|| format!("{key_name} (--tls-key) holds no PEM private key"))?;
+    let certified = CertifiedKey::from_der(chain, key, &provider());
+    Ok(certified.with_context(|| format!("{key_name} is not the key of {chain_name}"))?.into())
+}
+
+/// The two files cannot be replaced at one stroke, so a pair that does not fit is passed over.
+async fn keep_current(env: Env, certificate: Arc<Certificate>) {
+    let is_unusable = metrics::gauge!("roost_tls_files_unusable");
+    let mut has_warned = false;
+    loop {
+        env.sleep(REREAD_EVERY).await;
+        let files = certificate.clone();
+        let found = env.offload(move || read(&files.chain_file, &files.key_file)).await;
+        is_unusable.set(u8::from(found.is_err()));
+        let was_unusable = std::mem::replace(&mut has_warned, found.is_err());
+        match found {
+            Ok(found) if found.cert != certificate.current.read().cert => {
+                tracing::info!("serving a new certificate");
+                *certificate.current.write() = found;
+            }
+            Err(error) if !was_unusable => tracing::warn!("keeping the old certificate: {error:#}"),
+            _ => {}
+        }
+    }
+}
+
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.current.read().clone())
+    }
+}

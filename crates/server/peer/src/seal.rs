@@ -1,0 +1,266 @@
+//! Sealed datagrams. This module does no I/O.
+//!
+//! ```text
+//! version: 1 | sender's session: 8 | counter: 8 | encrypted (label, payload) | tag: 16
+//! ```
+//!
+//! A session is a random number that a process picks when it starts. It selects the key, and the
+//! counter is the nonce. The label names the *receiver's* session, so a recorded datagram is no
+//! good at another host or after a restart, and within a session each counter is taken once. A
+//! sender that has the receiver's session wrong is told the right one, and sends again.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 1;
+const HEADER_BYTES: usize = 17;
+/// How many later datagrams of one sender may overtake one that is still accepted.
+const REORDER_WINDOW: usize = 32;
+/// How many datagrams to each peer are kept, in case it turns out to have a new session.
+const KEPT_PER_PEER: usize = 4;
+/// The bound on remembered peers, and on remembered sessions.
+const MAX_REMEMBERED: usize = 8192;
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    from: SocketAddr,
+    to: SocketAddr,
+    receiver_session: [u8; 8],
+    /// Set in a correction: the counter of the datagram that named the wrong session.
+    corrects: Option<u64>,
+}
+
+/// What came of opening a datagram.
+#[derive(Debug, PartialEq)]
+pub enum Opened {
+    /// It is authentic and new.
+    Payload(Bytes),
+    /// It was about sessions, and this goes out in return.
+    Reply(SocketAddr, Vec<u8>),
+    /// It is authentic, but was seen before or meant for another.
+    Replay,
+    /// It was not sealed under a key of this fleet.
+    Junk,
+}
+
+#[derive(Default)]
+struct Peer {
+    session: [u8; 8],
+    sent: VecDeque<(u64, Bytes)>,
+}
+
+/// One process's end of the datagram protocol.
+pub struct Sealer {
+    secrets: Vec<[u8; 32]>,
+    address: SocketAddr,
+    session: [u8; 8],
+    counter: u64,
+    peers: HashMap<SocketAddr, Peer>,
+    /// The highest counters taken from each sender's session, ascending.
+    taken: HashMap<[u8; 8], Vec<u64>>,
+}
+
+impl Sealer {
+    /// Seals with the first of `secrets`, for the host that others know by `address`.
+    pub fn new(secrets: Vec<[u8; 32]>, address: SocketAddr) -> Self {
+        let (peers, taken) = Default::default();
+        Self { secrets, address, session: rand::random(), counter: 0, peers, taken }
+    }
+
+    /// The datagram that carries `payload` to `to`.
+    pub fn seal(&mut self, to: SocketAddr, payload: Bytes) -> Vec<u8> {
+        if self.peers.len() > MAX_REMEMBERED {
+            self.peers.clear();
+        }
+        let receiver_session = self.peers.entry(to).or_default().session;
+        let label = Label { from: self.address, to, receiver_session, corrects: None };
+        let datagram = self.encrypt(&label, &payload);
+        let sent = &mut self.peers.entry(to).or_default().sent;
+        if sent.len() == KEPT_PER_PEER {
+            sent.pop_front();
+        }
+        sent.push_back((self.counter, payload));
+        datagram
+    }
+
+    /// Opens whatever arrived on the peer port.
+    pub fn open(&mut self, datagram: &[u8]) -> Opened {
+        let Some((session, counter, label, payload)) = self.decrypt(datagram) else {
+            return Opened::Junk;
+        };
+        if (label.to.ip(), label.to.port()) != (self.address.ip(), self.address.port()) {
+            return Opened::Replay;
+        }
+        if self.taken.len() > MAX_REMEMBERED {
+            // Forgetting is safe only with a new session, which voids all that was ever sent here.
+            *self = Self::new(self.secrets.clone(), self.address);
+        }
+        if label.receiver_session != self.session {
+            if label.corrects.is_some() {
+                return Opened::Replay;
+            }
+            let (from, to) = (self.address, label.from);
+            let label = Label { from, to, receiver_session: session, corrects: Some(counter) };
+            return Opened::Reply(to, self.encrypt(&label, &[]));
+        }
+        if !take_once(self.taken.entry(session).or_default(), counter) {
+            return Opened::Replay;
+        }
+        let peer = self.peers.entry(label.from).or_default();
+        peer.session = session;
+        let Some(corrected) = label.corrects else { return Opened::Payload(payload) };
+        let place = peer.sent.iter().position(|(counter, _)| *counter == corrected);
+        match place.and_then(|place| peer.sent.remove(place)) {
+            Some((_, payload)) => Opened::Reply(label.from, self.seal(label.from, payload)),
+            None => Opened::Replay,
+        }
+    }
+
+    fn encrypt(&mut self, label: &Label, payload: &[u8]) -> Vec<u8> {
+        self.counter += 1;
+        let header = [&[VERSION][..], &self.session, &self.counter.to_le_bytes()].concat();
+        let mut body = postcard::to_stdvec(label).expect("encoding into memory cannot fail");
+        body.extend_from_slice(payload);
+        session_key(&self.secrets[0], self.session)
+            .seal_in_place_append_tag(nonce(self.counter), Aad::from(&header), &mut body)
+            .expect("a datagram is far shorter than the cipher's limit");
+        [header, body].concat()
+    }
+
+    fn decrypt(&self, datagram: &[u8]) -> Option<([u8; 8], u64, Label, Bytes)> {
+        let (header, body) = datagram.split_first_chunk::<HEADER_BYTES>()?;
+        let (session, counter) = header.strip_prefix(&[VERSION])?.split_first_chunk()?;
+        let counter = u64::from_le_bytes(counter.try_into().ok()?);
+        self.secrets.iter().find_map(|secret| {
+            let mut body = body.to_vec();
+            let key = session_key(secret, *session);
+            let plain = key.open_in_place(nonce(counter), Aad::from(header), &mut body).ok()?;
+            let (label, payload) = postcard::take_from_bytes(plain).ok()?;
+            Some((*session, counter, label, Bytes::copy_from_slice(payload)))
+        })
+    }
+}
+
+fn session_key(secret: &[u8; 32], session: [u8; 8]) -> LessSafeKey {
+    let key = blake3::keyed_hash(secret, &session);
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key.as_bytes()).expect("it is 32 bytes"))
+}
+
+fn nonce(counter: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&counter.to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+/// A sender has one counter for all its peers, so the window is a list and not a bitmap.
+fn take_once(taken: &mut Vec<u64>, counter: u64) -> bool {
+    let Err(place) = taken.binary_search(&counter) else { return false };
+    let is_full = taken.len() == REORDER_WINDOW;
+    if is_full && place == 0 {
+        return false;
+    }
+    taken.insert(place, counter);
+    if is_full {
+        taken.remove(0);
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const NEWS: Bytes = Bytes::from_static(b"some news");
+
+    fn host(port: u16, secrets: &[u8]) -> Sealer {
+        let secrets = secrets.iter().map(|byte| [*byte; 32]).collect();
+        Sealer::new(secrets, ([127, 0, 0, 1], port).into())
+    }
+
+    /// Plays the exchange out, and returns the datagram that delivered the news.
+    fn deliver(from: &mut Sealer, to: &mut Sealer) -> Option<Vec<u8>> {
+        let mut datagram = from.seal(to.address, NEWS);
+        let mut opened = to.open(&datagram);
+        if let Opened::Reply(_, correction) = opened {
+            let Opened::Reply(_, again) = from.open(&correction) else { return None };
+            opened = to.open(&again);
+            datagram = again;
+        }
+        (opened == Opened::Payload(NEWS)).then_some(datagram)
+    }
+
+    #[test]
+    fn a_recording_is_no_good_again_elsewhere_or_after_a_restart() {
+        let (mut a, mut b) = (host(1, &[7]), host(2, &[7]));
+        let recorded = deliver(&mut a, &mut b).unwrap();
+        assert!(!recorded.windows(NEWS.len()).any(|window| window == NEWS));
+        assert_eq!(b.open(&recorded), Opened::Replay);
+        assert_eq!(host(3, &[7]).open(&recorded), Opened::Replay);
+        assert_eq!(a.open(&recorded), Opened::Replay);
+        for _ in 0..2 * REORDER_WINDOW {
+            deliver(&mut a, &mut b).unwrap();
+        }
+        assert_eq!(b.open(&recorded), Opened::Replay);
+
+        let mut restarted = host(2, &[7]);
+        let Opened::Reply(_, correction) = restarted.open(&recorded) else { panic!("accepted") };
+        assert_eq!(a.open(&correction), Opened::Replay);
+        deliver(&mut a, &mut restarted).unwrap();
+    }
+
+    #[test]
+    fn datagrams_may_overtake_each_other() {
+        let (mut a, mut b) = (host(1, &[7]), host(2, &[7]));
+        deliver(&mut a, &mut b).unwrap();
+        let sent: Vec<_> = (0..REORDER_WINDOW).map(|_| a.seal(b.address, NEWS)).collect();
+        assert!(sent.iter().rev().all(|datagram| b.open(datagram) == Opened::Payload(NEWS)));
+        assert!(sent.iter().all(|datagram| b.open(datagram) == Opened::Replay));
+    }
+
+    #[test]
+    fn neighbouring_steps_of_a_rotation_understand_each_other() {
+        let steps: [&[u8]; 4] = [&[1], &[1, 2], &[2, 1], &[2]];
+        for pair in steps.windows(2) {
+            assert!(deliver(&mut host(1, pair[0]), &mut host(2, pair[1])).is_some());
+            assert!(deliver(&mut host(1, pair[1]), &mut host(2, pair[0])).is_some());
+        }
+        assert!(deliver(&mut host(1, steps[0]), &mut host(2, steps[3])).is_none());
+    }
+
+    #[test]
+    fn the_largest_datagram_fits_an_ipv6_packet() {
+        let address: SocketAddr = "[2001:db8::1]:65535".parse().unwrap();
+        let payload = vec![0; roost_types::MAX_DATAGRAM_BYTES].into();
+        assert!(Sealer::new(vec![[0; 32]], address).seal(address, payload).len() <= 1500 - 48);
+    }
+
+    proptest! {
+        #[test]
+        fn junk_and_mutations_are_refused(junk: Vec<u8>, place: usize, flip in 1..=255u8) {
+            let (mut a, mut b) = (host(1, &[7]), host(2, &[7]));
+            deliver(&mut a, &mut b).unwrap();
+            prop_assert_eq!(b.open(&junk), Opened::Junk);
+            let mut datagram = a.seal(b.address, NEWS);
+            let place = place % datagram.len();
+            prop_assert_eq!(b.open(&datagram[..place]), Opened::Junk);
+            datagram[place] ^= flip;
+            prop_assert_eq!(b.open(&datagram), Opened::Junk);
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        // This also holds the way in which a fleet's keys follow from its cluster key.
+        roost_fixtures::check_bytes("sealed-datagram", |_| {
+            let keys = crate::Keys::new(&"key ".repeat(8), &[]).unwrap().for_fleet("id", "prefix/");
+            let secrets = keys.datagram_secrets;
+            Sealer { secrets, session: [1; 8], ..host(1, &[]) }.seal(host(2, &[]).address, NEWS)
+        });
+    }
+}

@@ -1,0 +1,282 @@
+//! The receiving half of the peer network.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_types::CallError::{self, NotDelivered};
+use roost_types::{Env, Instant, Service};
+use rustix::process::{Resource, getrlimit};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+use crate::client::{MAX_CALL_BYTES, count_dropped};
+use crate::exchange::Exchange;
+use crate::frame::{Envelope, PROTOCOL_VERSION, Purpose};
+use crate::line::{Line, Question};
+use crate::{Content, Keys, Message, Wire, socket};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Past this many the oldest handshake is dropped, so that silent strangers cannot lock peers out.
+const MAX_HANDSHAKES: u64 = 1024;
+/// Anyone can begin a handshake, so together they may take only one in this many of the descriptors.
+const DESCRIPTORS_PER_HANDSHAKE: u64 = 8;
+const MAX_CONNECTIONS: usize = 32_768;
+const MAX_CALLS: usize = 8192;
+const MAX_RELAYS: usize = 8192;
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// How many free TCP ports are tried in search of one whose UDP twin is free too.
+const MAX_BIND_ATTEMPTS: usize = 16;
+
+/// What a host does with whatever its peers send. Deadlines are on its own clock, and not yet past.
+pub trait Handler: Send + Sync + 'static {
+    /// A datagram has arrived.
+    fn on_datagram(&self, datagram: &[u8]);
+
+    /// Answers a call. The future is run to its end, even if the caller goes away.
+    fn on_call(
+        &self,
+        service: Service,
+        request: Bytes,
+        deadline: Instant,
+    ) -> impl Future<Output = Bytes> + Send;
+
+    /// Answers a client's request. The future is dropped if the client goes away.
+    fn on_forward(
+        &self,
+        request: Message,
+        deadline: Instant,
+    ) -> impl Future<Output = Message> + Send;
+}
+
+/// A host's peer port, TCP and UDP.
+pub struct PeerPort {
+    wire: Arc<Wire>,
+    address: SocketAddr,
+    tls: TlsAcceptor,
+    tcp: TcpListener,
+    udp: UdpSocket,
+}
+
+/// A peer port that is bound, for a host that has yet to learn its fleet and so its keys.
+pub struct PeerSockets {
+    address: SocketAddr,
+    tcp: TcpListener,
+    udp: std::net::UdpSocket,
+}
+
+impl PeerSockets {
+    /// Listens on `listen`, for a host that the others know by `advertise` if that differs.
+    pub fn bind(listen: SocketAddr, advertise: Option<SocketAddr>) -> io::Result<Self> {
+        let attempts = if listen.port() == 0 { MAX_BIND_ATTEMPTS } else { 1 };
+        let (tcp, udp) = (1..attempts)
+            .fold(bind_both(listen), |bound, _| bound.or_else(|_| bind_both(listen)))?;
+        udp.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&udp, RECEIVE_BUFFER_BYTES)?;
+        Ok(Self { address: advertise.unwrap_or(tcp.local_addr()?), tcp, udp })
+    }
+
+    /// The address that other hosts know this one by.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The port, which speaks only to holders of `keys`.
+    pub fn with_keys(self, env: Env, keys: &Keys) -> io::Result<PeerPort> {
+        let Self { address, tcp, udp } = self;
+        let wire = Arc::new(Wire::new(env, keys, udp.try_clone()?, address));
+        let tls = keys.server_config().into();
+        Ok(PeerPort { wire, address, tls, tcp, udp: UdpSocket::from_std(udp)? })
+    }
+}
+
+impl PeerPort {
+    /// [`PeerSockets::bind`] and [`PeerSockets::with_keys`] in one step.
+    pub fn bind(
+        env: Env,
+        keys: &Keys,
+        listen: SocketAddr,
+        advertise: Option<SocketAddr>,
+    ) -> io::Result<Self> {
+        PeerSockets::bind(listen, advertise)?.with_keys(env, keys)
+    }
+
+    /// The address that other hosts know this one by.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The way out.
+    pub fn wire(&self) -> Arc<Wire> {
+        self.wire.clone()
+    }
+
+    /// Hands what arrives to `handler`, for ever.
+    pub async fn serve<H: Handler>(self, handler: Arc<H>) {
+        for kind in ["datagram", "replay", "handshake"] {
+            metrics::counter!("roost_peer_dropped_total", "kind" => kind).increment(0);
+        }
+        let server = Arc::new(Server {
+            wire: self.wire,
+            tls: self.tls,
+            handler,
+            connections: Semaphore::new(MAX_CONNECTIONS),
+            calls: Semaphore::new(MAX_CALLS),
+            relays: Semaphore::new(MAX_RELAYS),
+        });
+        tokio::join!(server.receive_datagrams(self.udp), server.accept_connections(self.tcp));
+    }
+}
+
+fn bind_both(address: SocketAddr) -> io::Result<(TcpListener, std::net::UdpSocket)> {
+    let tcp = socket::listen(address)?;
+    let udp = std::net::UdpSocket::bind(tcp.local_addr()?)?;
+    Ok((tcp, udp))
+}
+
+struct Server<H> {
+    wire: Arc<Wire>,
+    tls: TlsAcceptor,
+    handler: Arc<H>,
+    connections: Semaphore,
+    calls: Semaphore,
+    relays: Semaphore,
+}
+
+impl<H: Handler> Server<H> {
+    async fn receive_datagrams(&self, socket: UdpSocket) {
+        let mut buffer = [0; 1500];
+        loop {
+            if let Ok(length) = socket.recv(&mut buffer).await
+                && let Some(payload) = self.wire.open(&buffer[..length])
+            {
+                self.handler.on_datagram(&payload);
+            }
+        }
+    }
+
+    async fn accept_connections(self: &Arc<Self>, listener: TcpListener) {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most = (descriptors / DESCRIPTORS_PER_HANDSHAKE).clamp(1, MAX_HANDSHAKES) as usize;
+        let room = Arc::new(Semaphore::new(most));
+        let mut handshakes = VecDeque::<oneshot::Sender<()>>::new();
+        loop {
+            let (stream, _) = socket::accept(&listener).await;
+            if handshakes.len() == most {
+                handshakes.retain(|handshake| !handshake.is_closed());
+            }
+            if handshakes.len() == most {
+                handshakes.pop_front();
+            }
+            // No more is accepted until the evicted handshake has closed its socket.
+            let permit = room.clone().acquire_owned().await.expect("it is never closed");
+            let (place, evicted) = oneshot::channel();
+            handshakes.push_back(place);
+            tokio::spawn(self.clone().serve_connection(stream, evicted, permit));
+        }
+    }
+
+    /// An idle connection is only ever closed by the host that made it. Were it closed from here,
+    /// a request that crossed with the close could not be told from one that had been acted on.
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        evicted: oneshot::Receiver<()>,
+        handshake: OwnedSemaphorePermit,
+    ) {
+        let Ok(_place) = self.connections.try_acquire() else { return count_dropped("overload") };
+        let greeted = tokio::select! {
+            greeted = Box::pin(self.greet(stream)) => greeted.ok(),
+            () = tokio::time::sleep(HANDSHAKE_TIMEOUT) => None,
+            _ = evicted => None,
+        };
+        drop(handshake);
+        let Some(stream) = greeted else { return count_dropped("handshake") };
+        let line = Line::new(self.wire.env.clone(), None);
+        let take_up = |Question { id, envelope, opening }| {
+            let (exchange, question) = Exchange::take_up(line.clone(), id, opening);
+            let server = self.clone();
+            // Each kind has a task of its own size.
+            match envelope {
+                Envelope { onward: Some(to), .. } => {
+                    tokio::spawn(server.pass_on(exchange, to, envelope, question))
+                }
+                Envelope { purpose: Purpose::Call(service), deadline, .. } => {
+                    tokio::spawn(async move {
+                        exchange.reply(server.call(service, question, deadline).await).await;
+                    })
+                }
+                Envelope { deadline, .. } => {
+                    tokio::spawn(server.visit(exchange, question, deadline))
+                }
+            };
+        };
+        line.run(stream, None, take_up).await;
+    }
+
+    async fn greet(&self, stream: TcpStream) -> io::Result<Box<TlsStream<TcpStream>>> {
+        let mut stream = Box::new(self.tls.accept(stream).await?);
+        let clock = self.wire.env.now().as_nanos().to_le_bytes();
+        stream.write_all(&[&[PROTOCOL_VERSION][..], &clock].concat()).await?;
+        stream.flush().await?;
+        Ok(stream)
+    }
+
+    fn check(&self, deadline: Instant) -> Result<(), CallError> {
+        if self.wire.env.now() < deadline {
+            return Ok(());
+        }
+        count_dropped("expired");
+        Err(NotDelivered)
+    }
+
+    async fn visit(self: Arc<Self>, exchange: Exchange, request: Message, deadline: Instant) {
+        let answer = tokio::select! {
+            biased;
+            () = exchange.broken() => return,
+            answer = async {
+                self.check(deadline)?;
+                Ok(self.handler.on_forward(request, deadline).await)
+            } => answer,
+        };
+        exchange.reply(answer).await;
+    }
+
+    async fn call(
+        &self,
+        service: Service,
+        request: Message,
+        deadline: Instant,
+    ) -> Result<Message, CallError> {
+        let _place = self.calls.try_acquire().map_err(|_| NotDelivered)?;
+        let request = request.content.collect(MAX_CALL_BYTES).await.map_err(|_| NotDelivered)?;
+        self.check(deadline)?;
+        let answer = self.handler.on_call(service, request, deadline).await;
+        Ok(Message { head: Bytes::new(), content: Content::Whole(answer) })
+    }
+
+    async fn pass_on(
+        self: Arc<Self>,
+        exchange: Exchange,
+        to: SocketAddr,
+        envelope: Envelope,
+        question: Message,
+    ) {
+        metrics::counter!("roost_peer_relayed_total").increment(1);
+        let Ok(_place) = self.relays.try_acquire() else {
+            return exchange.reply(Err(NotDelivered)).await;
+        };
+        let (envelope, parcel) = (Envelope { onward: None, ..envelope }, question.content.into());
+        let answer = tokio::select! {
+            biased;
+            () = exchange.broken() => return,
+            answer = self.wire.exchange(to, envelope, &question.head, &parcel) => answer,
+        };
+        exchange.reply(answer).await;
+    }
+}

@@ -1,0 +1,371 @@
+//! Hosts' peer ports talking to each other over real sockets.
+#![allow(clippy::unwrap_used)]
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use roost_peer::{Content, Handler, Keys, Message, Parcel, PeerPort, Piece, Wire};
+use roost_types::CallError::{self, NotDelivered, Unanswered};
+use roost_types::{Env, Instant, Network, Runtime, Service, SystemRuntime};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{RwLock, mpsc};
+
+const KEY: &str = "the key of this fleet, long enough";
+const NEW_KEY: &str = "the key that replaces it, as long";
+const AMPLE: Duration = Duration::from_secs(60);
+
+/// The real world, on a host that was switched on earlier.
+struct Older(SystemRuntime, Duration);
+
+impl Runtime for Older {
+    fn now(&self) -> Instant {
+        self.0.now() + self.1
+    }
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.0.sleep_until(deadline - self.1)
+    }
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.offload(work);
+    }
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+    fn unix_time_ms(&self) -> u64 {
+        0
+    }
+}
+
+/// Echoes, and notes what it was given.
+struct Echo {
+    datagrams: mpsc::UnboundedSender<Vec<u8>>,
+    calls: Mutex<Vec<(Bytes, Instant)>>,
+    /// Counts the bytes of endless answers. Each of those, and each request that hangs, has a clone.
+    poured: Arc<AtomicUsize>,
+}
+
+impl Handler for Echo {
+    fn on_datagram(&self, datagram: &[u8]) {
+        self.datagrams.send(datagram.to_vec()).unwrap();
+    }
+
+    async fn on_call(&self, _: Service, request: Bytes, deadline: Instant) -> Bytes {
+        self.calls.lock().push((request.clone(), deadline));
+        if request == "hang" {
+            std::future::pending::<()>().await;
+        }
+        request
+    }
+
+    async fn on_forward(&self, request: Message, deadline: Instant) -> Message {
+        self.calls.lock().push((Bytes::new(), deadline));
+        let poured = self.poured.clone();
+        match &request.head[..] {
+            b"decline" => Message::bare("declined"),
+            b"hang" => std::future::pending().await,
+            b"pour" => {
+                let endless = stream::repeat_with(move || {
+                    poured.fetch_add(4096, SeqCst);
+                    Ok(Piece::Data(Bytes::from_static(&[0; 4096])))
+                });
+                Message { content: Content::Flow(endless.boxed()), ..request }
+            }
+            _ => request,
+        }
+    }
+}
+
+/// A peer port on a runtime of its own, so that dropping it is like a crash.
+struct Host {
+    env: Env,
+    address: SocketAddr,
+    wire: Arc<Wire>,
+    echo: Arc<Echo>,
+    datagrams: mpsc::UnboundedReceiver<Vec<u8>>,
+    runtime: Option<tokio::runtime::Runtime>,
+}
+
+impl Host {
+    fn start(keys: &[&str], uptime_days: u64) -> Self {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        let entered = runtime.enter();
+        let uptime = Duration::from_secs(uptime_days * 86_400);
+        let env = Env::new(Older(SystemRuntime::current(), uptime));
+        let keys = Keys::new(keys[0], &keys[1..]).unwrap();
+        let port = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
+        let (sender, datagrams) = mpsc::unbounded_channel();
+        let echo =
+            Arc::new(Echo { datagrams: sender, calls: Mutex::default(), poured: Arc::default() });
+        let (address, wire) = (port.address(), port.wire());
+        runtime.spawn(port.serve(echo.clone()));
+        drop(entered);
+        Self { env, address, wire, echo, datagrams, runtime: Some(runtime) }
+    }
+
+    async fn call(&self, to: SocketAddr, text: &'static str) -> Result<Bytes, CallError> {
+        self.wire.call(to, Service::Node, text.into(), self.env.now() + AMPLE).await
+    }
+
+    /// Forwards a request with no body.
+    async fn forward(
+        &self,
+        to: SocketAddr,
+        head: &'static str,
+        within: Duration,
+    ) -> Result<Message, CallError> {
+        let (head, parcel) = (head.into(), Parcel::Kept(Bytes::new()));
+        self.wire.forward(to, None, &head, &parcel, self.env.now() + within).await
+    }
+
+    async fn crash(mut self) {
+        let runtime = self.runtime.take();
+        tokio::task::spawn_blocking(move || drop(runtime)).await.unwrap();
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Passes one connection on to `to`, holding what goes that way while the lock is taken.
+async fn delay_line(to: SocketAddr) -> (SocketAddr, Arc<RwLock<()>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, valve) = (listener.local_addr().unwrap(), Arc::new(RwLock::new(())));
+    let held = valve.clone();
+    tokio::spawn(async move {
+        let (mut from_near, mut to_near) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_far, mut to_far) = TcpStream::connect(to).await.unwrap().into_split();
+        tokio::spawn(async move {
+            let mut buffer = [0; 4096];
+            while let Ok(length @ 1..) = from_near.read(&mut buffer).await {
+                drop(held.read().await);
+                to_far.write_all(&buffer[..length]).await.unwrap();
+                // The sender's giving up stays behind, or the receiver might not look at the request.
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+        drop(tokio::io::copy(&mut from_far, &mut to_near).await);
+    });
+    (address, valve)
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[tokio::test]
+async fn datagrams_and_calls_get_through_after_junk() {
+    let (a, mut b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[1; 200], b.address).unwrap();
+    let mut stranger = TcpStream::connect(b.address).await.unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\nroost-purpose: node\r\n\r\n").await.unwrap();
+    let mut silent = TcpStream::connect(b.address).await.unwrap();
+
+    a.wire.send(b.address, "news".into());
+    assert_eq!(b.datagrams.recv().await.unwrap(), b"news");
+    assert_eq!(a.call(b.address, "hello").await.unwrap(), "hello");
+    assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
+    assert_eq!(b.echo.calls.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn each_end_must_accept_the_others_key() {
+    let steps: [&[&str]; 4] = [&[KEY], &[KEY, NEW_KEY], &[NEW_KEY, KEY], &[NEW_KEY]];
+    let hosts = steps.map(|keys| Host::start(keys, 0));
+    for (from, caller) in hosts.iter().enumerate() {
+        for (to, callee) in hosts.iter().enumerate() {
+            let expected = if from.abs_diff(to) <= 1 { Ok("hi".into()) } else { Err(NotDelivered) };
+            assert_eq!(caller.call(callee.address, "hi").await, expected, "{from} to {to}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_crash_leaves_in_doubt_only_the_call_that_was_sent() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let address = b.address;
+    let crash = async {
+        until(|| !b.echo.calls.lock().is_empty()).await;
+        b.crash().await;
+    };
+    assert_eq!(tokio::join!(a.call(address, "hang"), crash).0, Err(Unanswered));
+
+    let c = Host::start(&[KEY], 0);
+    let address = c.address;
+    a.call(address, "leaves a kept connection").await.unwrap();
+    c.crash().await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert_eq!(a.call(address, "late").await, Err(NotDelivered));
+}
+
+#[tokio::test]
+async fn a_deadline_arrives_on_the_receivers_clock_and_no_later() {
+    let hosts = [3, 40, 0].map(|uptime_days| Host::start(&[KEY], uptime_days));
+    let [a, relay, b] = &hosts;
+    for via in [None, Some(relay.address)] {
+        let deadline = a.env.now() + AMPLE;
+        let parcel = Parcel::Kept(Bytes::new());
+        a.wire.forward(b.address, via, &Bytes::new(), &parcel, deadline).await.unwrap();
+        let exact = deadline - Duration::from_secs(3 * 86_400);
+        let (_, given) = b.echo.calls.lock().pop().unwrap();
+        assert!(given <= exact && given > exact - AMPLE / 10, "{given:?} for {exact:?}");
+    }
+    assert!(relay.echo.calls.lock().is_empty());
+}
+
+#[tokio::test]
+async fn a_call_held_up_past_its_deadline_is_never_acted_on() {
+    let (a, b) = (Host::start(&[KEY], 9), Host::start(&[KEY], 0));
+    let (address, valve) = delay_line(b.address).await;
+    a.call(address, "in time").await.unwrap();
+    let closed = valve.write().await;
+    let deadline = a.env.now() + Duration::from_millis(500);
+    assert_eq!(a.wire.call(address, Service::Node, "late".into(), deadline).await, Err(Unanswered));
+    drop(closed);
+    // This can only arrive behind the late one, on the one connection that the delay line takes.
+    while a.call(address, "afterwards").await.is_err() {}
+    let calls: Vec<_> = b.echo.calls.lock().iter().map(|call| call.0.clone()).collect();
+    assert_eq!(calls, ["in time", "afterwards"]);
+}
+
+#[tokio::test]
+async fn a_herd_of_calls_is_answered_each_once() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let answers = join_all((0..2000).map(|_| a.call(b.address, "moo"))).await;
+    assert!(answers.iter().all(|answer| answer.as_ref().unwrap() == "moo"));
+    assert_eq!(b.echo.calls.lock().len(), 2000);
+}
+
+#[tokio::test]
+async fn a_streamed_body_that_is_declined_can_go_elsewhere() {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let large = Bytes::from_iter((0..3_000_000u32).map(|number| number as u8));
+    for via in [None, Some(relay.address)] {
+        let parcel = Parcel::from(Content::Flow(Content::Whole(large.clone()).into_flow()));
+        let deadline = a.env.now() + AMPLE;
+        let forward = async |head: &'static str| {
+            a.wire.forward(b.address, via, &head.into(), &parcel, deadline).await.unwrap()
+        };
+        assert_eq!(forward("decline").await.head, "declined");
+        assert!(parcel.is_intact());
+
+        assert!(forward("echo").await.content.collect(usize::MAX).await.unwrap() == large);
+        assert!(!parcel.is_intact());
+    }
+    let echoed = a.wire.call(b.address, Service::Gossip, large.clone(), a.env.now() + AMPLE);
+    assert!(echoed.await.unwrap() == large);
+}
+
+#[tokio::test]
+async fn a_conversation_passes_through_a_relay_and_a_crash_is_not_taken_for_its_end() {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let (say, said) = futures::channel::mpsc::unbounded();
+    let (head, parcel) = (Bytes::new(), Content::Flow(said.boxed()).into());
+    let answer =
+        a.wire.forward(b.address, Some(relay.address), &head, &parcel, a.env.now() + AMPLE);
+    let mut heard = answer.await.unwrap().content.into_flow();
+    for piece in [Piece::Data("one".into()), Piece::Trailers("two".into())] {
+        say.unbounded_send(Ok(piece.clone())).unwrap();
+        assert_eq!(heard.try_next().await, Ok(Some(piece)));
+    }
+    b.crash().await;
+    heard.try_next().await.unwrap_err();
+}
+
+#[tokio::test]
+async fn an_answer_is_broken_off_when_its_sender_or_its_relay_falls_silent_and_not_when_it_is_quiet()
+ {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let ((silent_b, b_valve), (silent_relay, relay_valve)) =
+        (delay_line(b.address).await, delay_line(relay.address).await);
+    let (also_silent_b, other_b_valve) = delay_line(b.address).await;
+    let begin = async |to, via| {
+        let (head, parcel) = (Bytes::new(), Content::Flow(stream::pending().boxed()).into());
+        let answer = a.wire.forward(to, via, &head, &parcel, a.env.now() + AMPLE).await;
+        answer.unwrap().content.into_flow()
+    };
+    let mut quiet = begin(b.address, Some(relay.address)).await;
+    let doomed = [
+        begin(silent_b, None).await,
+        begin(also_silent_b, Some(relay.address)).await,
+        begin(b.address, Some(silent_relay)).await,
+    ];
+    let _closed = (b_valve.write().await, other_b_valve.write().await, relay_valve.write().await);
+    let ends = join_all(doomed.map(async |mut flow| flow.try_next().await));
+    let ends = tokio::time::timeout(Duration::from_secs(10), ends).await.unwrap();
+    assert!(ends.iter().all(Result::is_err), "{ends:?}");
+    tokio::time::timeout(Duration::from_secs(2), quiet.try_next()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn an_answer_that_nobody_reads_is_held_back_and_holds_up_no_other() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let unread = a.forward(b.address, "pour", AMPLE).await.unwrap();
+    for _ in 0..200 {
+        a.call(b.address, "meanwhile").await.unwrap();
+    }
+    assert!(b.echo.poured.load(SeqCst) <= 256 << 10);
+    assert_eq!(unread.content.into_flow().take(1000).count().await, 1000);
+    until(|| Arc::strong_count(&b.echo.poured) == 1).await;
+}
+
+#[tokio::test]
+async fn a_request_that_is_given_up_is_given_up_at_its_owner_too() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let is_in_hand = || Arc::strong_count(&b.echo.poured) > 1;
+    tokio::select! {
+        _ = a.forward(b.address, "hang", AMPLE) => panic!("it has no answer"),
+        () = until(is_in_hand) => {}
+    }
+    until(|| !is_in_hand()).await;
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_sent_nothing_more_and_its_requests_end_together() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let (address, valve) = delay_line(b.address).await;
+    a.call(address, "in time").await.unwrap();
+    let _closed = valve.write().await;
+    // Polled once each, so that all are sent before the peer's silence is noticed.
+    let within = Duration::from_secs(2);
+    let mut sent: Vec<_> = (0..20).map(|_| a.forward(address, "lost", within).boxed()).collect();
+    assert!(sent.iter_mut().all(|forward| forward.now_or_never().is_none()));
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(a.call(address, "free to go elsewhere").await, Err(NotDelivered));
+    // One ping after another would take a second each.
+    let outcomes = tokio::time::timeout(5 * within, join_all(sent)).await.unwrap();
+    assert!(outcomes.iter().all(Result::is_err) && matches!(outcomes[0], Err(Unanswered)));
+}
+
+#[tokio::test]
+async fn a_call_does_not_fail_for_an_attempt_that_began_before_it() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    // The first connection is swallowed, as in a partition. Later ones get through.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    a.wire.tend(&[address]);
+    let _swallowed = listener.accept().await.unwrap();
+    tokio::spawn(async move {
+        let mut near = listener.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(b.address).await.unwrap();
+        drop(tokio::io::copy_bidirectional(&mut near, &mut far).await);
+        drop(b);
+    });
+    assert_eq!(a.call(address, "healed").await.unwrap(), "healed");
+}

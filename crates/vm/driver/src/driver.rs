@@ -1,0 +1,185 @@
+//! The interface between a host and any kind of guest.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use roost_chunks::{PageRun, ReadError, Space};
+use roost_types::{Drivers, Name, Settings};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::Console;
+
+/// A root disk or a volume, as a guest uses it.
+///
+/// A driver asks only for pages in range. Reads and writes may be made while a sync is waiting, and
+/// any call may be dropped when the guest is stopped. Trouble that will pass is for the disk to
+/// wait out: after any [`DiskError`] the driver stops the guest.
+#[async_trait]
+pub trait Disk: Send + Sync + 'static {
+    /// Its size.
+    fn pages(&self) -> u64;
+
+    /// Fills `out` with the runs' pages, one after another.
+    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError>;
+
+    /// Writes whole pages. It may wait, to hold back a guest that writes too fast.
+    async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError>;
+
+    /// For a volume, returns once earlier writes are durable, however long that takes. For a root
+    /// disk, at once.
+    async fn sync(&self) -> Result<(), DiskError>;
+}
+
+/// Why a disk can serve its guest no longer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct DiskError(pub String);
+
+/// What a guest's own traffic to the outside must pass.
+#[async_trait]
+pub trait Gate: Send + Sync + 'static {
+    /// Waits until bytes that the guest has *already* produced may leave. False if they never may.
+    async fn cleared(&self) -> bool;
+}
+
+/// All that a guest is started from.
+pub struct Launch {
+    /// The machine's name.
+    pub name: Name,
+    /// Its settings.
+    pub settings: Settings,
+    /// Its memory. The driver reads it at any time, and writes it only in [`Guest::capture`].
+    pub memory: Space,
+    /// Its root disk.
+    pub disk: Arc<dyn Disk>,
+    /// Its volume.
+    pub volume: Option<Arc<dyn Disk>>,
+    /// The device state from [`Guest::capture`]. `None` boots, and `memory` is then all zeros.
+    pub resume: Option<Bytes>,
+    /// The way out, if it may open connections of its own.
+    pub outbound: Option<Arc<dyn Gate>>,
+    /// Where what it prints goes.
+    pub console: Console,
+}
+
+/// Starts guests of one kind.
+#[async_trait]
+pub trait Driver: Send + Sync + 'static {
+    /// What it can run besides probes.
+    fn drivers(&self) -> Drivers {
+        Drivers::NONE
+    }
+
+    /// Fetches and installs the working set, and starts the guest. If this fails or is dropped, no
+    /// guest is left running and the saved state is untouched.
+    async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError>;
+}
+
+/// A stream of bytes both ways.
+pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {
+    /// What is written next begins a request, which must reach the guest in this time or never. A
+    /// stream on which bytes could wait holds them back, and breaks when the time is up.
+    fn deliver_within(&mut self, _: Duration) {}
+
+    /// Whether that request seems to lie untouched, on a stream that would drop it if closed.
+    fn is_unread(&self) -> bool {
+        false
+    }
+}
+
+impl Io for tokio::net::UnixStream {}
+
+/// A connection to a port of a guest.
+pub type Stream = Box<dyn Io>;
+
+/// One machine, from one wake to the next sleep. Dropping it kills it.
+#[async_trait]
+pub trait Guest: Any + Send + Sync {
+    /// Connects to a port, or to the image's default one. Many connections may be kept open.
+    async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError>;
+
+    /// How long a connection may be kept with nothing to do, unless that is for ever.
+    fn idle_connection_limit(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Whether the guest has asked not to be taken for idle. This takes a short, bounded time.
+    async fn is_busy(&self) -> bool {
+        false
+    }
+
+    /// Has the guest write what it has cached to its disks, however long that takes.
+    async fn flush_caches(&self) -> Result<(), GuestError> {
+        Ok(())
+    }
+
+    /// The guest is about to sleep: closes its connections, if it would otherwise wake with them.
+    /// Returns whether it has.
+    fn hang_up(&self) -> bool {
+        false
+    }
+
+    /// Pauses the guest with no disk call in flight, writes the pages that have changed since the
+    /// start or the last capture into its memory, sets the working set, and returns the device
+    /// state. The guest stays paused.
+    ///
+    /// This waits for as long as the guest is busy. The caller may drop it at any point, and then
+    /// kills or resumes the guest, which has lost nothing. After a capture that failed or was dropped,
+    /// the memory may hold pages of two moments, and must not be saved until another has succeeded.
+    async fn capture(&self) -> Result<Bytes, GuestError>;
+
+    /// Lets the guest run on after a capture. It does nothing to one that is not paused.
+    async fn resume(&self) -> Result<(), GuestError>;
+
+    /// Returns once the guest is gone and will make no more [`Disk`] calls, whatever its state.
+    async fn kill(&self);
+
+    /// Completes when the guest is gone, for whatever reason.
+    async fn exited(&self);
+}
+
+/// What went wrong, by what the caller should do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GuestError {
+    /// A shortage that will pass: the bucket is away, or the host is out of processes or
+    /// descriptors. Nothing was changed. Try again.
+    #[error("the guest cannot be run just now: {0}")]
+    Unavailable(String),
+    /// Too many others are waiting for the same thing. Nothing was changed. Try again, but not at once.
+    #[error("the guest cannot be run just now: {0}")]
+    Overloaded(String),
+    /// This host cannot run this machine, and trying again will not help: an unknown image or
+    /// device state, or a kernel that lacks something. Nothing was changed.
+    #[error("this host cannot run the guest: {0}")]
+    Unsupported(String),
+    /// The saved memory is of no use on this host, but the guest could boot. Nothing was changed.
+    #[error("its memory cannot be resumed here: {0}")]
+    CannotResume(String),
+    /// Nothing listens on that port. The guest is well.
+    #[error("nothing in the guest listens on port {0}")]
+    NoSuchPort(u16),
+    /// The guest has ended, and what it had not saved is lost.
+    #[error("the guest has ended")]
+    Gone,
+}
+
+impl GuestError {
+    /// Whether the same call may succeed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::Overloaded(_))
+    }
+}
+
+/// Why a guest's working set could not be read ahead.
+impl From<ReadError> for GuestError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Swamped(_) => Self::Overloaded(error.to_string()),
+            _ if error.is_retryable() => Self::Unavailable(error.to_string()),
+            _ => Self::Unsupported(error.to_string()),
+        }
+    }
+}

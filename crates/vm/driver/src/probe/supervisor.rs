@@ -1,0 +1,204 @@
+//! One task for each running guest, and the handle through which the host commands it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_probe::channel::{Inbox, ToGuest};
+use roost_types::Name;
+use roost_types::codec::Format;
+use rustix::net::SocketType;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use super::channel::{Channel, socket_pair};
+use super::connection::Connection;
+use super::conversation::{Conversation, Disks, Letter};
+use super::nursery::Nursery;
+use super::pager::{Pager, Saved};
+use super::process::Process;
+use super::{DeviceState, Failure, is_shortage, unavailable};
+use crate::{Console, Guest, GuestError, Stream};
+
+/// Commands waiting behind a capture that is copying pages.
+const QUEUED_COMMANDS: usize = 4;
+
+/// A guest that has been launched.
+pub struct Parts {
+    pub name: Name,
+    /// A probe prints nothing, so this only tells how one ended.
+    pub console: Console,
+    pub process: Process,
+    pub channel: Channel,
+    pub inbox: Inbox,
+    pub pager: Pager,
+    pub disks: Disks,
+}
+
+enum Command {
+    Capture(oneshot::Sender<Result<Bytes, GuestError>>),
+    Resume,
+}
+
+/// The handle to a running probe.
+pub struct ProbeGuest {
+    first_connection: Mutex<Option<Connection>>,
+    outbox: mpsc::Sender<Letter>,
+    commands: mpsc::Sender<Command>,
+    stop: CancellationToken,
+    gone: CancellationToken,
+}
+
+/// Starts the task. It holds `nursery` because guests end with it.
+pub fn start(parts: Parts, first_connection: Connection, nursery: Arc<Nursery>) -> ProbeGuest {
+    let Parts { name, console, process, channel, inbox, pager, disks } = parts;
+    let (conversation, letters) = Conversation::new(channel, disks);
+    let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
+    let guest = ProbeGuest {
+        first_connection: Mutex::new(Some(first_connection)),
+        outbox: conversation.outbox(),
+        commands,
+        stop: CancellationToken::new(),
+        gone: CancellationToken::new(),
+    };
+    let (stop, gone) = (guest.stop.clone(), guest.gone.clone().drop_guard());
+    tokio::spawn(async move {
+        let supervisor = Supervisor { process, conversation, pager };
+        let failure = tokio::select! {
+            biased;
+            () = stop.cancelled() => None,
+            () = supervisor.process.exited() => Some(Failure::Exited),
+            Err(failure) = supervisor.pager.serve_faults() => Some(failure),
+            Err(failure) = supervisor.obey(queue) => Some(failure),
+            Err(failure) = supervisor.conversation.run(inbox, letters) => Some(failure),
+        };
+        if let Some(failure) = failure {
+            metrics::counter!("roost_guest_failures_total").increment(1);
+            tracing::warn!(machine = %name, "a guest has ended: {failure}");
+            console.note(format_args!("the probe has ended: {failure}"));
+        }
+        supervisor.process.kill().await;
+        drop((supervisor, nursery, gone));
+    });
+    guest
+}
+
+struct Supervisor {
+    process: Process,
+    conversation: Conversation,
+    pager: Pager,
+}
+
+impl Supervisor {
+    async fn obey(&self, mut queue: mpsc::Receiver<Command>) -> Result<Infallible, Failure> {
+        // The guest is paused while there is one.
+        let mut captured: Option<Saved> = None;
+        while let Some(command) = queue.recv().await {
+            match (command, &captured) {
+                (Command::Capture(reply), None) => {
+                    captured = self.capture(reply, &mut queue).await?
+                }
+                (Command::Capture(reply), Some(saved)) => drop(reply.send(Ok(device_state(saved)))),
+                (Command::Resume, None) => {}
+                (Command::Resume, Some(saved)) => {
+                    self.pager.forget(saved)?;
+                    self.conversation.resume().await?;
+                    captured = None;
+                }
+            }
+        }
+        // The handle has been dropped, and has asked for a stop.
+        std::future::pending().await
+    }
+
+    /// Leaves the guest paused only if the caller has been given the capture.
+    async fn capture(
+        &self,
+        reply: oneshot::Sender<Result<Bytes, GuestError>>,
+        queue: &mut mpsc::Receiver<Command>,
+    ) -> Result<Option<Saved>, Failure> {
+        let (mut reply, mut pausing) = (Some(reply), std::pin::pin!(self.conversation.pause()));
+        // A busy guest may outlast many captures. Only the last command counts once it has paused.
+        loop {
+            tokio::select! {
+                biased;
+                Some(command) = queue.recv() => match command {
+                    Command::Capture(newer) => reply = Some(newer),
+                    Command::Resume => reply = None,
+                },
+                paused = &mut pausing => break paused?,
+            }
+        }
+        let Some(mut reply) = reply else { return self.conversation.resume().await.map(|()| None) };
+        let saved = tokio::select! {
+            biased;
+            () = reply.closed() => None,
+            saved = self.pager.save() => Some(saved),
+        };
+        // Its pages were read by process id, which is good only while it lives.
+        if !self.process.is_alive() {
+            return Err(Failure::Exited);
+        }
+        match saved {
+            Some(Ok(saved)) => match reply.send(Ok(device_state(&saved))) {
+                Ok(()) => return Ok(Some(saved)),
+                Err(_unwanted) => {}
+            },
+            Some(Err(error)) if is_shortage(&error) => drop(reply.send(Err(unavailable(error)))),
+            Some(Err(error)) => return Err(error.into()),
+            None => {}
+        }
+        self.conversation.resume().await.map(|()| None)
+    }
+}
+
+fn device_state(saved: &Saved) -> Bytes {
+    DeviceState { history: saved.history.clone() }.encode().into()
+}
+
+#[async_trait]
+impl Guest for ProbeGuest {
+    async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError> {
+        if let Some(port) = port {
+            return Err(GuestError::NoSuchPort(port));
+        }
+        if self.outbox.is_closed() {
+            return Err(GuestError::Gone);
+        }
+        if let Some(first) = self.first_connection.lock().take() {
+            return Ok(Box::new(first));
+        }
+        let room = self.outbox.reserve().await.map_err(|_| GuestError::Gone)?;
+        let (ours, theirs) = socket_pair(SocketType::STREAM).map_err(unavailable)?;
+        let ours = Connection::new(ours).map_err(unavailable)?;
+        room.send((ToGuest::Connect, Some(theirs)));
+        Ok(Box::new(ours))
+    }
+
+    async fn capture(&self) -> Result<Bytes, GuestError> {
+        let (reply, captured) = oneshot::channel();
+        self.commands.send(Command::Capture(reply)).await.map_err(|_| GuestError::Gone)?;
+        captured.await.map_err(|_| GuestError::Gone)?
+    }
+
+    async fn resume(&self) -> Result<(), GuestError> {
+        self.commands.send(Command::Resume).await.map_err(|_| GuestError::Gone)
+    }
+
+    async fn kill(&self) {
+        self.stop.cancel();
+        self.exited().await;
+    }
+
+    async fn exited(&self) {
+        self.gone.cancelled().await;
+    }
+}
+
+impl Drop for ProbeGuest {
+    fn drop(&mut self) {
+        self.stop.cancel();
+    }
+}

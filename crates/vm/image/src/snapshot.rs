@@ -1,0 +1,186 @@
+//! Putting a root disk in the bucket, booting it, and saving the running machine beside it.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use async_trait::async_trait;
+use bytes::Bytes;
+use indicatif::HumanBytes;
+use parking_lot::Mutex;
+use roost_chunks::{Cache, Chunks, Draft, PageRun, PageSet, Space};
+use roost_driver::{Disk, DiskError, Driver, Launch};
+use roost_fence::Fence;
+use roost_fence::log::Writer;
+use roost_fence::record::{DeviceState, Image, Resume, State};
+use roost_qemu::{BOOT_AREA_MIB, Boot, QemuDriver, as_image, run_a_command};
+use roost_store::{Backend, Bucket, Class};
+use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings, SystemRuntime};
+use rustix::fs::SeekFrom;
+
+use crate::tools::Progress;
+
+const CACHE_BYTES: u64 = 2 << 30;
+/// A commit is made whenever this many pages are held in memory.
+const COMMIT_AT_PAGES: usize = 512 * PAGES_PER_MIB as usize;
+const STEP_BYTES: u64 = 1 << 20;
+/// Two wakes, so that the pages which both use are trusted to be needed at the next.
+const REHEARSALS: usize = 2;
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// An image that has its name, and is not ready yet.
+pub struct Builder {
+    writer: Writer,
+    image: Image,
+    settings: Settings,
+    driver: QemuDriver,
+    chunks: Chunks,
+    memory: Space,
+    disk: Space,
+    /// The pages of the disk that guests have read.
+    reads: Arc<Mutex<PageSet>>,
+}
+
+impl Builder {
+    pub async fn begin(
+        backend: Arc<dyn Backend>,
+        driver: QemuDriver,
+        settings: Settings,
+        scratch: &Path,
+    ) -> anyhow::Result<Self> {
+        let env = Env::new(SystemRuntime::current());
+        let bucket = Bucket::new(env.clone(), backend);
+        let cache = Cache::on_disk(scratch.join("cache"), CACHE_BYTES)?;
+        let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
+        let Settings { image: name, memory_mib, disk_mib, .. } = &settings;
+        let fence = Fence::new(env, bucket);
+        // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
+        fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+        let writer = fence.begin_image(name, *memory_mib, *disk_mib).await;
+        let writer = writer.context("cannot use the bucket")?.with_context(|| {
+            format!("there is already an image {name}; `roost image rm {name}` harms no machine")
+        })?;
+        let image = writer.last().image().expect("an image's writer holds an image").clone();
+        let blank = |mib| Space::open(&chunks, Default::default(), u64::from(mib) * PAGES_PER_MIB);
+        let (memory, disk) = (blank(*memory_mib), blank(*disk_mib));
+        Ok(Self { writer, image, settings, driver, chunks, memory, disk, reads: Arc::default() })
+    }
+
+    /// Stores the root disk: the kernel, and then the filesystem in this sparse file.
+    pub async fn upload(
+        &mut self,
+        boot: &Boot,
+        filesystem: &Path,
+        progress: &Progress,
+    ) -> anyhow::Result<()> {
+        let step = progress.step("Storing the root disk");
+        self.disk.write(0, &boot.to_pages().context("the kernel is too large")?);
+        let file = File::open(filesystem)?;
+        let (size, mut offset, mut stored) = (file.metadata()?.len(), 0, 0);
+        while let Ok(data) = rustix::fs::seek(&file, SeekFrom::Data(offset)) {
+            let start = data - data % PAGE_BYTES as u64;
+            let mut pages = vec![0; STEP_BYTES.min(size - start) as usize];
+            file.read_exact_at(&mut pages, start)?;
+            let first = u64::from(BOOT_AREA_MIB) * PAGES_PER_MIB + start / PAGE_BYTES as u64;
+            self.disk.write(first, &pages);
+            (offset, stored) = (start + pages.len() as u64, stored + pages.len() as u64);
+            step.set_message(HumanBytes(stored).to_string());
+            if self.disk.unsaved_pages() >= COMMIT_AT_PAGES {
+                self.commit().await?;
+            }
+        }
+        self.commit().await
+    }
+
+    /// Boots the disk, and saves the machine after a few wakes like those that its copies will have.
+    pub async fn boot(&mut self, boot: Boot, progress: &Progress) -> anyhow::Result<()> {
+        let mut step = progress.step("Booting");
+        let mut devices = None;
+        for wake in 0..=REHEARSALS {
+            let guest = self.driver.start(self.launch(wake, devices)?).await?;
+            let ran = tokio::time::timeout(COMMAND_TIMEOUT, run_a_command(&*guest)).await;
+            ran.context("its agent does not answer")??;
+            guest.hang_up();
+            devices = Some(guest.capture().await?);
+            guest.kill().await;
+            if wake == 0 {
+                step = progress.step("Saving a snapshot");
+            }
+        }
+        let devices = DeviceState::Inline(as_image(&devices.unwrap_or_default())?);
+        self.image.snapshot.resume = Some(Resume { devices, volume_writes: 0 });
+        let boot = boot.with_reads(&self.reads.lock());
+        self.disk.write(0, &boot.to_pages().context("the kernel is too large")?);
+        self.commit().await.map(|()| drop(step))
+    }
+
+    fn launch(&self, wake: usize, resume: Option<Bytes>) -> anyhow::Result<Launch> {
+        Ok(Launch {
+            // A new name each time, as a copy will have.
+            name: format!("rehearsal-{wake}").parse()?,
+            settings: self.settings.clone(),
+            memory: self.memory.clone(),
+            disk: Arc::new(RootDisk(self.disk.clone(), self.reads.clone())),
+            volume: None,
+            resume,
+            outbound: None,
+            console: Default::default(),
+        })
+    }
+
+    /// Packs that this drops are few, and go with the image.
+    async fn commit(&mut self) -> anyhow::Result<()> {
+        let (log, last) = (self.writer.log().name().clone(), self.writer.last());
+        let (mut draft, epoch) =
+            (Draft::new(&self.chunks, log, last.next(), Class::Suspend), last.epoch);
+        self.image.snapshot.memory = draft.add(&self.memory.freeze()).await?.manifest;
+        self.image.snapshot.disk = draft.add(&self.disk.freeze()).await?.manifest;
+        let (pack, staged) = draft.finish().await?;
+        let state = State::Image(Box::new(self.image.clone()));
+        let appended = self.writer.append(pack, epoch, state, Class::Suspend).await;
+        appended.ok().context("it was deleted meanwhile")?;
+        staged.committed();
+        Ok(())
+    }
+
+    /// Makes the image ready.
+    pub async fn finish(self) -> anyhow::Result<()> {
+        let state = State::Image(Box::new(Image { is_ready: true, ..self.image }));
+        let sealed = self.writer.resign(state, Class::Waiting).await;
+        sealed.map(drop).ok().context("the image was deleted meanwhile")
+    }
+
+    /// Gives the name up. The hosts collect what was stored.
+    pub async fn abandon(self) {
+        let grave = State::Grave(self.image.grave(self.writer.log().name()));
+        let buried = self.writer.resign(grave, Class::Waiting);
+        // Failing that, the next image of this name does it.
+        let _ = tokio::time::timeout(Duration::from_secs(10), buried).await;
+    }
+}
+
+struct RootDisk(Space, Arc<Mutex<PageSet>>);
+
+#[async_trait]
+impl Disk for RootDisk {
+    fn pages(&self) -> u64 {
+        self.0.pages()
+    }
+
+    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        runs.iter().for_each(|run| self.1.lock().insert(run.pages()));
+        self.0.read(runs, out).await.map_err(|error| DiskError(error.to_string()))
+    }
+
+    async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
+        self.0.write(first, data);
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), DiskError> {
+        Ok(())
+    }
+}

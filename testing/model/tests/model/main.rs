@@ -1,0 +1,110 @@
+//! Every promise holds in every world, and without any one safeguard some promise does not.
+//!
+//! `cargo test -p roost-model -- --nocapture` prints the counts and the counterexamples.
+
+mod worlds;
+
+use roost_model::{Promise, Safeguard, World};
+
+macro_rules! every_promise_holds {
+    ($($world:ident),* $(,)?) => {
+        mod every_promise_holds {$(
+            #[test]
+            fn $world() {
+                println!("{}: {} states", stringify!($world), crate::worlds::$world().check());
+            }
+        )*}
+    };
+}
+
+every_promise_holds! {
+    leases,
+    lease_shortcuts,
+    failover,
+    rival_takers,
+    stale_volume_owners,
+    rival_creators,
+    a_volume_moves,
+    a_grave_frees_its_volume,
+    a_volume_is_deleted,
+    stray_creates,
+    tombstones,
+    tombstones_of_ancestors,
+    checkpoints,
+    a_fork_races_its_parent,
+    a_fork_grows_up,
+    three_generations,
+    everything,
+}
+
+/// Each of these worlds is searched whole above, so the missing safeguard is what breaks it.
+fn breaks(world: World, safeguard: Safeguard, promise: Promise) {
+    let found = World { without: Some(safeguard), ..world }.counterexample(promise);
+    let steps = found.unwrap_or_else(|| panic!("{promise:?} holds without {safeguard:?}"));
+    let count = steps.len();
+    println!("without {safeguard:?}, {count} steps break {promise:?}:\n  {}", steps.join("\n  "));
+}
+
+macro_rules! without {
+    ($($test:ident: $safeguard:ident in $world:ident breaks $promise:ident;)*) => {
+        mod without {
+            use super::*;
+            $(
+                #[test]
+                fn $test() {
+                    breaks(worlds::$world(), Safeguard::$safeguard, Promise::$promise);
+                }
+            )*
+        }
+    };
+}
+
+without! {
+    conditional_writes: ConditionalWrite in rival_takers breaks NothingAcknowledgedIsLost;
+    keeping_seals: SealsStay in rival_takers breaks NothingAcknowledgedIsLost;
+    the_takers_confirm: TakerConfirms in rival_takers breaks NothingAcknowledgedIsLost;
+    the_readers_second_listing: ReaderListsAgain in rival_takers breaks NothingAcknowledgedIsLost;
+    nonces: Nonce in rival_takers breaks NothingAcknowledgedIsLost;
+    reading_back: ReadBack in rival_creators breaks RefusedCreateHadNoEffect;
+
+    the_lease_check: LeaseCheck in leases breaks OneAnsweringOwner;
+    awaiting_the_leases_end: AwaitLeaseEnd in leases breaks OneAnsweringOwner;
+    the_takers_own_read: TakerReadsTheLease in lease_shortcuts breaks OneAnsweringOwner;
+    the_removers_own_read: RemoverReadsTheLease in lease_shortcuts breaks OneAnsweringOwner;
+    comparing_the_listed_version: ListedVersionMatches in lease_shortcuts breaks OneAnsweringOwner;
+    counting_from_the_listings_answer: CountFromListingsAnswer in lease_shortcuts breaks OneAnsweringOwner;
+    the_monitors_wait: MonitorAwaitsExit in lease_shortcuts breaks OneAnsweringOwner;
+    waiting_out_a_revocation: WaitOutRevocation in leases breaks OneAnsweringOwner;
+    counting_from_the_send: CountFromSend in leases breaks OneAnsweringOwner;
+    conditional_renewals: ConditionalRenewal in leases breaks OneAnsweringOwner;
+    conditional_endings: ConditionalEnding in leases breaks OneAnsweringOwner;
+    stopping_before_resigning: StopBeforeResigning in leases breaks NoStaleAnswer;
+    stopping_before_a_release: StopBeforeSending in failover breaks OneAnsweringOwner;
+
+    durable_acknowledgements: DurableAck in failover breaks NothingAcknowledgedIsLost;
+    fencing_the_volume: FenceTheVolume in stale_volume_owners breaks OwnerKeepsItsVolume;
+    the_volumes_epoch_rule: VolumeEpochRule in stale_volume_owners breaks OwnerKeepsItsVolume;
+    the_volumes_holder_rule: VolumeHolderRule in a_volume_moves breaks OwnerKeepsItsVolume;
+    forestalling: ForestallFirst in rival_creators breaks OneMachinePerVolume;
+    marking_a_volumes_grave: MarkBeforeGrave in a_volume_is_deleted breaks DeletedVolumeIsFound;
+    a_graves_fence: GraveFencesItsVolume in a_grave_frees_its_volume breaks ClearedGraveLeavesNothing;
+    a_graves_holder_rule: GraveFreesOnlyItsOwn in a_grave_frees_its_volume breaks OneMachinePerVolume;
+
+    knowing_ones_own_grave: CreateKnowsItsGrave in stray_creates breaks OneBirthPerCall;
+    reading_earlier_graves: CreateReadsEarlierGraves in stray_creates breaks OneBirthPerCall;
+
+    the_volume_before_memory: VolumeBeforeMemory in stale_volume_owners breaks MemoryOnlyWithItsDisks;
+    comparing_volume_writes: CompareVolumeWrites in checkpoints breaks MemoryOnlyWithItsDisks;
+    withdrawing_memory: FlushWithdrawsMemory in checkpoints breaks MemoryOnlyWithItsDisks;
+
+    committing_before_deleting: CommitThenDelete in rival_takers breaks NoNeededPackIsDeleted;
+    deleting_only_own_packs: DeleteOnlyOwnPacks in a_fork_grows_up breaks NoNeededPackIsDeleted;
+    pinning_before_checking: PinThenCheck in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
+    closing_before_listing: CloseThenList in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
+    counting_unborn_forks: UnbornForksCount in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
+    unpinning_last: UnpinLast in a_fork_grows_up breaks NoNeededPackIsDeleted;
+    a_graves_shares: GraveKeepsShares in three_generations breaks NoNeededPackIsDeleted;
+    passing_over_a_redacted_entry: RedactedIsNoTail in tombstones breaks NothingAcknowledgedIsLost;
+    a_redacted_entrys_birth: RedactionKeepsTheBirth in tombstones_of_ancestors breaks NoNeededPackIsDeleted;
+    a_graves_pin: GraveKeepsItsPin in three_generations breaks NoNeededPackIsDeleted;
+}

@@ -1,0 +1,214 @@
+//! The bounds. Each world spends its states on one kind of race.
+
+use roost_model::Name::{A, B, C};
+use roost_model::Op::*;
+use roost_model::Sight::*;
+use roost_model::{Clocks, Name, Op, Role, Sight, World};
+
+fn host(name: Name, first: &'static [Op], count: u8, ops: &'static [Op]) -> Role {
+    Role { name, first, ops, count }
+}
+
+/// With wrong clocks, and one write that times out.
+fn world(hosts: &[Role], sights: &'static [Sight]) -> World {
+    World {
+        hosts: hosts.to_vec(),
+        clocks: Clocks::Wrong,
+        has_shortcuts: false,
+        redacts: false,
+        timeouts: 1,
+        sights,
+        without: None,
+    }
+}
+
+/// Two leases in fine time, and a machine that passes from one holder to the next.
+pub fn leases() -> World {
+    let hosts =
+        [host(A, &[Create], 0, &[]), host(A, &[], 1, &[TakeOver]), host(A, &[], 1, &[TakeOver])];
+    World {
+        clocks: Clocks::Good { term: 2, mortal_hosts: 2 },
+        timeouts: 0,
+        ..world(&hosts, &[Rescue])
+    }
+}
+
+/// One lease in fine time, which is also listed, slandered by gossip, removed, and ended by its
+/// crash monitor, while two hosts want its machine.
+pub fn lease_shortcuts() -> World {
+    World { clocks: Clocks::Good { term: 3, mortal_hosts: 1 }, has_shortcuts: true, ..leases() }
+}
+
+/// Lease, fence, takeover, volume and collection at once: an owner at work, and two who want its
+/// machine or its volume.
+pub fn failover() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume], 2, &[WriteVolume, Sleep, Release, Delete]),
+        host(A, &[], 2, &[TakeOver, WriteVolume]),
+        host(B, &[], 1, &[CreateWithVolume]),
+    ];
+    let clocks = Clocks::Good { term: 1, mortal_hosts: 1 };
+    World { clocks, ..world(&hosts, &[Rescue, ResumeElsewhere, DoomedClaim, LateWrite]) }
+}
+
+/// An owner commits and collects under two takers, who go on to commit if they win.
+pub fn rival_takers() -> World {
+    let taker = host(A, &[], 2, &[TakeOver, Flush]);
+    world(
+        &[host(A, &[Create], 3, &[Flush, Release]), taker, taker],
+        &[TwoOwners, DoomedClaim, LateWrite],
+    )
+}
+
+/// Three owners in a row, each with a guest that writes to the volume.
+pub fn stale_volume_owners() -> World {
+    let taker = host(A, &[], 2, &[TakeOver, WriteVolume]);
+    let hosts = [host(A, &[CreateWithVolume], 2, &[WriteVolume, Sleep]), taker, taker];
+    world(&hosts, &[TwoOwners, ResumeElsewhere, DoomedClaim])
+}
+
+/// Two hosts want one name, a third wants their volume, and a fourth deletes it.
+pub fn rival_creators() -> World {
+    let hosts = [
+        host(A, &[], 2, &[CreateWithVolume, Delete]),
+        host(A, &[], 1, &[CreateWithVolume]),
+        host(B, &[], 1, &[CreateWithVolume, DeleteVolume]),
+    ];
+    world(&hosts, &[ForestalledBirth, ReusedName])
+}
+
+/// A machine is taken over and deleted, and its volume goes to its name's next life.
+pub fn a_volume_moves() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume, WriteVolume], 1, &[WriteVolume, Delete]),
+        host(A, &[], 2, &[TakeOver, Delete]),
+        host(B, &[], 2, &[CreateWithVolume, WriteVolume]),
+        host(A, &[], 2, &[TakeOver, CreateWithVolume, WriteVolume]),
+    ];
+    World { timeouts: 0, ..world(&hosts, &[MovedVolume, ReusedName]) }
+}
+
+/// A deleted machine's grave is cleared while its old owner still writes to the volume, and another
+/// machine wants that.
+pub fn a_grave_frees_its_volume() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume, WriteVolume], 2, &[WriteVolume, Delete]),
+        host(A, &[], 3, &[TakeOver, Delete, ClearGrave(A)]),
+        host(B, &[], 2, &[CreateWithVolume, WriteVolume]),
+    ];
+    world(&hosts, &[FreedVolume, MovedVolume])
+}
+
+/// Two hosts delete the volume and die, as a machine wants it and an audit looks into their markers.
+pub fn a_volume_is_deleted() -> World {
+    let hosts = [
+        host(A, &[], 2, &[CreateWithVolume, Delete]),
+        host(B, &[], 1, &[DeleteVolume]),
+        host(B, &[], 2, &[DeleteVolume, AuditVolume]),
+    ];
+    world(&hosts, &[AuditedVolume])
+}
+
+/// One create has gone to two hosts, while its name is deleted and used again.
+pub fn stray_creates() -> World {
+    let hosts = [
+        host(A, &[], 4, &[CreateCopy, Create, Delete]),
+        host(A, &[], 2, &[CreateCopy, Delete]),
+        host(A, &[], 1, &[Forestall(A)]),
+    ];
+    world(&hosts, &[ReusedName, ForestalledBirth])
+}
+
+/// A machine is deleted and its entries redacted, under hosts that were paused while they read its
+/// log to take it over, to use its name, or to get its volume.
+pub fn tombstones() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume], 3, &[Flush, Delete, ClearGrave(A)]),
+        host(A, &[], 2, &[TakeOver, Create, Flush]),
+        host(A, &[], 1, &[CreateWithVolume, Forestall(A)]),
+    ];
+    World { redacts: true, ..world(&hosts, &[Redaction, ReusedName, DoomedClaim]) }
+}
+
+/// The entries of a fork and of its parent are redacted while the fork's own fork reads their packs.
+pub fn tombstones_of_ancestors() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share], 2, &[Delete, ClearGrave(A)]),
+        host(B, &[Fork, Sleep, Share], 2, &[Delete, ClearGrave(B)]),
+        host(C, &[], 3, &[Fork, Delete, ClearGrave(C)]),
+    ];
+    World { redacts: true, ..world(&hosts, &[Redaction, OrphanedFork, CollectedShare]) }
+}
+
+/// Checkpoints, restores and lost guests, under a changing volume and a takeover.
+pub fn checkpoints() -> World {
+    let ops = &[WriteVolume, Sleep, Flush, Checkpoint, DropCheckpoint, Restore, LoseGuest];
+    let hosts = [
+        host(A, &[CreateWithVolume, Sleep], 3, ops),
+        host(A, &[], 2, &[TakeOver, Restore, DropCheckpoint]),
+    ];
+    world(&hosts, &[ResumeElsewhere, DoomedClaim])
+}
+
+/// A fork is made while its parent, under either of two owners, lets the share go or is deleted.
+pub fn a_fork_races_its_parent() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share, Flush], 2, &[CloseShare, DropShare, Delete, ClearGrave(A)]),
+        host(A, &[], 2, &[TakeOver, DropShare, Delete, ClearGrave(A)]),
+        host(B, &[], 1, &[Fork]),
+        host(B, &[], 1, &[Fork, Create]),
+    ];
+    world(&hosts, &[OrphanedFork, CollectedShare])
+}
+
+/// A fork replaces what it inherited and lets go of its parent, under two owners.
+pub fn a_fork_grows_up() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share], 3, &[CloseShare, DropShare, Delete, ClearGrave(A)]),
+        host(B, &[Fork], 3, &[Flush, Checkpoint, DropCheckpoint, Unpin]),
+        host(B, &[], 2, &[TakeOver, Flush, Unpin]),
+    ];
+    world(&hosts, &[OrphanedFork, CollectedShare])
+}
+
+/// A fork of a fork, which may take its deleted grandparent's name.
+pub fn three_generations() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share], 2, &[Delete, Fork, Flush]),
+        host(B, &[Fork, Sleep, Share], 1, &[Delete]),
+        host(C, &[], 2, &[Fork, Delete]),
+        host(C, &[], 3, &[ClearGrave(A), ClearGrave(B), ClearGrave(C), Forestall(A)]),
+    ];
+    world(&hosts, &[OrphanedFork, CollectedShare, ReusedName, ForestalledBirth])
+}
+
+/// Every operation, a few at a time.
+pub fn everything() -> World {
+    const ALL: &[Op] = &[
+        Create,
+        CreateWithVolume,
+        Fork,
+        TakeOver,
+        WriteVolume,
+        Sleep,
+        Flush,
+        Checkpoint,
+        DropCheckpoint,
+        Restore,
+        LoseGuest,
+        Release,
+        Delete,
+        Share,
+        CloseShare,
+        DropShare,
+        Unpin,
+        DeleteVolume,
+        Forestall(A),
+        ClearGrave(A),
+        ClearGrave(B),
+    ];
+    let first = &[CreateWithVolume, Flush, Sleep, Checkpoint, Share];
+    let hosts = [host(A, first, 2, ALL), host(A, &[], 1, ALL), host(B, &[], 1, ALL)];
+    let sights = &[TwoOwners, ResumeElsewhere, OrphanedFork, ReusedName, ForestalledBirth];
+    World { timeouts: 0, ..world(&hosts, sights) }
+}

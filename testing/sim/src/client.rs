@@ -1,0 +1,176 @@
+//! What a client can ask of a host. Every call and its fate go through the oracle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_node::{Extras, MachineState, Node, Target};
+use roost_types::{Epoch, Error, Name, OnTimeout, Settings};
+
+use crate::guest::Work;
+use crate::ingress::{self, Request};
+use crate::oracle::CallId;
+use crate::world::{Host, World};
+
+/// How long a client waits before it hangs up.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The size of every volume.
+const VOLUME_MIB: u32 = 8;
+
+/// A request or an API call.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Call {
+    /// The machine or volume that it is about.
+    pub name: Name,
+    /// What it asks.
+    pub ask: Ask,
+    /// Its `Idempotency-Key`.
+    pub key: Option<String>,
+    /// Its `Roost-If-Epoch`.
+    pub if_epoch: Option<Epoch>,
+}
+
+/// What a [`Call`] asks.
+#[derive(Clone, Debug, PartialEq)]
+#[expect(missing_docs, reason = "each is the API's call of that name")]
+pub enum Ask {
+    Request(Work),
+    Create { settings: Settings, is_named: bool },
+    Fork { child: Name, checkpoint: Option<String> },
+    Status,
+    Wake,
+    Suspend,
+    Flush,
+    Reboot,
+    Delete,
+    Checkpoint,
+    DropCheckpoint(String),
+    Restore(String),
+    CreateVolume,
+    DeleteVolume,
+}
+
+impl Ask {
+    /// The plain call that asks this of `name`.
+    pub fn of(self, name: &Name) -> Call {
+        Call { name: name.clone(), ask: self, key: None, if_epoch: None }
+    }
+}
+
+/// A 2xx.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Reply {
+    /// The epoch that it acted on, or made.
+    pub epoch: Epoch,
+    /// The machine that it made, and that machine's first epoch.
+    pub made: Option<(Name, Epoch)>,
+    /// The checkpoint that it made.
+    pub checkpoint: Option<String>,
+    /// Whether it is a status that says `asleep`.
+    pub is_asleep: bool,
+}
+
+/// Anything but a 2xx.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Failure {
+    /// One of Roost's own errors.
+    Error(Error),
+    /// The host died, or the client gave up.
+    NoAnswer,
+}
+
+impl Failure {
+    /// Whether the client has been told that the call had no effect.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Error(error) if error.code.status() != 502)
+    }
+}
+
+impl World {
+    /// Some host that takes calls.
+    pub fn entrance(&self) -> Option<Arc<Host>> {
+        let is_open = |host: &Arc<Host>| host.node().is_some() && !host.leaving.is_cancelled();
+        self.chance.pick(self.hosts().into_iter().filter(is_open))
+    }
+
+    /// Makes a call at any host.
+    pub async fn call(&self, call: Call) -> Result<Reply, Failure> {
+        self.call_at(&self.entrance().ok_or(Failure::NoAnswer)?, call).await
+    }
+
+    /// Makes a call at `host`.
+    pub async fn call_at(&self, host: &Arc<Host>, call: Call) -> Result<Reply, Failure> {
+        let node = host.node().ok_or(Failure::NoAnswer)?;
+        let (world, entry) = (self.clone(), host.clone());
+        // The call begins when the host gets to it, and its answer counts from when it is given.
+        let served = host.process.run(async move {
+            let id = world.oracle().call_began(&call, entry.process.id());
+            let outcome = serve(&world, entry, &node, id, call).await.map_err(Failure::Error);
+            world.oracle().call_ended(id, &outcome);
+            outcome
+        });
+        let outcome = self.executor.within(CLIENT_TIMEOUT, served).await;
+        outcome.flatten().unwrap_or(Err(Failure::NoAnswer))
+    }
+
+    /// Has `host` list its machines.
+    pub fn list_at(&self, host: &Host) -> Option<Vec<roost_node::MachineInfo>> {
+        let listed = host.node().filter(|_| host.process.is_running())?.machines(None, usize::MAX);
+        self.oracle().was_listed(host.process.id(), &listed);
+        Some(listed)
+    }
+}
+
+async fn serve(
+    world: &World,
+    host: Arc<Host>,
+    node: &Node,
+    id: CallId,
+    call: Call,
+) -> Result<Reply, Error> {
+    let Call { name, ask, key, if_epoch } = call;
+    let (target, key) = (Target { name: &name, if_epoch, life: None }, key.as_deref());
+    let (mut reply, extras) = (Reply::default(), with_a_secret(id, key));
+    reply.epoch = match ask {
+        Ask::Request(work) => ingress::enter(host, node, Request { call: id, name, work }).await?,
+        Ask::Create { settings, is_named } => {
+            let timeout_s = world.setup.timeout_s;
+            let on_timeout = timeout_s.map(|_| OnTimeout::Delete);
+            let extras = Extras { timeout_s, on_timeout, ..extras };
+            let made = node.create_with(is_named.then_some(name), settings, &extras, key).await?;
+            reply.made.insert((made.name, made.epoch)).1
+        }
+        Ask::Fork { child, checkpoint } => {
+            let (made, epoch) =
+                node.fork_with(target, Some(child), checkpoint, &extras, key).await?;
+            reply.made = Some((made.name, made.epoch));
+            epoch
+        }
+        Ask::Status => {
+            let machine = node.machine(target).await?;
+            reply.is_asleep = machine.state == MachineState::Asleep;
+            machine.epoch
+        }
+        Ask::Wake => node.wake(target).await?.epoch,
+        Ask::Suspend => node.suspend(target).await?.epoch,
+        Ask::Flush => node.flush(target).await?.epoch,
+        Ask::Reboot => node.reboot(target).await?.epoch,
+        Ask::Delete => node.delete(target).await?,
+        Ask::Checkpoint => {
+            let made = node.checkpoint(target, key).await?;
+            reply.checkpoint = Some(made.id);
+            made.epoch
+        }
+        Ask::DropCheckpoint(id) => node.delete_checkpoint(target, id).await?,
+        Ask::Restore(id) => node.restore(target, id).await?.epoch,
+        Ask::CreateVolume => node.create_volume(name, VOLUME_MIB, key).await.map(|_| Epoch(0))?,
+        Ask::DeleteVolume => node.delete_volume(&name).await.map(|()| Epoch(0))?,
+    };
+    Ok(reply)
+}
+
+/// Gives a new machine a secret of its own, which must leave the bucket once it is deleted. A
+/// repeat of a call has to ask for the same one.
+fn with_a_secret(id: CallId, key: Option<&str>) -> Extras {
+    let secret = key.map_or_else(|| format!("<secret {id:?}>"), |key| format!("<secret {key}>"));
+    Extras { environment: [("SECRET".to_owned(), secret)].into(), ..Extras::default() }
+}

@@ -1,0 +1,415 @@
+//! One thread, virtual time, and a seed that decides which ready task runs next.
+//!
+//! Tasks belong to a [`Process`], which has a clock of its own and can be paused or killed.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use roost_types::{Instant, Runtime, Safeguard};
+use tokio::sync::oneshot;
+
+use crate::Chance;
+
+/// So many polls at one instant mean that something is spinning.
+const MAX_POLLS_AT_ONE_INSTANT: u64 = 1_000_000;
+/// The longest that a task is kept waiting, as if its thread had lost the processor.
+const MAX_HICCUP_NANOS: u64 = 3_000_000;
+const MILLION: u128 = 1_000_000;
+/// The true date at which every simulation starts.
+pub(crate) const START_UNIX_MS: u64 = 1 << 40;
+
+thread_local! {
+    static RUNNING: Cell<(Duration, ProcessId)> = const { Cell::new((Duration::ZERO, ProcessId(0))) };
+}
+
+/// The true time and the process of the task that this thread is running, to label logs with.
+pub fn running() -> (Duration, ProcessId) {
+    RUNNING.get()
+}
+
+/// Names a process. The first of a simulation is the world's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ProcessId(pub u64);
+
+/// The scheduler and the true clock. Clones share them.
+#[derive(Clone)]
+pub struct Executor(Arc<Core>);
+
+struct Core {
+    chance: Chance,
+    now_nanos: AtomicU64,
+    hiccup_percent: u64,
+    queues: Mutex<Queues>,
+}
+
+#[derive(Default)]
+struct Queues {
+    ready: Vec<Arc<Task>>,
+    /// By due time, and then by number.
+    timers: BTreeMap<(u64, u64), Waker>,
+    processes: Vec<Process>,
+    numbers_given: u64,
+    polls_this_instant: u64,
+    fingerprint: u64,
+}
+
+impl Queues {
+    fn number(&mut self) -> u64 {
+        self.numbers_given += 1;
+        self.numbers_given
+    }
+}
+
+struct Task {
+    number: u64,
+    process: Process,
+    future: Mutex<Option<BoxFuture<'static, ()>>>,
+    is_queued: AtomicBool,
+}
+
+impl Wake for Task {
+    fn wake(self: Arc<Self>) {
+        if !self.is_queued.swap(true, Relaxed)
+            && let Some(core) = self.process.0.core.upgrade()
+        {
+            core.queues.lock().ready.push(self);
+        }
+    }
+}
+
+struct Flag(AtomicBool);
+
+impl Wake for Flag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+impl Executor {
+    /// An executor that holds up `hiccup_percent` of polls for a moment.
+    pub fn new(chance: Chance, hiccup_percent: u64) -> Self {
+        let (now_nanos, queues) = Default::default();
+        Self(Arc::new(Core { chance, now_nanos, hiccup_percent, queues }))
+    }
+
+    /// True time since the start.
+    pub fn now(&self) -> Duration {
+        Duration::from_nanos(self.0.now_nanos.load(Relaxed))
+    }
+
+    /// Completes after `duration` of true time.
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        self.sleep_until(self.now() + duration)
+    }
+
+    /// Completes at a true time.
+    pub fn sleep_until(&self, time: Duration) -> Sleep {
+        // Never at once, so that a loop around a deadline that has passed lets time move.
+        let due_nanos = u64::try_from(time.max(self.now()).as_nanos() + 1).unwrap_or(u64::MAX);
+        Sleep { core: self.0.clone(), due_nanos, timer: None }
+    }
+
+    /// Runs `work` for `limit` of true time at the most.
+    pub async fn within<F: Future>(&self, limit: Duration, work: F) -> Option<F::Output> {
+        tokio::select! {
+            biased;
+            output = work => Some(output),
+            () = self.sleep(limit) => None,
+        }
+    }
+
+    /// A hash of which task ran when, and of the chance drawn so far.
+    pub fn fingerprint(&self) -> u64 {
+        self.0.queues.lock().fingerprint ^ self.0.chance.number()
+    }
+
+    /// A new process whose clock runs at `rate_ppm` millionths of the true rate.
+    pub fn process(&self, rate_ppm: u64, removed: Option<Safeguard>) -> Process {
+        let mut queues = self.0.queues.lock();
+        let process = Process(Arc::new(Inner {
+            id: ProcessId(queues.processes.len() as u64),
+            core: Arc::downgrade(&self.0),
+            origin_nanos: self.0.chance.within(1 << 30..1 << 50),
+            rate_ppm,
+            removed,
+            wall_offset_ms: AtomicU64::new(START_UNIX_MS),
+            tasks: Mutex::default(),
+        }));
+        queues.processes.push(process.clone());
+        process
+    }
+
+    /// Runs every task until `main` is done.
+    ///
+    /// # Panics
+    /// If nothing can ever wake `main`, or a task spins without time passing.
+    pub fn block_on<F: Future>(&self, main: F) -> F::Output {
+        let woken = Arc::new(Flag(AtomicBool::new(true)));
+        let (waker, mut main) = (Waker::from(woken.clone()), pin!(main));
+        let outer = RUNNING.get();
+        loop {
+            if woken.0.swap(false, Relaxed)
+                && let Poll::Ready(output) = main.as_mut().poll(&mut Context::from_waker(&waker))
+            {
+                RUNNING.set(outer);
+                return output;
+            }
+            if !woken.0.load(Relaxed) {
+                self.step();
+            }
+        }
+    }
+
+    fn step(&self) {
+        let core = &self.0;
+        let mut queues = core.queues.lock();
+        if queues.ready.is_empty() {
+            let ((due_nanos, _), waker) = queues.timers.pop_first().expect("every task is stuck");
+            core.now_nanos.store(due_nanos, Relaxed);
+            RUNNING.set((self.now(), ProcessId(0)));
+            queues.polls_this_instant = 0;
+            drop(queues);
+            return waker.wake();
+        }
+        let chosen = core.chance.within(0..queues.ready.len() as u64);
+        let task = queues.ready.swap_remove(chosen as usize);
+        let now_nanos = core.now_nanos.load(Relaxed);
+        if core.chance.percent(core.hiccup_percent) {
+            let timer = (now_nanos + core.chance.within(1..MAX_HICCUP_NANOS), queues.number());
+            queues.timers.insert(timer, Waker::from(Arc::new(Release(task))));
+            return;
+        }
+        queues.polls_this_instant += 1;
+        assert!(queues.polls_this_instant < MAX_POLLS_AT_ONE_INSTANT, "a task is spinning");
+        let mixed = queues.fingerprint.rotate_left(23) ^ now_nanos ^ task.number << 40;
+        queues.fingerprint = mixed.wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        drop(queues);
+        RUNNING.set((self.now(), task.process.id()));
+        task.run();
+    }
+
+    /// Kills every process, which frees what their tasks hold of each other.
+    pub fn stop(&self) {
+        let processes = std::mem::take(&mut self.0.queues.lock().processes);
+        processes.iter().for_each(Process::kill);
+        let queues = std::mem::take(&mut *self.0.queues.lock());
+        drop(queues);
+    }
+}
+
+/// Puts a task that was held up back in the queue.
+struct Release(Arc<Task>);
+
+impl Wake for Release {
+    fn wake(self: Arc<Self>) {
+        self.0.clone().requeue();
+    }
+}
+
+impl Task {
+    fn requeue(self: Arc<Self>) {
+        self.is_queued.store(false, Relaxed);
+        self.wake();
+    }
+
+    fn run(self: Arc<Self>) {
+        let mut tasks = self.process.0.tasks.lock();
+        if tasks.pauses > 0 {
+            return tasks.parked.push(self.clone());
+        }
+        drop(tasks);
+        self.is_queued.store(false, Relaxed);
+        let Some(mut future) = self.future.lock().take() else { return };
+        if future.as_mut().poll(&mut Context::from_waker(&self.clone().into())).is_pending() {
+            *self.future.lock() = Some(future);
+        } else {
+            self.process.0.tasks.lock().all.remove(&self.number);
+        }
+    }
+}
+
+/// A timer.
+pub struct Sleep {
+    core: Arc<Core>,
+    due_nanos: u64,
+    timer: Option<u64>,
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        let Self { core, due_nanos, timer } = &mut *self;
+        if core.now_nanos.load(Relaxed) >= *due_nanos {
+            return Poll::Ready(());
+        }
+        let mut queues = core.queues.lock();
+        let number = *timer.get_or_insert_with(|| queues.number());
+        let replaced = queues.timers.insert((*due_nanos, number), context.waker().clone());
+        drop(queues);
+        drop(replaced);
+        Poll::Pending
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        if let Some(number) = self.timer {
+            let waker = self.core.queues.lock().timers.remove(&(self.due_nanos, number));
+            drop(waker);
+        }
+    }
+}
+
+/// Tasks that share a clock and a fate. Clones are the same process.
+#[derive(Clone)]
+pub struct Process(Arc<Inner>);
+
+struct Inner {
+    id: ProcessId,
+    core: Weak<Core>,
+    origin_nanos: u64,
+    rate_ppm: u64,
+    removed: Option<Safeguard>,
+    wall_offset_ms: AtomicU64,
+    tasks: Mutex<Tasks>,
+}
+
+#[derive(Default)]
+struct Tasks {
+    all: BTreeMap<u64, Arc<Task>>,
+    parked: Vec<Arc<Task>>,
+    pauses: u32,
+    is_dead: bool,
+}
+
+impl Process {
+    fn executor(&self) -> Executor {
+        Executor(self.0.core.upgrade().expect("the executor outlives what runs on it"))
+    }
+
+    /// Which process this is.
+    pub fn id(&self) -> ProcessId {
+        self.0.id
+    }
+
+    /// Runs `work` in this process until it is done or the answer is no longer awaited. None means
+    /// that the process died.
+    pub fn run<F>(&self, work: F) -> impl Future<Output = Option<F::Output>> + use<F>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (mut sender, receiver) = oneshot::channel();
+        self.spawn(Box::pin(async move {
+            tokio::select! {
+                biased;
+                output = work => drop(sender.send(output)),
+                () = sender.closed() => {}
+            }
+        }));
+        async { receiver.await.ok() }
+    }
+
+    /// Stops its tasks, but not its clock, until a matching [`Process::resume`].
+    pub fn pause(&self) {
+        self.0.tasks.lock().pauses += 1;
+    }
+
+    /// Undoes one pause.
+    pub fn resume(&self) {
+        let mut tasks = self.0.tasks.lock();
+        tasks.pauses -= 1;
+        let parked = std::mem::take(&mut tasks.parked);
+        drop(tasks);
+        parked.into_iter().for_each(Task::requeue);
+    }
+
+    /// Drops its tasks where they stand. It must not be the caller's own process.
+    pub fn kill(&self) {
+        let mut tasks = self.0.tasks.lock();
+        tasks.is_dead = true;
+        let (all, parked) = (std::mem::take(&mut tasks.all), std::mem::take(&mut tasks.parked));
+        drop(tasks);
+        for task in all.into_values().chain(parked) {
+            let future = task.future.lock().take();
+            drop(future);
+        }
+    }
+
+    /// Whether it has been killed.
+    pub fn is_dead(&self) -> bool {
+        self.0.tasks.lock().is_dead
+    }
+
+    /// Whether it is neither paused nor dead.
+    pub fn is_running(&self) -> bool {
+        let tasks = self.0.tasks.lock();
+        !tasks.is_dead && tasks.pauses == 0
+    }
+
+    /// Moves its wall clock forward by `ms`, or back if that is negative.
+    pub fn step_wall_clock(&self, ms: i64) {
+        self.0.wall_offset_ms.fetch_add(ms.cast_unsigned(), Relaxed);
+    }
+
+    /// Sets its wall clock to some other time, earlier or later.
+    pub fn jump_wall_clock(&self) {
+        self.0.wall_offset_ms.store(self.random() >> 23, Relaxed);
+    }
+
+    /// What its clock reads at a true time.
+    pub fn reading_at(&self, time: Duration) -> Instant {
+        let elapsed = time.as_nanos() * u128::from(self.0.rate_ppm) / MILLION;
+        Instant::from_nanos(self.0.origin_nanos) + Duration::from_nanos_u128(elapsed)
+    }
+
+    /// The true time at which its clock reaches `reading`.
+    pub fn time_of(&self, reading: Instant) -> Duration {
+        let elapsed = (reading - Instant::from_nanos(self.0.origin_nanos)).as_nanos();
+        Duration::from_nanos_u128((elapsed * MILLION).div_ceil(self.0.rate_ppm.into()))
+    }
+}
+
+impl Runtime for Process {
+    fn now(&self) -> Instant {
+        self.reading_at(self.executor().now())
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(self.executor().sleep_until(self.time_of(deadline)))
+    }
+
+    fn spawn(&self, future: BoxFuture<'static, ()>) {
+        if self.is_dead() {
+            return;
+        }
+        let number = self.executor().0.queues.lock().number();
+        let (future, is_queued) = (Mutex::new(Some(future)), AtomicBool::new(false));
+        let task = Arc::new(Task { number, process: self.clone(), future, is_queued });
+        self.0.tasks.lock().all.insert(number, task.clone());
+        task.wake();
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn(Box::pin(async move { work() }));
+    }
+
+    fn random(&self) -> u64 {
+        self.executor().0.chance.number()
+    }
+
+    fn unix_time_ms(&self) -> u64 {
+        self.0.wall_offset_ms.load(Relaxed) + self.executor().now().as_millis() as u64
+    }
+
+    fn upholds(&self, safeguard: Safeguard) -> bool {
+        self.0.removed != Some(safeguard)
+    }
+}

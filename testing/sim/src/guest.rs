@@ -1,0 +1,374 @@
+//! A guest that uses the real memory and disks, tells the oracle all it does, and can crash or hang.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_chunks::PageRun;
+use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, Launch, Stream};
+use roost_types::{Env, PAGE_BYTES};
+use tokio::sync::{OwnedMutexGuard, oneshot};
+
+use crate::executor::ProcessId;
+use crate::oracle::{CallId, GuestId, Moment};
+use crate::versions::{Disks, Stroke, Version, page_of, word_of};
+use crate::world::World;
+
+/// Most reads and writes fall among this many pages, so that they meet.
+const HOT_PAGES: u64 = 12;
+/// Every space has at least this many.
+pub const PAGES: u64 = 2048;
+/// Enough pages for a commit to need side packs.
+const BULK_PAGES: u64 = 1100;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// What a request has the guest do. All but the reads also change its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// Reads a few pages of each space.
+    Read,
+    /// Reads every page that was ever written.
+    ReadAll,
+    /// Writes memory alone.
+    Count,
+    /// Writes the root disk.
+    Disk,
+    /// Writes several mebibytes of the root disk.
+    Bulk,
+    /// Writes the volume, and waits until that is durable.
+    Volume,
+    /// Writes the volume, and does not wait.
+    VolumeUnsynced,
+}
+
+impl Work {
+    /// Whether it is like a GET.
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::ReadAll)
+    }
+}
+
+/// What a guest says when it has done a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Done {
+    pub guest: GuestId,
+    /// The version of the volume that it claims is durable.
+    pub synced: Option<Version>,
+}
+
+/// Starts the guests of one host.
+pub struct SimDriver {
+    pub world: World,
+    pub env: Env,
+    pub process: ProcessId,
+}
+
+#[async_trait]
+impl Driver for SimDriver {
+    async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
+        let world = &self.world;
+        launch.memory.prefetch().await?;
+        self.env.sleep(world.chance.millis(0..5)).await;
+        let body = Body { world: world.clone(), env: self.env.clone(), launch };
+        let found = body.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;
+        let (id, moment) = world.oracle().guest_started(&body.launch, self.process, found);
+        let mut mind = Mind { moment, dirty: BTreeMap::new(), touched: BTreeSet::new() };
+        mind.dirty.insert(0, moment.memory.0);
+        mind.dirty.retain(|_, _| body.launch.resume.is_none());
+        let guest = Arc::new(SimGuest {
+            id,
+            scope: self.env.scoped(),
+            body: Arc::new(body),
+            mind: Arc::new(mind.into()),
+            pause: Mutex::default(),
+            shortages: Mutex::default(),
+            copy_per_page: Mutex::default(),
+        });
+        if std::mem::take(&mut *world.next_start_fails.lock()) {
+            let body = &guest.body;
+            let _ = body.write(&*body.launch.disk, moment.disks.root, body.stroke()).await;
+            world.oracle().guest_never_started(id);
+            guest.crash();
+            guest.kill().await;
+            return Err(GuestError::Unavailable("it ran, but never said that it was up".into()));
+        }
+        world.guests.lock().insert(id, Arc::downgrade(&guest));
+        Ok(guest)
+    }
+}
+
+/// One guest.
+pub struct SimGuest {
+    id: GuestId,
+    /// Cancelled once it is gone.
+    scope: Env,
+    body: Arc<Body>,
+    /// It does one thing at a time, in order.
+    mind: Arc<tokio::sync::Mutex<Mind>>,
+    pause: Mutex<Option<OwnedMutexGuard<Mind>>>,
+    shortages: Mutex<u64>,
+    copy_per_page: Mutex<Option<Duration>>,
+}
+
+/// The guests that exist.
+pub type Guests = BTreeMap<GuestId, Weak<SimGuest>>;
+
+struct Body {
+    world: World,
+    env: Env,
+    launch: Launch,
+}
+
+struct Mind {
+    moment: Moment,
+    /// The pages of memory that were written since the last capture, and what they are filled with.
+    dirty: BTreeMap<u64, u64>,
+    touched: BTreeSet<u64>,
+}
+
+impl Body {
+    /// Reads a page of `disk`, or else of memory.
+    async fn read(&self, disk: Option<&Arc<dyn Disk>>, page: u64) -> Result<u64, DiskError> {
+        let (runs, mut bytes) = ([PageRun { first: page, count: 1 }], vec![0; PAGE_BYTES]);
+        match disk {
+            Some(disk) => disk.read(&runs, &mut bytes).await?,
+            None => {
+                while let Err(error) = self.launch.memory.read(&runs, &mut bytes).await {
+                    if !error.is_retryable() {
+                        return Err(DiskError(error.to_string()));
+                    }
+                    self.env.sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+        Ok(word_of(&bytes).unwrap_or(u64::MAX))
+    }
+
+    async fn look_around(&self) -> Result<Moment, DiskError> {
+        let memory = Version(self.read(None, 0).await?);
+        let root = Version(self.read(Some(&self.launch.disk), 0).await?);
+        let volume = match &self.launch.volume {
+            Some(volume) => Version(self.read(Some(volume), 0).await?),
+            None => Version(0),
+        };
+        Ok(Moment { memory, disks: Disks { root, volume } })
+    }
+
+    fn page(&self) -> u64 {
+        let chance = &self.world.chance;
+        chance.within(1..if chance.percent(90) { HOT_PAGES } else { PAGES - HOT_PAGES })
+    }
+
+    /// Mostly fresh contents, but also zeros and pages that other spaces have too.
+    fn stroke(&self) -> Stroke {
+        let chance = &self.world.chance;
+        let word = if chance.percent(20) { chance.within(0..4) } else { chance.number() >> 1 };
+        Stroke { first: self.page(), count: chance.within(1..4), word }
+    }
+
+    async fn check(&self, id: GuestId, mind: &mut Mind, work: Work) -> Result<(), DiskError> {
+        let Moment { memory, disks } = mind.moment;
+        let volume = self.launch.volume.as_ref().map(|volume| (Some(volume), disks.volume));
+        for (disk, version) in
+            [(None, memory), (Some(&self.launch.disk), disks.root)].into_iter().chain(volume)
+        {
+            let mut pages = BTreeSet::from([self.page()]);
+            if work == Work::ReadAll {
+                let strokes = self.world.oracle().versions.strokes(version);
+                pages.extend(strokes.iter().flat_map(|it| (it.first..it.first + it.count).take(8)));
+            }
+            for page in pages {
+                let word = match mind.dirty.get(&page).filter(|_| disk.is_none()) {
+                    Some(word) => *word,
+                    None => self.read(disk, page).await?,
+                };
+                mind.touched.extend(disk.is_none().then_some(page));
+                self.world.oracle().guest_read(id, version, page, word);
+            }
+        }
+        Ok(())
+    }
+
+    async fn write(
+        &self,
+        disk: &dyn Disk,
+        from: Version,
+        stroke: Stroke,
+    ) -> Result<Version, DiskError> {
+        let version = self.world.oracle().versions.add(from, stroke, Disks::default());
+        // Neither waits at these sizes, so no commit comes between them.
+        disk.write(stroke.first, &stroke.bytes()).await?;
+        disk.write(0, &page_of(version.0)).await?;
+        Ok(version)
+    }
+
+    async fn work(&self, id: GuestId, mind: &mut Mind, work: Work) -> Result<Done, DiskError> {
+        self.check(id, mind, work).await?;
+        let mut done = Done { guest: id, synced: None };
+        if work.is_read() {
+            return Ok(done);
+        }
+        let (disks, mut stroke) = (&mut mind.moment.disks, self.stroke());
+        match (work, &self.launch.volume) {
+            (Work::Volume | Work::VolumeUnsynced, Some(volume)) => {
+                disks.volume = self.write(&**volume, disks.volume, stroke).await?;
+                done.synced = (work == Work::Volume).then_some(disks.volume);
+            }
+            (Work::Disk | Work::Bulk, _) => {
+                if work == Work::Bulk {
+                    (stroke.first, stroke.count) = (stroke.first % HOT_PAGES + 1, BULK_PAGES);
+                }
+                disks.root = self.write(&*self.launch.disk, disks.root, stroke).await?;
+            }
+            _ => {}
+        }
+        let stroke = self.stroke();
+        let memory = self.world.oracle().versions.add(mind.moment.memory, stroke, *disks);
+        mind.moment.memory = memory;
+        mind.dirty.insert(0, memory.0);
+        for page in stroke.first..stroke.first + stroke.count {
+            mind.dirty.insert(page, self.world.oracle().versions.word(memory, page));
+        }
+        self.world.oracle().guest_changed(id, mind.moment);
+        if let (Some(volume), Some(_)) = (&self.launch.volume, done.synced) {
+            volume.sync().await?;
+        }
+        Ok(done)
+    }
+}
+
+impl SimGuest {
+    /// Whether it still runs.
+    pub fn is_alive(&self) -> bool {
+        futures::FutureExt::now_or_never(self.scope.cancelled()).is_none()
+    }
+
+    /// Takes a request, which it does whether or not anyone waits. None if it ends first.
+    pub async fn handle(&self, call: CallId, work: Work) -> Option<Done> {
+        self.body.world.oracle().request_reached_guest(call);
+        let (id, body, mind, scope) =
+            (self.id, self.body.clone(), self.mind.clone(), self.scope.clone());
+        let (sender, done) = oneshot::channel();
+        self.scope.spawn(async move {
+            let mut mind = mind.lock().await;
+            body.env.sleep(body.world.chance.millis(0..4)).await;
+            match body.work(id, &mut mind, work).await {
+                Ok(done) => drop(sender.send(done)),
+                Err(error) => {
+                    body.world.oracle().guest_lost_a_disk(id, &error);
+                    scope.cancel();
+                }
+            }
+        });
+        done.await.ok()
+    }
+
+    /// Ends it, with no warning to its host.
+    pub fn crash(&self) {
+        self.body.world.oracle().guest_failed(self.id);
+        self.scope.cancel();
+    }
+
+    /// Tells the oracle that its host may end it, as if it had crashed.
+    pub fn excuse_its_end(&self) {
+        self.body.world.oracle().guest_failed(self.id);
+    }
+
+    /// Fails its next `count` captures, as when its host is out of descriptors. It stays well.
+    pub fn run_short(&self, count: u64) {
+        *self.shortages.lock() = count;
+    }
+
+    /// Has its captures take this long over each page, as on a host that is starved. It stays well.
+    pub fn slow_captures(&self, per_page: Duration) {
+        *self.copy_per_page.lock() = Some(per_page);
+    }
+
+    /// Has it do nothing more, after what it has already been asked. This excuses no loss of state.
+    pub fn hang(&self) {
+        self.occupy(std::future::pending());
+    }
+
+    /// Has it spend this long on something, after what it has already been asked.
+    pub fn keep_busy(&self, length: Duration) {
+        self.occupy(self.scope.sleep(length));
+    }
+
+    fn occupy(&self, until: impl Future<Output = ()> + Send + 'static) {
+        let mind = self.mind.clone();
+        self.scope.spawn(async move {
+            let _held = mind.lock().await;
+            until.await;
+        });
+    }
+}
+
+#[async_trait]
+impl Guest for SimGuest {
+    async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError> {
+        // Requests come by `handle`: HTTP is not under simulation.
+        Err(GuestError::NoSuchPort(port.unwrap_or(80)))
+    }
+
+    async fn capture(&self) -> Result<Bytes, GuestError> {
+        let Body { world, env, launch } = &*self.body;
+        if let left @ 1.. = &mut *self.shortages.lock() {
+            *left -= 1;
+            return Err(GuestError::Unavailable("too many open files".into()));
+        }
+        let paused = async {
+            let mind = self.mind.clone().lock_owned().await;
+            env.sleep(world.chance.millis(0..5)).await;
+            mind
+        };
+        let mut mind = tokio::select! {
+            biased;
+            () = self.scope.cancelled() => return Err(GuestError::Gone),
+            mind = paused => mind,
+        };
+        let copy_per_page = *self.copy_per_page.lock();
+        for (&page, &word) in &mind.dirty {
+            if let Some(pause) = copy_per_page {
+                env.sleep(pause).await;
+            }
+            launch.memory.write(page, &page_of(word));
+        }
+        mind.dirty.clear();
+        let touched = [0].iter().chain(&mind.touched).map(|&first| PageRun { first, count: 1 });
+        launch.memory.set_working_set(touched.collect());
+        let devices = device_state(mind.moment.memory);
+        world.oracle().count("captures");
+        *self.pause.lock() = Some(mind);
+        Ok(devices)
+    }
+
+    async fn resume(&self) -> Result<(), GuestError> {
+        drop(self.pause.lock().take());
+        if self.is_alive() { Ok(()) } else { Err(GuestError::Gone) }
+    }
+
+    async fn kill(&self) {
+        self.scope.cancel();
+        self.body.world.oracle().guest_ended(self.id);
+        self.body.env.sleep(self.body.world.chance.millis(0..2)).await;
+    }
+
+    async fn exited(&self) {
+        self.scope.cancelled().await;
+    }
+}
+
+impl Drop for SimGuest {
+    fn drop(&mut self) {
+        self.scope.cancel();
+    }
+}
+
+/// The device state that goes with a version of memory. Some are too large for a record.
+pub fn device_state(memory: Version) -> Bytes {
+    let words = if memory.0.is_multiple_of(5) { 600 } else { 1 };
+    memory.0.to_le_bytes().repeat(words).into()
+}

@@ -1,0 +1,127 @@
+//! The way of a request from the host that it enters to the guest, as the real ingress goes it but
+//! without HTTP.
+
+use std::any::Any;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use roost_node::{Admission, Bounce, Credential, Node, PATIENCE, Route, RoutedCall};
+use roost_types::{CallError, Code, Epoch, Instant, Name, Result};
+
+use crate::guest::{SimGuest, Work};
+use crate::oracle::CallId;
+use crate::world::Host;
+
+/// How often a request that is past its deadline checks that an answer could still come.
+const OVERDUE_CHECK: Duration = Duration::from_millis(500);
+
+/// A request for a machine's address.
+#[derive(Clone)]
+pub struct Request {
+    pub call: CallId,
+    pub name: Name,
+    pub work: Work,
+}
+
+/// Takes a request in at `host`, and returns the epoch that answered it.
+pub async fn enter(host: Arc<Host>, node: &Node, request: Request) -> Result<Epoch> {
+    let (name, deadline) = (request.name.clone(), host.env.now() + PATIENCE);
+    node.dispatch(&name, deadline, &mut Journey { host, node, request, deadline }).await
+}
+
+struct Journey<'a> {
+    host: Arc<Host>,
+    node: &'a Node,
+    request: Request,
+    deadline: Instant,
+}
+
+impl RoutedCall for Journey<'_> {
+    type Output = Epoch;
+
+    async fn here(&mut self) -> Result<Epoch, Bounce> {
+        visit(&self.host, self.node, &self.request, self.deadline).await
+    }
+
+    async fn there(&mut self, route: Route) -> Result<Epoch, Bounce> {
+        let (to, onward) = route.via.map_or((route.owner, None), |via| (via, Some(route.owner)));
+        forward(self.host.clone(), to, onward, self.request.clone(), self.deadline).await
+    }
+
+    fn may_repeat(&self) -> bool {
+        self.request.work.is_read()
+    }
+}
+
+/// Hands a request to `to`, which serves it or passes it `onward`. The wait outlasts the deadline
+/// for as long as that host shows that it is there.
+fn forward(
+    host: Arc<Host>,
+    to: SocketAddr,
+    onward: Option<SocketAddr>,
+    request: Request,
+    deadline: Instant,
+) -> BoxFuture<'static, Result<Epoch, Bounce>> {
+    let call = request.call;
+    let serve = move |host: Arc<Host>, node: Node, deadline| async move {
+        match onward {
+            Some(owner) => forward(host, owner, None, request, deadline).await,
+            None if host.env.now() >= deadline => Err(too_late().into()),
+            None => visit(&host, &node, &request, deadline).await,
+        }
+    };
+    Box::pin(async move {
+        let given_up = async {
+            host.env.sleep_until(deadline).await;
+            while host.port.hears_from(to) && host.port.world.oracle().has_reached_guest(call) {
+                host.env.sleep(OVERDUE_CHECK).await;
+            }
+        };
+        let mut so_far = CallError::NotDelivered;
+        let outcome = tokio::select! {
+            biased;
+            outcome = host.port.exchange(to, deadline, &mut so_far, serve) => Some(outcome),
+            () = given_up => None,
+        };
+        outcome.unwrap_or(Err(so_far)).map_err(|error| match error {
+            CallError::NotDelivered => Bounce::Unreachable,
+            CallError::Unanswered => Bounce::Unanswered,
+        })?
+    })
+}
+
+fn too_late() -> roost_types::Error {
+    Code::Unavailable.because("the guest could not be reached in time")
+}
+
+async fn visit(
+    host: &Host,
+    node: &Node,
+    request: &Request,
+    deadline: Instant,
+) -> Result<Epoch, Bounce> {
+    let admission = Admission { deadline, port: None, credential: Credential::Operator };
+    let pass = node.admit(&request.name, admission).await?;
+    let guest: Arc<dyn Any + Send + Sync> = pass.guest().clone();
+    let guest = guest.downcast::<SimGuest>().expect("a simulated host has simulated guests");
+    if !guest.is_alive() {
+        return Err(Bounce::Later(Code::Unavailable.because("the guest takes no connection")));
+    }
+    if host.env.now() >= deadline {
+        return Err(Bounce::Failed(too_late()));
+    }
+    let answered = async {
+        let done = guest.handle(request.call, request.work).await?;
+        pass.cleared().await.ok().map(|()| done)
+    };
+    let done = tokio::select! {
+        biased;
+        done = answered => done,
+        () = pass.hopeless(|| false) => None,
+    };
+    let done = done.ok_or(Bounce::Unanswered)?;
+    host.port.world.oracle().answer_released(done, pass.epoch());
+    Ok(pass.epoch())
+}

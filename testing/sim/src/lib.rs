@@ -1,0 +1,78 @@
+//! Whole fleets of the shipping [`roost_node::Node`], with its real fence, chunks, gossip and bucket
+//! budget, on one thread in virtual time. A seed decides everything, and replays exactly.
+//!
+//! ```text
+//! workload ─► client ─► ingress ─► Node ─► guest          nemesis breaks any of these;
+//!                                  │  └──► network        the oracle sees all of them,
+//!                                  └─────► bucket         and `settle` has the last word
+//! ```
+//!
+//! [`simulate`] runs a seed. [`World::run`] runs a script, under the same checks.
+
+mod bucket;
+mod chance;
+mod client;
+mod executor;
+mod guest;
+mod ingress;
+mod nemesis;
+mod network;
+mod oracle;
+mod settle;
+mod versions;
+mod workload;
+mod world;
+
+use roost_types::Safeguard;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+
+pub use bucket::{BucketFault, Symptom};
+pub use chance::Chance;
+pub use client::{Ask, Call, Failure, Reply};
+pub use executor::ProcessId;
+pub use guest::Work;
+pub use network::NetworkFault;
+pub use oracle::{Trouble, Violation};
+pub use workload::name;
+pub use world::{Fault, Host, Outcome, Setup, World, ways};
+
+/// Runs the simulation of `seed`: calls under faults, and then the demand that all comes right.
+/// A safeguard that is `removed` is a planted bug.
+pub fn simulate(seed: u64, removed: Option<Safeguard>) -> Outcome {
+    let chance = Chance::new(seed);
+    let is_crowded = chance.percent(15);
+    let setup = Setup {
+        hosts: chance.one_of([1, 2, 2, 3, 3, 3, 4, 5]),
+        slots: if is_crowded { chance.within(1..5) as u32 } else { 1000 },
+        is_crowded,
+        cache_pages: chance.one_of([16, 256, 4096]),
+        drift_ppm: chance.one_of([0, 100, 20_000]),
+        bucket_ms: chance.one_of([2, 20, 50]),
+        listing_page: chance.one_of([3, 10, 1000]),
+        hiccup_percent: chance.one_of([0, 1, 10]),
+        timeout_s: None,
+        removed,
+    };
+    let (workload, nemesis) = (workload::Workload::draw(&chance), nemesis::Nemesis::draw(&chance));
+    let (length, clear_out) = (chance.millis(10_000..70_000), chance.percent(50));
+    World::run(chance, setup, async |world| {
+        tracing::info!(seed, setup = ?world.setup, ?workload, ?nemesis, ?length, "the plan");
+        world.gather().await;
+        let end = world.now() + length;
+        futures::join!(workload.run(&world, end), nemesis.run(&world, end));
+        world.settle(clear_out).await;
+    })
+}
+
+/// Prints the hosts' logs and the simulator's, each line with the true time and its process.
+pub fn print_logs() {
+    let label: fn(&mut Writer<'_>) -> std::fmt::Result = |line| {
+        let (time, process) = executor::running();
+        write!(line, "{:9.4} p{:<2}", time.as_secs_f64(), process.0)
+    };
+    let filter = EnvFilter::try_from_env("ROOST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_timer(label);
+    // It fails only if logs are being printed already.
+    drop(logs.with_target(false).with_ansi(false).with_test_writer().try_init());
+}

@@ -1,0 +1,300 @@
+//! Faults, at times and in a mix that the seed decides. They overlap freely.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roost_driver::Guest;
+
+use crate::Chance;
+use crate::bucket::{BucketFault, Symptom};
+use crate::network::NetworkFault;
+use crate::oracle::Trouble;
+use crate::world::{Host, World, ways};
+
+const MAX_HOSTS: usize = 7;
+
+/// Which faults one simulation has.
+#[derive(Clone, Debug)]
+pub struct Nemesis {
+    /// The longest pause between two faults.
+    pub gap_ms: u64,
+    mix: Vec<(Blow, u64)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Blow {
+    Kill,
+    KillAll,
+    Pause,
+    Partition,
+    OneWay,
+    Partial,
+    Lossy,
+    BucketAway,
+    BucketFlaky,
+    UnlistedLeases,
+    Cache,
+    CrashGuest,
+    HangGuest,
+    BusyGuest,
+    WallClock,
+    Descriptors,
+    Terminate,
+    Drain,
+    Join,
+}
+
+impl Nemesis {
+    /// Leaves out some kinds of fault and stresses others. One seed in ten has only planned changes,
+    /// under which nothing may be refused.
+    pub fn draw(chance: &Chance) -> Self {
+        let unplanned = [
+            (Blow::Kill, 4),
+            (Blow::KillAll, 1),
+            (Blow::Pause, 6),
+            (Blow::Partition, 3),
+            (Blow::OneWay, 2),
+            (Blow::Partial, 2),
+            (Blow::Lossy, 2),
+            (Blow::BucketAway, 4),
+            (Blow::BucketFlaky, 6),
+            (Blow::UnlistedLeases, 2),
+            (Blow::CrashGuest, 2),
+            (Blow::HangGuest, 1),
+            (Blow::BusyGuest, 2),
+        ];
+        let harmless = [
+            (Blow::Cache, 3),
+            (Blow::WallClock, 1),
+            (Blow::Descriptors, 1),
+            (Blow::Terminate, 3),
+            (Blow::Drain, 2),
+            (Blow::Join, 1),
+        ];
+        let is_gentle = chance.percent(10);
+        let blows = unplanned.into_iter().filter(|_| !is_gentle).chain(harmless);
+        let mix = blows.map(|(blow, weight)| (blow, weight * chance.one_of([0, 0, 1, 1, 3])));
+        Self { mix: mix.collect(), gap_ms: chance.one_of([2000, 6000, 20_000]) }
+    }
+
+    /// Strikes until `end`, and returns once every fault is over.
+    pub async fn run(&self, world: &World, end: Duration) {
+        let planned = tokio::sync::Mutex::new(());
+        let mut faults = FuturesUnordered::new();
+        let mut at = world.now() + world.chance.millis(0..self.gap_ms);
+        while at < end
+            && let Some(blow) = world.chance.weighted(&self.mix)
+        {
+            let planned = &planned;
+            faults.push(async move {
+                world.executor.sleep_until(at).await;
+                Striker { world, chance: &world.chance, planned }.strike(blow).await;
+            });
+            at += world.chance.millis(0..self.gap_ms);
+        }
+        while faults.next().await.is_some() {}
+    }
+}
+
+struct Striker<'a> {
+    world: &'a World,
+    chance: &'a Chance,
+    /// An operator drains or stops one host at a time.
+    planned: &'a tokio::sync::Mutex<()>,
+}
+
+impl Striker<'_> {
+    async fn strike(&self, blow: Blow) -> Option<()> {
+        let Self { world, chance, .. } = self;
+        let host = self.victim().await?;
+        tracing::info!(?blow, host = %host.name, "a fault");
+        world.oracle().count("faults and changes");
+        match blow {
+            Blow::Kill => self.kill(&host).await,
+            Blow::KillAll => {
+                let hosts = world.hosts();
+                futures::future::join_all(hosts.iter().map(|host| self.kill(host))).await;
+            }
+            Blow::Pause => self.hold(world.pause(&host)).await,
+            Blow::Partition | Blow::OneWay | Blow::Partial | Blow::Lossy => {
+                self.hold(world.break_network(self.network_fault(blow, &host))).await;
+            }
+            Blow::BucketAway | Blow::BucketFlaky => {
+                self.hold(world.break_bucket(self.bucket_fault(blow, &host))).await;
+            }
+            Blow::UnlistedLeases => {
+                *world.unlisted_lease_percent.lock() = chance.within(5..50);
+                self.hold(()).await;
+                *world.unlisted_lease_percent.lock() = 0;
+            }
+            Blow::Cache => self.spoil_cache(&host).await,
+            Blow::CrashGuest | Blow::HangGuest => {
+                let guest = chance.pick(world.guests())?;
+                let _trouble = world.trouble(Trouble::Guest);
+                if matches!(blow, Blow::HangGuest) {
+                    guest.hang();
+                    world.executor.within(chance.millis(0..30_000), guest.exited()).await;
+                }
+                guest.crash();
+            }
+            Blow::BusyGuest => {
+                let length = chance.millis(0..30_000);
+                chance.pick(world.guests())?.keep_busy(length);
+                // It excuses refusals, and no loss of state.
+                let _trouble = world.trouble(Trouble::Guest);
+                world.executor.sleep(length).await;
+            }
+            Blow::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),
+            Blow::WallClock => host.process.jump_wall_clock(),
+            Blow::Terminate | Blow::Drain => self.maintain(blow, &host).await?,
+            Blow::Join if world.hosts().len() < MAX_HOSTS => drop(world.add_host()),
+            Blow::Join => {}
+        }
+        tracing::info!(?blow, host = %host.name, "a fault is over");
+        Some(())
+    }
+
+    /// Any host, or one that has just sent a write: that is where the races are.
+    async fn victim(&self) -> Option<Arc<Host>> {
+        let Self { world, chance, .. } = self;
+        if chance.percent(50) {
+            let (ambush, sprung) = tokio::sync::oneshot::channel();
+            *world.ambush.lock() = Some(ambush);
+            if let Some(Ok(writer)) = world.executor.within(Duration::from_secs(3), sprung).await {
+                let delay_ms = chance.one_of([1, 4 * world.setup.bucket_ms]);
+                world.executor.sleep(chance.millis(0..delay_ms)).await;
+                return world.hosts().into_iter().find(|host| host.process.id() == writer);
+            }
+        }
+        chance.pick(world.hosts())
+    }
+
+    /// Keeps a fault up: for less than a lease, for about one, or for much longer.
+    async fn hold<T>(&self, fault: T) {
+        let weights = [(1000, 6), (4000, 8), (12_000, 8), (30_000, 2), (90_000, 1)];
+        let longest_ms = self.chance.weighted(&weights).expect("there are weights");
+        self.world.executor.sleep(self.chance.millis(longest_ms / 4..longest_ms)).await;
+        drop(fault);
+    }
+
+    async fn kill(&self, host: &Arc<Host>) {
+        if self.world.kill(host) {
+            // A host that loses power does not even refuse connections.
+            let others = self.world.hosts();
+            let cut = NetworkFault::Cut(ways(&others, std::slice::from_ref(host)));
+            let dark = self.chance.percent(30).then(|| self.world.break_network(cut));
+            if dark.is_none() && self.chance.percent(60) {
+                let (world, host) = (self.world.clone(), host.clone());
+                let longest_ms = self.chance.one_of([5, 5, 4000]);
+                let delay_ms = self.chance.within(0..longest_ms);
+                self.world.spawn(async move {
+                    world.pass_ms(delay_ms).await;
+                    world.send_coroner(&host).await;
+                });
+            }
+            self.hold((dark, self.world.trouble(Trouble::Shortage))).await;
+            self.replace(host);
+        }
+    }
+
+    fn replace(&self, host: &Host) {
+        if self.chance.percent(30) {
+            return drop(self.world.add_host());
+        }
+        if self.chance.percent(50) {
+            host.medium.wipe();
+        }
+        self.world.restart(host);
+    }
+
+    async fn maintain(&self, blow: Blow, host: &Arc<Host>) -> Option<()> {
+        let world = self.world;
+        let _turn = self.planned.try_lock().ok()?;
+        let is_ready = |other: &Arc<Host>| other.node().is_some_and(|node| node.is_ready());
+        let is_other = |other: &&Arc<Host>| other.address() != host.address();
+        let has_help = world.hosts().iter().filter(is_other).any(is_ready);
+        let is_calm = world.oracle().troubles.is_over();
+        let _shortage = (!has_help || !is_calm).then(|| world.trouble(Trouble::Shortage));
+        if matches!(blow, Blow::Terminate) {
+            world.terminate(host).await.then_some(())?;
+            self.hold(()).await;
+            self.replace(host);
+        } else {
+            world.drain(host, true).await;
+            self.hold(()).await;
+            world.drain(host, false).await;
+        }
+        // An operator waits for one host to be back before going on to the next.
+        world.pass_ms(2000).await;
+        Some(())
+    }
+
+    fn network_fault(&self, blow: Blow, host: &Arc<Host>) -> NetworkFault {
+        let chance = self.chance;
+        let is_near = |other: &Arc<Host>| other.address() == host.address() || chance.percent(25);
+        let (near, far): (Vec<_>, Vec<_>) = self.world.hosts().into_iter().partition(is_near);
+        let mut cut = match blow {
+            Blow::Lossy => {
+                let (percent, delay_ms) = (chance.within(0..40), chance.one_of([5, 200, 3000]));
+                return NetworkFault::Lossy { percent, delay_ms };
+            }
+            Blow::OneWay if chance.percent(50) => ways(&near, &far),
+            Blow::OneWay => ways(&far, &near),
+            _ => [ways(&near, &far), ways(&far, &near)].concat(),
+        };
+        if matches!(blow, Blow::Partial) {
+            cut.retain(|_| chance.percent(50));
+        }
+        if chance.percent(15) { NetworkFault::Deaf(cut) } else { NetworkFault::Cut(cut) }
+    }
+
+    fn bucket_fault(&self, blow: Blow, host: &Host) -> BucketFault {
+        let chance = self.chance;
+        let (late, slow) = (chance.one_of([300, 5000, 40_000]), chance.one_of([300, 1500, 6000]));
+        let symptom = chance.one_of([
+            Symptom::Slow(slow),
+            Symptom::Busy,
+            Symptom::Refused,
+            Symptom::Swallowed,
+            Symptom::AnswerLost,
+            Symptom::Late(late),
+            Symptom::Late(late),
+        ]);
+        BucketFault {
+            process: chance.percent(50).then(|| host.process.id()),
+            percent: if matches!(blow, Blow::BucketAway) { 100 } else { chance.within(5..70) },
+            spares_leases: chance.percent(30),
+            symptom,
+        }
+    }
+
+    async fn spoil_cache(&self, host: &Host) {
+        let medium = &host.medium;
+        match self.chance.within(0..4) {
+            0 => medium.wipe(),
+            1 => medium.damage(self.chance.number()),
+            2 => {
+                medium.snapshot();
+                self.hold(()).await;
+                medium.roll_back();
+            }
+            _ => {
+                medium.set_full(true);
+                self.hold(()).await;
+                medium.set_full(false);
+            }
+        }
+    }
+}
+
+impl World {
+    /// Has `host` give its machines away and take none, or take them again.
+    pub async fn drain(&self, host: &Host, draining: bool) {
+        let Some(node) = host.node() else { return };
+        self.oracle().set_unwilling(host.process.id(), true);
+        host.process.run(async move { drop(node.drain(node.name(), draining).await) }).await;
+        self.oracle().set_unwilling(host.process.id(), draining);
+    }
+}

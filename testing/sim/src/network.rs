@@ -1,0 +1,208 @@
+//! The peer network: datagrams that get lost, and calls that behave as they do over TCP.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use roost_node::Node;
+use roost_types::CallError::{self, NotDelivered, Unanswered};
+use roost_types::{Instant, Network, Runtime, Service};
+
+use crate::executor::Process;
+use crate::world::{Host, World};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
+/// How long a request may lie unread on a connection that its caller has lost.
+const UNREAD_FOR_MS: u64 = 3000;
+
+/// A way in which the network is unwell. It ends when the rule is removed.
+#[derive(Clone, Debug)]
+pub enum NetworkFault {
+    /// Nothing gets from the first of a pair to the second.
+    Cut(Vec<(SocketAddr, SocketAddr)>),
+    /// The same for datagrams alone, so that gossip's view differs from the truth.
+    Deaf(Vec<(SocketAddr, SocketAddr)>),
+    /// Packets are lost, repeated and late, and some connections break.
+    Lossy {
+        /// How many are lost; as many are repeated.
+        percent: u64,
+        /// The most that one is held up.
+        delay_ms: u64,
+    },
+}
+
+/// What becomes of packets from one host to another.
+#[derive(Default)]
+struct Path {
+    is_cut: bool,
+    is_deaf: bool,
+    loss_percent: u64,
+    delay_ms: u64,
+}
+
+fn path(faults: &BTreeMap<u64, NetworkFault>, from: SocketAddr, to: SocketAddr) -> Path {
+    let mut path = Path::default();
+    for fault in faults.values() {
+        match fault {
+            NetworkFault::Cut(pairs) => path.is_cut |= pairs.contains(&(from, to)),
+            NetworkFault::Deaf(pairs) => path.is_deaf |= pairs.contains(&(from, to)),
+            NetworkFault::Lossy { percent, delay_ms } => {
+                path.loss_percent = path.loss_percent.max(*percent);
+                path.delay_ms = path.delay_ms.max(*delay_ms);
+            }
+        }
+    }
+    path
+}
+
+/// One process's end of the network.
+#[derive(Clone)]
+pub struct Port {
+    pub world: World,
+    pub process: Process,
+    pub address: SocketAddr,
+}
+
+impl World {
+    fn path(&self, from: SocketAddr, to: SocketAddr) -> Path {
+        path(&self.network_faults.lock(), from, to)
+    }
+
+    fn latency(&self, path: &Path) -> Duration {
+        self.chance.millis(0..1) + self.chance.millis(0..path.delay_ms + 1)
+    }
+
+    /// Carries part of a stream, for as long as that takes. False if the connection broke instead.
+    async fn carry(&self, from: SocketAddr, to: SocketAddr) -> bool {
+        loop {
+            let path = self.path(from, to);
+            if !path.is_cut && !self.chance.percent(path.loss_percent) {
+                self.executor.sleep(self.latency(&path)).await;
+                return true;
+            }
+            self.executor.sleep(RETRANSMIT_AFTER).await;
+            if self.chance.percent(5) {
+                return false;
+            }
+        }
+    }
+}
+
+impl Port {
+    /// Whether `to` is running, and packets get there and back.
+    pub fn hears_from(&self, to: SocketAddr) -> bool {
+        self.is_open(to) && self.world.listener(to).is_some_and(|host| host.process.is_running())
+    }
+
+    fn is_open(&self, to: SocketAddr) -> bool {
+        !self.world.path(self.address, to).is_cut && !self.world.path(to, self.address).is_cut
+    }
+
+    /// Has the host at `to` run `serve`, at most once, with `deadline` read on its own clock.
+    ///
+    /// `so_far` says what it means if the caller gives up first. A request that is under way may
+    /// still arrive after that.
+    pub async fn exchange<F>(
+        &self,
+        to: SocketAddr,
+        deadline: Instant,
+        so_far: &mut CallError,
+        serve: impl FnOnce(Arc<Host>, Node, Instant) -> F + Send + 'static,
+    ) -> Result<F::Output, CallError>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (world, from) = (self.world.clone(), self.address);
+        let has_connection = world.chance.percent(70);
+        if !has_connection && !self.is_open(to) {
+            world.executor.sleep(CONNECT_TIMEOUT).await;
+            return Err(NotDelivered);
+        }
+        let Some((host, node)) = world.listener(to).and_then(|it| Some((it.clone(), it.node()?)))
+        else {
+            let refusal =
+                if self.is_open(to) { world.chance.millis(0..2) } else { CONNECT_TIMEOUT };
+            world.executor.sleep(refusal).await;
+            return Err(NotDelivered);
+        };
+        *so_far = Unanswered;
+        let slack = world.chance.millis(0..20);
+        let deadline = host.process.reading_at(self.process.time_of(deadline)) - slack;
+        let (mut sender, answer) = tokio::sync::oneshot::channel();
+        // The caller's end may be reset while the other still has the request to read.
+        let path = world.path(from, to);
+        let is_reset = path.loss_percent > 0 && world.chance.percent(path.loss_percent / 4);
+        self.world.spawn(async move {
+            if is_reset {
+                world.executor.sleep(world.chance.millis(0..UNREAD_FOR_MS)).await;
+            }
+            if !world.carry(from, to).await {
+                return;
+            }
+            let served = host.process.clone().run(serve(host, node, deadline));
+            let output = tokio::select! {
+                biased;
+                output = served => output,
+                () = async { sender.closed().await; world.carry(from, to).await; } => return,
+            };
+            if world.carry(to, from).await
+                && let Some(output) = output
+            {
+                drop(sender.send(output));
+            }
+        });
+        if is_reset {
+            return Err(Unanswered);
+        }
+        answer.await.map_err(|_| Unanswered)
+    }
+}
+
+#[async_trait]
+impl Network for Port {
+    fn send(&self, to: SocketAddr, datagram: Bytes) {
+        let world = &self.world;
+        let path = world.path(self.address, to);
+        let is_lost = path.is_cut || path.is_deaf || world.chance.percent(path.loss_percent);
+        let Some(host) = world.listener(to).filter(|_| !is_lost && !self.process.is_dead()) else {
+            return;
+        };
+        for _ in 0..=u32::from(world.chance.percent(path.loss_percent)) {
+            let (arrival, datagram) =
+                (world.executor.sleep(world.latency(&path)), datagram.clone());
+            let receiver = host.clone();
+            host.process.spawn(Box::pin(async move {
+                arrival.await;
+                receiver.node().inspect(|node| node.on_datagram(&datagram));
+            }));
+        }
+    }
+
+    async fn call(
+        &self,
+        to: SocketAddr,
+        service: Service,
+        request: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, CallError> {
+        // As on a real host, a call runs to its end even if its caller has gone.
+        let serve = move |host: Arc<Host>, node: Node, deadline| async move {
+            let (sender, answer) = tokio::sync::oneshot::channel();
+            host.env.spawn(async move {
+                drop(sender.send(node.on_call(service, request, deadline).await));
+            });
+            answer.await
+        };
+        let mut so_far = NotDelivered;
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.exchange(to, deadline, &mut so_far, serve) => Some(outcome),
+            () = self.process.sleep_until(deadline) => None,
+        };
+        outcome.unwrap_or(Err(so_far))?.map_err(|_| Unanswered)
+    }
+}

@@ -1,0 +1,256 @@
+//! Each log is one chain of entries, and nothing that a living thing needs is ever deleted.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use roost_chunks::PackId;
+use roost_fence::lease::Standing;
+use roost_fence::record::{Machine, Record, State};
+use roost_types::{Kind, LogName, Name, OnTimeout};
+
+use super::calls::Effect;
+use super::{Oracle, demand};
+use crate::executor::{ProcessId, START_UNIX_MS};
+use crate::versions::Version;
+
+/// An entry that extended its log.
+pub struct Commit {
+    /// Counts the commits of all logs.
+    pub number: u64,
+    pub record: Record,
+    /// What a living thing in it needs.
+    packs: BTreeSet<PackId>,
+    /// What a volume holds.
+    volume: Version,
+}
+
+impl Oracle {
+    /// The last record of a log.
+    pub fn tail(&self, log: &LogName) -> Option<&Record> {
+        self.logs.get(log)?.last().map(|commit| &commit.record)
+    }
+
+    /// The machines or volumes that exist, with their records.
+    pub fn living(&self, kind: Kind) -> impl Iterator<Item = (&Name, &Record)> {
+        let logs = self.logs.iter().filter(move |(log, _)| log.kind == kind);
+        let tails = logs.filter_map(|(log, commits)| Some((&log.name, &commits.last()?.record)));
+        tails.filter(|(_, record)| record.birth().is_some())
+    }
+
+    /// Each record that has been the last of `log` since commit number `since`.
+    pub(super) fn records_since(&self, log: &LogName, since: u64) -> Vec<Option<&Record>> {
+        let commits = self.logs.get(log).map_or(&[][..], Vec::as_slice);
+        let (before, after) = commits.split_at(commits.partition_point(|it| it.number <= since));
+        let after = after.iter().map(|commit| Some(&commit.record));
+        std::iter::once(before.last().map(|commit| &commit.record)).chain(after).collect()
+    }
+
+    /// Whether the machine in `record` is due to be deleted, by the true date.
+    fn has_timed_out(&self, record: &Record) -> bool {
+        let Some(profile) = record.machine().map(|machine| &machine.profile) else { return false };
+        // A host reads the date to within 2 s, and counts what is left on a clock that is 2% out.
+        let now_unix_ms = START_UNIX_MS + self.now().mul_f64(1.02).as_millis() as u64 + 2000;
+        profile.on_timeout == OnTimeout::Delete
+            && profile.timeout_unix_ms.is_some_and(|due| due <= now_unix_ms)
+    }
+
+    pub(super) fn volume_version(&self, name: &Name) -> Version {
+        let last = self.logs.get(&LogName::volume(name)).and_then(|commits| commits.last());
+        last.map(|commit| commit.volume).unwrap_or_default()
+    }
+
+    pub(super) fn object_was_put(&mut self, pack: PackId, writer: ProcessId) {
+        let existed = self.objects.contains_key(&pack);
+        self.objects.entry(pack.clone()).or_insert(false);
+        if pack.side.is_some() {
+            return self.count("side packs");
+        }
+        // An entry that lands late may have outlived its base, and then has no record.
+        let Ok(record) = self.reader.record(&pack) else {
+            return self.report("bucket-sound", format!("{pack} cannot be read"));
+        };
+        let last = self.tail(&pack.log).cloned();
+        if pack.position == last.as_ref().map(Record::next).unwrap_or_default() {
+            let record = record.expect("the last entry of a log is whole or else unreadable");
+            return self.commit(pack, last, record, writer);
+        }
+        tracing::info!(%pack, writer = writer.0, "an entry lands behind the end of its log");
+        let chain = self.logs.get(&pack.log).map_or(&[][..], Vec::as_slice);
+        let Some(at) = chain.iter().position(|commit| commit.record.position == pack.position)
+        else {
+            return self.report("one-host", format!("{pack} follows nothing that was committed"));
+        };
+        let committed = &chain[at].record;
+        let is_buried = chain[at..].iter().any(|commit| commit.record.birth().is_none());
+        if !existed || !self.objects[&pack] || record.as_ref() == Some(committed) {
+            self.count("entries that landed too late");
+        } else if is_buried && record == Some(committed.redacted()) {
+            self.count("entries redacted");
+        } else {
+            self.report("one-host", format!("{pack} was overwritten by a second writer"));
+        }
+    }
+
+    fn commit(&mut self, entry: PackId, last: Option<Record>, record: Record, writer: ProcessId) {
+        let log = entry.log.clone();
+        let owner = record.machine().and_then(|it| it.owner.as_ref()).map(|run| run.host.as_str());
+        let (epoch, is_alive, seals) = (record.epoch, record.birth().is_some(), record.seals);
+        tracing::info!(%entry, %epoch, owner, is_alive, seals, writer = writer.0, "committed");
+        let packs = if is_alive { record.packs(&log) } else { BTreeSet::new() };
+        for pack in packs.iter().chain([&entry]) {
+            match self.objects.get_mut(pack) {
+                Some(is_counted_on) => *is_counted_on = true,
+                None => self.report("bucket-sound", format!("{entry} needs {pack}, which is gone")),
+            }
+        }
+        let born = last.as_ref().and_then(Record::birth);
+        let is_same_life = born.is_none() || !is_alive || born == record.birth();
+        demand!(self, is_same_life, "unique-name", "{log} was born again without being deleted");
+
+        let mut volume = Version::default();
+        match &record.state {
+            State::Machine(machine) => {
+                self.machine_committed(&log.name, last.as_ref(), &record, machine)
+            }
+            State::Volume(state) => {
+                volume = self.reader.version(&state.data).unwrap_or(Version(u64::MAX));
+                let before = self.volume_version(&log.name);
+                let builds_on = self.versions.includes(volume, before);
+                demand!(
+                    self,
+                    builds_on,
+                    "volume-durable",
+                    "{log} went from {before:?} to {volume:?}"
+                );
+                if born.is_none() {
+                    self.effect(&log.name, Effect::VolumeMade);
+                }
+            }
+            State::Image(_) => unreachable!("the simulator makes no images"),
+            State::Redacted(_) => {
+                self.report("bucket-sound", format!("{entry} ends its log redacted"))
+            }
+            State::Token(_) => {}
+            State::Grave(_) if log.kind == Kind::Token => {}
+            State::Grave(_) if born.is_none() => self.count("births forestalled"),
+            State::Grave(_) if log.kind == Kind::Volume => {
+                self.effect(&log.name, Effect::VolumeDeleted)
+            }
+            State::Grave(_) if last.as_ref().is_some_and(|last| self.has_timed_out(last)) => {
+                self.count("timeouts")
+            }
+            State::Grave(_) => self.effect(&log.name, Effect::Deleted),
+        }
+        self.commits += 1;
+        self.count("commits");
+        let commit = Commit { number: self.commits, record, packs, volume };
+        self.logs.entry(log).or_default().push(commit);
+        if seals {
+            self.check_attachments();
+        }
+    }
+
+    fn machine_committed(
+        &mut self,
+        name: &Name,
+        last: Option<&Record>,
+        record: &Record,
+        machine: &Machine,
+    ) {
+        let before = last.and_then(Record::machine);
+        let last_epoch = last.map(|last| last.epoch).unwrap_or_default();
+        let owner_before = before.and_then(|before| before.owner.as_ref());
+        let has_new_owner = machine.owner.is_some() && machine.owner.as_ref() != owner_before;
+        let is_in_order = record.epoch > last_epoch || record.epoch == last_epoch && !has_new_owner;
+        demand!(self, is_in_order, "epoch-order", "{name} has epoch {} again", record.epoch);
+        if let Some(owner) = owner_before.filter(|_| has_new_owner) {
+            let has_ended = self.leases[&owner.id].standing == Standing::Ended;
+            demand!(self, has_ended, "one-host", "{name} was taken from live {}", owner.host);
+        }
+        if before.is_none() {
+            let is_twin = |other: &Machine| other.receipt.request == machine.receipt.request;
+            let twin = self.living(Kind::Machine).find(|(_, it)| it.machine().is_some_and(is_twin));
+            demand!(self, twin.is_none(), "idempotency", "one request made {name} and {twin:?}");
+        }
+        self.state_committed(name, last, record);
+    }
+
+    fn check_attachments(&self) {
+        for (name, record) in self.living(Kind::Machine) {
+            let Some(volume) = record.machine().and_then(|it| it.settings.volume.as_ref()) else {
+                continue;
+            };
+            let holder =
+                self.tail(&LogName::volume(volume)).and_then(|it| it.volume()?.holder.as_ref());
+            let holds = holder.map(|holder| holder.birth) == record.birth();
+            demand!(self, holds, "unique-attachment", "{name} has {volume}, and so has {holder:?}");
+        }
+    }
+
+    /// Who needs `pack`, if anything does.
+    fn need_for(&self, pack: &PackId) -> Option<String> {
+        let mut chain = self.logs.get(&pack.log).into_iter().flatten().rev().enumerate();
+        let is_it =
+            |commit: &Commit| pack.side.is_none() && commit.record.position == pack.position;
+        if chain.any(|(age, commit)| is_it(commit) && (age == 0 || commit.record.seals)) {
+            return Some("the fence".into());
+        }
+        let needs = |commits: &[Commit]| commits.last().is_some_and(|it| it.packs.contains(pack));
+        self.logs.iter().find(|(_, commits)| needs(commits)).map(|(log, _)| log.to_string())
+    }
+
+    pub(super) fn object_was_deleted(&mut self, pack: &PackId) {
+        if self.objects.remove(pack).is_some() {
+            self.count("objects collected");
+            let need = self.need_for(pack);
+            demand!(self, need.is_none(), "bucket-sound", "{pack} was deleted, needed by {need:?}");
+        }
+    }
+
+    /// Objects that were once of use and are no longer, but are still there. What a writer left
+    /// that had already lost its log may leak, and so may what a living fork has pinned.
+    pub fn garbage(&self) -> Vec<PackId> {
+        let origins =
+            self.living(Kind::Machine).filter_map(|(_, it)| it.machine()?.origin.as_ref());
+        let (mut origins, mut pinned): (Vec<_>, BTreeSet<_>) = (origins.collect(), BTreeSet::new());
+        while let Some(origin) = origins.pop() {
+            let log = origin.parent.clone();
+            for commit in self.logs.get(&log).into_iter().flatten() {
+                if let State::Grave(grave) = &commit.record.state
+                    && let Some(share) = grave.shares.iter().find(|share| share.id == origin.share)
+                {
+                    pinned.extend(share.packs(&log));
+                    origins.extend(grave.origin.as_ref().filter(|_| share.inherits));
+                }
+            }
+        }
+        let used = self.objects.iter().filter(|(_, was_used)| **was_used).map(|(pack, _)| pack);
+        used.filter(|pack| !pinned.contains(pack) && self.need_for(pack).is_none())
+            .cloned()
+            .collect()
+    }
+
+    /// The objects among `contents` whose bytes have the secret of a deleted machine. As with
+    /// [`Oracle::garbage`], what landed after its writer had lost the log may leak.
+    pub fn secrets_kept(&self, contents: &[(String, Bytes)]) -> Vec<String> {
+        let secret = |record: &Record| record.machine()?.profile.environment.get("SECRET").cloned();
+        let records = self.logs.values().flatten().map(|commit| &commit.record);
+        let mut deleted: BTreeSet<_> = records.filter_map(secret).collect();
+        for living in self.living(Kind::Machine).filter_map(|(_, record)| secret(record)) {
+            deleted.remove(&living);
+        }
+        let is_late = |key| PackId::parse(key).is_some_and(|pack| !self.objects[&pack]);
+        let has_one = |bytes: &[u8]| {
+            let mut starts = memchr::memmem::find_iter(bytes, "<secret ");
+            starts.any(|at| deleted.iter().any(|secret| bytes[at..].starts_with(secret.as_bytes())))
+        };
+        let found = contents.iter().filter(|(key, bytes)| !is_late(key) && has_one(bytes));
+        found.map(|(key, _)| format!("a deleted machine's secret in {key}")).collect()
+    }
+
+    /// Checks the whole bucket as `roost fsck` does.
+    pub fn check_bucket(&self) {
+        let problems = self.reader.problems();
+        demand!(self, problems.is_empty(), "bucket-sound", "fsck found {problems:?}");
+    }
+}

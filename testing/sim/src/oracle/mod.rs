@@ -1,0 +1,163 @@
+//! Sees every write to the bucket, all that guests do and all that clients are told, and checks
+//! each against the promises as it happens. Promises are named as in `docs/promises.md`.
+//!
+//! | module | checks |
+//! | --- | --- |
+//! | `leases` | that no healthy host loses its lease |
+//! | `logs` | that each log is one chain, and that nothing needed is deleted |
+//! | `tenancy` | that what is committed, resumed and answered is a lawful state of the machine |
+//! | `calls`, `replies` | that what clients are told is what happened |
+
+mod calls;
+mod leases;
+mod logs;
+mod reader;
+mod replies;
+mod tenancy;
+mod troubles;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use roost_chunks::PackId;
+use roost_store::MemoryBackend;
+use roost_types::{Epoch, LogName, Name, RunId};
+use tokio_util::sync::CancellationToken;
+
+pub use self::calls::CallId;
+pub use self::tenancy::{GuestId, Moment};
+pub use self::troubles::Trouble;
+use crate::executor::{Executor, ProcessId};
+use crate::versions::Versions;
+use crate::world::Setup;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which.
+    pub promise: &'static str,
+    /// When, in true time.
+    pub at: Duration,
+    /// What was seen.
+    pub what: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} broken at {:.3} s: {}", self.promise, self.at.as_secs_f64(), self.what)
+    }
+}
+
+/// Reports that a promise is broken unless a condition holds.
+macro_rules! demand {
+    ($oracle:expr, $holds:expr, $promise:expr, $($what:tt)+) => {
+        if !$holds {
+            let what = format!($($what)+);
+            $oracle.report($promise, what);
+        }
+    };
+}
+pub(crate) use demand;
+
+/// What knows everything.
+pub struct Oracle {
+    pub(crate) versions: Versions,
+    pub(crate) troubles: troubles::Troubles,
+    /// Cancelled at the first violation.
+    pub(crate) broken: CancellationToken,
+    violation: std::cell::OnceCell<Violation>,
+    counts: BTreeMap<&'static str, u64>,
+    executor: Executor,
+    reader: reader::Reader,
+    is_crowded: bool,
+    /// Of each host.
+    slots: usize,
+    leases: BTreeMap<RunId, leases::Seen>,
+    /// The entries that extended each log, in order.
+    logs: BTreeMap<LogName, Vec<logs::Commit>>,
+    commits: u64,
+    /// The logs' objects that exist, and whether a committed record ever counted on each.
+    objects: BTreeMap<PackId, bool>,
+    chunks_read: BTreeSet<LogName>,
+    tenancies: BTreeMap<(Name, Epoch), tenancy::Tenancy>,
+    guests: Vec<tenancy::Birthplace>,
+    ledger: calls::Ledger,
+}
+
+impl Oracle {
+    pub(crate) fn new(executor: Executor, store: MemoryBackend, setup: &Setup) -> Self {
+        Self {
+            versions: Versions::default(),
+            troubles: troubles::Troubles::default(),
+            broken: CancellationToken::new(),
+            violation: std::cell::OnceCell::new(),
+            counts: BTreeMap::new(),
+            executor,
+            reader: reader::Reader::new(store),
+            is_crowded: setup.is_crowded,
+            slots: setup.slots as usize,
+            leases: BTreeMap::new(),
+            logs: BTreeMap::new(),
+            commits: 0,
+            objects: BTreeMap::new(),
+            chunks_read: BTreeSet::new(),
+            tenancies: BTreeMap::new(),
+            guests: Vec::new(),
+            ledger: calls::Ledger::default(),
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.executor.now()
+    }
+
+    /// Ends the simulation with a broken promise.
+    pub fn report(&self, promise: &'static str, what: String) {
+        tracing::error!(promise, "BROKEN: {what}");
+        self.violation.get_or_init(|| Violation { promise, at: self.now(), what });
+        self.broken.cancel();
+    }
+
+    pub(crate) fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    /// How often something of note has happened so far.
+    pub fn counted(&self, what: &str) -> u64 {
+        self.counts.get(what).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn conclude(&mut self) -> (Option<Violation>, BTreeMap<&'static str, u64>) {
+        (self.violation.get().cloned(), self.counts.clone())
+    }
+
+    pub(crate) fn was_put(&mut self, key: &str, writer: ProcessId) {
+        if let Some(run) = leases::run_of(key) {
+            return self.lease_was_put(run, writer);
+        }
+        match PackId::parse(key) {
+            Some(pack) => self.object_was_put(pack, writer),
+            None => tracing::debug!(key, writer = writer.0, "put"),
+        }
+    }
+
+    pub(crate) fn was_deleted(&mut self, key: &str, deleter: ProcessId) {
+        tracing::debug!(key, deleter = deleter.0, "deleted");
+        if let Some(run) = leases::run_of(key) {
+            self.lease_was_deleted(run);
+        } else if let Some(pack) = PackId::parse(key) {
+            self.object_was_deleted(&pack);
+        }
+    }
+
+    pub(crate) fn chunks_were_read(&mut self, key: &str) {
+        self.chunks_read.extend(PackId::parse(key).map(|pack| pack.log));
+        self.count("reads of chunks");
+    }
+
+    /// The logs whose chunks have been read since this was last asked.
+    pub fn take_chunk_reads(&mut self) -> BTreeSet<LogName> {
+        std::mem::take(&mut self.chunks_read)
+    }
+}

@@ -1,0 +1,292 @@
+//! What a client is told must have been true at some moment of its call.
+
+use std::time::Duration;
+
+use roost_fence::lease::Standing;
+use roost_fence::record::Record;
+use roost_node::MachineInfo;
+use roost_types::{Code, Epoch, Error, Kind, LogName, Name};
+
+use super::calls::{Attempt, CallId, Effect, PROMISED_WAIT};
+use super::tenancy::Saved;
+use super::{Oracle, Trouble, demand};
+use crate::client::{Ask, Failure, Reply};
+use crate::executor::ProcessId;
+
+/// How long after a fault has ended it may still cause a retryable error.
+const AFTERMATH: Duration = Duration::from_secs(10);
+
+impl Oracle {
+    pub(crate) fn call_ended(&mut self, id: CallId, outcome: &Result<Reply, Failure>) {
+        tracing::info!(id = id.0, ?outcome, "answer");
+        self.ledger.attempts[id.0].outcome = Some(outcome.clone());
+        let attempt = &self.ledger.attempts[id.0];
+        let waited = self.now() - attempt.began;
+        let was_stopped =
+            self.troubles.any_since(attempt.began, |it| it == Trouble::Paused(attempt.entry));
+        // A guest may think for as long as it likes.
+        let is_in_time = waited <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
+        demand!(
+            self,
+            is_in_time,
+            "answer-in-time",
+            "{id:?} {:?} took {waited:?}",
+            attempt.call.ask
+        );
+        match outcome {
+            Ok(reply) => {
+                self.check_epoch(id, attempt, reply);
+                self.check_success(id, attempt, reply);
+                self.note_success(id, reply);
+            }
+            Err(Failure::Error(error)) => {
+                self.check_error(id, attempt, error);
+                self.check_causes();
+                self.count(if error.code.is_retryable() { "retryable errors" } else { "refusals" });
+            }
+            Err(Failure::NoAnswer) => {}
+        }
+    }
+
+    /// Whether `holds` of the last record of `log` at some moment of the attempt.
+    fn ever(
+        &self,
+        attempt: &Attempt,
+        log: &LogName,
+        holds: impl Fn(Option<&Record>) -> bool,
+    ) -> bool {
+        let records = self.records_since(log, attempt.commits).into_iter();
+        records.map(|record| record.filter(|it| it.birth().is_some())).any(holds)
+    }
+
+    fn check_epoch(&self, id: CallId, attempt: &Attempt, reply: &Reply) {
+        let (call, epoch) = (&attempt.call, reply.epoch);
+        let log = LogName::machine(&call.name);
+        match call.ask {
+            Ask::Create { .. } | Ask::CreateVolume | Ask::DeleteVolume => return,
+            // It may come from a replica that lags.
+            Ask::Status => return,
+            _ => {}
+        }
+        // A repeated fork or checkpoint tells of the first time.
+        let is_retold = matches!(call.ask, Ask::Fork { .. } | Ask::Checkpoint);
+        let attempt = if is_retold { &self.ledger.attempts[attempt.first.0] } else { attempt };
+        let floor = attempt.answered;
+        demand!(self, epoch >= floor, "epoch-order", "{id:?} got epoch {epoch} after {floor}");
+        let was = |epoch| self.ever(attempt, &log, |it| it.is_some_and(|it| it.epoch == epoch));
+        demand!(self, was(epoch), "epoch-order", "{id:?} got epoch {epoch}, which was over");
+        let fits = call.if_epoch.is_none_or(was);
+        demand!(self, fits, "if-epoch", "{id:?} acted, but not in {:?}", call.if_epoch);
+    }
+
+    fn check_success(&self, id: CallId, attempt: &Attempt, reply: &Reply) {
+        let name = &attempt.call.name;
+        let first = &self.ledger.attempts[attempt.first.0];
+        let tenancy = self.tenancies.get(&(name.clone(), reply.epoch));
+        // What the guest had made when the call began, if that was in `epoch`.
+        let made = |it: &Attempt, epoch| it.state.filter(|it| it.0 == epoch).map(|it| it.1);
+        let (owed, saved) = (made(attempt, reply.epoch), tenancy.map_or(&[][..], |it| &it.saved));
+        let is_saved = owed.is_none_or(|owed| saved.iter().any(|it| it.covers(owed)));
+        let is_kin = |other: &CallId| self.ledger.attempts[other.0].first == attempt.first;
+        let mut caused = self.ledger.events.iter().filter(|it| it.suspects.iter().any(is_kin));
+        let (promise, holds) = match &attempt.call.ask {
+            Ask::Request(_) => ("address", attempt.deliveries > 0),
+            Ask::Status if reply.is_asleep => ("asleep", is_saved),
+            Ask::Status | Ask::Wake => return,
+            Ask::Suspend => ("memory-resumed", is_saved),
+            Ask::Reboot => {
+                let has_no_memory = saved.first().is_some_and(|it| it.memory.is_none());
+                ("reboot", has_no_memory && reply.epoch > attempt.answered)
+            }
+            Ask::Flush => (
+                "disk-flushed",
+                owed.is_none_or(|owed| saved.iter().any(|it| it.root >= owed.disks.root)),
+            ),
+            Ask::Checkpoint => {
+                let is_recent = |epoch, kept: Saved| {
+                    epoch == reply.epoch && made(first, epoch).is_none_or(|it| kept.covers(it))
+                };
+                let id = reply.checkpoint.as_deref().unwrap_or_default();
+                ("restore", self.ledger.kept(name, id, is_recent))
+            }
+            Ask::Restore(id) => {
+                let began_with = tenancy.map(|tenancy| tenancy.saved[0]);
+                let is_back = self.ledger.kept(name, id, |_, kept| Some(kept) == began_with);
+                ("restore", is_back && reply.epoch > attempt.answered)
+            }
+            Ask::Create { .. } | Ask::Fork { .. } => {
+                let is_it = |name: &Name| reply.made.as_ref().is_some_and(|made| made.0 == *name);
+                self.check_sole_maker(id, attempt, reply);
+                (
+                    "unique-name",
+                    caused.any(|it| is_it(&it.name) && matches!(it.effect, Effect::Born { .. })),
+                )
+            }
+            Ask::Delete | Ask::DropCheckpoint(_) | Ask::CreateVolume | Ask::DeleteVolume => {
+                ("deleted-stays", caused.next().is_some())
+            }
+        };
+        demand!(self, holds, promise, "{id:?} {:?} got {reply:?}, untruly", attempt.call);
+    }
+
+    /// Two calls that are not repeats of each other never make the same machine.
+    fn check_sole_maker(&self, id: CallId, attempt: &Attempt, reply: &Reply) {
+        for (index, other) in self.ledger.attempts.iter().enumerate() {
+            let is_same = matches!(&other.outcome, Some(Ok(it)) if it.made == reply.made);
+            let is_alone = !is_same || other.first == attempt.first;
+            let differs = is_same && matches!(&other.outcome, Some(Ok(it)) if it != reply);
+            demand!(self, !differs, "idempotency", "{id:?} got {reply:?}, unlike call {index}");
+            demand!(self, is_alone, "unique-name", "{id:?} and call {index} made {:?}", reply.made);
+        }
+    }
+
+    fn note_success(&mut self, id: CallId, reply: &Reply) {
+        let Attempt { call, entry, first, .. } = &self.ledger.attempts[id.0];
+        let (name, epoch) = reply.made.clone().unwrap_or((call.name.clone(), reply.epoch));
+        let is_request = matches!(call.ask, Ask::Request(_));
+        if !matches!(call.ask, Ask::Status | Ask::CreateVolume | Ask::DeleteVolume) {
+            let answered = self.ledger.answered.entry(name.clone()).or_default();
+            *answered = epoch.max(*answered);
+            if !is_request && *first == id {
+                let shown = self.ledger.shown.entry((*entry, name)).or_default();
+                *shown = (epoch, call.ask == Ask::Delete).max(*shown);
+            }
+        }
+        self.count(if is_request { "requests answered" } else { "calls answered" });
+    }
+
+    fn check_error(&self, id: CallId, attempt: &Attempt, error: &Error) {
+        let (call, ask) = (&attempt.call, &attempt.call.ask);
+        let log = match ask {
+            Ask::CreateVolume | Ask::DeleteVolume => LogName::volume(&call.name),
+            _ => LogName::machine(&call.name),
+        };
+        let volume = match ask {
+            Ask::Create { settings, .. } => settings.volume.as_ref(),
+            _ => Some(&call.name),
+        };
+        let is_write = matches!(ask, Ask::Request(work) if !work.is_read());
+        let had_effect = is_write && attempt.deliveries > 0 && error.code.status() != 502;
+        demand!(self, !had_effect, "refusal-no-effect", "{id:?} reached the guest, got {error:?}");
+        let (promise, is_true) = match (error.code, ask) {
+            (Code::NotFound, Ask::Create { .. }) => {
+                let is_absent =
+                    |name| self.ever(attempt, &LogName::volume(name), |it| it.is_none());
+                ("never-404", volume.is_some_and(is_absent))
+            }
+            (
+                Code::NotFound,
+                Ask::Restore(id) | Ask::DropCheckpoint(id) | Ask::Fork { checkpoint: Some(id), .. },
+            ) => {
+                let has = |it: &Record| {
+                    it.machine().is_some_and(|it| it.checkpoints.iter().any(|it| it.id == *id))
+                };
+                ("never-404", self.ever(attempt, &log, |it| !it.is_some_and(has)))
+            }
+            (Code::NotFound, _) => ("never-404", self.ever(attempt, &log, |it| it.is_none())),
+            (Code::NameTaken, Ask::Fork { child, .. }) => {
+                ("unique-name", self.ever(attempt, &LogName::machine(child), |it| it.is_some()))
+            }
+            (Code::NameTaken, _) => ("unique-name", self.ever(attempt, &log, |it| it.is_some())),
+            (Code::VolumeAttached, _) => {
+                let has = |it: &Record| {
+                    it.machine().is_some_and(|it| it.settings.volume.as_ref() == volume)
+                };
+                let mut machines = self.logs.keys().filter(|log| log.kind == Kind::Machine);
+                (
+                    "unique-attachment",
+                    machines.any(|log| self.ever(attempt, log, |it| it.is_some_and(has))),
+                )
+            }
+            (Code::EpochMismatch, _) => {
+                ("if-epoch", self.ever(attempt, &log, |it| it.map(|it| it.epoch) != call.if_epoch))
+            }
+            (Code::FleetFull, _) => ("slots", self.had_no_free_slot(attempt)),
+            (code, _) if code.is_retryable() => {
+                ("all-answer", self.is_excused(attempt, &log, code))
+            }
+            _ => ("answer-shape", false),
+        };
+        demand!(self, is_true, promise, "{id:?} {ask:?} of {} got {error:?}", call.name);
+    }
+
+    /// Whether each host that held a lease throughout the attempt was, at some moment of it, full
+    /// or unwilling. No fault excuses a 507: it is final.
+    fn had_no_free_slot(&self, attempt: &Attempt) -> bool {
+        let mut hosts = self.leases.iter().filter(|(_, lease)| {
+            lease.standing == Standing::Held && lease.began_at < attempt.began
+        });
+        hosts.all(|(run, lease)| {
+            let is_its = |it: &Record| {
+                it.machine().and_then(|it| it.owner.as_ref()).is_some_and(|it| it.id == *run)
+            };
+            let owned =
+                self.logs.keys().filter(|log| self.ever(attempt, log, |it| it.is_some_and(is_its)));
+            let unwilling_until = self.ledger.unwilling.get(&lease.holder);
+            owned.count() >= self.slots || unwilling_until.is_some_and(|it| *it >= attempt.began)
+        })
+    }
+
+    /// Notes that `host` is about to be told to take no machines, or has been told to take them again.
+    pub(crate) fn set_unwilling(&mut self, host: ProcessId, is_unwilling: bool) {
+        self.ledger.unwilling.insert(host, if is_unwilling { Duration::MAX } else { self.now() });
+    }
+
+    /// Whether a log that the attempt needs has been overloaded at `since` or later.
+    fn was_overloaded(&self, attempt: &Attempt, log: &LogName, since: Duration) -> bool {
+        let mut needed = vec![log.clone()];
+        match &attempt.call.ask {
+            Ask::Fork { child, .. } => needed.push(LogName::machine(child)),
+            Ask::Create { settings, .. } => {
+                needed.extend(settings.volume.iter().map(LogName::volume))
+            }
+            _ => {}
+        }
+        // A machine's new owner claims its volume, and a volume's new holder looks for its last.
+        let records = needed.iter().flat_map(|log| self.records_since(log, attempt.commits));
+        let partner = |record: &Record| match record.volume() {
+            Some(volume) => Some(LogName::machine(&volume.holder.as_ref()?.machine)),
+            None => record.machine()?.settings.volume.as_ref().map(LogName::volume),
+        };
+        let partners: Vec<_> = records.flatten().filter_map(partner).collect();
+        let mut times =
+            needed.iter().chain(&partners).filter_map(|it| self.ledger.overloaded.get(it));
+        times.any(|at| *at >= since)
+    }
+
+    /// Whether a fault, a lack of slots, overload or a rival call accounts for a retryable error.
+    fn is_excused(&self, attempt: &Attempt, log: &LogName, code: Code) -> bool {
+        let is_rival = |other: &Attempt| {
+            other.call.name == attempt.call.name
+                && matches!(
+                    other.call.ask,
+                    Ask::Delete | Ask::Reboot | Ask::Restore(_) | Ask::DeleteVolume
+                )
+                && (other.outcome.is_none() || other.began + PROMISED_WAIT >= attempt.began)
+        };
+        let since = attempt.began.saturating_sub(AFTERMATH);
+        self.is_crowded
+            || self.troubles.any_since(since, |_| true)
+            || self.was_overloaded(attempt, log, since)
+            || code == Code::Interrupted && self.ledger.attempts.iter().any(is_rival)
+    }
+
+    /// A host's list shows the effect of every call that it has answered.
+    pub(crate) fn was_listed(&mut self, host: ProcessId, listed: &[MachineInfo]) {
+        for ((_, name), &(epoch, is_deleted)) in
+            self.ledger.shown.iter().filter(|(it, _)| it.0 == host)
+        {
+            let floor = if is_deleted { epoch.next() } else { epoch };
+            let is_shown = match listed.iter().find(|machine| machine.name == *name) {
+                Some(machine) => machine.epoch >= floor,
+                None => self.was_deleted_since(name, epoch),
+            };
+            demand!(self, is_shown, "own-writes", "{host:?} no longer lists {name} as it answered");
+        }
+    }
+
+    fn was_deleted_since(&self, name: &Name, epoch: Epoch) -> bool {
+        let mut records = self.records_since(&LogName::machine(name), 0).into_iter().flatten();
+        records.any(|record| record.birth().is_none() && record.epoch >= epoch)
+    }
+}

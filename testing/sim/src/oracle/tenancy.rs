@@ -1,0 +1,332 @@
+//! One epoch of one machine: what its guests have made, and how much of that is in the bucket.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_driver::{DiskError, Launch};
+use roost_fence::record::{Machine, Record, Snapshot};
+use roost_types::{Epoch, LogName, Name};
+
+use super::calls::Effect;
+use super::{Oracle, demand};
+use crate::executor::ProcessId;
+use crate::guest::{Done, device_state};
+use crate::versions::{Disks, Stroke, Version};
+
+/// The oldest that an unflushed write may be when its machine answers.
+const FLUSHED_WITHIN: Duration = Duration::from_secs(60);
+/// How long a host that is leaving tries to save its machines.
+const LEAVING_TAKES: Duration = Duration::from_secs(90);
+
+/// Names a guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GuestId(usize);
+
+/// All of a guest's state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Moment {
+    pub memory: Version,
+    pub disks: Disks,
+}
+
+/// What a snapshot holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Saved {
+    /// Unless it is not to be resumed.
+    pub memory: Option<Version>,
+    pub root: Version,
+}
+
+impl Saved {
+    /// Whether it has all of a `moment` of the same epoch.
+    pub fn covers(&self, moment: Moment) -> bool {
+        self.memory >= Some(moment.memory) && self.root >= moment.disks.root
+    }
+}
+
+pub struct Tenancy {
+    /// Each state that was committed, from the one that it began with.
+    pub saved: Vec<Saved>,
+    /// The present state, once there has been a guest.
+    pub live: Option<Moment>,
+    pub guest: Option<GuestId>,
+    /// Whether a guest was made to crash.
+    has_failed: bool,
+    /// Whether the root disk may go back too: the volume was seized, or a guest failed to start.
+    may_lose_writes: bool,
+    /// The versions of the root disk that are not in the bucket, and when each was made.
+    unflushed: VecDeque<(Version, Duration)>,
+}
+
+impl Tenancy {
+    pub fn durable(&self) -> Saved {
+        *self.saved.last().expect("an epoch begins with a commit")
+    }
+}
+
+/// Where a guest belongs. It has no epoch if its host had already lost the machine.
+pub struct Birthplace {
+    name: Name,
+    epoch: Option<Epoch>,
+    volume: Option<Name>,
+}
+
+impl Oracle {
+    pub(super) fn read_saved(&self, snapshot: &Snapshot) -> Saved {
+        let read = |manifest| self.reader.version(manifest).unwrap_or(Version(u64::MAX));
+        let memory = snapshot.resume.as_ref().map(|_| read(&snapshot.memory));
+        Saved { memory, root: read(&snapshot.disk) }
+    }
+
+    /// The epoch in which `name` has an owner, going by the bucket.
+    pub(super) fn owned_epoch(&self, name: &Name) -> Option<Epoch> {
+        let record = self.tail(&LogName::machine(name))?;
+        record.machine()?.owner.as_ref().map(|_| record.epoch)
+    }
+
+    /// The epoch of a guest, unless that is over.
+    fn tenancy_of(&mut self, guest: GuestId) -> Option<&mut Tenancy> {
+        let Birthplace { name, epoch, .. } = &self.guests[guest.0];
+        let epoch = epoch.filter(|_| *epoch == self.owned_epoch(name))?;
+        self.tenancies.get_mut(&(name.clone(), epoch))
+    }
+
+    /// Checks a machine's new `record`, which follows `last`.
+    pub(super) fn state_committed(&mut self, name: &Name, last: Option<&Record>, record: &Record) {
+        let machine = record.machine().expect("the caller has looked");
+        let saved = self.read_saved(&machine.saved);
+        if let Some(memory) = saved.memory {
+            let fits = self.versions.disks_of(memory).root == saved.root;
+            demand!(self, fits, "memory-with-disks", "{name} saved {saved:?}, of two moments");
+        }
+        match last.and_then(|last| Some((last.epoch, last.machine()?))) {
+            None => {
+                let parent = machine.origin.as_ref().map(|origin| origin.parent.name.clone());
+                self.effect(
+                    name,
+                    Effect::Born { settings: machine.settings.clone(), parent, saved },
+                );
+            }
+            Some((epoch, before)) => {
+                self.checkpoints_committed(name, record.epoch, before, machine, saved);
+                if epoch == record.epoch {
+                    return self.saved_within_epoch(name, epoch, machine, saved);
+                }
+                self.epoch_ended(name, epoch, before, machine, saved);
+            }
+        }
+        let (live, guest, unflushed) = Default::default();
+        let tenancy = Tenancy {
+            saved: vec![saved],
+            live,
+            guest,
+            has_failed: false,
+            may_lose_writes: false,
+            unflushed,
+        };
+        self.tenancies.insert((name.clone(), record.epoch), tenancy);
+    }
+
+    fn saved_within_epoch(&mut self, name: &Name, epoch: Epoch, machine: &Machine, saved: Saved) {
+        let key = (name.clone(), epoch);
+        let (before, live) = (self.tenancies[&key].durable(), self.tenancies[&key].live);
+        let is_between =
+            |old, new, live| new == old || new > old && self.versions.includes(live, new);
+        let now = live.unwrap_or_default();
+        let root_is_lawful = is_between(before.root, saved.root, now.disks.root);
+        demand!(self, root_is_lawful, "disk-moment", "{name} saved {saved:?} over {before:?}");
+        let memory_is_lawful = match saved.memory {
+            Some(memory) => is_between(before.memory.unwrap_or_default(), memory, now.memory),
+            None => before.memory.is_none() || before.root != saved.root,
+        };
+        demand!(self, memory_is_lawful, "memory-resumed", "{name} saved {saved:?} over {before:?}");
+        let is_whole = machine.owner.is_some() || live.is_none_or(|live| saved.covers(live));
+        demand!(self, is_whole, "back-only-on-crash", "{name} was released without {live:?}");
+
+        let tenancy = self.tenancies.get_mut(&key).expect("it was there a moment ago");
+        tenancy.saved.push(saved);
+        tenancy.unflushed.retain(|(version, _)| *version > saved.root);
+    }
+
+    fn epoch_ended(
+        &mut self,
+        name: &Name,
+        epoch: Epoch,
+        before: &Machine,
+        after: &Machine,
+        saved: Saved,
+    ) {
+        let old = &self.tenancies[&(name.clone(), epoch)];
+        let (durable, live, has_failed) = (old.durable(), old.live, old.has_failed);
+        if before.owner == after.owner {
+            let has_every_write = saved.root == live.map_or(durable.root, |live| live.disks.root);
+            let memory = durable.memory.filter(|_| saved.root == durable.root);
+            let is_recovery = has_every_write && saved.memory == memory
+                || old.may_lose_writes && saved == durable;
+            if has_failed && is_recovery {
+                return self.count("recoveries of a guest");
+            }
+            let could_be_reboot = has_every_write && saved.memory.is_none();
+            return self.effect(name, Effect::WentBack { to: saved, could_be_reboot });
+        }
+        demand!(self, saved == durable, "disk-flushed", "{name} had {durable:?}, now {saved:?}");
+        let Some(owner) = &before.owner else { return self.count("moves") };
+        let lease = &self.leases[&owner.id];
+        let since = lease.changed_at.saturating_sub(LEAVING_TAKES);
+        let is_excused = has_failed
+            || lease.was_taken
+            || self.troubles.any_since(since, |it| it.hinders(lease.holder));
+        let is_whole = live.is_none_or(|live| saved.covers(live));
+        demand!(self, is_whole || is_excused, "back-only-on-crash", "{name} lost {live:?}");
+        self.count("rescues");
+    }
+
+    fn checkpoints_committed(
+        &mut self,
+        name: &Name,
+        epoch: Epoch,
+        before: &Machine,
+        after: &Machine,
+        saved: Saved,
+    ) {
+        for old in before.checkpoints.iter().filter(|old| !after.checkpoints.contains(old)) {
+            self.effect(name, Effect::CheckpointDropped(old.id.clone()));
+        }
+        for new in after.checkpoints.iter().filter(|new| !before.checkpoints.contains(new)) {
+            let kept = self.read_saved(&new.snapshot);
+            demand!(self, kept == saved, "restore", "{name} kept {kept:?} while it was {saved:?}");
+            self.ledger.checkpoints.push((name.clone(), new.id.clone(), epoch, kept));
+            self.effect(name, Effect::CheckpointMade);
+        }
+    }
+
+    /// Checks what a new guest has `found`, and returns the state that it runs from.
+    pub(crate) fn guest_started(
+        &mut self,
+        launch: &Launch,
+        process: ProcessId,
+        found: Moment,
+    ) -> (GuestId, Moment) {
+        let (name, id) = (&launch.name, GuestId(self.guests.len()));
+        let owner = self.tail(&LogName::machine(name)).and_then(|it| it.machine()?.owner.as_ref());
+        let is_owner = owner.is_some_and(|owner| self.leases[&owner.id].holder == process);
+        let epoch = self.owned_epoch(name).filter(|_| is_owner);
+        let volume = launch.settings.volume.clone();
+        let durable_volume = volume.as_ref().map(|it| self.volume_version(it)).unwrap_or_default();
+        self.guests.push(Birthplace { name: name.clone(), epoch, volume });
+        tracing::info!(%name, ?id, ?epoch, ?found, "a guest starts");
+        self.count(if launch.resume.is_some() { "resumes" } else { "boots" });
+
+        let devices = (found.memory != Version(0)).then(|| device_state(found.memory));
+        demand!(
+            self,
+            launch.resume == devices,
+            "nothing-lost",
+            "{name} has another moment's devices"
+        );
+        let mut moment = found;
+        if launch.resume.is_none() {
+            moment.memory = self.versions.add(Version(0), Stroke::default(), found.disks);
+        }
+        let Some(tenancy) = self.tenancy_of(id) else { return (id, moment) };
+        let (rival, live) = (tenancy.guest.replace(id), tenancy.live.replace(moment));
+        let Saved { memory, root } = tenancy.durable();
+        demand!(self, rival.is_none(), "one-host", "{name} has two guests in one epoch");
+        if let Some(live) = live {
+            demand!(
+                self,
+                found == live,
+                "nothing-lost",
+                "{name} slept as {live:?}, woke as {found:?}"
+            );
+            return (id, moment);
+        }
+        let disks = Disks { root, volume: durable_volume };
+        demand!(
+            self,
+            found.disks.root == root,
+            "disk-flushed",
+            "{name} has {found:?}, not {disks:?}"
+        );
+        demand!(
+            self,
+            found.disks == disks,
+            "volume-durable",
+            "{name} has {found:?}, not {disks:?}"
+        );
+        match memory.filter(|memory| self.versions.disks_of(*memory) == disks) {
+            Some(it) => demand!(self, found.memory == it, "memory-resumed", "{name} lost {it:?}"),
+            None => demand!(
+                self,
+                launch.resume.is_none(),
+                "memory-with-disks",
+                "{name} resumed {found:?}"
+            ),
+        }
+        (id, moment)
+    }
+
+    pub(crate) fn guest_read(&mut self, guest: GuestId, version: Version, page: u64, word: u64) {
+        let (name, right) = (&self.guests[guest.0].name, self.versions.word(version, page));
+        demand!(self, word == right, "nothing-lost", "{name} misread page {page} of {version:?}");
+    }
+
+    pub(crate) fn guest_changed(&mut self, guest: GuestId, moment: Moment) {
+        tracing::debug!(?guest, ?moment, "a guest writes");
+        let now = self.now();
+        if let Some(tenancy) = self.tenancy_of(guest)
+            && tenancy.live.replace(moment).is_some_and(|it| it.disks.root != moment.disks.root)
+        {
+            tenancy.unflushed.push_back((moment.disks.root, now));
+        }
+    }
+
+    pub(crate) fn guest_failed(&mut self, guest: GuestId) {
+        tracing::info!(?guest, name = %self.guests[guest.0].name, "a guest crashes");
+        self.tenancy_of(guest).into_iter().for_each(|tenancy| tenancy.has_failed = true);
+    }
+
+    /// No client has seen what this guest wrote, so it need not be kept.
+    pub(crate) fn guest_never_started(&mut self, guest: GuestId) {
+        self.tenancy_of(guest).into_iter().for_each(|tenancy| tenancy.may_lose_writes = true);
+    }
+
+    /// The machine that holds the volume in `record` may now go back, as if its guest had crashed.
+    pub(crate) fn volume_was_seized(&mut self, record: &Record) {
+        let holder = record.volume().and_then(|volume| volume.holder.as_ref());
+        let key = holder.map(|holder| (holder.machine.clone(), record.epoch));
+        let tenancy = key.and_then(|key| self.tenancies.get_mut(&key));
+        let tenancy = tenancy.expect("it is attached");
+        (tenancy.has_failed, tenancy.may_lose_writes) = (true, true);
+    }
+
+    pub(crate) fn guest_ended(&mut self, guest: GuestId) {
+        tracing::debug!(?guest, "a guest is killed");
+        if let Some(tenancy) = self.tenancy_of(guest) {
+            tenancy.guest.take_if(|running| *running == guest);
+        }
+    }
+
+    /// Only the guest of a host that has lost its lease may be refused by a disk.
+    pub(crate) fn guest_lost_a_disk(&mut self, guest: GuestId, error: &DiskError) {
+        let is_current = self.tenancy_of(guest).is_some();
+        let name = &self.guests[guest.0].name;
+        demand!(self, !is_current, "nothing-lost", "a disk of {name} failed: {error}");
+    }
+
+    /// An answer leaves the guest's host.
+    pub(crate) fn answer_released(&mut self, done: Done, epoch: Epoch) {
+        let now = self.now();
+        let oldest = self.tenancy_of(done.guest).map(|it| it.unflushed.front().map(|it| it.1));
+        let Birthplace { name, epoch: own, volume } = &self.guests[done.guest.0];
+        let Some(oldest) = oldest.filter(|_| *own == Some(epoch)) else {
+            return self.report("epoch-order", format!("an outdated copy of {name} answered"));
+        };
+        let is_flushed = oldest.is_none_or(|written| now - written <= FLUSHED_WITHIN);
+        demand!(self, is_flushed, "disk-minute", "{name} answered, unflushed since {oldest:?}");
+        if let (Some(synced), Some(volume)) = (done.synced, volume) {
+            let is_durable = self.versions.includes(self.volume_version(volume), synced);
+            demand!(self, is_durable, "volume-durable", "{volume} lacks acknowledged {synced:?}");
+        }
+    }
+}

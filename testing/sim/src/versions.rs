@@ -1,0 +1,99 @@
+//! What guests write, arranged so that any page that is ever read can be checked.
+//!
+//! Each change to a space makes a new [`Version`] of it, and puts that number in its page 0. The
+//! versions form a tree, which says what every other page must then hold.
+
+use roost_types::PAGE_BYTES;
+
+/// One state of a memory, a root disk or a volume. A later one has a higher number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version(pub u64);
+
+/// Pages that were given new contents.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stroke {
+    /// The first page, never 0.
+    pub first: u64,
+    /// How many.
+    pub count: u64,
+    /// What the first is filled with; the next has one more. Zero makes them all zero.
+    pub word: u64,
+}
+
+impl Stroke {
+    fn word_at(&self, page: u64) -> Option<u64> {
+        let offset = page.checked_sub(self.first).filter(|offset| *offset < self.count)?;
+        Some(if self.word == 0 { 0 } else { self.word + offset })
+    }
+
+    /// The pages.
+    pub fn bytes(&self) -> Vec<u8> {
+        let pages = self.first..self.first + self.count;
+        pages.filter_map(|page| self.word_at(page)).map(page_of).collect::<Vec<_>>().concat()
+    }
+}
+
+/// A page filled with `word`.
+pub fn page_of(word: u64) -> Vec<u8> {
+    word.to_le_bytes().repeat(PAGE_BYTES / 8)
+}
+
+/// What `page` is filled with, unless it is torn or garbled.
+pub fn word_of(page: &[u8]) -> Option<u64> {
+    let word = u64::from_le_bytes(*page.first_chunk()?);
+    (page[8..] == page[..PAGE_BYTES - 8]).then_some(word)
+}
+
+/// A root disk and a volume at one moment. Without a volume, that is version 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Disks {
+    pub root: Version,
+    pub volume: Version,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Step {
+    parent: Version,
+    stroke: Stroke,
+    /// For a version of memory, the disks that went with it.
+    disks: Disks,
+}
+
+/// Every version that any guest has made. Version 0 is all zeros.
+#[derive(Default)]
+pub struct Versions(Vec<Step>);
+
+impl Versions {
+    pub fn add(&mut self, parent: Version, stroke: Stroke, disks: Disks) -> Version {
+        self.0.push(Step { parent, stroke, disks });
+        Version(self.0.len() as u64)
+    }
+
+    fn step(&self, version: Version) -> Option<&Step> {
+        self.0.get(usize::try_from(version.0).ok()?.checked_sub(1)?)
+    }
+
+    fn lineage(&self, version: Version) -> impl Iterator<Item = &Step> {
+        std::iter::successors(self.step(version), |step| self.step(step.parent))
+    }
+
+    /// Whether `later` is `earlier`, or was made from it.
+    pub fn includes(&self, later: Version, earlier: Version) -> bool {
+        later == earlier || self.lineage(later).any(|step| step.parent == earlier)
+    }
+
+    /// What a page must be filled with.
+    pub fn word(&self, version: Version, page: u64) -> u64 {
+        self.lineage(version).find_map(|step| step.stroke.word_at(page)).unwrap_or(0)
+    }
+
+    /// Every stroke that went into `version`.
+    pub fn strokes(&self, version: Version) -> Vec<Stroke> {
+        self.lineage(version).map(|step| step.stroke).collect()
+    }
+
+    /// The disks that a version of memory was made with.
+    pub fn disks_of(&self, memory: Version) -> Disks {
+        self.step(memory).map(|step| step.disks).unwrap_or_default()
+    }
+}

@@ -1,0 +1,176 @@
+//! Clients that use the whole API on a few names, so that their calls collide.
+
+use std::time::Duration;
+
+use roost_types::{Epoch, Kind, LogName, Name, Settings};
+
+use crate::Chance;
+use crate::client::{Ask, Call};
+use crate::guest::Work;
+use crate::world::World;
+
+/// What clients do in one simulation.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// How many names machines may have, besides those that Roost makes up.
+    pub names: u64,
+    /// The longest pause between two calls.
+    pub gap_ms: u64,
+    mix: Vec<(Move, u64)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Move {
+    Request(Work),
+    Create,
+    Fork,
+    Status,
+    List,
+    Wake,
+    Suspend,
+    Flush,
+    Reboot,
+    Delete,
+    Checkpoint,
+    DropCheckpoint,
+    Restore,
+    CreateVolume,
+    DeleteVolume,
+}
+
+const VOLUMES: u64 = 3;
+const BULK_WRITES: u64 = 3;
+
+/// A name that is known to be lawful.
+pub fn name(text: impl AsRef<str>) -> Name {
+    text.as_ref().parse().expect("the name is a DNS label")
+}
+
+impl Workload {
+    /// Leaves out some kinds of call and stresses others: one even mix would hide the bugs that
+    /// need, say, many forks and no deletes.
+    pub fn draw(chance: &Chance) -> Self {
+        let usual = [
+            (Move::Request(Work::Read), 10),
+            (Move::Request(Work::Count), 10),
+            (Move::Request(Work::Disk), 10),
+            (Move::Request(Work::Volume), 10),
+            (Move::Request(Work::VolumeUnsynced), 3),
+            (Move::Fork, 4),
+            (Move::Status, 2),
+            (Move::List, 4),
+            (Move::Wake, 1),
+            (Move::Suspend, 3),
+            (Move::Flush, 3),
+            (Move::Delete, 2),
+            (Move::Checkpoint, 3),
+            (Move::DropCheckpoint, 2),
+            (Move::Restore, 2),
+            (Move::DeleteVolume, 1),
+            (Move::Reboot, 1),
+        ];
+        let vary = |(what, weight): (Move, u64)| (what, weight * chance.one_of([0, 1, 1, 1, 4]));
+        let mut mix = usual.map(vary).to_vec();
+        mix.extend([(Move::Create, 6), (Move::CreateVolume, 2)]);
+        mix.push((Move::Request(Work::Bulk), u64::from(chance.percent(3))));
+        Self {
+            names: chance.one_of([1, 2, 4, 8, 16]),
+            gap_ms: chance.one_of([150, 400, 1000]),
+            mix,
+        }
+    }
+
+    /// Makes calls, without waiting for their answers, until `end`.
+    pub async fn run(&self, world: &World, end: Duration) {
+        let (mut number, mut bulk_writes) = (0, 0);
+        while world.now() < end {
+            // Calls come in bursts, so that some race.
+            let gap_ms = world.chance.one_of([10, self.gap_ms]);
+            world.executor.sleep(world.chance.millis(0..gap_ms)).await;
+            let chosen = world.chance.weighted(&self.mix).expect("creates always have weight");
+            number += 1;
+            if matches!(chosen, Move::Request(Work::Bulk)) {
+                bulk_writes += 1;
+                if bulk_writes > BULK_WRITES {
+                    continue;
+                }
+            }
+            if let Some(call) = self.call(world, chosen, number) {
+                world.spawn(repeat_if_keyed(world.clone(), call));
+            }
+        }
+    }
+
+    fn call(&self, world: &World, chosen: Move, number: u32) -> Option<Call> {
+        let chance = &world.chance;
+        let any_machine = || name(format!("m{}", chance.within(0..self.names)));
+        let any_volume = || name(format!("v{}", chance.within(0..VOLUMES)));
+        let living =
+            chance.pick(world.oracle().living(Kind::Machine).map(|(name, _)| name.clone()));
+        let mut target = living.filter(|_| chance.percent(95)).unwrap_or_else(any_machine);
+        let record = world.oracle().tail(&LogName::machine(&target)).cloned();
+        let kept = record.iter().filter_map(|it| it.machine()).flat_map(|it| &it.checkpoints);
+        let checkpoint = chance.pick(kept.map(|kept| kept.id.clone()));
+        let ask = match chosen {
+            Move::List => return world.list_at(&*world.entrance()?).and(None),
+            Move::Request(work) => return Some(Ask::Request(work).of(&target)),
+            Move::Create => {
+                target = any_machine();
+                let settings = Settings {
+                    memory_mib: 8,
+                    // No two creates ask for the same, so the oracle can tell which made what.
+                    disk_mib: 8 + number,
+                    idle_timeout_ms: chance.one_of([0, 50, 500, 2000, 10_000]),
+                    volume: chance.percent(50).then(any_volume),
+                    ..Settings::default()
+                };
+                Ask::Create { settings, is_named: chance.percent(96) }
+            }
+            Move::Fork => Ask::Fork {
+                child: any_machine(),
+                checkpoint: checkpoint.filter(|_| chance.percent(40)),
+            },
+            Move::Status => Ask::Status,
+            Move::Wake => Ask::Wake,
+            Move::Suspend => Ask::Suspend,
+            Move::Flush => Ask::Flush,
+            Move::Reboot => Ask::Reboot,
+            Move::Delete => Ask::Delete,
+            Move::Checkpoint => Ask::Checkpoint,
+            Move::DropCheckpoint => Ask::DropCheckpoint(checkpoint?),
+            Move::Restore => Ask::Restore(checkpoint?),
+            Move::CreateVolume => Ask::CreateVolume,
+            Move::DeleteVolume => Ask::DeleteVolume,
+        };
+        if matches!(ask, Ask::CreateVolume | Ask::DeleteVolume) {
+            target = any_volume();
+        }
+        let takes_key = matches!(
+            ask,
+            Ask::Create { .. } | Ask::Fork { .. } | Ask::Checkpoint | Ask::CreateVolume
+        );
+        let key = (takes_key && chance.percent(50)).then(|| format!("key-{number}"));
+        let takes_epoch = !matches!(
+            ask,
+            Ask::Create { .. } | Ask::CreateVolume | Ask::DeleteVolume | Ask::Status
+        );
+        let epoch = record.filter(|_| takes_epoch && key.is_none() && chance.percent(15));
+        let if_epoch = epoch.map(|it| Epoch(it.epoch.0.saturating_sub(chance.one_of([0, 0, 1]))));
+        Some(Call { name: target, ask, key, if_epoch })
+    }
+}
+
+/// A call with a key is made again, whether or not the first attempt has been answered.
+async fn repeat_if_keyed(world: World, call: Call) {
+    let repeats = if call.key.is_some() { world.chance.within(0..3) } else { 0 };
+    let attempts = (0..=repeats).map(|repeat| {
+        let longest_ms = world.chance.one_of([20, 500, 5000]);
+        let pause = world.chance.millis(0..longest_ms) * repeat as u32;
+        let (world, call) = (&world, call.clone());
+        async move {
+            world.executor.sleep(pause).await;
+            drop(world.call(call).await);
+        }
+    });
+    futures::future::join_all(attempts.collect::<Vec<_>>()).await;
+}

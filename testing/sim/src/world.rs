@@ -1,0 +1,428 @@
+//! A fleet, its bucket and its network, and the handles by which they are made to fail.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use roost_chunks::{Cache, Chunks, MemoryMedium};
+use roost_fence::Fence;
+use roost_fence::fleet::FleetMember;
+use roost_gossip::Gossip;
+use roost_node::{Config, Node, Parts};
+use roost_store::{Bucket, Class, MemoryBackend};
+use roost_types::{Env, HostName, LogName, Name, Run, RunId, Runtime, Safeguard};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::Chance;
+use crate::bucket::{BucketFault, Remote, Throttle};
+use crate::executor::{Executor, Process, ProcessId};
+use crate::guest::{Guests, SimDriver, SimGuest};
+use crate::network::{NetworkFault, Port};
+use crate::oracle::{Oracle, Trouble, Violation};
+
+/// How long a real host answers its peers after it has left the fleet.
+const FAREWELL: Duration = Duration::from_millis(500);
+const TRUE_RATE_PPM: u64 = 1_000_000;
+
+/// What stays the same throughout a simulation.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// How many hosts it starts with.
+    pub hosts: usize,
+    /// The slots of each.
+    pub slots: u32,
+    /// Whether slots may run out, which excuses refusals.
+    pub is_crowded: bool,
+    /// The size of each host's cache.
+    pub cache_pages: u64,
+    /// Each clock is fast or slow by up to this many millionths.
+    pub drift_ppm: u64,
+    /// The most that each way to a healthy bucket takes.
+    pub bucket_ms: u64,
+    /// The most objects in a page of a listing.
+    pub listing_page: usize,
+    /// How many polls are held up for a moment.
+    pub hiccup_percent: u64,
+    /// If set, every machine that a client creates is to be deleted this long afterwards.
+    pub timeout_s: Option<u32>,
+    /// A planted bug.
+    pub removed: Option<Safeguard>,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            hosts: 3,
+            slots: 1000,
+            is_crowded: false,
+            cache_pages: 4096,
+            drift_ppm: 20_000,
+            bucket_ms: 30,
+            listing_page: 1000,
+            hiccup_percent: 1,
+            timeout_s: None,
+            removed: None,
+        }
+    }
+}
+
+/// How a simulation went.
+#[derive(Debug)]
+pub struct Outcome {
+    /// The first promise that was broken, which ended it.
+    pub violation: Option<Violation>,
+    /// Equal for two runs only if every task ran at the same times.
+    pub fingerprint: u64,
+    /// How much virtual time it took.
+    pub simulated: Duration,
+    /// How often things of note happened.
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+/// One process of a host.
+pub struct Host {
+    /// Its `--name`.
+    pub name: HostName,
+    /// The process.
+    pub process: Process,
+    /// Its cache's disk.
+    pub medium: MemoryMedium,
+    pub(crate) env: Env,
+    pub(crate) port: Port,
+    pub(crate) leaving: CancellationToken,
+    node: OnceLock<Node>,
+}
+
+impl Host {
+    /// Its node, once that has a lease.
+    pub fn node(&self) -> Option<Node> {
+        self.node.get().cloned()
+    }
+
+    /// Its peer port.
+    pub fn address(&self) -> SocketAddr {
+        self.port.address
+    }
+}
+
+/// Everything in one simulation. Clones share it.
+#[derive(Clone)]
+pub struct World(Arc<Shared>);
+
+/// What a [`World`] consists of.
+pub struct Shared {
+    /// What it was made with.
+    pub setup: Setup,
+    /// Its chance.
+    pub chance: Chance,
+    /// Its scheduler and true clock.
+    pub executor: Executor,
+    /// What the bucket holds.
+    pub store: MemoryBackend,
+    /// The bucket's limit on calls.
+    pub throttle: Mutex<Throttle>,
+    /// How many leases a listing leaves out. No store may do that, but nothing about a lease rests
+    /// on a listing, so this excuses nothing.
+    pub unlisted_lease_percent: Mutex<u64>,
+    pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
+    pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
+    /// Told of the next process that sends a write other than a lease.
+    pub(crate) ambush: Mutex<Option<oneshot::Sender<ProcessId>>>,
+    /// Has the next guest write to its root disk, and then fail to start.
+    pub next_start_fails: Mutex<bool>,
+    pub(crate) guests: Mutex<Guests>,
+    oracle: Mutex<Oracle>,
+    /// Runs clients, faults, and whatever is between hosts.
+    process: Process,
+    /// The process at each address that has been used, unless it has ended.
+    hosts: Mutex<BTreeMap<SocketAddr, Option<Arc<Host>>>>,
+}
+
+impl Deref for World {
+    type Target = Shared;
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+/// A fault, which lasts until this is dropped.
+#[must_use = "dropping a fault ends it"]
+pub struct Fault {
+    world: World,
+    id: u64,
+    paused: Option<Process>,
+}
+
+impl Drop for Fault {
+    fn drop(&mut self) {
+        self.world.bucket_faults.lock().remove(&self.id);
+        self.world.network_faults.lock().remove(&self.id);
+        self.paused.iter().for_each(Process::resume);
+        self.world.oracle().troubles.end(self.id, self.world.now());
+    }
+}
+
+impl World {
+    /// Starts a fleet and runs `script` on it, until that is done or a promise is broken.
+    pub fn run(chance: Chance, setup: Setup, script: impl AsyncFnOnce(World)) -> Outcome {
+        let executor = Executor::new(chance.clone(), setup.hiccup_percent);
+        let store = MemoryBackend::default();
+        let oracle = Oracle::new(executor.clone(), store.clone(), &setup);
+        let broken = oracle.broken.clone();
+        let world = Self(Arc::new(Shared {
+            process: executor.process(TRUE_RATE_PPM, None),
+            setup,
+            chance,
+            executor,
+            store,
+            throttle: Mutex::default(),
+            unlisted_lease_percent: Mutex::default(),
+            bucket_faults: Mutex::default(),
+            network_faults: Mutex::default(),
+            ambush: Mutex::default(),
+            next_start_fails: Mutex::default(),
+            guests: Mutex::default(),
+            oracle: Mutex::new(oracle),
+            hosts: Mutex::default(),
+        }));
+        (0..world.setup.hosts).for_each(|_| drop(world.add_host()));
+        world.executor.block_on(async {
+            tokio::select! {
+                biased;
+                () = broken.cancelled() => {}
+                () = script(world.clone()) => world.oracle().check_causes(),
+            }
+        });
+        let (violation, counts) = world.oracle().conclude();
+        let (fingerprint, simulated) = (world.executor.fingerprint(), world.now());
+        world.executor.stop();
+        let hosts = std::mem::take(&mut *world.hosts.lock());
+        drop(hosts);
+        Outcome { violation, fingerprint, simulated, counts }
+    }
+
+    /// What knows everything.
+    pub fn oracle(&self) -> MutexGuard<'_, Oracle> {
+        self.0.oracle.try_lock().expect("the oracle is not asked from within itself")
+    }
+
+    /// True time since the start.
+    pub fn now(&self) -> Duration {
+        self.executor.now()
+    }
+
+    /// The true date, which is also the bucket's.
+    pub fn unix_time_ms(&self) -> u64 {
+        crate::executor::START_UNIX_MS + self.now().as_millis() as u64
+    }
+
+    /// Lets `ms` milliseconds pass.
+    pub async fn pass_ms(&self, ms: u64) {
+        self.executor.sleep(Duration::from_millis(ms)).await;
+    }
+
+    /// Waits for up to `limit` until `holds`, and says whether it did.
+    pub async fn until(&self, limit: Duration, mut holds: impl FnMut() -> bool) -> bool {
+        let (give_up, every) = (self.now() + limit, limit / 200);
+        while !holds() {
+            if self.now() >= give_up {
+                return false;
+            }
+            self.executor.sleep(every).await;
+        }
+        true
+    }
+
+    /// Runs a task outside any host.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.process.spawn(Box::pin(task));
+    }
+
+    /// The hosts whose processes exist, by address.
+    pub fn hosts(&self) -> Vec<Arc<Host>> {
+        self.hosts.lock().values().flatten().cloned().collect()
+    }
+
+    pub(crate) fn listener(&self, address: SocketAddr) -> Option<Arc<Host>> {
+        self.hosts.lock().get(&address).cloned().flatten()
+    }
+
+    /// The guests that are running.
+    pub fn guests(&self) -> Vec<Arc<SimGuest>> {
+        let mut guests = self.guests.lock();
+        guests.retain(|_, guest| guest.strong_count() > 0);
+        guests.values().filter_map(|guest| guest.upgrade()).filter(|it| it.is_alive()).collect()
+    }
+
+    /// Starts a host with a new name, a new address and an empty cache.
+    pub fn add_host(&self) -> Arc<Host> {
+        let number = self.hosts.lock().len() as u32;
+        let address = SocketAddr::from((Ipv4Addr::from_bits(0x0a00_0000 + number), 7000));
+        let name = format!("host-{number}").parse().expect("the name is lawful");
+        self.start(name, address, MemoryMedium::default())
+    }
+
+    /// Starts a host that has ended again, with the same name, address and cache disk.
+    pub fn restart(&self, old: &Host) -> Arc<Host> {
+        self.start(old.name.clone(), old.address(), old.medium.clone())
+    }
+
+    fn start(&self, name: HostName, address: SocketAddr, medium: MemoryMedium) -> Arc<Host> {
+        let drift = self.setup.drift_ppm;
+        let drift = self.chance.one_of([0, 2 * drift, self.chance.within(0..2 * drift + 1)]);
+        let rate_ppm = TRUE_RATE_PPM - self.setup.drift_ppm + drift;
+        let process = self.executor.process(rate_ppm, self.setup.removed);
+        let (world, env, id) = (self.clone(), Env::new(process.clone()), process.id());
+        tracing::info!(%name, %address, process = id.0, rate_ppm, "starting a host");
+
+        let port = Port { world: world.clone(), process: process.clone(), address };
+        let bucket =
+            Bucket::new(env.clone(), Arc::new(Remote { world: world.clone(), process: id }));
+        let cache = Cache::in_memory(medium.clone(), self.setup.cache_pages << 12);
+        let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
+        let network = Arc::new(port.clone());
+        let driver = Arc::new(SimDriver { world, env: env.clone(), process: id });
+        let config =
+            Config { host: name.clone(), address, slots: self.setup.slots, starts_at_once: 8 };
+        let (leaving, node) = Default::default();
+        let host = Arc::new(Host { name, process, medium, env, port, leaving, node });
+        let started = host.clone();
+        host.env.spawn(async move {
+            let env = started.env.clone();
+            let fleet = join_fleet(&env, &bucket).await;
+            let parts = Parts { env, bucket, fleet, network, chunks, driver };
+            let node = Node::start(config, parts).await;
+            started.node.get_or_init(|| node);
+        });
+        self.hosts.lock().insert(address, Some(host.clone()));
+        host
+    }
+
+    /// As `kill -9`. False if the process had already ended.
+    pub fn kill(&self, host: &Host) -> bool {
+        let was_alive = !host.process.is_dead();
+        if was_alive {
+            self.oracle().troubles.flash(Trouble::Killed(host.process.id()), self.now());
+            self.end(host);
+        }
+        was_alive
+    }
+
+    /// Does what the coroner of a killed host does, as that host and at any later time.
+    pub async fn send_coroner(&self, host: &Host) {
+        let Some(run) = host.node().map(|node| node.run_id()) else { return };
+        let env = Env::new(self.process.clone());
+        let remote = Remote { world: self.clone(), process: host.process.id() };
+        let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(remote)));
+        if fence.end_lease_of_dead(run).await.is_ok() {
+            self.oracle().count("coroners");
+        }
+    }
+
+    /// Has a bystander tell the fleet by gossip that the lease of `host` has ended, which is false.
+    pub async fn slander(&self, host: &Host) {
+        let id = host.node().expect("it has a lease").run_id();
+        let victim = Run { id, host: host.name.clone(), address: host.address() };
+        let address = SocketAddr::from((Ipv4Addr::BROADCAST, 7000));
+        let port = Port { world: self.clone(), process: self.process.clone(), address };
+        let env = Env::new(self.process.clone()).scoped();
+        let bystander = Run { id: RunId(env.random()), address, ..victim.clone() };
+        let gossip = Gossip::start(env.clone(), Arc::new(port), bystander);
+        let tell = async move {
+            assert!(gossip.catch_up(&[victim]).await);
+            gossip.announce_ended(id);
+        };
+        self.process.run(tell).await;
+        self.pass_ms(500).await;
+        env.cancel();
+    }
+
+    fn end(&self, host: &Host) {
+        tracing::info!(name = %host.name, process = host.process.id().0, "a host ends");
+        host.process.kill();
+        self.hosts.lock().insert(host.address(), None);
+    }
+
+    /// As SIGTERM; returns when the process has gone. False if something else ended it.
+    pub async fn terminate(&self, host: &Arc<Host>) -> bool {
+        tracing::info!(name = %host.name, "SIGTERM");
+        host.leaving.cancel();
+        let Some(node) = host.node() else { return self.kill(host) };
+        let env = host.env.clone();
+        let leave = host.process.run(async move {
+            if let Err(error) = node.shut_down().await {
+                tracing::info!(%error, "a host leaves");
+            }
+            env.sleep(FAREWELL).await;
+        });
+        let has_left = leave.await.is_some() && !host.process.is_dead();
+        if has_left {
+            self.end(host);
+        }
+        has_left
+    }
+
+    /// Tells the oracle that something is wrong, which excuses some things for a time.
+    pub fn trouble(&self, trouble: Trouble) -> Fault {
+        let id = self.oracle().troubles.begin(trouble);
+        Fault { world: self.clone(), id, paused: None }
+    }
+
+    /// As SIGSTOP, or a loop that hangs.
+    pub fn pause(&self, host: &Host) -> Fault {
+        tracing::info!(name = %host.name, "pausing a host");
+        host.process.pause();
+        let mut fault = self.trouble(Trouble::Paused(host.process.id()));
+        fault.paused = Some(host.process.clone());
+        fault
+    }
+
+    /// Takes a volume from its writer, which no host does while the volume's machine is owned.
+    pub async fn seize_volume(&self, name: &Name) {
+        let remote = Remote { world: self.clone(), process: self.process.id() };
+        let env = Env::new(self.process.clone());
+        let log = Fence::new(env.clone(), Bucket::new(env, Arc::new(remote)));
+        let log = log.log(LogName::volume(name));
+        let last = self.oracle().tail(log.name()).cloned().expect("there is such a volume");
+        let claimed = log.claim(Some(&last), last.epoch, last.state.clone(), Class::Waiting).await;
+        claimed.expect("its writer is idle");
+        self.oracle().volume_was_seized(&last);
+    }
+
+    /// Makes the bucket unwell.
+    pub fn break_bucket(&self, how: BucketFault) -> Fault {
+        tracing::info!(?how, "breaking the bucket");
+        let fault = self.trouble(Trouble::Bucket(how.process));
+        self.bucket_faults.lock().insert(fault.id, how);
+        fault
+    }
+
+    /// Makes the network unwell.
+    pub fn break_network(&self, how: NetworkFault) -> Fault {
+        tracing::info!(?how, "breaking the network");
+        let fault = self.trouble(Trouble::Network);
+        self.network_faults.lock().insert(fault.id, how);
+        fault
+    }
+}
+
+/// Every way from one of `from` to one of `to`.
+pub fn ways(from: &[Arc<Host>], to: &[Arc<Host>]) -> Vec<(SocketAddr, SocketAddr)> {
+    from.iter().flat_map(|from| to.iter().map(|to| (from.address(), to.address()))).collect()
+}
+
+/// Waits for the bucket, as a supervisor does by starting the host again.
+async fn join_fleet(env: &Env, bucket: &Bucket) -> FleetMember {
+    let fence = Fence::new(env.clone(), bucket.clone());
+    loop {
+        match fence.join_fleet(|_| vec!["the only key".into()]).await {
+            Ok(member) => return member,
+            Err(error) => assert!(error.is_transient(), "{error}"),
+        }
+        env.sleep(env.jitter(Duration::from_millis(200))).await;
+    }
+}

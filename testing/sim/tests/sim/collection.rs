@@ -1,0 +1,163 @@
+//! What is left in the bucket of things that were deleted, and what a sleep adds to it.
+
+use futures::future::join_all;
+use roost_fence::record::State;
+use roost_node::TokenInfo;
+use roost_sim::{Ask, Reply, Setup, Work, World, name};
+use roost_types::codec::Format;
+use roost_types::{LogName, Name, Settings};
+
+use crate::script::*;
+
+async fn ask(world: &World, ask: Ask, name: &Name) -> Reply {
+    world.call(ask.of(name)).await.expect("nothing is wrong")
+}
+
+/// The keys of the objects under `prefix` that have `text` anywhere in their bytes.
+fn holding(world: &World, prefix: &str, text: &str) -> Vec<String> {
+    let objects = world.store.contents().into_iter().filter(|(key, _)| key.starts_with(prefix));
+    let found = objects.filter(|(_, bytes)| memchr::memmem::find(bytes, text.as_bytes()).is_some());
+    found.map(|(key, _)| key).collect()
+}
+
+async fn demand_gone(world: &World, prefix: &str, text: &str) {
+    world.until(seconds(300), || holding(world, prefix, text).is_empty()).await;
+    assert_eq!(holding(world, prefix, text), [""; 0], "{text} is still there");
+}
+
+fn secret_of(world: &World, name: &Name) -> String {
+    let oracle = world.oracle();
+    let machine = oracle.tail(&LogName::machine(name)).and_then(|record| record.machine());
+    machine.expect("it lives").profile.environment["SECRET"].clone()
+}
+
+/// Has another host take the machine over, from an owner that is killed or that hands it over.
+async fn change_owner(world: &World, name: &Name, is_killed: bool) {
+    let (owner, _) = owner_and_others(world, name);
+    match is_killed {
+        true => drop(world.kill(&owner)),
+        false => drop(world.terminate(&owner).await),
+    }
+    ask(world, Ask::Request(Work::Disk), name).await;
+    world.restart(&owner);
+    world.gather().await;
+}
+
+#[test]
+fn nothing_of_a_deleted_machine_stays_whatever_its_history() {
+    scenario_times(3, hosts(3), async |world| {
+        let parent = create_with_volume(world).await;
+        let [child, grandchild] = [name("child"), name("grandchild")];
+        let mut planted = Vec::new();
+        for (machine, fork) in [(&parent, &child), (&child, &grandchild)] {
+            ask(world, Ask::Request(Work::Disk), machine).await;
+            planted.extend(ask(world, Ask::Checkpoint, machine).await.checkpoint);
+            change_owner(world, machine, true).await;
+            ask(world, Ask::Fork { child: fork.clone(), checkpoint: None }, machine).await;
+            change_owner(world, machine, false).await;
+            planted.push(secret_of(world, machine));
+        }
+        assert!(planted.iter().all(|text| holding(world, "", text).len() > 2));
+
+        // The grandchild still reads packs of both, and those packs are entries of their logs.
+        ask(world, Ask::Delete, &parent).await;
+        ask(world, create(0), &parent).await;
+        ask(world, Ask::Delete, &child).await;
+        for text in &planted {
+            demand_gone(world, "", text).await;
+        }
+        // Long enough for every grave to be looked at again, and the pins with them.
+        world.pass_ms(200_000).await;
+        change_owner(world, &grandchild, true).await;
+        world.demand_answers().await;
+        world.oracle().check_bucket();
+
+        world.settle(true).await;
+        world.pass_ms(60_000).await;
+        demand_gone(world, "machines/grandchild/", "child").await;
+        let sizes = world
+            .store
+            .contents()
+            .into_iter()
+            .filter(|it| !it.0.starts_with("leases/") && it.0 != roost_fence::fleet::KEY);
+        let large: Vec<_> = sizes.filter(|(_, bytes)| bytes.len() > 100).map(|it| it.0).collect();
+        assert_eq!(large, [""; 0], "only small fence entries may stay");
+    });
+}
+
+#[test]
+fn a_revoked_token_no_longer_says_what_it_was_for() {
+    scenario_times(1, hosts(2), async |world| {
+        let node = world.hosts()[0].node().expect("it has started");
+        let token = TokenInfo { id: name("token"), expires_unix_ms: u64::MAX };
+        ask(world, create(0), &name("its-machine")).await;
+        node.create_token(token, vec![name("its-machine")]).await.expect("nothing is wrong");
+        assert_eq!(holding(world, "tokens/", "its-machine").len(), 1);
+        node.revoke_token(&name("token")).await.expect("nothing is wrong");
+        demand_gone(world, "tokens/", "its-machine").await;
+    });
+}
+
+#[test]
+fn a_fleet_that_has_shrunk_keeps_no_shard_snapshot_with_a_deleted_machine() {
+    scenario_times(1, Setup { hiccup_percent: 0, ..hosts(17) }, async |world| {
+        let in_first_shard =
+            |name: &Name| blake3::hash(name.as_str().as_bytes()).as_bytes()[0] == 0;
+        let names = (0..).map(|number| name(format!("m{number}"))).filter(in_first_shard);
+        let names: Vec<_> = names.take(10).collect();
+        let volume = name("telltale");
+        ask(world, Ask::CreateVolume, &volume).await;
+        let settings = Settings { volume: Some(volume), ..Settings::default() };
+        ask(world, Ask::Create { settings, is_named: true }, &names[0]).await;
+        join_all(names[1..].iter().map(|name| ask(world, create(0), name))).await;
+        let is_saved = || !holding(world, "registers/", "telltale").is_empty();
+        assert!(world.until(seconds(60), is_saved).await);
+
+        for host in &world.hosts()[..2] {
+            world.terminate(host).await;
+        }
+        world.pass_ms(10_000).await;
+        ask(world, Ask::Delete, &names[0]).await;
+        demand_gone(world, "registers/", "telltale").await;
+    });
+}
+
+#[test]
+fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
+    const BASE_BYTES: usize = 32;
+    scenario_times(4, hosts(2), async |world| {
+        let machine = populate(world, "m", 1, 0).await.remove(0);
+        let log = LogName::machine(&machine);
+        let tail = || world.oracle().tail(&log).expect("it lives").clone();
+        let mut ids = Vec::new();
+        for number in 0..64 {
+            ask(world, Ask::Request(Work::Disk), &machine).await;
+            ids.extend(ask(world, Ask::Checkpoint, &machine).await.checkpoint);
+            let fork = Ask::Fork { child: name(format!("fork{number}")), checkpoint: None };
+            ask(world, fork, &machine).await;
+        }
+        for _ in 0..2 {
+            ask(world, Ask::Request(Work::Count), &machine).await;
+            let next = tail().next();
+            ask(world, Ask::Suspend, &machine).await;
+            let mut record = tail();
+            assert_eq!(record.position, next, "a sleep is one entry");
+
+            // The length of the stored record is in the entry's last eight bytes, before the mark.
+            let key = format!("{}{next}", log.prefix());
+            let (_, entry) = world.store.contents().into_iter().find(|it| it.0 == key).unwrap();
+            let stored = u32::from_le_bytes(entry[entry.len() - 8..][..4].try_into().unwrap());
+            let State::Machine(bare) = &mut record.state else { panic!("it lives") };
+            assert_eq!((bare.checkpoints.len(), bare.shares.len()), (64, 64));
+            (bare.checkpoints, bare.shares) = Default::default();
+            assert_eq!(stored as usize, record.encode().len() + BASE_BYTES);
+
+            world.pass_ms(5000).await;
+            world.oracle().check_bucket();
+            change_owner(world, &machine, true).await;
+        }
+        ask(world, Ask::Restore(ids[0].clone()), &machine).await;
+        ask(world, Ask::DropCheckpoint(ids[1].clone()), &machine).await;
+        world.settle(true).await;
+    });
+}

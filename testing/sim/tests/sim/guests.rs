@@ -1,0 +1,284 @@
+//! Guests that hang, cannot be captured, or cannot be flushed.
+
+use roost_node::MachineState;
+use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, Work, name};
+use roost_types::{Code, Epoch, Settings};
+
+use crate::script::*;
+
+#[test]
+fn a_hung_guest_can_be_rebooted_restored_and_deleted_while_a_suspend_waits_for_it() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let made = world.call(Ask::Checkpoint.of(name)).await.expect("nothing is wrong yet");
+        let id = made.checkpoint.expect("a checkpoint has an id");
+        for ask in [Ask::Reboot, Ask::Restore(id), Ask::Delete] {
+            world.call(Ask::Request(Work::Disk).of(name)).await.expect("it has a new guest");
+            world.guests()[0].hang();
+            let _hung = world.trouble(Trouble::Guest);
+            world.pass_ms(10).await;
+            assert_eq!(code(&world.call(Ask::Suspend.of(name)).await), Some(Code::Unavailable));
+            let _ = futures::join!(world.call(Ask::Suspend.of(name)), async {
+                world.pass_ms(100).await;
+                let asked = world.now();
+                world.call(ask.of(name)).await.expect("the guest's help is not needed");
+                assert!(world.now() - asked < seconds(1));
+            });
+            assert!(world.guests().is_empty());
+        }
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn a_guest_survives_captures_that_fail_for_a_shortage() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.guests()[0].run_short(5);
+        let suspended = world.call(Ask::Suspend.of(name)).await;
+        assert_eq!(suspended.map(|reply| reply.epoch), Ok(Epoch(1)));
+        world.demand_answers().await;
+    });
+}
+
+#[test]
+fn a_host_that_cannot_flush_stops_answering_within_a_minute() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let write = async || world.call(Ask::Request(Work::Disk).of(name)).await;
+        let fault = world
+            .break_bucket(BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) });
+        let began = world.now();
+        while write().await.is_ok() {
+            world.pass_ms(1000).await;
+        }
+        assert!(world.now() - began > seconds(50), "it answered for as long as it might");
+        drop(fault);
+        assert_eq!(write().await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+#[test]
+fn a_guest_that_is_copied_slowly_is_not_taken_for_hung() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 1000).await[0];
+        // It has written two pages at the least, which takes longer than an idle guest has to pause.
+        world.guests()[0].slow_captures(seconds(3));
+        assert!(world.until(seconds(30), || world.guests().is_empty()).await);
+        assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+/// The wake must come after the volume's commit has been refused, and before the sleep that was
+/// waiting for it has said so. Some of these schedules bring that about.
+#[test]
+fn a_wake_just_after_its_volume_was_lost_is_in_a_new_epoch() {
+    scenario_times(200, Setup { bucket_ms: 2, hiccup_percent: 50, ..hosts(1) }, async |world| {
+        let (machine, volume) = (name("m"), name("v"));
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        let settings = Settings { volume: Some(volume.clone()), ..Settings::default() };
+        let create = Ask::Create { settings, is_named: true };
+        world.call(create.of(&machine)).await.expect("all is well");
+        let write = async |work| world.call(Ask::Request(work).of(&machine)).await;
+        write(Work::Disk).await.expect("all is well");
+        world.seize_volume(&volume).await;
+        write(Work::VolumeUnsynced).await.expect("it does not wait for the bucket");
+        let _lost = world.trouble(Trouble::Guest);
+        let _ = futures::join!(world.call(Ask::Suspend.of(&machine)), async {
+            world.executor.sleep(world.chance.millis(0..40)).await;
+            world.call(Ask::Wake.of(&machine)).await
+        });
+        world.pass_ms(1000).await;
+        assert_eq!(write(Work::Volume).await.map(|reply| reply.epoch), Ok(Epoch(2)));
+    });
+}
+
+#[test]
+fn memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to() {
+    scenario(hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Suspend.of(name)).await.expect("all is well");
+        *world.next_start_fails.lock() = true;
+        assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(2)));
+    });
+}
+
+/// In some of these the guest is up while its disk is still being fetched.
+#[test]
+fn a_guest_that_has_started_is_kept_however_long_its_disks_take() {
+    scenario_times(40, hosts(1), async |world| {
+        let (name, host) = (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
+        for ask in [Ask::Request(Work::Bulk), Ask::Flush, Ask::Request(Work::Disk), Ask::Suspend] {
+            world.call(ask.of(name)).await.expect("all is well");
+        }
+        host.medium.wipe();
+        let slow = world.break_bucket(bucket(None, Symptom::Slow(500)));
+        let _ = futures::join!(world.call(Ask::Wake.of(name)), async {
+            assert!(world.until(seconds(5), || !world.guests().is_empty()).await);
+            let _paused = world.pause(&host);
+            drop(slow);
+            world.pass_ms(40_000).await;
+        });
+        world.pass_ms(3000).await;
+        assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+#[test]
+fn a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds() {
+    scenario_times(40, hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        for entry in world.hosts() {
+            for ask in [Ask::Request(Work::Disk), Ask::Suspend, Ask::Wake] {
+                world.call(ask.of(name)).await.expect("all is well");
+            }
+            owner.medium.wipe();
+            let held = bucket(Some(&owner), Symptom::Swallowed);
+            let held = world.break_bucket(BucketFault { spares_leases: true, ..held });
+            let asked = world.now();
+            let outcome = world.call_at(&entry, Ask::Request(Work::ReadAll).of(name)).await;
+            assert_eq!(code(&outcome), Some(Code::Interrupted));
+            assert!((seconds(8)..seconds(10)).contains(&(world.now() - asked)));
+            drop(held);
+            world.pass_ms(20_000).await;
+        }
+    });
+}
+
+#[test]
+fn idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps() {
+    scenario(hosts(1), async |world| {
+        let names = populate(world, "m", 80, 500).await;
+        world.pass_ms(3000).await;
+        let fault = world
+            .break_bucket(BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) });
+        for name in &names {
+            count(world, name).await.expect("a warm wake needs no bucket");
+            world.pass_ms(100).await;
+        }
+        world.pass_ms(2000).await;
+        assert!(world.guests().len() >= 40, "only {} are running", world.guests().len());
+        drop(fault);
+        assert!(world.until(seconds(20), || world.guests().is_empty()).await);
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds() {
+    scenario(hosts(2), async |world| {
+        let machine = create_with_volume(world).await;
+        let write = async || world.call(Ask::Request(Work::Volume).of(&machine)).await;
+        write().await.expect("all is well");
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
+        let (held, asked) = (world.break_bucket(held), world.now());
+        assert_eq!(code(&write().await), Some(Code::Interrupted));
+        assert!((seconds(8)..seconds(10)).contains(&(world.now() - asked)));
+        drop(held);
+        assert_eq!(write().await.map(|reply| reply.epoch), Ok(Epoch(1)));
+    });
+}
+
+#[test]
+fn a_running_machine_whose_owner_cannot_be_asked_is_not_said_to_be_asleep() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.call(Ask::Suspend.of(name)).await.expect("all is well");
+        world.pass_ms(10_000).await;
+        let (owner, others) = owner_and_others(world, name);
+        let _split = split(world, std::slice::from_ref(&owner), &others);
+        count_at(world, &owner, name).await.expect("its lease is live");
+        for _ in 0..10 {
+            let (node, name) = (others[0].node().expect("it is up"), name.clone());
+            let status = others[0].process.run(async move { node.machine((&name).into()).await });
+            let state = status.await.expect("it is up").expect("the bucket is there").state;
+            assert_eq!(state, MachineState::Unknown);
+            world.pass_ms(1000).await;
+        }
+        let listed = world.list_at(&others[0]).expect("it is up");
+        assert_eq!(listed[0].state, MachineState::Unknown);
+    });
+}
+
+#[test]
+fn a_flood_of_checkpoints_is_captured_a_few_times_and_a_delete_goes_first() {
+    scenario(Setup { bucket_ms: 100, ..hosts(1) }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let checkpoints = (0..200).map(|_| world.call(Ask::Checkpoint.of(name)));
+        futures::join!(futures::future::join_all(checkpoints), async {
+            world.pass_ms(2000).await;
+            let captures = world.oracle().counted("captures");
+            let asked = world.now();
+            world.call(Ask::Delete.of(name)).await.expect("it goes first");
+            assert!(world.now() - asked < seconds(2));
+            assert!(captures < 10, "{captures} captures");
+        });
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn captures_wait_while_too_many_bytes_are_queued_for_the_bucket() {
+    scenario_times(1, hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let held = world.break_bucket(held);
+        let round = async |number: u64| {
+            world.pass_ms(200 * number).await;
+            world.call(Ask::Request(Work::Bulk).of(name)).await.expect("it needs no bucket");
+            world.call(Ask::Checkpoint.of(name)).await
+        };
+        let outcomes = futures::future::join_all((0..30).map(round)).await;
+        // Each capture holds over 4 MiB, and a machine may queue 64.
+        let captures = world.oracle().counted("captures");
+        assert!(captures <= 16, "{captures} captures");
+        assert_eq!(code(&outcomes[29]), Some(Code::Unavailable));
+        drop(held);
+        world.call(Ask::Checkpoint.of(name)).await.expect("there is room again");
+    });
+}
+
+#[test]
+fn a_host_that_must_exit_saves_the_disk_of_a_guest_that_never_pauses_and_says_so() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        let (guest, began) = (world.guests().remove(0), world.now());
+        guest.hang();
+        world.pass_ms(10).await;
+        let node = owner.node().expect("it is up");
+        let leaving = owner.process.run(async move { node.shut_down().await });
+        let (outcome, ()) = futures::join!(leaving, async {
+            world.pass_ms(50_000).await;
+            assert!(guest.is_alive());
+            // From now on the oracle lets it lose its memory, but still not its disk.
+            guest.excuse_its_end();
+        });
+        let complaint = outcome.expect("it is up").expect_err("memory was lost").to_string();
+        assert!(complaint.contains("their disks are saved"), "{complaint}");
+        assert!(world.now() - began < seconds(80));
+        world.kill(&owner);
+        assert!(count(world, name).await.expect("the other host has it").epoch > Epoch(1));
+    });
+}
+
+#[test]
+fn a_busy_guest_is_left_running_by_every_save_and_sleeps_when_it_is_done() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 500).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        let (guest, _busy) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        guest.keep_busy(seconds(70));
+        world.pass_ms(10).await;
+        let fork = Ask::Fork { child: roost_sim::name("child"), checkpoint: None };
+        for ask in [Ask::Suspend, Ask::Checkpoint, fork] {
+            assert_eq!(code(&world.call(ask.of(name)).await), Some(Code::Unavailable));
+        }
+        world.drain(&owner, true).await;
+        world.pass_ms(30_000).await;
+        assert!(guest.is_alive() && epoch(world, name) == Epoch(1));
+        assert!(world.until(seconds(30), || !is_on(world, name, &owner)).await);
+        count(world, name).await.expect("it has moved with all that it had");
+    });
+}

@@ -1,0 +1,157 @@
+//! Fleets too large for every host to react to every loss. `examples/mass_failure.rs` has the full size.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use roost_fence::lease::TERM;
+use roost_sim::{Ask, Host, NetworkFault, Setup, Trouble, World, name, ways};
+use roost_types::{Kind, Name};
+
+use crate::script::*;
+
+fn steady(count: usize) -> Setup {
+    Setup { hiccup_percent: 0, ..hosts(count) }
+}
+
+/// Machines that have never run, which is quick.
+async fn create_many(world: &World, count: usize) -> Vec<Name> {
+    let names: Vec<_> = (0..count).map(|number| name(format!("m{number}"))).collect();
+    for batch in names.chunks(500) {
+        let made = join_all(batch.iter().map(|name| world.call(create(0).of(name)))).await;
+        assert!(made.iter().all(Result::is_ok));
+    }
+    names
+}
+
+fn owned_by_any(world: &World, names: &[Name], hosts: &[Arc<Host>]) -> Vec<Name> {
+    let is_theirs = |name: &&Name| hosts.iter().any(|host| is_on(world, name, host));
+    names.iter().filter(is_theirs).cloned().collect()
+}
+
+fn restart_all(world: &World) {
+    for host in world.hosts() {
+        world.kill(&host);
+        world.restart(&host);
+    }
+}
+
+/// Most hosts are not appointed to watch a given lease, and gossip is slow to alert those that are.
+#[test]
+fn one_request_at_any_host_starts_the_term_of_a_lost_one() {
+    scenario_times(1, steady(64), async |world| {
+        let names = create_many(world, 128).await;
+        for name in &names[..6] {
+            let (owner, others) = owner_and_others(world, name);
+            world.kill(&owner);
+            let killed = world.now();
+            count_at(world, &others[0], name).await.expect("it is rescued");
+            let waited = world.now() - killed;
+            assert!(waited < TERM + seconds(1) / 2, "{waited:?}");
+        }
+    });
+}
+
+/// Each new run has a dead one's address. When requests were sent there again and again, and every
+/// host took itself for one of a small fleet, the calls kept new leases from being renewed.
+#[test]
+fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls() {
+    const HOSTS: u64 = 64;
+    scenario_times(1, steady(HOSTS as usize), async |world| {
+        let names = create_many(world, 256).await;
+        let (_swamped, before) = (world.trouble(Trouble::Shortage), world.now());
+        let calls_before = world.oracle().counted("calls on leases");
+        restart_all(world);
+        // A host takes no request until its four calls to the bucket, of up to 60 ms each, are over.
+        let hosts = world.hosts();
+        let have_started = || hosts.iter().all(|host| host.node().is_some());
+        assert!(world.until(seconds(1) / 4, have_started).await);
+        let ask = |(number, host)| {
+            traffic(world, std::slice::from_ref(host), &names[number % 4 * 64..][..64], seconds(1))
+        };
+        let watch = async {
+            world.until(seconds(10), || world.oracle().counted("leases ended") == HOSTS).await;
+            (world.now() - before, world.oracle().counted("calls on leases") - calls_before)
+        };
+        let (outcomes, (took, calls)) =
+            futures::join!(join_all(hosts.iter().enumerate().map(ask)), watch);
+        println!("all had ended after {took:?}, and {} calls by each host", calls / HOSTS);
+        assert!(took < TERM + seconds(1) / 2 && calls / HOSTS < 150);
+        assert!(outcomes.iter().flatten().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn a_wiped_fleet_lists_its_machines_from_registers_and_none_that_was_deleted() {
+    scenario_times(1, steady(20), async |world| {
+        let names = create_many(world, 4000).await;
+        let fork = Ask::Fork { child: name("child"), checkpoint: None };
+        count(world, &names[0]).await.expect("nothing is wrong yet");
+        world.call(fork.of(&names[0])).await.expect("nothing is wrong yet");
+        world.pass_ms(35_000).await;
+        // Too late for the registers. The first has a fork, which keeps its marker.
+        for name in &names[..20] {
+            world.call(Ask::Delete.of(name)).await.expect("nothing is wrong yet");
+        }
+        world.call(create(0).of(&name("latest"))).await.expect("nothing is wrong yet");
+        world.pass_ms(1000).await;
+        let living = world.living(Kind::Machine);
+        let calls_before = world.oracle().counted("other calls");
+        restart_all(world);
+
+        let lists_all = |node: roost_node::Node| node.replica().0 >= living.len();
+        let hosts = world.hosts();
+        let is_listed = || hosts.iter().all(|host| host.node().is_some_and(lists_all));
+        assert!(world.until(seconds(10), is_listed).await);
+        let calls = world.oracle().counted("other calls") - calls_before;
+        assert!(calls < living.len() as u64, "{calls} calls are more than one a machine");
+        for host in &hosts {
+            let listed = world.list_at(host).expect("it runs").into_iter().map(|it| it.name);
+            assert_eq!(listed.collect::<Vec<_>>(), living);
+        }
+        world.demand_agreement(seconds(120)).await;
+    });
+}
+
+/// Hosts that are short of CPU come back from a split slowly: gossip has given them up, and most
+/// calls to them time out. Each that was revoked for this added to the load on the rest.
+#[test]
+fn hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases() {
+    scenario_times(1, steady(64), async |world| {
+        let names = create_many(world, 128).await;
+        let hosts = world.hosts();
+        let (slow, rest) = hosts.split_at(16);
+        let theirs = owned_by_any(world, &names, slow);
+        let both_ways = [ways(slow, &hosts), ways(&hosts, slow)].concat();
+        let _deaf = world.break_network(NetworkFault::Deaf(both_ways));
+        let faults = async {
+            let halves = split(world, &hosts[..32], &hosts[32..]);
+            world.pass_ms(10_000).await;
+            drop(halves);
+            for _ in 0..20 {
+                let mut late = ways(rest, slow);
+                late.retain(|_| world.chance.percent(70));
+                let _late = world.break_network(NetworkFault::Cut(late));
+                world.pass_ms(1000).await;
+            }
+        };
+        futures::join!(faults, traffic(world, &hosts[30..34], &theirs, seconds(30)));
+        assert_eq!(world.oracle().counted("leases revoked"), 0);
+    });
+}
+
+#[test]
+fn a_tenth_that_is_cut_off_from_a_large_fleet_is_still_revoked() {
+    scenario_times(1, steady(64), async |world| {
+        let names = create_many(world, 256).await;
+        let hosts = world.hosts();
+        let (few, rest) = hosts.split_at(6);
+        let theirs = owned_by_any(world, &names, few);
+        let (_split, began) = (split(world, few, rest), world.now());
+        let watch = async {
+            let are_revoked = || world.oracle().counted("leases revoked") >= 6;
+            assert!(world.until(seconds(20), are_revoked).await);
+            println!("all were revoked after {:?}", world.now() - began);
+        };
+        futures::join!(watch, traffic(world, &rest[..4], &theirs, seconds(15)));
+    });
+}

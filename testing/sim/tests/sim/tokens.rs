@@ -1,0 +1,51 @@
+//! A revocation, and hosts that were not there to hear of it.
+
+use roost_node::TokenInfo;
+use roost_sim::{Host, World, name};
+
+use crate::script::*;
+
+async fn stands(host: &Host, id: &str) -> bool {
+    let node = host.node().expect("it has started");
+    let never = roost_types::Instant::from_nanos(u64::MAX);
+    node.token_stands(&name(id), true, never).await.expect("the bucket is there")
+}
+
+/// Makes two tokens on `maker`, and waits until every host has their rows.
+async fn make_tokens(world: &World, maker: &Host) {
+    for id in ["kept", "revoked"] {
+        let token = TokenInfo { id: name(id), expires_unix_ms: u64::MAX };
+        maker
+            .node()
+            .expect("it has started")
+            .create_token(token, Vec::new())
+            .await
+            .expect("no fault");
+    }
+    world.pass_ms(2000).await;
+}
+
+#[test]
+fn a_host_that_was_away_until_a_revocation_was_forgotten_does_not_bring_the_token_back() {
+    for (is_paused, maker) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        scenario_times(2, hosts(3), async |world| {
+            let all = world.hosts();
+            make_tokens(world, &all[maker]).await;
+            let away =
+                if is_paused { world.pause(&all[0]) } else { split(world, &all[..1], &all[1..]) };
+            let revoker = all[2].node().expect("it has started");
+            revoker.revoke_token(&name("revoked")).await.expect("the bucket is there");
+            // Longer than the replica keeps the row of something deleted.
+            world.pass_ms(420_000).await;
+            drop(away);
+            for second in 0..60 {
+                world.pass_ms(1000).await;
+                // Replicas have 10 s to agree. Those that knew must not forget even meanwhile.
+                for host in &all[usize::from(second < 10)..] {
+                    assert!(!stands(host, "revoked").await, "on {}, after {second} s", host.name);
+                    assert!(stands(host, "kept").await);
+                }
+            }
+        });
+    }
+}
