@@ -8,12 +8,12 @@ pub struct Bucket {
     /// In order of key.
     pub entries: Vec<Record>,
     pub pins: Vec<Pin>,
-    /// The index's markers for the volume's grave.
-    pub markers: Vec<Key>,
+    /// The index's intent records for the volume's tombstone.
+    pub intents: Vec<Key>,
     /// Writes that timed out. Each may land at any later moment, or never.
     pub late: Vec<Record>,
     /// Keys that someone has decided to delete. A delete may land at any time, and more than once.
-    pub bin: Vec<Key>,
+    pub delete_queue: Vec<Key>,
     /// Entries that someone has read in order to redact them. Each write may land at any time.
     pub redactions: Vec<Record>,
     pub timeouts: u8,
@@ -67,16 +67,17 @@ impl Bucket {
             let ends_generation = key.position.generation != next.position.generation;
             let stays = ends_generation && world.upholds(Safeguard::SealsStay);
             if last.owns(key) && key < last.key && !stays && !kept.contains(&key) {
-                insert(&mut self.bin, key);
+                insert(&mut self.delete_queue, key);
             }
         }
     }
 
-    /// `Fence::end_life`: begins to redact the entries that stay of the life that `grave` ends.
-    pub fn redact_life(&mut self, grave: &Record, birth: Birth) {
+    /// `Fence::end_life`: begins to redact the entries that stay of the life that `tombstone` ends.
+    pub fn redact_life(&mut self, tombstone: &Record, birth: Birth) {
         for entry in &self.entries {
-            let is_of_it = entry.machine().is_some() && (birth.key..grave.key).contains(&entry.key);
-            if is_of_it && (entry.seals || !self.bin.contains(&entry.key)) {
+            let is_of_it =
+                entry.machine().is_some() && (birth.key..tombstone.key).contains(&entry.key);
+            if is_of_it && (entry.seals || !self.delete_queue.contains(&entry.key)) {
                 insert(&mut self.redactions, *entry);
             }
         }
@@ -97,7 +98,7 @@ impl Bucket {
         for pack in before.packs().chain(entry) {
             let is_own = before.owns(pack) || !world.upholds(Safeguard::DeleteOnlyOwnPacks);
             if is_own && after.packs().all(|kept| kept != pack) {
-                insert(&mut self.bin, pack);
+                insert(&mut self.delete_queue, pack);
             }
         }
     }

@@ -8,7 +8,7 @@ use crate::{Safeguard, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
-    standing: Standing,
+    state: LeaseState,
     /// For how many more ticks its holder relies on it.
     live_for: u8,
     holder: Holder,
@@ -23,7 +23,7 @@ pub struct Lease {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Standing {
+enum LeaseState {
     Held,
     Revoked,
     Ended,
@@ -102,7 +102,7 @@ impl Event {
 impl Lease {
     pub fn new(term: u8) -> Self {
         Self {
-            standing: Standing::Held,
+            state: LeaseState::Held,
             live_for: term,
             holder: Holder::Idle,
             watch: None,
@@ -114,7 +114,7 @@ impl Lease {
 
     /// The worst that wrong clocks can do: others find it ended while its holder relies on it.
     pub fn worthless() -> Self {
-        Self { standing: Standing::Ended, ..Self::new(1) }
+        Self { state: LeaseState::Ended, ..Self::new(1) }
     }
 
     pub fn is_live(&self) -> bool {
@@ -123,7 +123,7 @@ impl Lease {
 
     /// What a read of the lease shows.
     fn has_ended(&self) -> bool {
-        matches!(self.standing, Standing::Ended | Standing::Removed)
+        matches!(self.state, LeaseState::Ended | LeaseState::Removed)
     }
 
     /// Whether a host would act on its end. With `rule` upheld, it has read the lease itself.
@@ -146,7 +146,7 @@ impl Lease {
 
     /// None if `event` cannot happen now.
     pub fn apply(&mut self, world: &World, term: u8, event: Event) -> Option<()> {
-        let is_held = self.standing == Standing::Held;
+        let is_held = self.state == LeaseState::Held;
         match (event, self.holder) {
             (Event::SendRenewal, Holder::Idle) if !self.has_exited => {
                 self.holder = Holder::Sent(term)
@@ -155,7 +155,7 @@ impl Lease {
                 if is_held || !world.upholds(Safeguard::ConditionalRenewal) =>
             {
                 self.holder = Holder::Landed(left);
-                self.write(world, Standing::Held);
+                self.write(world, LeaseState::Held);
             }
             (Event::HearAnswer, Holder::Landed(left)) => {
                 self.live_for = if world.upholds(Safeguard::CountFromSend) { left } else { term };
@@ -168,8 +168,8 @@ impl Lease {
                     self.live_for = 0;
                 }
             }
-            (Event::ResignationLands, Holder::Resigning) if self.standing != Standing::Removed => {
-                self.write(world, Standing::Ended)
+            (Event::ResignationLands, Holder::Resigning) if self.state != LeaseState::Removed => {
+                self.write(world, LeaseState::Ended)
             }
             (Event::Look, _) if self.watch.is_none() && !self.has_ended() => {
                 let waits = is_held || world.upholds(Safeguard::WaitOutRevocation);
@@ -179,8 +179,10 @@ impl Lease {
                 let left = listing.map_or(term, |listing| listing.ticks_to_wait);
                 self.watch = Some(Watch { ticks_to_wait: if waits { left } else { 0 } });
             }
-            (Event::Revoke, _) if is_held => self.write(world, Standing::Revoked),
-            (Event::End, _) if self.watch?.ticks_to_wait == 0 => self.write(world, Standing::Ended),
+            (Event::Revoke, _) if is_held => self.write(world, LeaseState::Revoked),
+            (Event::End, _) if self.watch?.ticks_to_wait == 0 => {
+                self.write(world, LeaseState::Ended)
+            }
             _ => return self.apply_shortcut(world, term, event),
         }
         Some(())
@@ -201,14 +203,14 @@ impl Lease {
             }
             Event::Rumour if !self.is_rumoured_ended => self.is_rumoured_ended = true,
             Event::Remove if self.counts_as_ended(world, Safeguard::RemoverReadsTheLease) => {
-                self.write(world, Standing::Removed);
+                self.write(world, LeaseState::Removed);
             }
             Event::Exit if !self.has_exited => self.has_exited = true,
             Event::MonitorEnds
                 if !self.has_ended()
                     && (self.has_exited || !world.upholds(Safeguard::MonitorAwaitsExit)) =>
             {
-                self.write(world, Standing::Ended);
+                self.write(world, LeaseState::Ended);
             }
             _ => return None,
         }
@@ -216,8 +218,8 @@ impl Lease {
     }
 
     /// A new version. The watcher's `If-Match` can only fail now, so it has to look again.
-    fn write(&mut self, world: &World, standing: Standing) {
-        self.standing = standing;
+    fn write(&mut self, world: &World, state: LeaseState) {
+        self.state = state;
         if let Some(listing) = &mut self.listing {
             listing.is_current = false;
         }

@@ -8,10 +8,10 @@
 //! | here | models |
 //! | --- | --- |
 //! | `record`, `bucket` | `roost_fence::{record, log, collect}` |
-//! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::coroner` |
+//! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::crash_monitor` |
 //! | `host::arrival` | `roost_node::{machine::arrival, volumes}`, `roost_fence::{index, fork}` |
-//! | `host::owner` | `roost_node::machine::{owner, scribe, disks}` |
-//! | `host::collect` | `roost_node::chores::{shares, audit}` |
+//! | `host::owner` | `roost_node::machine::{owner, log_writer, disks}` |
+//! | `host::collect` | `roost_node::background::{shares, audit}` |
 //!
 //! The model shares no code with those. Whoever changes the order of their calls to the bucket
 //! changes it here too. The simulator is what runs the code itself.

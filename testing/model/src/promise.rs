@@ -13,9 +13,9 @@ pub struct Ledger {
     acknowledged: [Deeds; 4],
     /// The latest share that an owner has handed out for a fork.
     pub offered: Option<Share>,
-    /// The last machine with a volume whose grave has been cleared.
+    /// The last machine with a volume whose tombstone has been cleared.
     pub cleared_holder: Option<Birth>,
-    pub told_of_the_volumes_grave: bool,
+    pub told_of_the_volumes_tombstone: bool,
     pub resumed_with_other_disks: bool,
     pub refused_a_birth_that_landed: bool,
     pub refused_the_owners_volume: bool,
@@ -50,8 +50,8 @@ pub enum Promise {
     OneBirthPerCall,
     /// If the volume is deleted, the replicas have been told, or the index will lead an audit there.
     DeletedVolumeIsFound,
-    /// Once a machine's grave is cleared, it has no garbage in its volume that nobody means to delete.
-    ClearedGraveLeavesNothing,
+    /// Once a machine's tombstone is cleared, it has no garbage in its volume that nobody means to delete.
+    ClearedTombstoneLeavesNothing,
 }
 
 impl Promise {
@@ -65,7 +65,7 @@ impl Promise {
         Self::RefusedCreateHadNoEffect,
         Self::OneBirthPerCall,
         Self::DeletedVolumeIsFound,
-        Self::ClearedGraveLeavesNothing,
+        Self::ClearedTombstoneLeavesNothing,
     ];
 
     pub(crate) fn property(self) -> Property<World> {
@@ -110,9 +110,10 @@ impl Promise {
             Self::DeletedVolumeIsFound => {
                 Property::always("a deleted volume is found", deleted_volume_is_found)
             }
-            Self::ClearedGraveLeavesNothing => {
-                Property::always("a cleared grave leaves nothing", cleared_grave_leaves_nothing)
-            }
+            Self::ClearedTombstoneLeavesNothing => Property::always(
+                "a cleared tombstone leaves nothing",
+                cleared_tombstone_leaves_nothing,
+            ),
         }
     }
 }
@@ -146,7 +147,7 @@ fn no_stale_answer(world: &World, fleet: &Fleet) -> bool {
 fn no_needed_pack_is_deleted(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
     let tails = MACHINES.into_iter().chain([Name::Volume]).filter_map(|log| bucket.last(log));
     tails.flat_map(|tail| tail.packs()).all(|pack| {
-        bucket.get(pack).is_some_and(|entry| !entry.seals) && !bucket.bin.contains(&pack)
+        bucket.get(pack).is_some_and(|entry| !entry.seals) && !bucket.delete_queue.contains(&pack)
     })
 }
 
@@ -158,18 +159,20 @@ fn one_birth_per_call(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
 }
 
 fn deleted_volume_is_found(_: &World, Fleet { bucket, ledger, .. }: &Fleet) -> bool {
-    let grave = bucket.last(Name::Volume).filter(|last| last.volume().is_none());
-    ledger.told_of_the_volumes_grave || grave.is_none_or(|it| bucket.markers.contains(&it.key))
+    let tombstone = bucket.last(Name::Volume).filter(|last| last.volume().is_none());
+    ledger.told_of_the_volumes_tombstone
+        || tombstone.is_none_or(|it| bucket.intents.contains(&it.key))
 }
 
-fn cleared_grave_leaves_nothing(_: &World, Fleet { bucket, ledger, .. }: &Fleet) -> bool {
+fn cleared_tombstone_leaves_nothing(_: &World, Fleet { bucket, ledger, .. }: &Fleet) -> bool {
     let Some(cleared) = ledger.cleared_holder else { return true };
     let entries = || bucket.entries.iter().filter(|entry| entry.key.log == Name::Volume);
     let last_holder = entries().filter_map(|entry| entry.volume()?.holder).next_back();
     // The next holder sweeps the volume for itself, and so does whoever deletes it.
     let tail = entries().next_back().and_then(Record::volume);
     let Some(tail) = tail.filter(|_| last_holder == Some(cleared)) else { return true };
-    entries().all(|it| it.seals || tail.data == Some(it.key) || bucket.bin.contains(&it.key))
+    entries()
+        .all(|it| it.seals || tail.data == Some(it.key) || bucket.delete_queue.contains(&it.key))
 }
 
 /// Something that a world is there to bring about.
@@ -185,7 +188,7 @@ pub enum Sight {
     DoomedClaim,
     /// A write that timed out is still on its way when its position has been used and collected.
     LateWrite,
-    /// A grave stands where a birth was to go.
+    /// A tombstone stands where a birth was to go.
     ForestalledBirth,
     /// A name is in its second life.
     ReusedName,
@@ -195,9 +198,9 @@ pub enum Sight {
     OrphanedFork,
     /// A pack that was shared for a fork has been deleted.
     CollectedShare,
-    /// A deleted machine's grave has been cleared, and its volume is free with its writes.
+    /// A deleted machine's tombstone has been cleared, and its volume is free with its writes.
     FreedVolume,
-    /// An audit has found the volume's grave, and removed the marker.
+    /// An audit has found the volume's tombstone, and removed the intent record.
     AuditedVolume,
     /// An entry has been redacted.
     Redaction,
@@ -221,35 +224,32 @@ impl Sight {
                 })
             }),
             Self::DoomedClaim => ("a doomed claim", |_, Fleet { bucket, .. }| {
-                bucket.entries.iter().any(|entry| entry.seals && bucket.bin.contains(&entry.key))
+                bucket
+                    .entries
+                    .iter()
+                    .any(|entry| entry.seals && bucket.delete_queue.contains(&entry.key))
             }),
             Self::LateWrite => ("a late write", |_, Fleet { bucket, .. }| {
-                let is_collected = |key| bucket.bin.contains(&key) && bucket.get(key).is_none();
+                let is_collected =
+                    |key| bucket.delete_queue.contains(&key) && bucket.get(key).is_none();
                 bucket.late.iter().any(|late| !late.seals && is_collected(late.key))
             }),
             Self::ForestalledBirth => ("a forestalled birth", |_, Fleet { bucket, .. }| {
                 let is_bare =
-                    |e: &Record| e.key.log != Name::Volume && e.state == State::Grave(None);
+                    |e: &Record| e.key.log != Name::Volume && e.state == State::Tombstone(None);
                 bucket.entries.iter().any(is_bare)
             }),
             Self::ReusedName => ("a reused name", |_, fleet| {
-                let mut graves = fleet
+                let mut tombstones = fleet
                     .bucket
                     .entries
                     .iter()
-                    .filter(|entry| matches!(entry.state, State::Grave(Some(_))));
-                graves.any(|grave| {
-                    living(fleet).any(|machine| machine.birth.key.log == grave.key.log)
+                    .filter(|entry| matches!(entry.state, State::Tombstone(Some(_))));
+                tombstones.any(|tombstone| {
+                    living(fleet).any(|machine| machine.birth.key.log == tombstone.key.log)
                 })
             }),
-            Self::MovedVolume => ("a volume that moved", |_, Fleet { bucket, .. }| {
-                let volumes = || bucket.entries.iter().filter_map(Record::volume);
-                volumes().any(|old| {
-                    let wrote_more = |new: crate::record::Volume| new.writes > old.writes;
-                    old.writes > 0
-                        && volumes().any(|new| new.holder != old.holder && wrote_more(new))
-                })
-            }),
+            Self::MovedVolume => ("a volume that moved", volume_has_moved),
             Self::OrphanedFork => ("a fork that outlives its parent", |_, fleet| {
                 let is_gone = |log| fleet.bucket.last(log).is_some_and(|l| l.machine().is_none());
                 living(fleet)
@@ -266,7 +266,7 @@ impl Sight {
                     && volume.is_some_and(|it| it.holder.is_none() && it.writes > 0)
             }),
             Self::AuditedVolume => ("an audited volume", |_, Fleet { bucket, ledger, .. }| {
-                ledger.told_of_the_volumes_grave && bucket.markers.is_empty()
+                ledger.told_of_the_volumes_tombstone && bucket.intents.is_empty()
             }),
             Self::Redaction => ("a redaction", |_, Fleet { bucket, .. }| {
                 bucket.entries.iter().any(|entry| matches!(entry.state, State::Redacted(_)))
@@ -274,4 +274,12 @@ impl Sight {
         };
         Property::sometimes(name, condition)
     }
+}
+
+fn volume_has_moved(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
+    let volumes = || bucket.entries.iter().filter_map(Record::volume);
+    volumes().any(|old| {
+        let wrote_more = |new: crate::record::Volume| new.writes > old.writes;
+        old.writes > 0 && volumes().any(|new| new.holder != old.holder && wrote_more(new))
+    })
 }

@@ -45,7 +45,7 @@ pub struct Record {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum State {
-    Grave(Option<Machine>),
+    Tombstone(Option<Machine>),
     Machine(Machine),
     Volume(Volume),
     /// An entry of a deleted machine, of which collection has left only the birth.
@@ -137,7 +137,7 @@ impl Record {
         match self.state {
             State::Machine(machine) => Some(machine.birth),
             State::Redacted(birth) => Some(birth),
-            State::Grave(_) | State::Volume(_) => None,
+            State::Tombstone(_) | State::Volume(_) => None,
         }
     }
 
@@ -153,9 +153,9 @@ impl Record {
     /// Where the life that this record belongs to began.
     fn born_at(&self) -> Key {
         match self.state {
-            State::Machine(machine) | State::Grave(Some(machine)) => machine.birth.key,
+            State::Machine(machine) | State::Tombstone(Some(machine)) => machine.birth.key,
             State::Redacted(birth) => birth.key,
-            State::Volume(_) | State::Grave(None) => Key::first(self.key.log),
+            State::Volume(_) | State::Tombstone(None) => Key::first(self.key.log),
         }
     }
 

@@ -53,17 +53,17 @@ pub enum Safeguard {
     VolumeHolderRule,
     /// A reservation is cleared only once the birth that it was for is impossible.
     ForestallFirst,
-    /// A volume's marker is written before its grave.
-    MarkBeforeGrave,
-    /// Whoever clears a machine's grave seals its volume, and only then sweeps that.
-    GraveFencesItsVolume,
+    /// A volume's intent record is written before its tombstone.
+    MarkBeforeTombstone,
+    /// Whoever clears a machine's tombstone seals its volume, and only then sweeps that.
+    TombstoneFencesItsVolume,
     /// But not if the volume has gone to another machine.
-    GraveFreesOnlyItsOwn,
+    TombstoneFreesOnlyItsOwn,
 
-    /// No host creates on the grave of what its own call made.
-    CreateKnowsItsGrave,
-    /// For that it reads the name's earlier graves too.
-    CreateReadsEarlierGraves,
+    /// No host creates on the tombstone of what its own call made.
+    CreateKnowsItsTombstone,
+    /// For that it reads the name's earlier tombstones too.
+    CreateReadsEarlierTombstones,
 
     /// Memory is committed only once the volume writes that it has seen are durable.
     VolumeBeforeMemory,
@@ -85,9 +85,9 @@ pub enum Safeguard {
     /// A fork removes its pin only when it refers to no pack of an ancestor.
     UnpinLast,
     /// A deleted machine's pinned shares are kept.
-    GraveKeepsShares,
+    TombstoneKeepsShares,
     /// And so is its own pin, while one of those needs an ancestor's pack.
-    GraveKeepsItsPin,
+    TombstoneKeepsItsPin,
     /// A redacted entry is never taken for the end of its log.
     RedactedIsNoTail,
     /// It still tells whose it was, so that the pin of a deleted fork holds for that fork's forks.

@@ -9,7 +9,7 @@ use crate::promise::Ledger;
 use crate::record::{HostId, Key, Name, Record, State, Volume};
 use crate::{Promise, Safeguard, Sight};
 
-/// Something that a client or a chore has a host do.
+/// Something that a client or a background task has a host do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Op {
     /// Create the host's machine.
@@ -38,7 +38,7 @@ pub enum Op {
     LoseGuest,
     /// Leave it without an owner.
     Release,
-    /// Put its grave.
+    /// Put its tombstone.
     Delete,
     /// Keep its checkpoint, or else its saved state, for forks.
     Share,
@@ -50,12 +50,12 @@ pub enum Op {
     Unpin,
     /// Delete the volume, if it is not attached.
     DeleteVolume,
-    /// As an audit does, look into a marker of the volume's, and remove it if it is settled.
+    /// As an audit does, look into an intent record of the volume's, and remove it if it is settled.
     AuditVolume,
-    /// As an audit does, put a grave where a name's next life would begin.
+    /// As an audit does, put a tombstone where a name's next life would begin.
     Forestall(Name),
     /// Collect what is left of a name's last life, in its volume too.
-    ClearGrave(Name),
+    ClearTombstone(Name),
 }
 
 /// What one host may do.
@@ -97,7 +97,7 @@ pub struct World {
     /// Whether mortal leases are also listed, rumoured to have ended, removed, and ended by a crash
     /// monitor.
     pub has_shortcuts: bool,
-    /// Whether clearing a grave redacts the entries that stay.
+    /// Whether clearing a tombstone redacts the entries that stay.
     pub redacts: bool,
     /// How many writes of entries may time out.
     pub timeouts: u8,
@@ -225,7 +225,7 @@ impl Model for World {
         }
         actions.extend((0..bucket.late.len()).map(Action::LateWriteLands));
         actions.extend((0..bucket.redactions.len()).map(Action::RedactionLands));
-        let deletes = bucket.bin.iter().filter(|&&key| bucket.get(key).is_some());
+        let deletes = bucket.delete_queue.iter().filter(|&&key| bucket.get(key).is_some());
         actions.extend(deletes.map(|&key| Action::DeleteLands(key)));
         let (term, mortal_hosts) = self.term_and_mortal_hosts();
         for (id, lease) in (0..mortal_hosts).zip(&fleet.leases) {

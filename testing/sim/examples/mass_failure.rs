@@ -84,7 +84,7 @@ async fn populate(world: &World, count: usize) -> Vec<Name> {
 fn is_on(world: &World, name: &Name, hosts: &[Arc<Host>]) -> bool {
     let oracle = world.oracle();
     let owner = oracle.tail(&LogName::machine(name)).and_then(|it| it.machine()?.owner.as_ref());
-    hosts.iter().any(|host| owner.is_some_and(|run| run.host == host.name))
+    hosts.iter().any(|host| owner.is_some_and(|incarnation| incarnation.host == host.name))
 }
 
 /// Each request's wait, through its retries.

@@ -132,11 +132,11 @@ struct Mind {
 impl Body {
     /// Reads a page of `disk`, or else of memory.
     async fn read(&self, disk: Option<&Arc<dyn Disk>>, page: u64) -> Result<u64, DiskError> {
-        let (runs, mut bytes) = ([PageRun { first: page, count: 1 }], vec![0; PAGE_BYTES]);
+        let (incarnations, mut bytes) = ([PageRun { first: page, count: 1 }], vec![0; PAGE_BYTES]);
         match disk {
-            Some(disk) => disk.read(&runs, &mut bytes).await?,
+            Some(disk) => disk.read(&incarnations, &mut bytes).await?,
             None => {
-                while let Err(error) = self.launch.memory.read(&runs, &mut bytes).await {
+                while let Err(error) = self.launch.memory.read(&incarnations, &mut bytes).await {
                     if !error.is_retryable() {
                         return Err(DiskError(error.to_string()));
                     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use roost_node::{Admission, Bounce, Credential, Node, PATIENCE, Route, RoutedCall};
+use roost_node::{Admission, Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall};
 use roost_types::{CallError, Code, Epoch, Instant, Name, Result};
 
 use crate::guest::{SimGuest, Work};
@@ -27,7 +27,7 @@ pub struct Request {
 
 /// Takes a request in at `host`, and returns the epoch that answered it.
 pub async fn enter(host: Arc<Host>, node: &Node, request: Request) -> Result<Epoch> {
-    let (name, deadline) = (request.name.clone(), host.env.now() + PATIENCE);
+    let (name, deadline) = (request.name.clone(), host.env.now() + REQUEST_DEADLINE);
     node.dispatch(&name, deadline, &mut Journey { host, node, request, deadline }).await
 }
 
@@ -41,11 +41,11 @@ struct Journey<'a> {
 impl RoutedCall for Journey<'_> {
     type Output = Epoch;
 
-    async fn here(&mut self) -> Result<Epoch, Bounce> {
+    async fn here(&mut self) -> Result<Epoch, RouteError> {
         visit(&self.host, self.node, &self.request, self.deadline).await
     }
 
-    async fn there(&mut self, route: Route) -> Result<Epoch, Bounce> {
+    async fn there(&mut self, route: Route) -> Result<Epoch, RouteError> {
         let (to, onward) = route.via.map_or((route.owner, None), |via| (via, Some(route.owner)));
         forward(self.host.clone(), to, onward, self.request.clone(), self.deadline).await
     }
@@ -63,7 +63,7 @@ fn forward(
     onward: Option<SocketAddr>,
     request: Request,
     deadline: Instant,
-) -> BoxFuture<'static, Result<Epoch, Bounce>> {
+) -> BoxFuture<'static, Result<Epoch, RouteError>> {
     let call = request.call;
     let serve = move |host: Arc<Host>, node: Node, deadline| async move {
         match onward {
@@ -86,8 +86,8 @@ fn forward(
             () = given_up => None,
         };
         outcome.unwrap_or(Err(so_far)).map_err(|error| match error {
-            CallError::NotDelivered => Bounce::Unreachable,
-            CallError::Unanswered => Bounce::Unanswered,
+            CallError::NotDelivered => RouteError::Unreachable,
+            CallError::Unanswered => RouteError::Unanswered,
         })?
     })
 }
@@ -101,16 +101,16 @@ async fn visit(
     node: &Node,
     request: &Request,
     deadline: Instant,
-) -> Result<Epoch, Bounce> {
+) -> Result<Epoch, RouteError> {
     let admission = Admission { deadline, port: None, credential: Credential::Operator };
     let pass = node.admit(&request.name, admission).await?;
     let guest: Arc<dyn Any + Send + Sync> = pass.guest().clone();
     let guest = guest.downcast::<SimGuest>().expect("a simulated host has simulated guests");
     if !guest.is_alive() {
-        return Err(Bounce::Later(Code::Unavailable.because("the guest takes no connection")));
+        return Err(RouteError::Later(Code::Unavailable.because("the guest takes no connection")));
     }
     if host.env.now() >= deadline {
-        return Err(Bounce::Failed(too_late()));
+        return Err(RouteError::Failed(too_late()));
     }
     let answered = async {
         let done = guest.handle(request.call, request.work).await?;
@@ -121,7 +121,7 @@ async fn visit(
         done = answered => done,
         () = pass.hopeless(|| false) => None,
     };
-    let done = done.ok_or(Bounce::Unanswered)?;
+    let done = done.ok_or(RouteError::Unanswered)?;
     host.port.world.oracle().answer_released(done, pass.epoch());
     Ok(pass.epoch())
 }

@@ -7,7 +7,7 @@
 //!                                  └─────► bucket         and `settle` has the last word
 //! ```
 //!
-//! [`simulate`] runs a seed. [`World::run`] runs a script, under the same checks.
+//! [`simulate`] runs a seed. [`World::incarnation`] runs a script, under the same checks.
 
 mod bucket;
 mod chance;

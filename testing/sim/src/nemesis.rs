@@ -191,7 +191,7 @@ impl Striker<'_> {
                 let delay_ms = self.chance.within(0..longest_ms);
                 self.world.spawn(async move {
                     world.pass_ms(delay_ms).await;
-                    world.send_coroner(&host).await;
+                    world.send_crash_monitor(&host).await;
                 });
             }
             self.hold((dark, self.world.trouble(Trouble::Shortage))).await;

@@ -13,7 +13,7 @@ use roost_fence::fleet::FleetMember;
 use roost_gossip::Gossip;
 use roost_node::{Config, Node, Parts};
 use roost_store::{Bucket, Class, MemoryBackend};
-use roost_types::{Env, HostName, LogName, Name, Run, RunId, Runtime, Safeguard};
+use roost_types::{Env, HostName, Incarnation, IncarnationId, LogName, Name, Runtime, Safeguard};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -312,25 +312,25 @@ impl World {
         was_alive
     }
 
-    /// Does what the coroner of a killed host does, as that host and at any later time.
-    pub async fn send_coroner(&self, host: &Host) {
-        let Some(run) = host.node().map(|node| node.run_id()) else { return };
+    /// Does what the crash monitor of a killed host does, as that host and at any later time.
+    pub async fn send_crash_monitor(&self, host: &Host) {
+        let Some(incarnation) = host.node().map(|node| node.incarnation_id()) else { return };
         let env = Env::new(self.process.clone());
         let remote = Remote { world: self.clone(), process: host.process.id() };
         let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(remote)));
-        if fence.end_lease_of_dead(run).await.is_ok() {
-            self.oracle().count("coroners");
+        if fence.end_lease_of_dead(incarnation).await.is_ok() {
+            self.oracle().count("crash monitors");
         }
     }
 
     /// Has a bystander tell the fleet by gossip that the lease of `host` has ended, which is false.
     pub async fn slander(&self, host: &Host) {
-        let id = host.node().expect("it has a lease").run_id();
-        let victim = Run { id, host: host.name.clone(), address: host.address() };
+        let id = host.node().expect("it has a lease").incarnation_id();
+        let victim = Incarnation { id, host: host.name.clone(), address: host.address() };
         let address = SocketAddr::from((Ipv4Addr::BROADCAST, 7000));
         let port = Port { world: self.clone(), process: self.process.clone(), address };
         let env = Env::new(self.process.clone()).scoped();
-        let bystander = Run { id: RunId(env.random()), address, ..victim.clone() };
+        let bystander = Incarnation { id: IncarnationId(env.random()), address, ..victim.clone() };
         let gossip = Gossip::start(env.clone(), Arc::new(port), bystander);
         let tell = async move {
             assert!(gossip.catch_up(&[victim]).await);

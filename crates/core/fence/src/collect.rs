@@ -20,9 +20,9 @@ use tokio::sync::mpsc;
 
 use crate::damage::{FILLER, MAY_SEAL_TAG, PROGRESS_TAG};
 use crate::entry::{self, FIRST_READ_BYTES, Suffix};
-use crate::index::Marker;
+use crate::index::Intent;
 use crate::log::{Fenced, Tail};
-use crate::record::{Birth, Grave, Record, State, Volume};
+use crate::record::{Birth, Record, State, Tombstone, Volume};
 use crate::{Fence, FenceError};
 
 /// How long a dropped pack stays, so that readers that are under way seldom miss it.
@@ -35,9 +35,9 @@ const REDACTIONS_AT_ONCE: usize = 4;
 
 /// Deletes dropped packs in the background, in batches.
 #[derive(Clone)]
-pub struct Bin(mpsc::Sender<PackId>);
+pub struct DeleteQueue(mpsc::Sender<PackId>);
 
-impl Bin {
+impl DeleteQueue {
     /// Starts emptying the bin.
     pub fn start(fence: Fence) -> Self {
         let (sender, mut receiver) = mpsc::channel::<PackId>(MAX_QUEUED_DELETES);
@@ -68,14 +68,14 @@ impl Bin {
 
 /// Among a log's `objects`, those that the living thing in `record` has no use for: what a crash
 /// left undeleted, and what failed or late writes left behind.
-pub fn strays(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId> {
+pub fn garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId> {
     let Some(birth) = record.birth() else { return Vec::new() };
-    let mut strays = unneeded(objects, birth.position, record.position, &record.packs(log));
+    let mut garbage = unneeded(objects, birth.position, record.position, &record.packs(log));
     // A generation's progress marks are of use until its seal shows how far it got.
-    strays.retain(|pack| {
+    garbage.retain(|pack| {
         pack.side != Some(PROGRESS_TAG) || pack.position.generation < record.next().generation
     });
-    strays
+    garbage
 }
 
 /// The objects after `birth` and up to the entry at `last` that are neither `kept` nor seals.
@@ -115,13 +115,13 @@ pub fn is_mark(object: &PackId) -> bool {
     matches!(object.side, Some(PROGRESS_TAG | MAY_SEAL_TAG))
 }
 
-/// How far the clearing of a grave got.
+/// How far the clearing of a tombstone got.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cleared {
     /// Whether it is finished. If not, forks still read some of its packs.
     pub done: bool,
-    /// The parent that it let go of, whose grave may now be clearable too.
-    pub parent: Option<Marker>,
+    /// The parent that it let go of, whose tombstone may now be clearable too.
+    pub parent: Option<Intent>,
 }
 
 impl Fence {
@@ -134,52 +134,56 @@ impl Fence {
         Ok(())
     }
 
-    /// Collects what is left of the life that began at `marker`, which `tail` shows to be over.
-    pub async fn clear_grave(&self, marker: &Marker, tail: &Tail) -> Result<Cleared, FenceError> {
+    /// Collects what is left of the life that began at `intent`, which `tail` shows to be over.
+    pub async fn clear_tombstone(
+        &self,
+        intent: &Intent,
+        tail: &Tail,
+    ) -> Result<Cleared, FenceError> {
         let mut cleared = Cleared { done: true, parent: None };
-        if let Some((position, birth, grave)) = self.find_grave(marker, tail).await? {
-            assert!(birth.position < position, "a grave follows what it buries");
-            let name = &marker.log.name;
+        if let Some((position, birth, tombstone)) = self.find_tombstone(intent, tail).await? {
+            assert!(birth.position < position, "a tombstone follows what it buries");
+            let name = &intent.log.name;
             let mut pinned = Vec::new();
-            for share in &grave.shares {
-                if self.is_pinned(&marker.log, share.id).await? {
+            for share in &tombstone.shares {
+                if self.is_pinned(&intent.log, share.id).await? {
                     pinned.push(share);
                 }
             }
-            let kept = pinned.iter().flat_map(|share| share.packs(&marker.log)).collect();
+            let kept = pinned.iter().flat_map(|share| share.packs(&intent.log)).collect();
             self.delete(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
-            if let Some(origin) = &grave.origin
+            if let Some(origin) = &tombstone.origin
                 && !pinned.iter().any(|share| share.inherits)
             {
                 self.unpin(origin, name, birth).await?;
                 let log = origin.parent.clone();
-                cleared.parent = Some(Marker { log, position: origin.parent_birth });
+                cleared.parent = Some(Intent { log, position: origin.parent_birth });
             }
-            self.end_life(&marker.log, birth, position, &tail.objects, &kept).await?;
+            self.end_life(&intent.log, birth, position, &tail.objects, &kept).await?;
             cleared.done = pinned.is_empty();
             if cleared.done {
                 let life = birth.position..position;
                 let objects = tail.objects.iter().filter(|object| life.contains(&object.position));
-                self.log(marker.log.clone()).erase_damaged(objects).await?;
+                self.log(intent.log.clone()).erase_damaged(objects).await?;
             }
             // Only now has nobody any more use for its shares and its origin.
-            if cleared.done && (grave.origin.is_some() || !grave.shares.is_empty()) {
-                self.redact(PackId { log: marker.log.clone(), position, side: None }).await?;
+            if cleared.done && (tombstone.origin.is_some() || !tombstone.shares.is_empty()) {
+                self.redact(PackId { log: intent.log.clone(), position, side: None }).await?;
             }
         }
         if cleared.done {
-            self.bucket.delete(&[marker.key()], Class::Background).await?;
+            self.bucket.delete(&[intent.key()], Class::Background).await?;
         }
         Ok(cleared)
     }
 
-    /// Detaches the volume of what lived from `birth` until `grave`, and redacts the entries that
+    /// Detaches the volume of what lived from `birth` until `tombstone`, and redacts the entries that
     /// stay. The first entry names the volume and is redacted last, so it shows whether this is done.
     async fn end_life(
         &self,
         log: &LogName,
         birth: Birth,
-        grave: Position,
+        tombstone: Position,
         objects: &[PackId],
         kept: &BTreeSet<PackId>,
     ) -> Result<(), FenceError> {
@@ -195,7 +199,7 @@ impl Fence {
         }
         let mut staying = seals(objects);
         staying.extend(kept.iter().filter(|pack| pack.side.is_none()).map(|pack| pack.position));
-        staying.retain(|&position| birth.position < position && position < grave);
+        staying.retain(|&position| birth.position < position && position < tombstone);
         let redactions = stream::iter(staying).map(|position| self.redact(log.entry(position)));
         redactions.buffer_unordered(REDACTIONS_AT_ONCE).try_collect::<()>().await?;
         self.redact(log.entry(birth.position)).await
@@ -257,31 +261,31 @@ impl Fence {
         let is_held = |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == birth);
         if let Some(volume) = record.volume().filter(is_held) {
             let free = State::Volume(Box::new(Volume { holder: None, ..volume.clone() }));
-            // A last commit may have landed first. The grave is then cleared again later.
+            // A last commit may have landed first. The tombstone is then cleared again later.
             let claimed = log.claim(Some(&record), record.epoch, free, class).await;
             record = claimed.map_err(|Fenced| StoreError::Busy)?.last().clone();
         }
-        self.delete(&strays(log.name(), &record, &objects)).await
+        self.delete(&garbage(log.name(), &record, &objects)).await
     }
 
-    /// The grave of what was born at `marker`: the first one after it. None if nothing was born.
-    pub async fn find_grave(
+    /// The tombstone of what was born at `intent`: the first one after it. None if nothing was born.
+    pub async fn find_tombstone(
         &self,
-        marker: &Marker,
+        intent: &Intent,
         tail: &Tail,
-    ) -> Result<Option<(Position, Birth, Grave)>, FenceError> {
+    ) -> Result<Option<(Position, Birth, Tombstone)>, FenceError> {
         let born_here = |record: &Record| match &record.state {
-            State::Grave(grave) => (grave.birth)
-                .filter(|birth| birth.position == marker.position)
-                .map(|birth| (record.position, birth, grave.clone())),
+            State::Tombstone(tombstone) => (tombstone.birth)
+                .filter(|birth| birth.position == intent.position)
+                .map(|birth| (record.position, birth, tombstone.clone())),
             _ => None,
         };
         if let Some(found) = born_here(&tail.record) {
             return Ok(Some(found));
         }
         // The name has been used again since.
-        let log = self.log(marker.log.clone());
-        for &position in seals(&tail.objects).range(marker.position..) {
+        let log = self.log(intent.log.clone());
+        for &position in seals(&tail.objects).range(intent.position..) {
             match log.read_if_sound(position, Class::Background).await? {
                 Some(record) if record.birth().is_none() => return Ok(born_here(&record)),
                 _ => {}

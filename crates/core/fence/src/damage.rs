@@ -7,7 +7,7 @@
 //!
 //! - a *progress mark*, an empty object that a writer leaves now and then, past the log's end;
 //! - a pack that the last entry refers to, and that is not there;
-//! - a marker in the index that says that its birth landed, with no such entry.
+//! - an intent record in the index that says that its birth landed, with no such entry.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,9 +19,9 @@ use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{Epoch, Instant, Kind, Position};
 
-use crate::index::Marker;
+use crate::index::Intent;
 use crate::log::{Fenced, Log, Tail};
-use crate::record::{Birth, Grave, Record, Share, State};
+use crate::record::{Birth, Record, Share, State, Tombstone};
 use crate::{Fence, FenceError};
 
 /// The side tag of a progress mark. Like any side pack, it shows that the entry before it landed.
@@ -216,11 +216,11 @@ impl Log {
         }
     }
 
-    /// Ends a damaged log with a grave. The caller must know that no writer is answering.
+    /// Ends a damaged log with a tombstone. The caller must know that no writer is answering.
     ///
     /// An unreadable entry may or may not be a seal, so there are two positions at which a paused
-    /// writer could go on. A filler takes the first and the grave takes the second, and the entry itself
-    /// is kept. Until the grave has landed the log is still damaged, so this may be cut short anywhere.
+    /// writer could go on. A filler takes the first and the tombstone takes the second, and the entry itself
+    /// is kept. Until the tombstone has landed the log is still damaged, so this may be cut short anywhere.
     pub async fn delete_damaged(
         &self,
         remains: &Remains,
@@ -253,23 +253,23 @@ impl Log {
         if let Some(beyond) = remains.objects.last().filter(|object| object.position > position) {
             position.generation = beyond.position.generation + 1;
         }
-        let state = State::Grave(self.grave_of(remains, class).await?);
+        let state = State::Tombstone(self.tombstone_of(remains, class).await?);
         let (nonce, epoch) = (self.fence.env.random(), remains.highest_epoch());
         assert!(remains.readable.as_ref().is_none_or(|record| record.epoch < epoch));
-        let grave =
+        let tombstone =
             Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
-        // If this host dies before telling anyone, an audit finds the grave by this marker.
-        self.fence.mark(&Marker { log: self.name().clone(), position }, class).await?;
+        // If this host dies before telling anyone, an audit finds the tombstone by this intent record.
+        self.fence.mark(&Intent { log: self.name().clone(), position }, class).await?;
         let landed = async {
-            self.create(Vec::new(), &grave, class, false).await?;
+            self.create(Vec::new(), &tombstone, class, false).await?;
             self.confirm_is_last(position, class).await
         };
-        Ok(landed.await.map(|()| grave))
+        Ok(landed.await.map(|()| tombstone))
     }
 
     /// The shares were in the entry that was lost, so they are made again from the pins. Each keeps all
     /// that the log held when it was made. No fork is born later, since each reads the log first.
-    async fn grave_of(&self, remains: &Remains, class: Class) -> Result<Grave, FenceError> {
+    async fn tombstone_of(&self, remains: &Remains, class: Class) -> Result<Tombstone, FenceError> {
         let birth = remains.birth();
         let machine = remains.readable.as_ref().and_then(Record::machine);
         let origin = machine.and_then(|machine| machine.origin.clone());
@@ -284,7 +284,7 @@ impl Log {
             let packs = kept.map(|pack| (pack.position, pack.side)).collect();
             Share { id, open: false, packs, inherits: origin.is_some() }
         });
-        Ok(Grave { birth: Some(birth), shares: shares.collect(), origin })
+        Ok(Tombstone { birth: Some(birth), shares: shares.collect(), origin })
     }
 
     /// Replaces with fillers the damaged entries among `objects`, once no fork reads their chunks.

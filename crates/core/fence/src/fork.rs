@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use roost_store::{Class, Condition};
 use roost_types::{Kind, LogName, Name, Position};
 
-use crate::index::Marker;
+use crate::index::Intent;
 use crate::record::{Birth, Origin, Share, Snapshot};
 use crate::{Fence, FenceError};
 
@@ -126,9 +126,9 @@ impl Fence {
                     Some(record) if record.birth() == Some(birth) => return Ok(true),
                     Some(_) => self.bucket.delete(&[pin.key], class).await?,
                     None => {
-                        // Its creator may have died before writing the marker.
+                        // Its creator may have died before writing the intent record.
                         self.mark(
-                            &Marker { log: log.name().clone(), position: birth.position },
+                            &Intent { log: log.name().clone(), position: birth.position },
                             class,
                         )
                         .await?;

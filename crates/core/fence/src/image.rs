@@ -1,5 +1,5 @@
 //! An image's log, which has three entries that matter: the claim of the name, the seal that makes
-//! it ready, and the grave.
+//! it ready, and the tombstone.
 //!
 //! A new machine is a [`fork`](crate::fork) of its image. A ready image never changes, so all of it
 //! is one share, which is open for as long as nothing follows that seal.
@@ -10,9 +10,9 @@ use roost_store::{Class, StoreError};
 use roost_types::{Epoch, Kind, LogName, Name, Position};
 
 use crate::fork::share_of;
-use crate::index::Marker;
+use crate::index::Intent;
 use crate::log::Writer;
-use crate::record::{Birth, Grave, Image, Origin, Record, State};
+use crate::record::{Birth, Image, Origin, Record, State, Tombstone};
 use crate::{Fence, FenceError};
 
 const CLAIM_ATTEMPTS: usize = 8;
@@ -20,9 +20,9 @@ const CLASS: Class = Class::Waiting;
 
 impl Image {
     /// Its tombstone.
-    pub fn grave(&self, log: &LogName) -> Grave {
+    pub fn tombstone(&self, log: &LogName) -> Tombstone {
         let share = share_of(&self.snapshot, self.birth, log, self.birth.position);
-        Grave { birth: Some(self.birth), shares: vec![share], origin: None }
+        Tombstone { birth: Some(self.birth), shares: vec![share], origin: None }
     }
 
     /// What its machines pin.
@@ -50,14 +50,14 @@ impl Fence {
             match last.as_ref().and_then(|last| Some((last, last.image()?))) {
                 Some((_, image)) if image.is_ready => return Ok(None),
                 Some((last, image)) => {
-                    let grave = State::Grave(image.grave(log.name()));
-                    let _ = log.claim(Some(last), last.epoch, grave, CLASS).await;
+                    let tombstone = State::Tombstone(image.tombstone(log.name()));
+                    let _ = log.claim(Some(last), last.epoch, tombstone, CLASS).await;
                     continue;
                 }
                 None => {}
             }
             let position = last.as_ref().map(Record::next).unwrap_or_default();
-            self.mark(&Marker { log: log.name().clone(), position }, CLASS).await?;
+            self.mark(&Intent { log: log.name().clone(), position }, CLASS).await?;
             let birth = Birth { position, nonce: self.env.random() };
             let snapshot = Default::default();
             let image = Image { birth, memory_mib, disk_mib, snapshot, is_ready: false };
@@ -69,15 +69,16 @@ impl Fence {
         Err(StoreError::Busy.into())
     }
 
-    /// Deletes the image that has this name, and returns its grave. Its packs stay for as long as a
+    /// Deletes the image that has this name, and returns its tombstone. Its packs stay for as long as a
     /// machine has them pinned.
     pub async fn delete_image(&self, name: &Name) -> Result<Option<Record>, FenceError> {
         let log = self.log(LogName::image(name));
         for _ in 0..CLAIM_ATTEMPTS {
             let Some(tail) = log.tail(CLASS).await? else { return Ok(None) };
             let Some(image) = tail.record.image() else { return Ok(None) };
-            let grave = State::Grave(image.grave(log.name()));
-            if let Ok(writer) = log.claim(Some(&tail.record), Epoch::default(), grave, CLASS).await
+            let tombstone = State::Tombstone(image.tombstone(log.name()));
+            if let Ok(writer) =
+                log.claim(Some(&tail.record), Epoch::default(), tombstone, CLASS).await
             {
                 return Ok(Some(writer.last().clone()));
             }
@@ -91,15 +92,15 @@ impl Fence {
         Ok(listed.iter().filter_map(|it| it.key.split('/').nth(1)?.parse().ok()).collect())
     }
 
-    /// Whether the image that was ready at this `birth` has no grave yet.
+    /// Whether the image that was ready at this `birth` has no tombstone yet.
     pub(crate) async fn image_lives(
         &self,
         log: &LogName,
         birth: Position,
         class: Class,
     ) -> Result<bool, FenceError> {
-        // The birth and the seal each end a generation, and a grave is never deleted.
-        let grave = Position { generation: birth.generation + 2, index: 0 };
-        Ok(self.log(log.clone()).read(grave, class).await?.is_none())
+        // The birth and the seal each end a generation, and a tombstone is never deleted.
+        let tombstone = Position { generation: birth.generation + 2, index: 0 };
+        Ok(self.log(log.clone()).read(tombstone, class).await?.is_none())
     }
 }

@@ -1,22 +1,22 @@
 //! The index of births, and what became of each.
 //!
-//! A marker is written before every birth and removed only when nothing but sealed entries is left
+//! An intent record is written before every birth and removed only when nothing but sealed entries is left
 //! of that life. So listing the index finds every machine and volume, whether or not a replica has
-//! heard of it, and every grave that still has something to collect.
+//! heard of it, and every tombstone that still has something to collect.
 //!
-//! A marker is empty at first, and is given a body once its birth has landed. That tells a creation
+//! An intent record is empty at first, and is given a body once its birth has landed. That tells a creation
 //! which was cut short from a log which has been lost.
 
 use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::{Epoch, Kind, LogName, Position};
 
 use crate::log::{Fenced, Tail};
-use crate::record::{Birth, Grave, Record, State};
+use crate::record::{Birth, Record, State, Tombstone};
 use crate::{Fence, FenceError};
 
 /// Says that something was, or is about to be, born at a position of a log.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Marker {
+pub struct Intent {
     /// The log.
     pub log: LogName,
     /// Where the birth goes.
@@ -28,14 +28,14 @@ pub struct Marker {
 pub struct Shard(pub u8);
 
 impl Shard {
-    /// What the keys of its markers start with.
+    /// What the keys of its intent records start with.
     pub fn prefix(self) -> String {
         format!("index/{:x}/{:x}/", self.0 >> 4, self.0 & 15)
     }
 }
 
-impl Marker {
-    /// The shard that has every marker of this name.
+impl Intent {
+    /// The shard that has every intent record of this name.
     pub fn shard(&self) -> Shard {
         Shard(blake3::hash(self.log.name.as_str().as_bytes()).as_bytes()[0])
     }
@@ -46,7 +46,7 @@ impl Marker {
         format!("{}{}.{name}.{}", self.shard().prefix(), kind.as_str(), self.position)
     }
 
-    /// Reads what [`Marker::key`] wrote.
+    /// Reads what [`Intent::key`] wrote.
     pub fn parse(key: &str) -> Option<Self> {
         let mut parts = key.rsplit('/').next()?.split('.');
         let word = parts.next()?;
@@ -68,18 +68,18 @@ pub enum Fate {
 }
 
 impl Fence {
-    /// Writes the marker that must exist before a birth is attempted.
-    pub async fn mark(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
-        self.bucket.put(&marker.key(), Vec::new(), Condition::None, class).await?;
+    /// Writes the intent record that must exist before a birth is attempted.
+    pub async fn mark(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
+        self.bucket.put(&intent.key(), Vec::new(), Condition::None, class).await?;
         Ok(())
     }
 
-    /// Notes in a marker, in the background, that its birth has landed.
-    pub(crate) fn note_birth(&self, marker: Marker) {
+    /// Notes in an intent record, in the background, that its birth has landed.
+    pub(crate) fn note_birth(&self, intent: Intent) {
         self.leave_evidence(move |fence| {
-            let (key, class) = (marker.key(), Class::Suspend);
+            let (key, class) = (intent.key(), Class::Suspend);
             async move {
-                // The condition keeps a late write from bringing back a marker that was collected.
+                // The condition keeps a late write from bringing back an intent record that was collected.
                 let only =
                     Condition::Matches(fence.bucket.get(&key, Part::Whole, class).await?.etag);
                 fence.bucket.put(&key, vec!["born".into()], only, class).await.map(drop)
@@ -87,44 +87,44 @@ impl Fence {
         });
     }
 
-    /// Fails if `marker` says that its birth landed, and the log has no such entry.
-    pub async fn check_birth(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
-        let has_landed = match self.bucket.get(&marker.key(), Part::Whole, class).await {
+    /// Fails if `intent` says that its birth landed, and the log has no such entry.
+    pub async fn check_birth(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
+        let has_landed = match self.bucket.get(&intent.key(), Part::Whole, class).await {
             Err(StoreError::NotFound) => false,
             object => object?.size > 0,
         };
-        let log = self.log(marker.log.clone());
-        if has_landed && matches!(self.fate(marker, class).await?, Fate::Pending) {
+        let log = self.log(intent.log.clone());
+        if has_landed && matches!(self.fate(intent, class).await?, Fate::Pending) {
             return Err(log.incomplete(format!(
                 "its log is missing, though {} shows that it was made",
-                marker.key()
+                intent.key()
             )));
         }
         Ok(())
     }
 
-    /// The markers of one shard, or of all.
-    pub async fn markers(
+    /// The intent records of one shard, or of all.
+    pub async fn intents(
         &self,
         shard: Option<Shard>,
         class: Class,
-    ) -> Result<Vec<Marker>, FenceError> {
+    ) -> Result<Vec<Intent>, FenceError> {
         let prefix = shard.map_or_else(|| "index/".to_owned(), Shard::prefix);
         let listed = self.bucket.list_all(&prefix, class).await?;
-        let markers = listed.iter().filter_map(|object| {
-            let marker = Marker::parse(&object.key);
-            if marker.is_none() {
-                self.warn_of(&object.key, "it is not a marker, and is skipped");
+        let intents = listed.iter().filter_map(|object| {
+            let intent = Intent::parse(&object.key);
+            if intent.is_none() {
+                self.warn_of(&object.key, "it is not an intent record, and is skipped");
             }
-            marker
+            intent
         });
-        Ok(markers.collect())
+        Ok(intents.collect())
     }
 
-    /// What became of whichever birth was attempted at `marker`.
-    pub async fn fate(&self, marker: &Marker, class: Class) -> Result<Fate, FenceError> {
-        Ok(match self.log(marker.log.clone()).tail_from(marker.position, class).await? {
-            Some(tail) if tail.record.birth().is_some_and(|b| b.position == marker.position) => {
+    /// What became of whichever birth was attempted at `intent`.
+    pub async fn fate(&self, intent: &Intent, class: Class) -> Result<Fate, FenceError> {
+        Ok(match self.log(intent.log.clone()).tail_from(intent.position, class).await? {
+            Some(tail) if tail.record.birth().is_some_and(|b| b.position == intent.position) => {
                 Fate::Alive(tail)
             }
             Some(tail) => Fate::Over(tail),
@@ -139,23 +139,23 @@ impl Fence {
         birth: Birth,
         class: Class,
     ) -> Result<Fate, FenceError> {
-        Ok(match self.fate(&Marker { log, position: birth.position }, class).await? {
+        Ok(match self.fate(&Intent { log, position: birth.position }, class).await? {
             Fate::Alive(tail) if tail.record.birth() != Some(birth) => Fate::Over(tail),
             fate => fate,
         })
     }
 
-    /// Makes sure that a birth at `marker` is no longer pending, by putting a grave in its place
+    /// Makes sure that a birth at `intent` is no longer pending, by putting a tombstone in its place
     /// unless it has landed meanwhile. A creator that was only slow tries the next position.
-    pub async fn forestall(&self, marker: &Marker, class: Class) -> Result<(), FenceError> {
-        let log = self.log(marker.log.clone());
+    pub async fn forestall(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
+        let log = self.log(intent.log.clone());
         let last = log.tail(class).await?.map(|tail| tail.record);
         let vacant = last.as_ref().is_none_or(|record| record.birth().is_none());
-        if vacant && last.as_ref().map(Record::next).unwrap_or_default() == marker.position {
+        if vacant && last.as_ref().map(Record::next).unwrap_or_default() == intent.position {
             let epoch = last.as_ref().map_or(Epoch::default(), |record| record.epoch);
-            let grave = State::Grave(Grave::default());
+            let tombstone = State::Tombstone(Tombstone::default());
             // Whoever wins, the position is settled.
-            let (Ok(_) | Err(Fenced)) = log.claim(last.as_ref(), epoch, grave, class).await;
+            let (Ok(_) | Err(Fenced)) = log.claim(last.as_ref(), epoch, tombstone, class).await;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The lease: one object for each run of a host, swapped with `If-Match` a few times a term.
+//! The lease: one object for each incarnation of a host, swapped with `If-Match` a few times a term.
 //!
 //! The fence stops a stale owner's writes; the lease stops its answers. The holder counts its term
 //! from *before* a renewal was sent, and a watcher from *after* it saw that renewal, so the holder
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{Env, FleetFormat, HostName, Instant, Run, RunId, Safeguard};
+use roost_types::{Env, FleetFormat, HostName, Incarnation, IncarnationId, Instant, Safeguard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -35,11 +35,11 @@ const VERSION: u8 = 2;
 pub struct LeaseRecord {
     version: u8,
     /// Its holder.
-    pub run: Run,
+    pub incarnation: Incarnation,
     /// Differs in every write, so that no ETag ever comes back.
     renewals: u64,
     /// Where it stands.
-    pub standing: Standing,
+    pub state: LeaseState,
     /// The newest format that its holder reads. The fleet's does not rise above it.
     pub max_format: FleetFormat,
 }
@@ -47,7 +47,7 @@ pub struct LeaseRecord {
 /// Where a lease stands. It only ever moves down this list, and is then deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum LeaseState {
     /// Its holder may renew it.
     Held,
     /// It can no longer be renewed, but its holder may be answering for up to a term.
@@ -73,12 +73,12 @@ pub struct Glimpse {
 }
 
 /// The leases in one listing.
-pub type Roll = BTreeMap<RunId, Glimpse>;
+pub type Roll = BTreeMap<IncarnationId, Glimpse>;
 
 impl Fence {
-    /// The runs that a listing shows to have a lease, whatever its standing. That a run is not
+    /// The incarnations that a listing shows to have a lease, whatever its standing. That an incarnation is not
     /// among them proves nothing: only [`Fence::lease_end`] does.
-    pub async fn leases(&self, class: Class) -> Result<Vec<RunId>, FenceError> {
+    pub async fn leases(&self, class: Class) -> Result<Vec<IncarnationId>, FenceError> {
         Ok(self.roll(&Roll::new(), class).await?.into_keys().collect())
     }
 
@@ -87,24 +87,27 @@ impl Fence {
         let listed = self.bucket.list_all(PREFIX, class).await?;
         let now = self.env.now();
         let glimpses = listed.into_iter().filter_map(|Listed { key, etag, .. }| {
-            let run = key.strip_prefix(PREFIX)?.parse().ok()?;
-            let unchanged = before.get(&run).filter(|before| before.etag == etag);
-            Some((run, Glimpse { etag, since: unchanged.map_or(now, |before| before.since) }))
+            let incarnation = key.strip_prefix(PREFIX)?.parse().ok()?;
+            let unchanged = before.get(&incarnation).filter(|before| before.etag == etag);
+            Some((
+                incarnation,
+                Glimpse { etag, since: unchanged.map_or(now, |before| before.since) },
+            ))
         });
         Ok(glimpses.collect())
     }
 
-    /// The lease of `run`. None means that it ended and was removed: no run is heard of before its
+    /// The lease of `incarnation`. None means that it ended and was removed: no incarnation is heard of before its
     /// lease exists.
     pub async fn read_lease(
         &self,
-        run: RunId,
+        incarnation: IncarnationId,
         class: Class,
     ) -> Result<Option<Sighting>, FenceError> {
-        let key = format!("{PREFIX}{run}");
+        let key = format!("{PREFIX}{incarnation}");
         let object = match self.bucket.get(&key, Part::Whole, class).await {
             Err(StoreError::NotFound) => {
-                self.seen_ends.insert(run);
+                self.seen_ends.insert(incarnation);
                 return Ok(None);
             }
             object => object?,
@@ -117,20 +120,27 @@ impl Fence {
 
     /// Every version that this host reads or writes passes through here.
     fn sighting(&self, record: LeaseRecord, etag: ETag) -> Sighting {
-        if record.standing == Standing::Ended {
-            self.seen_ends.insert(record.run.id);
+        if record.state == LeaseState::Ended {
+            self.seen_ends.insert(record.incarnation.id);
         }
         Sighting { record, etag }
     }
 
     /// Removes a lease. That takes proof of its end, because a missing lease counts as ended.
     pub async fn remove_lease(&self, end: LeaseEnd) -> Result<(), FenceError> {
-        Ok(self.bucket.delete(&[format!("{PREFIX}{}", end.run())], Class::Background).await?)
+        Ok(self
+            .bucket
+            .delete(&[format!("{PREFIX}{}", end.incarnation())], Class::Background)
+            .await?)
     }
 
     /// Changes a lease's standing, if it is still as it was `seen`.
-    pub(crate) async fn swap_lease(&self, seen: &Sighting, to: Standing) -> Result<(), StoreError> {
-        let record = LeaseRecord { standing: to, ..seen.record.clone() };
+    pub(crate) async fn swap_lease(
+        &self,
+        seen: &Sighting,
+        to: LeaseState,
+    ) -> Result<(), StoreError> {
+        let record = LeaseRecord { state: to, ..seen.record.clone() };
         self.write_lease(record, Condition::Matches(seen.etag.clone())).await.map(drop)
     }
 
@@ -139,13 +149,13 @@ impl Fence {
         record: LeaseRecord,
         condition: Condition,
     ) -> Result<Sighting, StoreError> {
-        let key = format!("{PREFIX}{}", record.run.id);
+        let key = format!("{PREFIX}{}", record.incarnation.id);
         let body = serde_json::to_vec(&record).expect("a lease is plain data");
         let etag = self.bucket.put(&key, vec![body.into()], condition, Class::Lease).await?;
         Ok(self.sighting(record, etag))
     }
 
-    /// Begins a new run of `host`, trying until the bucket answers.
+    /// Begins a new incarnation of `host`, trying until the bucket answers.
     ///
     /// `pulse` is called before each renewal. If it touches what the host needs in order to work,
     /// a host that has hung stops renewing.
@@ -157,11 +167,12 @@ impl Fence {
     ) -> Lease {
         let mut failures = 0;
         loop {
-            // Each attempt is a new run. Were one creation sent twice, the slower copy could bring
+            // Each attempt is a new incarnation. Were one creation sent twice, the slower copy could bring
             // the lease back after it had ended and been removed.
-            let run = Run { id: RunId(self.env.random()), host: host.clone(), address };
+            let incarnation =
+                Incarnation { id: IncarnationId(self.env.random()), host: host.clone(), address };
             let sent = self.env.now();
-            match self.create_lease(run).await {
+            match self.create_lease(incarnation).await {
                 Ok(current) => return Lease::hold(self.clone(), current, sent, pulse),
                 Err(error) => tracing::debug!(%error, "cannot take a lease yet"),
             }
@@ -172,10 +183,10 @@ impl Fence {
 
     /// A write with no clear answer is read back, however long that takes. Otherwise a bucket that
     /// loses its answers would be left with a lease for every attempt.
-    async fn create_lease(&self, run: Run) -> Result<Sighting, StoreError> {
-        let id = run.id;
-        let (standing, max_format) = (Standing::Held, self.env.formats().max());
-        let record = LeaseRecord { version: VERSION, run, renewals: 0, standing, max_format };
+    async fn create_lease(&self, incarnation: Incarnation) -> Result<Sighting, StoreError> {
+        let id = incarnation.id;
+        let (state, max_format) = (LeaseState::Held, self.env.formats().max());
+        let record = LeaseRecord { version: VERSION, incarnation, renewals: 0, state, max_format };
         let doubt = match self.write_lease(record, Condition::Absent).await {
             Err(doubt @ StoreError::Unknown(_)) => doubt,
             outcome => return outcome,
@@ -183,7 +194,7 @@ impl Fence {
         let mut failures = 0;
         loop {
             match self.read_lease(id, Class::Lease).await {
-                Ok(Some(found)) if found.record.standing == Standing::Held => return Ok(found),
+                Ok(Some(found)) if found.record.state == LeaseState::Held => return Ok(found),
                 Err(FenceError::Store(_)) => self.back_off(failures).await,
                 _ => return Err(doubt),
             }
@@ -206,13 +217,13 @@ fn parse(bytes: &[u8]) -> Result<LeaseRecord, DecodeError> {
     }
 }
 
-/// This run's own lease.
+/// This incarnation's own lease.
 #[derive(Clone)]
 pub struct Lease(Arc<Held>);
 
 struct Held {
     env: Env,
-    run: Run,
+    incarnation: Incarnation,
     live_until_nanos: AtomicU64,
     live_since_nanos: AtomicU64,
     failed_at_nanos: AtomicU64,
@@ -230,7 +241,7 @@ impl Lease {
     ) -> Self {
         let lease = Self(Arc::new(Held {
             env: fence.env.clone(),
-            run: first.record.run.clone(),
+            incarnation: first.record.incarnation.clone(),
             live_until_nanos: (sent + HELD_FOR).as_nanos().into(),
             live_since_nanos: sent.as_nanos().into(),
             failed_at_nanos: 0.into(),
@@ -243,11 +254,11 @@ impl Lease {
     }
 
     /// Its holder.
-    pub fn run(&self) -> &Run {
-        &self.0.run
+    pub fn incarnation(&self) -> &Incarnation {
+        &self.0.incarnation
     }
 
-    /// Whether this run may answer at this moment.
+    /// Whether this incarnation may answer at this moment.
     pub fn is_live(&self) -> bool {
         self.0.env.now().as_nanos() < self.0.live_until_nanos.load(SeqCst)
             || !self.0.env.upholds(Safeguard::LeaseCheck)
@@ -285,7 +296,7 @@ impl Lease {
 
     /// Stops answering, and then marks the lease as ended so that nobody has to wait out its term.
     ///
-    /// Once this returns the run's machines are free to take, even if someone else had revoked it.
+    /// Once this returns the incarnation's machines are free to take, even if someone else had revoked it.
     pub async fn resign(&self) {
         self.0.resigning.cancel();
         self.over().await;
@@ -302,8 +313,8 @@ impl Lease {
                 held.env.sleep_until(due.min(held.env.now() + RETRY_AFTER)).await;
             }
             pulse();
-            let standing = if resigning { Standing::Ended } else { Standing::Held };
-            let record = LeaseRecord { renewals, standing, ..current.record.clone() };
+            let state = if resigning { LeaseState::Ended } else { LeaseState::Held };
+            let record = LeaseRecord { renewals, state, ..current.record.clone() };
             let sent = held.env.now();
             let outcome = fence.write_lease(record, Condition::Matches(current.etag.clone())).await;
             due = held.env.now() + held.env.jitter(RETRY_AFTER);
@@ -315,11 +326,13 @@ impl Lease {
                     due = sent + RENEW_EVERY;
                 }
                 // Either it was revoked, or an earlier renewal landed without our knowing.
-                Err(StoreError::Refused) => match fence.read_lease(held.run.id, Class::Lease).await
+                Err(StoreError::Refused) => match fence
+                    .read_lease(held.incarnation.id, Class::Lease)
+                    .await
                 {
-                    Ok(Some(found)) if found.record.standing == Standing::Held => current = found,
+                    Ok(Some(found)) if found.record.state == LeaseState::Held => current = found,
                     // Resigning spares the others from waiting out the term.
-                    Ok(Some(found)) if found.record.standing == Standing::Revoked => {
+                    Ok(Some(found)) if found.record.state == LeaseState::Revoked => {
                         current = found;
                         held.resigning.cancel();
                     }
@@ -329,7 +342,7 @@ impl Lease {
                     Err(FenceError::Unreadable { .. }) => {
                         held.live_until_nanos.store(0, SeqCst);
                         let ended =
-                            LeaseRecord { standing: Standing::Ended, ..current.record.clone() };
+                            LeaseRecord { state: LeaseState::Ended, ..current.record.clone() };
                         if fence.write_lease(ended, Condition::None).await.is_ok() {
                             break;
                         }

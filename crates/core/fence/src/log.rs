@@ -19,7 +19,7 @@ use roost_types::{Epoch, LogName, Position, Safeguard};
 
 use crate::damage::{FILLER, IS_FILLER};
 use crate::entry::{self, FIRST_READ_BYTES, Suffix};
-use crate::index::Marker;
+use crate::index::Intent;
 use crate::record::{Base, Record, State};
 use crate::{Fence, FenceError};
 
@@ -121,12 +121,12 @@ impl Log {
             let objects = self.objects(from, class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
             let Some(record) = self.read(last, class).await? else { continue };
-            // A record is redacted only after its grave, and a side object is written only after the
+            // A record is redacted only after its tombstone, and a side object is written only after the
             // entry before it. One listing can have missed that later entry, but the next cannot.
             let beyond = objects.last().filter(|object| object.position > record.next());
             if beyond.is_some() || matches!(record.state, State::Redacted(_)) {
                 if overtaken.replace(last) == Some(last) {
-                    let later = beyond.map_or("a grave".into(), ToString::to_string);
+                    let later = beyond.map_or("a tombstone".into(), ToString::to_string);
                     let evidence = format!("its log ends at {last}, but {later} was written later");
                     return Err(self.incomplete(evidence));
                 }
@@ -226,14 +226,14 @@ impl Log {
     /// Whether something that `call` gave birth to has been deleted, after `since` and up to `tail`.
     ///
     /// A copy of the call that is still about must not create it again. The name may have had
-    /// other lives meanwhile, so the last grave alone does not tell.
-    pub async fn has_buried(
+    /// other lives meanwhile, so the last tombstone alone does not tell.
+    pub async fn has_tombstone_of(
         &self,
         call: u32,
         tail: &Tail,
         since: Position,
     ) -> Result<bool, FenceError> {
-        let is_it = |record: &Record| matches!(&record.state, State::Grave(grave) if grave.birth.is_some_and(|b| b.call() == call));
+        let is_it = |record: &Record| matches!(&record.state, State::Tombstone(tombstone) if tombstone.birth.is_some_and(|b| b.call() == call));
         let earlier = crate::collect::seals(&tail.objects).into_iter().rev();
         let earlier = earlier.filter(|&seal| since < seal && seal < tail.record.position);
         let reads =
@@ -277,7 +277,7 @@ impl Log {
             self.confirm_is_last(position, class).await?;
         }
         if record.birth().is_some_and(|birth| birth.position == position) {
-            self.fence.note_birth(Marker { log: self.name.clone(), position });
+            self.fence.note_birth(Intent { log: self.name.clone(), position });
         }
         Ok(Writer { log: self.clone(), last: record, is_hurried: false })
     }

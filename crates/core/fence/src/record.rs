@@ -8,7 +8,8 @@ use bytes::Bytes;
 use roost_chunks::{Manifest, PackId};
 use roost_types::codec::Format;
 use roost_types::{
-    Epoch, HostName, Life, LogName, MachineRow, Name, Position, Profile, Row, Run, Settings, Value,
+    Epoch, HostName, Incarnation, Life, LogName, MachineRow, Name, Position, Profile, Row,
+    Settings, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +57,7 @@ impl Format for Record {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum State {
     /// Nothing, any more.
-    Grave(Grave),
+    Tombstone(Tombstone),
     /// A machine.
     Machine(Box<Machine>),
     /// A volume.
@@ -66,7 +67,7 @@ pub enum State {
     /// An image.
     Image(Box<Image>),
     /// What had this birth lived here. It has been deleted since, and collection has erased all
-    /// else that the entry said. Its grave comes later, so this is never the end of a log.
+    /// else that the entry said. Its tombstone comes later, so this is never the end of a log.
     Redacted(Birth),
 }
 
@@ -86,8 +87,8 @@ pub struct Machine {
     pub birth: Birth,
     /// How it was asked for and answered.
     pub receipt: Receipt,
-    /// The only run that may append to the log while its lease lasts; none between two owners.
-    pub owner: Option<Run>,
+    /// The only incarnation that may append to the log while its lease lasts; none between two owners.
+    pub owner: Option<Incarnation>,
     /// What it was created with.
     pub settings: Settings,
     /// Its labels, environment and timeout.
@@ -244,7 +245,7 @@ pub struct Token {
 
 /// A tombstone: of something deleted, or put where a birth might otherwise still land.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Grave {
+pub struct Tombstone {
     /// What was deleted.
     pub birth: Option<Birth>,
     /// Its shares, which count as closed.
@@ -264,7 +265,7 @@ impl Record {
         }
     }
 
-    /// The life that a birth after `last` begins. A grave keeps the epoch of the entry before it, so
+    /// The life that a birth after `last` begins. A tombstone keeps the epoch of the entry before it, so
     /// this stays the same for as long as the name is free.
     pub fn next_life(last: Option<&Self>) -> Life {
         Life(last.map_or(Epoch::default(), |last| last.epoch).next())
@@ -297,7 +298,7 @@ impl Record {
     /// The birth of what lives here, or did when the entry was written.
     pub fn birth(&self) -> Option<Birth> {
         match &self.state {
-            State::Grave(_) => None,
+            State::Tombstone(_) => None,
             State::Token(token) => Some(token.birth),
             State::Machine(machine) => Some(machine.birth),
             State::Volume(volume) => Some(volume.birth),
@@ -310,8 +311,10 @@ impl Record {
     /// That is whose write it was, whether it seals, and which life it belongs to or ends.
     pub fn redacted(&self) -> Self {
         let state = match &self.state {
-            State::Grave(grave) => State::Grave(Grave { birth: grave.birth, ..Grave::default() }),
-            _ => State::Redacted(self.birth().expect("only a grave has no birth")),
+            State::Tombstone(tombstone) => {
+                State::Tombstone(Tombstone { birth: tombstone.birth, ..Tombstone::default() })
+            }
+            _ => State::Redacted(self.birth().expect("only a tombstone has no birth")),
         };
         Self { state, base: None, ..*self }
     }
@@ -319,7 +322,7 @@ impl Record {
     /// Whether someone may be appending ordinary entries after this one.
     pub(crate) fn has_writer(&self) -> bool {
         match &self.state {
-            State::Grave(_) | State::Token(_) => false,
+            State::Tombstone(_) | State::Token(_) => false,
             State::Machine(machine) => machine.owner.is_some(),
             State::Volume(volume) => volume.holder.is_some(),
             State::Image(image) => !image.is_ready,
@@ -334,7 +337,9 @@ impl Record {
         let base = base.filter(|base| base.generation == self.position.generation);
         match &self.state {
             State::Token(_) | State::Redacted(_) => BTreeSet::new(),
-            State::Grave(grave) => grave.shares.iter().flat_map(|share| share.packs(log)).collect(),
+            State::Tombstone(tombstone) => {
+                tombstone.shares.iter().flat_map(|share| share.packs(log)).collect()
+            }
             State::Machine(machine) => (machine.snapshots().flat_map(Snapshot::packs))
                 .chain(machine.shares.iter().flat_map(|share| share.packs(log)))
                 .chain(base.map(|position| PackId { log: log.clone(), position, side: None }))
@@ -347,11 +352,11 @@ impl Record {
     /// What the replica should show.
     pub fn row(&self, log: &LogName) -> Row {
         let value = match &self.state {
-            State::Grave(_) | State::Redacted(_) => Value::Gone,
+            State::Tombstone(_) | State::Redacted(_) => Value::Gone,
             State::Token(token) => Value::Token { expires_unix_ms: token.expires_unix_ms },
             State::Machine(machine) => Value::Machine(MachineRow {
                 epoch: self.epoch,
-                owner: machine.owner.as_ref().map(|run| run.id),
+                owner: machine.owner.as_ref().map(|incarnation| incarnation.id),
                 settings: machine.settings.clone(),
             }),
             State::Volume(volume) => Value::Volume { size_mib: volume.size_mib },
@@ -407,8 +412,12 @@ impl Machine {
     }
 
     /// Its tombstone.
-    pub fn grave(&self) -> Grave {
-        Grave { birth: Some(self.birth), shares: self.shares.clone(), origin: self.origin.clone() }
+    pub fn tombstone(&self) -> Tombstone {
+        Tombstone {
+            birth: Some(self.birth),
+            shares: self.shares.clone(),
+            origin: self.origin.clone(),
+        }
     }
 }
 

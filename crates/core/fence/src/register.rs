@@ -13,19 +13,19 @@ use serde::{Deserialize, Serialize};
 use crate::index::Shard;
 use crate::{Fence, FenceError};
 
-/// Tells one [`Register`] from another.
+/// Tells one [`ShardSnapshot`] from another.
 pub type Digest = [u8; blake3::OUT_LEN];
 
 /// One shard's rows.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Register(pub Vec<Row>);
+pub struct ShardSnapshot(pub Vec<Row>);
 
-impl Format for Register {
+impl Format for ShardSnapshot {
     const NAME: &'static str = "a register of rows";
     const VERSION: u8 = 2;
 }
 
-impl Register {
+impl ShardSnapshot {
     /// Differs if any row does.
     pub fn digest(&self) -> Digest {
         blake3::hash(&self.encode()).into()
@@ -46,12 +46,12 @@ fn key(shard: Shard) -> String {
 
 impl Fence {
     /// What was last saved for `shard`. One that is missing or cannot be understood is empty.
-    pub async fn register(&self, shard: Shard) -> Result<Register, FenceError> {
+    pub async fn register(&self, shard: Shard) -> Result<ShardSnapshot, FenceError> {
         match self.bucket.get(&key(shard), Part::Whole, Class::Suspend).await {
-            Err(StoreError::NotFound) => Ok(Register::default()),
-            object => Ok(Register::parse(&object?.bytes).unwrap_or_else(|| {
+            Err(StoreError::NotFound) => Ok(ShardSnapshot::default()),
+            object => Ok(ShardSnapshot::parse(&object?.bytes).unwrap_or_else(|| {
                 self.warn_of(&key(shard), "it is not a register, and is skipped");
-                Register::default()
+                ShardSnapshot::default()
             })),
         }
     }
@@ -67,10 +67,10 @@ impl Fence {
     }
 
     /// Replaces what is saved for `shard`.
-    pub async fn save_register(
+    pub async fn save_shard_snapshot(
         &self,
         shard: Shard,
-        register: &Register,
+        register: &ShardSnapshot,
     ) -> Result<ETag, FenceError> {
         let body = vec![register.encode().into(), register.digest().to_vec().into()];
         Ok(self.bucket.put(&key(shard), body, Condition::None, Class::Background).await?)
@@ -97,12 +97,12 @@ mod tests {
             flip in 1..=u8::MAX,
         ) {
             let key = LogName::machine(&"vole".parse().unwrap());
-            let register = Register(vec![Row { key, stamp: Position::default(), value: Value::Gone }]);
+            let register = ShardSnapshot(vec![Row { key, stamp: Position::default(), value: Value::Gone }]);
             let mut bytes = [&register.encode()[..], &register.digest()].concat();
-            prop_assert_eq!(Register::parse(&bytes), Some(register));
+            prop_assert_eq!(ShardSnapshot::parse(&bytes), Some(register));
             *at.get_mut(&mut bytes) ^= flip;
-            prop_assert_eq!(Register::parse(&bytes), None);
-            prop_assert_eq!(Register::parse(&junk), None);
+            prop_assert_eq!(ShardSnapshot::parse(&bytes), None);
+            prop_assert_eq!(ShardSnapshot::parse(&junk), None);
         }
     }
 
@@ -110,6 +110,6 @@ mod tests {
     fn fixtures() {
         use roost_fixtures::{Kept, check_format};
 
-        check_format::<Register>("register", Kept::Stored);
+        check_format::<ShardSnapshot>("register", Kept::Stored);
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use roost_store::Class;
-use roost_types::RunId;
+use roost_types::IncarnationId;
 
 use crate::lease::Lease;
 use crate::log::{Fenced, Log, Writer};
@@ -19,11 +19,11 @@ const MAX_ENDS_REMEMBERED: usize = 4096;
 
 /// Proof that a lease has ended, so that its holder will never answer again.
 #[derive(Clone, Copy, Debug)]
-pub struct LeaseEnd(RunId);
+pub struct LeaseEnd(IncarnationId);
 
 impl LeaseEnd {
     /// Whose lease it was.
-    pub fn run(self) -> RunId {
+    pub fn incarnation(self) -> IncarnationId {
         self.0
     }
 }
@@ -34,34 +34,34 @@ pub struct Vacancy<'a>(&'a Record);
 
 /// The leases that this host has itself read or written as ended. An end is final.
 #[derive(Default)]
-pub(crate) struct SeenEnds(Mutex<BTreeSet<RunId>>);
+pub(crate) struct SeenEnds(Mutex<BTreeSet<IncarnationId>>);
 
 impl SeenEnds {
-    pub fn insert(&self, run: RunId) {
+    pub fn insert(&self, incarnation: IncarnationId) {
         let mut ends = self.0.lock();
         if ends.len() >= MAX_ENDS_REMEMBERED {
             ends.pop_first();
         }
-        ends.insert(run);
+        ends.insert(incarnation);
     }
 
-    fn proof(&self, run: RunId) -> Option<LeaseEnd> {
-        self.0.lock().contains(&run).then_some(LeaseEnd(run))
+    fn proof(&self, incarnation: IncarnationId) -> Option<LeaseEnd> {
+        self.0.lock().contains(&incarnation).then_some(LeaseEnd(incarnation))
     }
 }
 
 impl Fence {
-    /// Proof that the lease of `run` has ended, if it has. The lease is read unless this host has
+    /// Proof that the lease of `incarnation` has ended, if it has. The lease is read unless this host has
     /// seen its end before, so a dead host's thousand machines share one read.
     pub async fn lease_end(
         &self,
-        run: RunId,
+        incarnation: IncarnationId,
         class: Class,
     ) -> Result<Option<LeaseEnd>, FenceError> {
-        if self.seen_ends.proof(run).is_none() {
-            self.read_lease(run, class).await?;
+        if self.seen_ends.proof(incarnation).is_none() {
+            self.read_lease(incarnation, class).await?;
         }
-        Ok(self.seen_ends.proof(run))
+        Ok(self.seen_ends.proof(incarnation))
     }
 
     /// Proof that the holder of `taker` may claim the machine in `last`: it has no owner, or that
@@ -74,7 +74,7 @@ impl Fence {
     ) -> Result<Option<Vacancy<'a>>, FenceError> {
         let Some(machine) = last.machine() else { return Ok(None) };
         let is_vacant = match &machine.owner {
-            Some(owner) if owner.id != taker.run().id => {
+            Some(owner) if owner.id != taker.incarnation().id => {
                 self.lease_end(owner.id, class).await?.is_some()
             }
             _ => true,

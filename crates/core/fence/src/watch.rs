@@ -1,11 +1,11 @@
-//! Watching another run's lease. Suspicion starts a watch; only the bucket ends a lease.
+//! Watching another incarnation's lease. Suspicion starts a watch; only the bucket ends a lease.
 
 use std::time::Duration;
 
 use roost_store::{Class, StoreError};
-use roost_types::{Instant, RunId};
+use roost_types::{IncarnationId, Instant};
 
-use crate::lease::{Glimpse, Lease, RENEW_EVERY, Sighting, Standing, TERM};
+use crate::lease::{Glimpse, Lease, LeaseState, RENEW_EVERY, Sighting, TERM};
 use crate::{Fence, FenceError};
 
 /// A little longer than a healthy holder takes to renew.
@@ -27,11 +27,11 @@ pub enum Verdict {
     Ended,
 }
 
-/// One host's watch on the lease of another run.
+/// One host's watch on the lease of another incarnation.
 pub struct Watch {
     fence: Fence,
     own: Lease,
-    run: RunId,
+    incarnation: IncarnationId,
     /// The latest version, and when this watch first had it in hand.
     seen: Option<(Sighting, Instant)>,
     glimpse: Option<Glimpse>,
@@ -41,12 +41,12 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// A watch on `run`, by the holder of `own`.
-    pub fn new(fence: Fence, own: Lease, run: RunId) -> Self {
+    /// A watch on `incarnation`, by the holder of `own`.
+    pub fn new(fence: Fence, own: Lease, incarnation: IncarnationId) -> Self {
         Self {
             fence,
             own,
-            run,
+            incarnation,
             seen: None,
             glimpse: None,
             next_look: Instant::default(),
@@ -86,7 +86,7 @@ impl Watch {
             Ok(Verdict::Silent | Verdict::Renewing)
                 if is_second
                     && let Some((seen, since)) = &self.seen
-                    && seen.record.standing == Standing::Held =>
+                    && seen.record.state == LeaseState::Held =>
             {
                 self.next_look = *since + LOOK_EVERY;
                 Verdict::Unknown
@@ -103,7 +103,7 @@ impl Watch {
                 if error != FenceError::Store(StoreError::Busy) {
                     (self.seen, self.glimpse) = (None, None);
                 }
-                tracing::debug!(run = %self.run, %error, "cannot look at a lease");
+                tracing::debug!(incarnation = %self.incarnation, %error, "cannot look at a lease");
                 let pause = if error.is_damage() { TERM } else { LOOK_AGAIN_AFTER };
                 self.next_look = now + self.fence.env.jitter(pause);
                 Verdict::Unknown
@@ -118,20 +118,20 @@ impl Watch {
     }
 
     async fn end(&self, seen: &Sighting) -> Result<Verdict, FenceError> {
-        self.fence.swap_lease(seen, Standing::Ended).await?;
+        self.fence.swap_lease(seen, LeaseState::Ended).await?;
         metrics::counter!("roost_leases_ended_total").increment(1);
-        tracing::warn!(host = %seen.record.run.host, run = %self.run, "ended a silent lease");
+        tracing::warn!(host = %seen.record.incarnation.host, incarnation = %self.incarnation, "ended a silent lease");
         Ok(Verdict::Ended)
     }
 
     async fn look(&mut self) -> Result<Verdict, FenceError> {
-        let found = match self.fence.read_lease(self.run, Class::Waiting).await? {
-            Some(found) if found.record.standing != Standing::Ended => found,
+        let found = match self.fence.read_lease(self.incarnation, Class::Waiting).await? {
+            Some(found) if found.record.state != LeaseState::Ended => found,
             _ => return Ok(Verdict::Ended),
         };
         let verdict = match &self.seen {
             Some((seen, _)) if *seen == found => return Ok(Verdict::Silent),
-            _ if found.record.standing == Standing::Revoked => Verdict::Silent,
+            _ if found.record.state == LeaseState::Revoked => Verdict::Silent,
             Some(_) => Verdict::Renewing,
             None => Verdict::Unknown,
         };
@@ -149,20 +149,20 @@ impl Fence {
     ///
     /// Only a host that reaches a majority of the unrevoked leases may do this, or the two sides of
     /// a partition would rob each other. Returns whether it was this call that revoked it.
-    pub async fn revoke(&self, run: RunId) -> Result<bool, FenceError> {
-        self.demote(run, Standing::Revoked).await
+    pub async fn revoke(&self, incarnation: IncarnationId) -> Result<bool, FenceError> {
+        self.demote(incarnation, LeaseState::Revoked).await
     }
 
     /// Ends a lease without waiting for its term. The caller must *know* that its holder has exited.
-    pub async fn end_lease_of_dead(&self, run: RunId) -> Result<(), FenceError> {
-        self.demote(run, Standing::Ended).await.map(drop)
+    pub async fn end_lease_of_dead(&self, incarnation: IncarnationId) -> Result<(), FenceError> {
+        self.demote(incarnation, LeaseState::Ended).await.map(drop)
     }
 
     /// Moves a lease down to `to`, whatever its version. False if it was there or lower already.
-    async fn demote(&self, run: RunId, to: Standing) -> Result<bool, FenceError> {
+    async fn demote(&self, incarnation: IncarnationId, to: LeaseState) -> Result<bool, FenceError> {
         for _ in 0..DEMOTE_ATTEMPTS {
-            let seen = self.read_lease(run, Class::Waiting).await?;
-            let Some(seen) = seen.filter(|seen| seen.record.standing < to) else {
+            let seen = self.read_lease(incarnation, Class::Waiting).await?;
+            let Some(seen) = seen.filter(|seen| seen.record.state < to) else {
                 return Ok(false);
             };
             match self.swap_lease(&seen, to).await {

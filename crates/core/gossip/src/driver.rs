@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use roost_types::codec::Format;
-use roost_types::{Env, Instant, Network, Run, RunId, Service};
+use roost_types::{Env, Incarnation, IncarnationId, Instant, Network, Service};
 use tokio::sync::Notify;
 
 use crate::message::{Fleet, Id, Reply, Request, Seq, size_of};
@@ -45,8 +45,8 @@ pub struct Driver {
 
 impl Driver {
     /// The driver runs until `env` is cancelled.
-    pub fn start(env: Env, network: Arc<dyn Network>, run: Run) -> Arc<Self> {
-        let protocol = Protocol::new(run, env.random(), env.now());
+    pub fn start(env: Env, network: Arc<dyn Network>, incarnation: Incarnation) -> Arc<Self> {
+        let protocol = Protocol::new(incarnation, env.random(), env.now());
         let state = RwLock::new(State { protocol, wake_at: env.now() });
         let driver = Arc::new(Self {
             env,
@@ -130,8 +130,9 @@ impl Driver {
     /// The next page for a host that has these versions. A page takes milliseconds to build, so the
     /// lock, which requests take too, is held for a few dozen rows at a time.
     fn page(&self, theirs: &[(Id, Seq)]) -> Reply {
-        let theirs: BTreeMap<RunId, Seq> = theirs.iter().map(|&(id, it)| (id.into(), it)).collect();
-        let authors: Vec<RunId> = self.read().replica.authors().collect();
+        let theirs: BTreeMap<IncarnationId, Seq> =
+            theirs.iter().map(|&(id, it)| (id.into(), it)).collect();
+        let authors: Vec<IncarnationId> = self.read().replica.authors().collect();
         let next_delta = |author, after| self.read().replica.deltas(author, after, Seq::MAX).next();
         let (mut deltas, mut bytes) = (Vec::new(), 0);
         for author in authors {
@@ -157,13 +158,14 @@ impl Driver {
     }
 
     /// Copies members and rows from one of `peers` that has caught up itself.
-    pub async fn catch_up(self: &Arc<Self>, peers: &[Run]) -> bool {
+    pub async fn catch_up(self: &Arc<Self>, peers: &[Incarnation]) -> bool {
         let copy = Copying::begin(self);
         self.step(|protocol, now| protocol.introduce(peers, now));
-        let mut candidates: Vec<&Run> = {
+        let mut candidates: Vec<&Incarnation> = {
             let protocol = self.read();
-            let may_answer = |run: &&Run| {
-                run.address != protocol.me.address && protocol.fates.get(run.id).is_none()
+            let may_answer = |incarnation: &&Incarnation| {
+                incarnation.address != protocol.me.address
+                    && protocol.fates.get(incarnation.id).is_none()
             };
             peers.iter().filter(may_answer).collect()
         };
@@ -180,7 +182,7 @@ impl Driver {
     }
 
     /// Asks one candidate after another, without waiting long for any. Those asked are removed.
-    async fn find_source(&self, candidates: &mut Vec<&Run>) -> Option<(SocketAddr, Fleet)> {
+    async fn find_source(&self, candidates: &mut Vec<&Incarnation>) -> Option<(SocketAddr, Fleet)> {
         let deadline = self.env.now() + SEARCH_TIME;
         let (mut asking, mut asked) = (FuturesUnordered::new(), 0);
         loop {
@@ -228,7 +230,7 @@ impl Copying {
             let request = driver.call(peer, Request::Page(versions), driver.env.now() + PAGE_TIME);
             let Some(Reply::Page { deltas, more }) = request.await else { return false };
             for delta in &deltas {
-                let author = RunId::from(delta.author);
+                let author = IncarnationId::from(delta.author);
                 let version = driver.step(|protocol, now| {
                     protocol.on_delta(delta, now);
                     protocol.replica.version(author)

@@ -1,17 +1,17 @@
-//! Runs that are over, as the bucket showed it. Unlike a verdict of SWIM, this is never taken back.
+//! Incarnations that are over, as the bucket showed it. Unlike a verdict of SWIM, this is never taken back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_types::RunId;
+use roost_types::IncarnationId;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::{self, PARTS, Sums};
 use crate::message::Id;
 
-/// How many runs are remembered: twenty restarts of every host in a fleet of 400.
+/// How many incarnations are remembered: twenty restarts of every host in a fleet of 400.
 const MAX_FACTS: usize = 8192;
 
-/// How far a run is gone.
+/// How far an incarnation is gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fate {
     /// Its lease was revoked and has run out. Its rows stay until others have taken them over.
@@ -20,10 +20,10 @@ pub enum Fate {
     Retired,
 }
 
-/// One run's fate.
+/// One incarnation's fate.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fact {
-    pub run: Id,
+    pub incarnation: Id,
     pub fate: Fate,
     /// A logical clock, so that all hosts forget the same facts first and none teaches them back.
     pub tick: u32,
@@ -32,49 +32,50 @@ pub struct Fact {
 /// The newest facts.
 #[derive(Default)]
 pub struct Fates {
-    by_run: BTreeMap<RunId, (Fate, u32)>,
-    by_age: BTreeSet<(u32, RunId)>,
+    by_incarnation: BTreeMap<IncarnationId, (Fate, u32)>,
+    by_age: BTreeSet<(u32, IncarnationId)>,
     sums: Sums,
 }
 
 impl Fates {
-    pub fn get(&self, run: RunId) -> Option<Fate> {
-        self.by_run.get(&run).map(|&(fate, _)| fate)
+    pub fn get(&self, incarnation: IncarnationId) -> Option<Fate> {
+        self.by_incarnation.get(&incarnation).map(|&(fate, _)| fate)
     }
 
-    pub fn is_retired(&self, run: RunId) -> bool {
-        self.get(run) == Some(Fate::Retired)
+    pub fn is_retired(&self, incarnation: IncarnationId) -> bool {
+        self.get(incarnation) == Some(Fate::Retired)
     }
 
     /// A fact that is newer than all known here.
-    pub fn stamp(&self, run: RunId, fate: Fate) -> Fact {
+    pub fn stamp(&self, incarnation: IncarnationId, fate: Fate) -> Fact {
         let tick = self.by_age.last().map_or(0, |&(tick, _)| tick.saturating_add(1));
-        Fact { run: run.into(), fate, tick }
+        Fact { incarnation: incarnation.into(), fate, tick }
     }
 
-    /// Takes a fact in, and says whether the run is now further gone than was known.
+    /// Takes a fact in, and says whether the incarnation is now further gone than was known.
     pub fn merge(&mut self, fact: Fact) -> bool {
-        let run = RunId::from(fact.run);
-        let (known, told) = (self.by_run.get(&run).copied(), (fact.fate, fact.tick));
+        let incarnation = IncarnationId::from(fact.incarnation);
+        let (known, told) =
+            (self.by_incarnation.get(&incarnation).copied(), (fact.fate, fact.tick));
         if known >= Some(told) {
             return false;
         }
-        self.forget(run);
-        self.by_run.insert(run, told);
-        self.by_age.insert((fact.tick, run));
-        hash::toggle(&mut self.sums, run, detail(told));
-        if self.by_run.len() > MAX_FACTS
+        self.forget(incarnation);
+        self.by_incarnation.insert(incarnation, told);
+        self.by_age.insert((fact.tick, incarnation));
+        hash::toggle(&mut self.sums, incarnation, detail(told));
+        if self.by_incarnation.len() > MAX_FACTS
             && let Some(&(_, oldest)) = self.by_age.first()
         {
             self.forget(oldest);
         }
-        self.get(run) > known.map(|(fate, _)| fate)
+        self.get(incarnation) > known.map(|(fate, _)| fate)
     }
 
-    fn forget(&mut self, run: RunId) {
-        if let Some(known) = self.by_run.remove(&run) {
-            self.by_age.remove(&(known.1, run));
-            hash::toggle(&mut self.sums, run, detail(known));
+    fn forget(&mut self, incarnation: IncarnationId) {
+        if let Some(known) = self.by_incarnation.remove(&incarnation) {
+            self.by_age.remove(&(known.1, incarnation));
+            hash::toggle(&mut self.sums, incarnation, detail(known));
         }
     }
 
@@ -84,15 +85,14 @@ impl Fates {
 
     /// Every fact, the newest first.
     pub fn all(&self) -> impl Iterator<Item = Fact> {
-        self.by_age
-            .iter()
-            .rev()
-            .filter_map(|&(tick, run)| Some(Fact { run: run.into(), fate: self.get(run)?, tick }))
+        self.by_age.iter().rev().filter_map(|&(tick, incarnation)| {
+            Some(Fact { incarnation: incarnation.into(), fate: self.get(incarnation)?, tick })
+        })
     }
 
     /// The facts of one part, the newest first.
     pub fn in_part(&self, part: usize) -> impl Iterator<Item = Fact> {
-        self.all().filter(move |fact| hash::part(fact.run.into(), PARTS) == part)
+        self.all().filter(move |fact| hash::part(fact.incarnation.into(), PARTS) == part)
     }
 }
 
@@ -107,7 +107,11 @@ mod tests {
     #[test]
     fn hosts_forget_the_same_facts_in_whatever_order_they_heard_them() {
         let facts: Vec<Fact> = (0..MAX_FACTS as u32 + 500)
-            .map(|tick| Fact { run: RunId(tick.into()).into(), fate: Fate::Retired, tick })
+            .map(|tick| Fact {
+                incarnation: IncarnationId(tick.into()).into(),
+                fate: Fate::Retired,
+                tick,
+            })
             .collect();
         let (mut forwards, mut backwards) = (Fates::default(), Fates::default());
         for (early, late) in facts.iter().zip(facts.iter().rev()) {
@@ -117,14 +121,14 @@ mod tests {
         assert_eq!(forwards.all().count(), MAX_FACTS);
         assert_eq!(forwards.sums(), backwards.sums());
         assert!(!forwards.merge(facts[0]), "a forgotten fact is not news");
-        assert!(forwards.is_retired(RunId(500)));
+        assert!(forwards.is_retired(IncarnationId(500)));
     }
 
     #[test]
     fn a_retired_run_stays_retired() {
         let mut fates = Fates::default();
-        assert!(fates.merge(fates.stamp(RunId(1), Fate::Retired)));
-        assert!(!fates.merge(fates.stamp(RunId(1), Fate::Ended)));
-        assert!(fates.is_retired(RunId(1)));
+        assert!(fates.merge(fates.stamp(IncarnationId(1), Fate::Retired)));
+        assert!(!fates.merge(fates.stamp(IncarnationId(1), Fate::Ended)));
+        assert!(fates.is_retired(IncarnationId(1)));
     }
 }

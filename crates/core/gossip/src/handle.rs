@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_types::{Env, Kind, LogName, Name, Network, Row, Run, RunId, Value};
+use roost_types::{Env, Incarnation, IncarnationId, Kind, LogName, Name, Network, Row, Value};
 
 use crate::driver::Driver;
 use crate::fates::Fate;
 use crate::{Member, Status, Summary, hash};
 
-/// One host's part in gossip. It lasts as long as the process, through any number of runs.
+/// One host's part in gossip. It lasts as long as the process, through any number of incarnations.
 ///
 /// Every call but [`Gossip::catch_up`] returns at once, and may be made from any thread.
 #[derive(Clone)]
@@ -37,13 +37,13 @@ pub struct Stats {
 
 impl Gossip {
     /// Starts out alone, and runs until `env` is cancelled.
-    pub fn start(env: Env, network: Arc<dyn Network>, run: Run) -> Self {
-        Self(Driver::start(env, network, run))
+    pub fn start(env: Env, network: Arc<dyn Network>, incarnation: Incarnation) -> Self {
+        Self(Driver::start(env, network, incarnation))
     }
 
-    /// Carries on as a new run. The old one is dead, and its rows are a dead author's.
-    pub fn begin_run(&self, run: Run) {
-        self.0.step(|protocol, now| protocol.begin_run(run, now));
+    /// Carries on as a new incarnation. The old one is dead, and its rows are a dead author's.
+    pub fn begin_incarnation(&self, incarnation: Incarnation) {
+        self.0.step(|protocol, now| protocol.begin_incarnation(incarnation, now));
     }
 
     /// Takes in a datagram from another host.
@@ -56,15 +56,15 @@ impl Gossip {
         self.0.on_call(&request).await
     }
 
-    /// Calls on runs whose leases were found in the bucket. Those that were not known are dead
+    /// Calls on incarnations whose leases were found in the bucket. Those that were not known are dead
     /// members until they have been heard from.
-    pub fn introduce(&self, runs: &[Run]) {
-        self.0.step(|protocol, now| protocol.introduce(runs, now));
+    pub fn introduce(&self, incarnations: &[Incarnation]) {
+        self.0.step(|protocol, now| protocol.introduce(incarnations, now));
     }
 
     /// Introduces `peers`, and copies members and rows from one that has caught up, after which
     /// this host has too. False if none was found: at once if all say so, else within 1.5 s.
-    pub async fn catch_up(&self, peers: &[Run]) -> bool {
+    pub async fn catch_up(&self, peers: &[Incarnation]) -> bool {
         self.0.catch_up(peers).await
     }
 
@@ -85,16 +85,26 @@ impl Gossip {
     }
 
     /// The members that do not answer, and are not known to have ended.
-    pub fn missing(&self) -> Vec<RunId> {
+    pub fn missing(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();
         let doubted = protocol.roster.all().filter(|seat| seat.status != Status::Alive);
-        doubted.map(|seat| seat.run.id).filter(|&run| protocol.fates.get(run).is_none()).collect()
+        doubted
+            .map(|seat| seat.incarnation.id)
+            .filter(|&incarnation| protocol.fates.get(incarnation).is_none())
+            .collect()
     }
 
-    /// Those of `runs` that are not members, and are not known to have ended.
-    pub fn strangers(&self, runs: impl Iterator<Item = RunId>) -> Vec<RunId> {
+    /// Those of `incarnations` that are not members, and are not known to have ended.
+    pub fn strangers(
+        &self,
+        incarnations: impl Iterator<Item = IncarnationId>,
+    ) -> Vec<IncarnationId> {
         let protocol = self.0.read();
-        runs.filter(|&run| protocol.roster.get(run).is_none() && protocol.fates.get(run).is_none())
+        incarnations
+            .filter(|&incarnation| {
+                protocol.roster.get(incarnation).is_none()
+                    && protocol.fates.get(incarnation).is_none()
+            })
             .collect()
     }
 
@@ -104,9 +114,9 @@ impl Gossip {
     }
 
     /// One member.
-    pub fn member(&self, run: RunId) -> Option<Member> {
+    pub fn member(&self, incarnation: IncarnationId) -> Option<Member> {
         let protocol = self.0.read();
-        protocol.roster.get(run).map(|seat| protocol.member(seat))
+        protocol.roster.get(incarnation).map(|seat| protocol.member(seat))
     }
 
     /// The members that are not dead, in the order in which they should try to act on `key`.
@@ -137,12 +147,14 @@ impl Gossip {
     }
 
     /// Whether this host is among the first `count` of [`Gossip::rank`] that are alive, `but` aside.
-    pub fn is_among_first(&self, key: &str, count: usize, but: RunId) -> bool {
+    pub fn is_among_first(&self, key: &str, count: usize, but: IncarnationId) -> bool {
         let (protocol, key) = (self.0.read(), hash::text(key));
         let Some(own) = protocol.roster.get(protocol.me.id) else { return false };
         let own = own.place(key);
-        let rivals =
-            protocol.roster.live().filter(|it| it.status == Status::Alive && it.run.id != but);
+        let rivals = protocol
+            .roster
+            .live()
+            .filter(|it| it.status == Status::Alive && it.incarnation.id != but);
         rivals.filter(|seat| seat.place(key) < own).take(count).count() < count
     }
 
@@ -159,35 +171,35 @@ impl Gossip {
     }
 
     /// Whether `owner` last said that its machine was awake.
-    pub fn is_awake(&self, owner: RunId, name: &Name) -> bool {
+    pub fn is_awake(&self, owner: IncarnationId, name: &Name) -> bool {
         self.0.read().is_awake(owner, name)
     }
 
-    /// Tells the fleet that the bucket showed this run's lease revoked and run out. For this
-    /// host's own run, that and all its rows have been sent by the time this returns.
-    pub fn announce_ended(&self, run: RunId) {
-        self.0.step(|protocol, now| protocol.announce(run, Fate::Ended, now));
+    /// Tells the fleet that the bucket showed this incarnation's lease revoked and run out. For this
+    /// host's own incarnation, that and all its rows have been sent by the time this returns.
+    pub fn announce_ended(&self, incarnation: IncarnationId) {
+        self.0.step(|protocol, now| protocol.announce(incarnation, Fate::Ended, now));
     }
 
-    /// Whether some host has said that the run has ended, or is retired. This is a hint for routing:
+    /// Whether some host has said that the incarnation has ended, or is retired. This is a hint for routing:
     /// whoever takes one of its machines reads its lease first.
-    pub fn has_ended(&self, run: RunId) -> bool {
-        self.0.read().fates.get(run).is_some()
+    pub fn has_ended(&self, incarnation: IncarnationId) -> bool {
+        self.0.read().fates.get(incarnation).is_some()
     }
 
-    /// Tells the fleet that this run's lease is deleted: every host drops the member and its rows,
+    /// Tells the fleet that this incarnation's lease is deleted: every host drops the member and its rows,
     /// and never takes them again.
-    pub fn retire(&self, run: RunId) {
-        self.0.step(|protocol, now| protocol.announce(run, Fate::Retired, now));
+    pub fn retire(&self, incarnation: IncarnationId) {
+        self.0.step(|protocol, now| protocol.announce(incarnation, Fate::Retired, now));
     }
 
     /// Takes the next key whose row left with a retired author, and that no other row has replaced
-    /// for some seconds. Whoever retired the run may never have seen it, say across a partition:
+    /// for some seconds. Whoever retired the incarnation may never have seen it, say across a partition:
     /// look it up in the bucket, and publish what is there. The same goes for a row that was only
     /// learned, from an owner that has ended since, and for one whose successor has not come.
     pub fn take_lost(&self) -> Option<LogName> {
         self.0.step(|protocol, now| {
-            let has_ended = |run| protocol.fates.get(run).is_some();
+            let has_ended = |incarnation| protocol.fates.get(incarnation).is_some();
             protocol
                 .replica
                 .take_lost(now)
@@ -195,17 +207,21 @@ impl Gossip {
         })
     }
 
-    /// Every run that is a member here or has written anything. Each stays until it is retired.
-    pub fn authors(&self) -> Vec<RunId> {
+    /// Every incarnation that is a member here or has written anything. Each stays until it is retired.
+    pub fn authors(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();
-        let members = protocol.roster.all().map(|seat| seat.run.id);
+        let members = protocol.roster.all().map(|seat| seat.incarnation.id);
         members.chain(protocol.replica.authors()).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// The runs that have ended, and of whose writings some are still held.
-    pub fn ended_authors(&self) -> Vec<RunId> {
+    /// The incarnations that have ended, and of whose writings some are still held.
+    pub fn ended_authors(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();
-        protocol.replica.authors().filter(|&run| protocol.fates.get(run).is_some()).collect()
+        protocol
+            .replica
+            .authors()
+            .filter(|&incarnation| protocol.fates.get(incarnation).is_some())
+            .collect()
     }
 
     /// Writes one of this host's rows. It is seen here at once, and spreads as fast as the write
@@ -233,7 +249,7 @@ impl Gossip {
     }
 
     /// The winning rows that `author` wrote, but for Gone ones.
-    pub fn rows_by(&self, author: RunId) -> Vec<Row> {
+    pub fn rows_by(&self, author: IncarnationId) -> Vec<Row> {
         let protocol = self.0.read();
         let mut rows: Vec<Row> = protocol.replica.rows_by(author, |_| true).collect();
         if author == protocol.me.id {
@@ -255,7 +271,7 @@ impl Gossip {
 
     /// The rows of an `author` that has ended which perhaps only this host has, because earlier
     /// ones never came. Nobody else would know to take them over.
-    pub fn stranded_rows(&self, author: RunId) -> Vec<Row> {
+    pub fn stranded_rows(&self, author: IncarnationId) -> Vec<Row> {
         self.0.read().replica.stranded_rows(author)
     }
 
@@ -266,7 +282,7 @@ impl Gossip {
     }
 
     /// How many of the machines in view name `owner` as theirs.
-    pub fn owned_by(&self, owner: RunId) -> usize {
+    pub fn owned_by(&self, owner: IncarnationId) -> usize {
         self.0.read().replica.owned_by(owner)
     }
 

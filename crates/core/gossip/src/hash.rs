@@ -1,6 +1,6 @@
 //! Hashes that hosts compare with each other. They must never change: the tests pin their values.
 
-use roost_types::{MachineRow, Row, RunId, Settings, Value};
+use roost_types::{IncarnationId, MachineRow, Row, Settings, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How many parts a set is summed in, so that a difference costs only its part to repair.
@@ -20,14 +20,14 @@ pub fn pair(first: u64, second: u64) -> u64 {
 }
 
 /// Which of `parts` equal shares of all runs this one is in.
-pub fn part(run: RunId, parts: usize) -> usize {
-    (pair(0, run.0) % parts as u64) as usize
+pub fn part(incarnation: IncarnationId, parts: usize) -> usize {
+    (pair(0, incarnation.0) % parts as u64) as usize
 }
 
 /// Puts an item into `sums`, or takes it out again.
-pub fn toggle(sums: &mut Sums, run: RunId, detail: u64) {
-    let sum = &mut sums[part(run, PARTS)];
-    *sum = (u32::from_le_bytes(*sum) ^ pair(run.0, detail) as u32).to_le_bytes();
+pub fn toggle(sums: &mut Sums, incarnation: IncarnationId, detail: u64) {
+    let sum = &mut sums[part(incarnation, PARTS)];
+    *sum = (u32::from_le_bytes(*sum) ^ pair(incarnation.0, detail) as u32).to_le_bytes();
 }
 
 fn settings(settings: &Settings) -> u64 {

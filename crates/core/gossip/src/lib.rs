@@ -3,7 +3,7 @@
 //! All of it is a hint. Gossip says where to look; the bucket says who won.
 //!
 //! - `membership` runs SWIM (the `foca` crate), and `roster` keeps its verdicts.
-//! - `fates` holds what the bucket showed of runs that are over, which no verdict can undo.
+//! - `fates` holds what the bucket showed of incarnations that are over, which no verdict can undo.
 //! - `replica` holds the winning row of every key, and how far it has followed each author.
 //! - `protocol` pushes fresh rows and repairs what the push missed. It does no I/O.
 //! - `driver` gives the protocol its clock and network, and [`Gossip`] is the handle on it all.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use foca::{Foca, NoCustomBroadcast, Notification, PostcardCodec, State, Timer};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
-use roost_types::{Instant, Run, RunId};
+use roost_types::{Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::Status;
@@ -35,24 +35,24 @@ const CONFIG: foca::Config = foca::Config {
     periodic_gossip: None,
 };
 
-/// Who a member is to foca. There, being declared down is final, so a run that is wrongly declared
+/// Who a member is to foca. There, being declared down is final, so an incarnation that is wrongly declared
 /// down begins its next *life*. That costs it neither its lease nor its machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
-    pub run: Run,
+    pub incarnation: Incarnation,
     life: u32,
 }
 
 impl foca::Identity for Identity {
     /// Not the address: nothing says which of two runs at one address is the later.
-    type Addr = RunId;
+    type Addr = IncarnationId;
 
     fn renew(&self) -> Option<Self> {
-        Some(Self { run: self.run.clone(), life: self.life.checked_add(1)? })
+        Some(Self { incarnation: self.incarnation.clone(), life: self.life.checked_add(1)? })
     }
 
-    fn addr(&self) -> RunId {
-        self.run.id
+    fn addr(&self) -> IncarnationId {
+        self.incarnation.id
     }
 
     fn win_addr_conflict(&self, other: &Self) -> bool {
@@ -70,7 +70,7 @@ struct Requests {
     timers: BTreeMap<(Instant, u64), Timer<Identity>>,
     timers_set: u64,
     packets: Vec<(SocketAddr, Bytes)>,
-    verdicts: Vec<(Run, Status)>,
+    verdicts: Vec<(Incarnation, Status)>,
     rejoins: u64,
 }
 
@@ -84,15 +84,19 @@ impl Requests {
 impl foca::Runtime<Identity> for Requests {
     fn notify(&mut self, notification: Notification<'_, Identity>) {
         match notification {
-            Notification::MemberUp(who) => self.verdicts.push((who.run.clone(), Status::Alive)),
-            Notification::MemberDown(who) => self.verdicts.push((who.run.clone(), Status::Dead)),
+            Notification::MemberUp(who) => {
+                self.verdicts.push((who.incarnation.clone(), Status::Alive))
+            }
+            Notification::MemberDown(who) => {
+                self.verdicts.push((who.incarnation.clone(), Status::Dead))
+            }
             Notification::Rejoin(_) => self.rejoins += 1,
             _ => {}
         }
     }
 
     fn send_to(&mut self, to: Identity, packet: &[u8]) {
-        self.packets.push((to.run.address, Bytes::copy_from_slice(packet)));
+        self.packets.push((to.incarnation.address, Bytes::copy_from_slice(packet)));
     }
 
     fn submit_after(&mut self, timer: Timer<Identity>, after: Duration) {
@@ -101,7 +105,7 @@ impl foca::Runtime<Identity> for Requests {
     }
 }
 
-/// One run's part in SWIM.
+/// One incarnation's part in SWIM.
 pub struct Membership {
     foca: Foca<Identity, PostcardCodec, Xoshiro256PlusPlus, NoCustomBroadcast>,
     requests: Requests,
@@ -109,18 +113,18 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub fn new(run: Run, seed: u64) -> Self {
+    pub fn new(incarnation: Incarnation, seed: u64) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
-            foca: Foca::new(Identity { run, life: 0 }, CONFIG, random, PostcardCodec),
+            foca: Foca::new(Identity { incarnation, life: 0 }, CONFIG, random, PostcardCodec),
             requests: Requests::default(),
             next_gossip: Instant::default(),
         }
     }
 
-    /// Starts afresh as another run, which knows the same members.
-    pub fn begin_run(&mut self, run: Run, seed: u64, now: Instant) {
-        let old = std::mem::replace(self, Self::new(run, seed));
+    /// Starts afresh as another incarnation, which knows the same members.
+    pub fn begin_incarnation(&mut self, incarnation: Incarnation, seed: u64, now: Instant) {
+        let old = std::mem::replace(self, Self::new(incarnation, seed));
         self.requests.rejoins = old.rejoins();
         self.adopt(old.others(), now);
     }
@@ -172,9 +176,9 @@ impl Membership {
         timer.into_iter().chain(self.has_news().then_some(self.next_gossip)).min()
     }
 
-    /// Calls on a run that is held to be dead. If it is not, both soon know.
-    pub fn knock(&mut self, run: Run, now: Instant) {
-        note(self.foca.announce(Identity { run, life: 0 }, self.requests.at(now)));
+    /// Calls on an incarnation that is held to be dead. If it is not, both soon know.
+    pub fn knock(&mut self, incarnation: Incarnation, now: Instant) {
+        note(self.foca.announce(Identity { incarnation, life: 0 }, self.requests.at(now)));
     }
 
     /// Takes in what another host holds, without sending it on.
@@ -182,9 +186,9 @@ impl Membership {
         note(self.foca.apply_many(rumours, false, self.requests.at(now)));
     }
 
-    /// Declares a run down in every life that it could have.
-    pub fn bury(&mut self, run: Run, tell_others: bool, now: Instant) {
-        let down = std::iter::once(Rumour::down(Identity { run, life: u32::MAX }));
+    /// Declares an incarnation down in every life that it could have.
+    pub fn bury(&mut self, incarnation: Incarnation, tell_others: bool, now: Instant) {
+        let down = std::iter::once(Rumour::down(Identity { incarnation, life: u32::MAX }));
         note(self.foca.apply_many(down, tell_others, self.requests.at(now)));
     }
 
@@ -203,20 +207,20 @@ impl Membership {
     pub fn sums(&self) -> Sums {
         let mut sums = Sums::default();
         for who in self.foca.iter_members().map(Rumour::id).chain([self.foca.identity()]) {
-            hash::toggle(&mut sums, who.run.id, who.life.into());
+            hash::toggle(&mut sums, who.incarnation.id, who.life.into());
         }
         sums
     }
 
     /// Every member's status. Foca tells of no suspicion unless it is asked.
-    pub fn statuses(&self) -> impl Iterator<Item = (&Run, Status)> {
+    pub fn statuses(&self) -> impl Iterator<Item = (&Incarnation, Status)> {
         self.foca.iter_membership_state().map(|member| {
             let status = match member.state() {
                 State::Alive => Status::Alive,
                 State::Suspect => Status::Suspect,
                 State::Down => Status::Dead,
             };
-            (&member.id().run, status)
+            (&member.id().incarnation, status)
         })
     }
 
@@ -224,7 +228,7 @@ impl Membership {
         std::mem::take(&mut self.requests.packets)
     }
 
-    pub fn take_verdicts(&mut self) -> Vec<(Run, Status)> {
+    pub fn take_verdicts(&mut self) -> Vec<(Incarnation, Status)> {
         std::mem::take(&mut self.requests.verdicts)
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_types::codec::{DecodeError, Format};
-use roost_types::{FleetFormat, MAX_DATAGRAM_BYTES, Run, RunId};
+use roost_types::{FleetFormat, Incarnation, IncarnationId, MAX_DATAGRAM_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::fates::Fact;
@@ -15,17 +15,17 @@ pub const PAYLOAD_BYTES: usize = MAX_DATAGRAM_BYTES - 50;
 /// Counts one author's entries, from 1. A *version* is the last one of an unbroken row of them.
 pub type Seq = u64;
 
-/// A run's id in eight bytes: as a varint, a random number takes nine or ten.
+/// An incarnation's id in eight bytes: as a varint, a random number takes nine or ten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Id([u8; 8]);
 
-impl From<RunId> for Id {
-    fn from(run: RunId) -> Self {
-        Self(run.0.to_le_bytes())
+impl From<IncarnationId> for Id {
+    fn from(incarnation: IncarnationId) -> Self {
+        Self(incarnation.0.to_le_bytes())
     }
 }
 
-impl From<Id> for RunId {
+impl From<Id> for IncarnationId {
     fn from(id: Id) -> Self {
         Self(u64::from_le_bytes(id.0))
     }
@@ -52,7 +52,7 @@ pub enum Message {
     Deltas(Vec<Delta>),
     /// Fresh entries, which the receiver passes on to its own one of that many groups.
     Relay { groups: u16, deltas: Vec<Delta> },
-    /// Runs that are over. Fresh facts are passed on by whoever had not heard them.
+    /// Incarnations that are over. Fresh facts are passed on by whoever had not heard them.
     Facts { fresh: bool, facts: Vec<Fact> },
     /// Opens a round of repair. The receiver answers only where it differs.
     Digest(Box<Digest>),
@@ -176,7 +176,7 @@ impl Format for Reply {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fleet {
     pub live: Vec<Rumour>,
-    pub dead: Vec<Run>,
+    pub dead: Vec<Incarnation>,
     pub facts: Vec<Fact>,
 }
 
@@ -227,7 +227,7 @@ mod tests {
 
     fn page() -> Reply {
         let entries = vec![(1, Bytes::from_static(b"much the same as the row before")); 8];
-        let deltas = vec![Delta { author: RunId(7).into(), after: 0, span: 8, entries }];
+        let deltas = vec![Delta { author: IncarnationId(7).into(), after: 0, span: 8, entries }];
         Reply::Page { deltas, more: false }
     }
 

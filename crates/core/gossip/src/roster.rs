@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roost_types::{Instant, Run, RunId};
+use roost_types::{Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::hash;
@@ -40,11 +40,11 @@ impl Summary {
     }
 }
 
-/// One run of a host.
+/// One incarnation of a host.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     /// Who it is, and where.
-    pub run: Run,
+    pub incarnation: Incarnation,
     /// Whether it seems to be there.
     pub status: Status,
     /// What it last said of itself.
@@ -53,7 +53,7 @@ pub struct Member {
 
 /// A member's place in the roster.
 pub struct Seat {
-    pub run: Run,
+    pub incarnation: Incarnation,
     pub status: Status,
     /// When the status last changed.
     pub since: Instant,
@@ -63,25 +63,25 @@ pub struct Seat {
 impl Seat {
     /// Sorts first for the member that should act on the key. Only the host's name counts, so a
     /// host that restarts is given the keys that its cache is warm for.
-    pub fn place(&self, key_hash: u64) -> (u64, RunId) {
-        (hash::pair(self.name_hash, key_hash), self.run.id)
+    pub fn place(&self, key_hash: u64) -> (u64, IncarnationId) {
+        (hash::pair(self.name_hash, key_hash), self.incarnation.id)
     }
 }
 
 /// Every known run that has not been retired, this host's among them.
 #[derive(Default)]
 pub struct Roster {
-    seats: BTreeMap<RunId, Seat>,
+    seats: BTreeMap<IncarnationId, Seat>,
     live: usize,
 }
 
 impl Roster {
-    pub fn get(&self, run: RunId) -> Option<&Seat> {
-        self.seats.get(&run)
+    pub fn get(&self, incarnation: IncarnationId) -> Option<&Seat> {
+        self.seats.get(&incarnation)
     }
 
-    pub fn status(&self, run: RunId) -> Status {
-        self.get(run).map_or(Status::Dead, |seat| seat.status)
+    pub fn status(&self, incarnation: IncarnationId) -> Status {
+        self.get(incarnation).map_or(Status::Dead, |seat| seat.status)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Seat> {
@@ -106,24 +106,24 @@ impl Roster {
     }
 
     /// Records a status, and says whether that brought the member to life.
-    pub fn set(&mut self, run: &Run, status: Status, now: Instant) -> bool {
-        let seat = self.seats.entry(run.id).or_insert_with(|| Seat {
-            run: run.clone(),
+    pub fn set(&mut self, incarnation: &Incarnation, status: Status, now: Instant) -> bool {
+        let seat = self.seats.entry(incarnation.id).or_insert_with(|| Seat {
+            incarnation: incarnation.clone(),
             status: Status::Dead,
             since: now,
-            name_hash: hash::text(run.host.as_str()),
+            name_hash: hash::text(incarnation.host.as_str()),
         });
         let (was_live, is_live) = (seat.status != Status::Dead, status != Status::Dead);
         if seat.status != status {
-            tracing::debug!(host = %run.host, run = %run.id, ?status, "a member's status changed");
+            tracing::debug!(host = %incarnation.host, incarnation = %incarnation.id, ?status, "a member's status changed");
             (seat.status, seat.since) = (status, now);
         }
         self.live = self.live + usize::from(is_live) - usize::from(was_live);
         is_live && !was_live
     }
 
-    pub fn remove(&mut self, run: RunId) {
-        if self.seats.remove(&run).is_some_and(|seat| seat.status != Status::Dead) {
+    pub fn remove(&mut self, incarnation: IncarnationId) {
+        if self.seats.remove(&incarnation).is_some_and(|seat| seat.status != Status::Dead) {
             self.live -= 1;
         }
     }

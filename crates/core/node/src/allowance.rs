@@ -6,14 +6,14 @@ use parking_lot::Mutex;
 use roost_types::Instant;
 
 /// Allows something at a steady rate, and in bursts.
-pub struct Allowance {
+pub struct RateLimit {
     cost: Duration,
     burst: u32,
     /// When what has been allowed so far will have been paid for.
     paid_until: Mutex<Instant>,
 }
 
-impl Allowance {
+impl RateLimit {
     /// `per_s` each second, and up to `burst` at once.
     pub fn new(per_s: u32, burst: u32) -> Self {
         Self { cost: Duration::from_secs(1) / per_s, burst, paid_until: Mutex::default() }

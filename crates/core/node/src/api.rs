@@ -11,11 +11,11 @@ use roost_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{Answer, Attempt, Call, Courier};
-use crate::machine::{Detail, Order, Report};
+use crate::calls::{Answer, Attempt, Call, RoutedCommand};
+use crate::local::LocalIncarnation;
+use crate::machine::{Command, Detail, Report};
 use crate::recent::Recent;
-use crate::this_run::ThisRun;
-use crate::{Node, PATIENCE};
+use crate::{Node, REQUEST_DEADLINE};
 
 /// How long a call may go on while its machine's data is being uploaded.
 const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
@@ -117,7 +117,7 @@ impl Node {
     /// A machine, from its owner if that can be reached. This is not activity, and moves nothing.
     pub async fn machine(&self, target: Target<'_>) -> Result<MachineInfo> {
         let log = LogName::machine(target.name);
-        let info = self.this_run().status(&log).await?;
+        let info = self.local().status(&log).await?;
         let info = info.ok_or_else(|| crate::routing::not_found(&log))?;
         match info.life {
             Some(life) => life.check(target.life)?,
@@ -135,9 +135,9 @@ impl Node {
 
     /// Up to `limit` machines by name, from this host's replica.
     pub fn machines(&self, after: Option<&Name>, limit: usize) -> Vec<MachineInfo> {
-        let run = self.this_run();
-        let rows = run.gossip().list(Kind::Machine, after, limit);
-        rows.iter().filter_map(|row| run.describe(row)).collect()
+        let local = self.local();
+        let rows = local.gossip().list(Kind::Machine, after, limit);
+        rows.iter().filter_map(|row| local.describe(row)).collect()
     }
 
     /// Like [`Node::machines`], but only those whose names contain `text`.
@@ -147,11 +147,11 @@ impl Node {
         after: Option<Name>,
         limit: usize,
     ) -> Vec<MachineInfo> {
-        let run = self.this_run();
+        let local = self.local();
         let scan = move || {
-            let rows =
-                machine_rows(run.gossip(), after).filter(|row| row.name().as_str().contains(&text));
-            rows.filter_map(|row| run.describe(&row)).take(limit).collect()
+            let rows = machine_rows(local.gossip(), after)
+                .filter(|row| row.name().as_str().contains(&text));
+            rows.filter_map(|row| local.describe(&row)).take(limit).collect()
         };
         self.env().offload(scan).await
     }
@@ -163,40 +163,40 @@ impl Node {
 
     /// Returns once the machine's guest runs.
     pub async fn wake(&self, target: Target<'_>) -> Result<MachineInfo> {
-        self.order_and_describe(target, Order::Wake).await
+        self.order_and_describe(target, Command::Wake).await
     }
 
     /// Returns once memory and disks are durable and the guest is gone.
     pub async fn suspend(&self, target: Target<'_>) -> Result<MachineInfo> {
-        self.order_and_describe(target, Order::Suspend).await
+        self.order_and_describe(target, Command::Suspend).await
     }
 
     /// Returns once the root disk is durable.
     pub async fn flush(&self, target: Target<'_>) -> Result<MachineInfo> {
-        self.order_and_describe(target, Order::Flush).await
+        self.order_and_describe(target, Command::Flush).await
     }
 
     /// Takes memory and root disk back to a checkpoint, in a new epoch.
     pub async fn restore(&self, target: Target<'_>, checkpoint: String) -> Result<MachineInfo> {
-        self.order_and_describe(target, Order::Restore { id: checkpoint }).await
+        self.order_and_describe(target, Command::Restore { id: checkpoint }).await
     }
 
     /// Ends the guest whatever it is doing, and begins a new epoch with its disks and fresh memory.
     pub async fn reboot(&self, target: Target<'_>) -> Result<MachineInfo> {
-        self.order_and_describe(target, Order::Reboot).await
+        self.order_and_describe(target, Command::Reboot).await
     }
 
     /// Deletes a machine. Its volume is detached and kept.
     pub async fn delete(&self, target: Target<'_>) -> Result<Epoch> {
-        let deadline = self.env().now() + PATIENCE;
-        match self.order_by(target, Order::Delete, deadline).await {
+        let deadline = self.env().now() + REQUEST_DEADLINE;
+        match self.order_by(target, Command::Delete, deadline).await {
             // Neither its epoch nor its life is known, so no condition and no machine's token holds.
             Err(error)
                 if error.code == Code::Damaged
                     && target.if_epoch.is_none()
                     && target.life.is_none() =>
             {
-                self.this_run().delete_damaged(LogName::machine(target.name), deadline).await
+                self.local().delete_damaged(LogName::machine(target.name), deadline).await
             }
             deleted => Ok(deleted?.epoch),
         }
@@ -210,36 +210,39 @@ impl Node {
     ) -> Result<CheckpointInfo> {
         let request = self.request_id(idempotency_key, &("checkpoint", target.name));
         let id = hex::encode(&request.0[..8]);
-        let (mut made, _) = self.order_checkpoints(target, Order::Checkpoint { id }).await?;
+        let (mut made, _) = self.order_checkpoints(target, Command::Checkpoint { id }).await?;
         made.pop().ok_or_else(strange_answer)
     }
 
     /// A machine's checkpoints, oldest first.
     pub async fn checkpoints(&self, target: Target<'_>) -> Result<(Vec<CheckpointInfo>, Epoch)> {
-        self.order_checkpoints(target, Order::ListCheckpoints).await
+        self.order_checkpoints(target, Command::ListCheckpoints).await
     }
 
     /// Drops a checkpoint. Forks that were made from it are unharmed.
     pub async fn delete_checkpoint(&self, target: Target<'_>, id: String) -> Result<Epoch> {
-        Ok(self.order(target, Order::DropCheckpoint { id }).await?.epoch)
+        Ok(self.order(target, Command::DropCheckpoint { id }).await?.epoch)
     }
 
     /// Every host by name, each as its healthiest run.
     pub fn hosts(&self) -> Vec<HostInfo> {
-        self.this_run().hosts().into_values().map(|(_, info)| info).collect()
+        self.local().hosts().into_values().map(|(_, info)| info).collect()
     }
 
     /// Has a host give its machines away and take none, or take them again.
     pub async fn drain(&self, name: &HostName, draining: bool) -> Result<()> {
-        let run = self.this_run();
+        let local = self.local();
         let no_such_host = || Code::NotFound.because(format!("there is no host {name}"));
-        let (member, _) = run.hosts().remove(name).ok_or_else(no_such_host)?;
-        match run.call_on(&member.run, Call::Drain(draining), run.env.now() + PATIENCE).await {
+        let (member, _) = local.hosts().remove(name).ok_or_else(no_such_host)?;
+        match local
+            .call_on(&member.incarnation, Call::Drain(draining), local.env.now() + REQUEST_DEADLINE)
+            .await
+        {
             Ok(_) => {
-                self.host.hints.draining.note(member.run.id, draining, run.env.now());
+                self.host.hints.draining.note(member.incarnation.id, draining, local.env.now());
                 Ok(())
             }
-            Err(crate::Bounce::Unanswered) => {
+            Err(crate::RouteError::Unanswered) => {
                 Err(Code::Interrupted.because(format!("host {name} did not answer")))
             }
             Err(_) => Err(Code::Unavailable.because(format!("host {name} cannot be reached"))),
@@ -247,31 +250,31 @@ impl Node {
     }
 
     /// Has a machine's owner carry out `order`.
-    pub(crate) async fn order(&self, target: Target<'_>, order: Order) -> Result<Report> {
-        self.order_by(target, order, self.env().now() + PATIENCE).await
+    pub(crate) async fn order(&self, target: Target<'_>, order: Command) -> Result<Report> {
+        self.order_by(target, order, self.env().now() + REQUEST_DEADLINE).await
     }
 
     /// The same, by `deadline` unless data is moving.
     pub(crate) async fn order_by(
         &self,
         target: Target<'_>,
-        order: Order,
+        order: Command,
         deadline: Instant,
     ) -> Result<Report> {
         let Target { name, if_epoch, life } = target;
         let began = self.env().now();
         let mut is_under_way = false;
         let attempt = Attempt { call: self.env().random(), unanswered: 0, last_epoch: None };
-        let mut courier =
-            Courier { node: self, name, order: &order, if_epoch, life, deadline, attempt };
+        let mut routed =
+            RoutedCommand { node: self, name, order: &order, if_epoch, life, deadline, attempt };
         while self.env().now() - began < LONGEST_UPLOAD {
-            match self.dispatch(name, courier.deadline, &mut courier).await {
+            match self.dispatch(name, routed.deadline, &mut routed).await {
                 Ok(Answer::Report(report)) => {
                     self.host.gossip.learn(report.row.clone());
                     return Ok(*report);
                 }
                 Ok(Answer::Working) => {
-                    (is_under_way, courier.deadline) = (true, self.env().now() + PATIENCE)
+                    (is_under_way, routed.deadline) = (true, self.env().now() + REQUEST_DEADLINE)
                 }
                 Ok(_) => return Err(strange_answer()),
                 Err(error) if is_under_way => return Err(error.after_possible_effect()),
@@ -281,7 +284,7 @@ impl Node {
         Err(Code::Interrupted.because(format!("machine {name} is still being uploaded")))
     }
 
-    async fn order_and_describe(&self, target: Target<'_>, order: Order) -> Result<MachineInfo> {
+    async fn order_and_describe(&self, target: Target<'_>, order: Command) -> Result<MachineInfo> {
         let report = self.order(target, order).await?;
         self.host.hints.awake.note(target.name.clone(), report.is_awake, self.env().now());
         from_report(report).ok_or_else(strange_answer)
@@ -290,7 +293,7 @@ impl Node {
     async fn order_checkpoints(
         &self,
         target: Target<'_>,
-        order: Order,
+        order: Command,
     ) -> Result<(Vec<CheckpointInfo>, Epoch)> {
         match self.order(target, order).await? {
             Report { detail: Detail::Checkpoints(list), epoch, .. } => Ok((list, epoch)),
@@ -327,10 +330,10 @@ fn from_report(report: Report) -> Option<MachineInfo> {
     })
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     /// A machine by its owner's word, or else by the bucket's.
     async fn status(self: &Arc<Self>, log: &LogName) -> Result<Option<MachineInfo>> {
-        let deadline = self.env.now() + PATIENCE - STATUS_TIMEOUT;
+        let deadline = self.env.now() + REQUEST_DEADLINE - STATUS_TIMEOUT;
         let known = self.gossip().get(log).filter(|row| row.machine().is_some());
         let mut answer = self.ask_owner(known.as_ref()).await;
         if let Some(Answer::Report(report)) = answer {
@@ -366,11 +369,11 @@ impl ThisRun {
         let (name, owner) = (row?.name().clone(), row?.machine()?.owner?);
         let owner = self.gossip().member(owner).filter(|member| member.status != Status::Dead)?;
         let deadline = self.env.now() + STATUS_TIMEOUT;
-        let answer = self.call_on(&owner.run, Call::Status { name }, deadline).await;
+        let answer = self.call_on(&owner.incarnation, Call::Status { name }, deadline).await;
         match &answer {
             Ok(Answer::Report(report)) => self.gossip().learn(report.row.clone()),
             Ok(_) => {}
-            Err(_) => self.suspect(owner.run.id),
+            Err(_) => self.suspect(owner.incarnation.id),
         }
         answer.ok()
     }
@@ -409,14 +412,16 @@ impl ThisRun {
             Some(owner) if owner.status == Status::Alive => {
                 match self.host.hints.awake.get(name, self.env.now()) {
                     Some(true) => MachineState::Running,
-                    None if self.gossip().is_awake(owner.run.id, name) => MachineState::Running,
+                    None if self.gossip().is_awake(owner.incarnation.id, name) => {
+                        MachineState::Running
+                    }
                     _ => MachineState::Asleep,
                 }
             }
             _ => MachineState::Unknown,
         };
         let (name, settings) = (name.clone(), machine.settings.clone());
-        let host = owner.map(|owner| owner.run.host);
+        let host = owner.map(|owner| owner.incarnation.host);
         Some(MachineInfo {
             name,
             settings,
@@ -432,22 +437,23 @@ impl ThisRun {
     fn hosts(&self) -> BTreeMap<HostName, (Member, HostInfo)> {
         let mut hosts: Vec<_> =
             self.gossip().members().into_iter().map(|m| self.host_info(m)).collect();
-        // Of the runs with one name, the last to be inserted stays.
+        // Of the incarnations with one name, the last to be inserted stays.
         hosts.sort_by_key(|(_, info)| std::cmp::Reverse(info.status));
         hosts.into_iter().map(|host| (host.1.name.clone(), host)).collect()
     }
 
     fn host_info(&self, member: Member) -> (Member, HostInfo) {
         let mut summary = member.summary;
-        if member.run.id == self.id() {
+        if member.incarnation.id == self.id() {
             summary = self.machines.summary();
-        } else if let Some(draining) = self.host.hints.draining.get(&member.run.id, self.env.now())
+        } else if let Some(draining) =
+            self.host.hints.draining.get(&member.incarnation.id, self.env.now())
         {
             summary.draining = draining;
         }
         // The replica is ahead of the summaries, and has the effects of this host's own calls.
-        summary.machines = self.gossip().owned_by(member.run.id) as u32;
-        if self.gossip().has_ended(member.run.id) {
+        summary.machines = self.gossip().owned_by(member.incarnation.id) as u32;
+        if self.gossip().has_ended(member.incarnation.id) {
             summary.running = 0;
         }
         let status = match member.status {
@@ -457,7 +463,8 @@ impl ThisRun {
             Status::Dead => HostStatus::Dead,
         };
         let roost_gossip::Summary { slots, machines, running, .. } = summary;
-        let info = HostInfo { name: member.run.host.clone(), status, slots, machines, running };
+        let info =
+            HostInfo { name: member.incarnation.host.clone(), status, slots, machines, running };
         (member, info)
     }
 }
@@ -466,5 +473,5 @@ impl ThisRun {
 #[derive(Default)]
 pub(crate) struct Hints {
     awake: Recent<Name, bool, 8>,
-    draining: Recent<roost_types::RunId, bool, 8>,
+    draining: Recent<roost_types::IncarnationId, bool, 8>,
 }

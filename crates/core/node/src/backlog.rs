@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_fence::lease::TERM;
-use roost_types::{Instant, RunId};
+use roost_types::{IncarnationId, Instant};
 
 /// About what a request costs its new host, if one in ten of them wakes a machine, and time to spare.
 const GAP: Duration = Duration::from_millis(4);
@@ -24,14 +24,14 @@ pub(crate) struct Backlog(Arc<()>);
 #[derive(Debug, PartialEq)]
 pub(crate) struct Held {
     /// The owner that does not answer.
-    pub owner: RunId,
+    pub owner: IncarnationId,
     since: Instant,
     ahead: usize,
     _counted: Arc<()>,
 }
 
 impl Backlog {
-    pub fn hold(&self, owner: RunId, now: Instant) -> Held {
+    pub fn hold(&self, owner: IncarnationId, now: Instant) -> Held {
         Held { owner, since: now, ahead: Arc::strong_count(&self.0) - 1, _counted: self.0.clone() }
     }
 }
@@ -52,7 +52,7 @@ mod tests {
     /// The delays of requests that came evenly throughout a term.
     fn delays(requests: u32) -> Vec<Duration> {
         let (backlog, start) = (Backlog::default(), Instant::default());
-        let hold = |nth| backlog.hold(RunId(1), start + TERM * nth / requests);
+        let hold = |nth| backlog.hold(IncarnationId(1), start + TERM * nth / requests);
         let held: Vec<_> = (0..requests).map(hold).collect();
         held.iter().map(|held| held.delay(start + TERM)).collect()
     }
@@ -65,7 +65,7 @@ mod tests {
     #[test]
     fn those_that_came_in_one_instant_do_not_go_in_one() {
         let (backlog, start) = (Backlog::default(), Instant::default());
-        let held: Vec<_> = (0..1000).map(|_| backlog.hold(RunId(1), start)).collect();
+        let held: Vec<_> = (0..1000).map(|_| backlog.hold(IncarnationId(1), start)).collect();
         let delays: Vec<_> = held.iter().map(|held| held.delay(start + TERM)).collect();
         assert!(delays[..500].is_sorted_by(|a, b| a < b) && delays[999] <= TERM / 10);
     }

@@ -7,15 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_types::codec::Format;
 use roost_types::{
-    CallError, Code, Drivers, Epoch, Instant, Life, LogName, Name, RunId, Service, TraceId,
+    CallError, Code, Drivers, Epoch, IncarnationId, Instant, Life, LogName, Name, Service, TraceId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::PATIENCE;
-use crate::machine::{Epochs, Order, Report};
+use crate::REQUEST_DEADLINE;
+use crate::local::LocalIncarnation;
+use crate::machine::{Command, Epochs, Report};
 use crate::recent::Recent;
-use crate::routing::{Bounce, Route, RoutedCall};
-use crate::this_run::ThisRun;
+use crate::routing::{Route, RouteError, RoutedCall};
 
 /// How much earlier than its caller a host gives up, so that its reason gets back in time.
 const WAY_BACK: Duration = Duration::from_millis(250);
@@ -23,9 +23,9 @@ const WAY_BACK: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
     /// Has the machine's owner, or its next owner, do something.
-    Order {
+    Command {
         name: Name,
-        order: Order,
+        order: Command,
         if_epoch: Option<Epoch>,
         life: Option<Life>,
         attempt: Option<Attempt>,
@@ -40,10 +40,10 @@ pub(crate) enum Call {
         name: Name,
         life: Life,
     },
-    /// Asks a run whether it has a slot to give.
+    /// Asks an incarnation whether it has a slot to give.
     Vacancy,
     /// Tells one of a lease's watchers that its holder does not answer.
-    Watch(RunId),
+    Watch(IncarnationId),
 }
 
 /// Tells one try at a client's call from the others.
@@ -59,17 +59,17 @@ pub(crate) struct Attempt {
 
 /// For calls that have been tried again, [`Attempt::unanswered`] of the latest try. It is kept until
 /// the earlier ones are past their deadline.
-pub(crate) type Repeats = Recent<u64, u32, { PATIENCE.as_secs() + 1 }>;
+pub(crate) type Repeats = Recent<u64, u32, { REQUEST_DEADLINE.as_secs() + 1 }>;
 
 impl Call {
-    /// An order for one run, in whatever epoch, that no [`Courier`] will try again.
-    pub fn order(name: &Name, order: Order) -> Self {
-        Self::Order { name: name.clone(), order, if_epoch: None, life: None, attempt: None }
+    /// An order for one incarnation, in whatever epoch, that no [`RoutedCommand`] will try again.
+    pub fn order(name: &Name, order: Command) -> Self {
+        Self::Command { name: name.clone(), order, if_epoch: None, life: None, attempt: None }
     }
 
     fn machine(&self) -> Option<&Name> {
         match self {
-            Self::Order { name, .. } | Self::Status { name } | Self::Console { name, .. } => {
+            Self::Command { name, .. } | Self::Status { name } | Self::Console { name, .. } => {
                 Some(name)
             }
             _ => None,
@@ -96,15 +96,15 @@ pub(crate) enum Answer {
 struct Request {
     /// The client's request that this is done for, if any.
     trace: Option<TraceId>,
-    /// Only this run may act on it. Its caller goes elsewhere once that has ended, and the next run
+    /// Only this incarnation may act on it. Its caller goes elsewhere once that has ended, and the next run
     /// at the same address must not then carry out a copy that was held up on the way.
-    to: RunId,
+    to: IncarnationId,
     pass_on_to: Option<SocketAddr>,
     call: Call,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Response(Result<Answer, Bounce>);
+struct Response(Result<Answer, RouteError>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
@@ -117,63 +117,70 @@ impl Format for Response {
 }
 
 /// Answers a call from another host.
-pub(crate) async fn answer(run: &Arc<ThisRun>, request: &[u8], deadline: Instant) -> Bytes {
+pub(crate) async fn answer(
+    local: &Arc<LocalIncarnation>,
+    request: &[u8],
+    deadline: Instant,
+) -> Bytes {
     let outcome = match Request::decode(request) {
         Ok(request @ Request { trace: Some(id), .. }) => {
             let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
-            let outcome = id.follow(carry_out(run, request, deadline)).await;
-            let (machine, bounce) = (machine.as_ref().map(Name::as_str), outcome.as_ref().err());
-            tracing::debug!(request = %id, machine, relays, ?bounce, "answered another host");
+            let outcome = id.follow(carry_out(local, request, deadline)).await;
+            let (machine, route_error) =
+                (machine.as_ref().map(Name::as_str), outcome.as_ref().err());
+            tracing::debug!(request = %id, machine, relays, ?route_error, "answered another host");
             outcome
         }
-        Ok(request) => carry_out(run, request, deadline).await,
-        Err(error) => Err(Bounce::Failed(Code::Unavailable.because(error))),
+        Ok(request) => carry_out(local, request, deadline).await,
+        Err(error) => Err(RouteError::Failed(Code::Unavailable.because(error))),
     };
     Response(outcome).encode().into()
 }
 
 async fn carry_out(
-    run: &Arc<ThisRun>,
+    local: &Arc<LocalIncarnation>,
     Request { to, pass_on_to, call, .. }: Request,
     deadline: Instant,
-) -> Result<Answer, Bounce> {
+) -> Result<Answer, RouteError> {
     match pass_on_to {
-        Some(owner) => run.call(Route { owner, via: None, run: to }, call, deadline).await,
-        None if to == run.id() => run.obey(call, deadline - WAY_BACK).await,
-        None => Err(Bounce::Moved(None)),
+        Some(owner) => {
+            local.call(Route { owner, via: None, incarnation: to }, call, deadline).await
+        }
+        None if to == local.id() => local.execute(call, deadline - WAY_BACK).await,
+        None => Err(RouteError::Moved(None)),
     }
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     /// Makes a call on another host.
     pub async fn call(
         &self,
         route: Route,
         call: Call,
         deadline: Instant,
-    ) -> Result<Answer, Bounce> {
+    ) -> Result<Answer, RouteError> {
         let (trace, pass_on_to) = (TraceId::current(), route.via.map(|_| route.owner));
-        let request = Request { trace, to: route.run, pass_on_to, call }.encode().into();
+        let request = Request { trace, to: route.incarnation, pass_on_to, call }.encode().into();
         let to = route.via.unwrap_or(route.owner);
         match self.host.parts.network.call(to, Service::Node, request, deadline).await {
             Ok(response) => match Response::decode(&response) {
                 Ok(Response(outcome)) => outcome,
-                Err(error) => Err(Bounce::Failed(Code::Interrupted.because(error))),
+                Err(error) => Err(RouteError::Failed(Code::Interrupted.because(error))),
             },
-            Err(CallError::NotDelivered) => Err(Bounce::Unreachable),
-            Err(CallError::Unanswered) => Err(Bounce::Unanswered),
+            Err(CallError::NotDelivered) => Err(RouteError::Unreachable),
+            Err(CallError::Unanswered) => Err(RouteError::Unanswered),
         }
     }
 
     /// Makes a call on `peer`, which may be this host.
     pub async fn call_on(
         self: &Arc<Self>,
-        peer: &roost_types::Run,
+        peer: &roost_types::Incarnation,
         call: Call,
         deadline: Instant,
-    ) -> Result<Answer, Bounce> {
+    ) -> Result<Answer, RouteError> {
         if peer.id == self.id() {
-            return self.obey(call, deadline).await;
+            return self.execute(call, deadline).await;
         }
         self.unless_ended(peer.id, self.call(Route::to(peer), call, deadline)).await
     }
@@ -189,23 +196,27 @@ impl ThisRun {
     }
 
     /// Carries out a call on this host.
-    pub async fn obey(self: &Arc<Self>, call: Call, deadline: Instant) -> Result<Answer, Bounce> {
+    pub async fn execute(
+        self: &Arc<Self>,
+        call: Call,
+        deadline: Instant,
+    ) -> Result<Answer, RouteError> {
         match call {
-            Call::Order { attempt: Some(attempt), .. } if self.is_overtaken(attempt) => {
-                Err(Bounce::Moved(None))
+            Call::Command { attempt: Some(attempt), .. } if self.is_overtaken(attempt) => {
+                Err(RouteError::Moved(None))
             }
-            Call::Order { name, order, if_epoch, life, attempt } => {
+            Call::Command { name, order, if_epoch, life, attempt } => {
                 let last = attempt.and_then(|attempt| attempt.last_epoch);
                 self.order(&name, order, Epochs { only: if_epoch, last, life }, deadline).await
             }
             Call::Status { name } => {
                 let report = self.machines.report(&name);
                 let answer = report.map_or(Answer::NotHere, |it| Answer::Report(Box::new(it)));
-                self.lease.is_live().then_some(answer).ok_or(Bounce::Moved(None))
+                self.lease.is_live().then_some(answer).ok_or(RouteError::Moved(None))
             }
             Call::Console { name, life } => {
                 let console = self.machines.console(&name, life).filter(|_| self.lease.is_live());
-                console.map(Answer::Console).ok_or(Bounce::Moved(None))
+                console.map(Answer::Console).ok_or(RouteError::Moved(None))
             }
             Call::Drain(draining) => {
                 self.machines.set_draining(draining);
@@ -223,20 +234,20 @@ impl ThisRun {
 }
 
 /// An order on its way to a machine's owner.
-pub(crate) struct Courier<'a> {
+pub(crate) struct RoutedCommand<'a> {
     pub node: &'a crate::Node,
     pub name: &'a Name,
-    pub order: &'a Order,
+    pub order: &'a Command,
     pub if_epoch: Option<Epoch>,
     pub life: Option<Life>,
     pub deadline: Instant,
     pub attempt: Attempt,
 }
 
-impl Courier<'_> {
+impl RoutedCommand<'_> {
     fn call(&self, last_epoch: Option<Epoch>) -> Call {
         let (name, order) = (self.name.clone(), self.order.clone());
-        Call::Order {
+        Call::Command {
             name,
             order,
             if_epoch: self.if_epoch,
@@ -246,19 +257,19 @@ impl Courier<'_> {
     }
 }
 
-impl RoutedCall for Courier<'_> {
+impl RoutedCall for RoutedCommand<'_> {
     type Output = Answer;
 
-    async fn here(&mut self) -> Result<Answer, Bounce> {
-        self.node.this_run().obey(self.call(None), self.deadline).await
+    async fn here(&mut self) -> Result<Answer, RouteError> {
+        self.node.local().execute(self.call(None), self.deadline).await
     }
 
-    async fn there(&mut self, route: Route) -> Result<Answer, Bounce> {
-        let run = self.node.this_run();
-        let row = run.gossip().get(&LogName::machine(self.name));
+    async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
+        let local = self.node.local();
+        let row = local.gossip().get(&LogName::machine(self.name));
         let last_epoch = row.and_then(|row| Some(row.machine()?.epoch.next()));
-        let outcome = run.call(route, self.call(last_epoch), self.deadline).await;
-        self.attempt.unanswered += u32::from(matches!(outcome, Err(Bounce::Unanswered)));
+        let outcome = local.call(route, self.call(last_epoch), self.deadline).await;
+        self.attempt.unanswered += u32::from(matches!(outcome, Err(RouteError::Unanswered)));
         outcome
     }
 
@@ -284,7 +295,8 @@ mod tests {
     /// The largest call and the largest answer.
     fn samples() -> [Vec<u8>; 2] {
         let (name, settings, epoch) = ("vole".parse().unwrap(), Settings::default(), Epoch(3));
-        let machine = MachineRow { epoch, owner: Some(RunId(7)), settings: settings.clone() };
+        let machine =
+            MachineRow { epoch, owner: Some(IncarnationId(7)), settings: settings.clone() };
         let (key, value) = (LogName::machine(&name), Value::Machine(machine));
         let row = Row { key, stamp: Position::default(), value };
         let detail = Detail::Profile(Arc::default());
@@ -303,16 +315,21 @@ mod tests {
             Create { request, call: 1, life, settings, profile: Arc::default(), forked: None };
         let attempt = Some(Attempt { call: 1, unanswered: 2, last_epoch: Some(epoch) });
         let offer = Offer { create, since: Position::default() };
-        let call = Call::Order {
+        let call = Call::Command {
             name,
-            order: Order::Create(offer.into()),
+            order: Command::Create(offer.into()),
             if_epoch: Some(epoch),
             life,
             attempt,
         };
         [
-            Request { trace: None, to: RunId(7), pass_on_to: "10.0.0.1:7".parse().ok(), call }
-                .encode(),
+            Request {
+                trace: None,
+                to: IncarnationId(7),
+                pass_on_to: "10.0.0.1:7".parse().ok(),
+                call,
+            }
+            .encode(),
             Response(Ok(Answer::Report(report.into()))).encode(),
         ]
     }

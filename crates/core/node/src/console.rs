@@ -4,19 +4,20 @@
 use roost_types::{Code, Epoch, LogName, Result};
 
 use crate::calls::{Answer, Call};
-use crate::{MachineInfo, Node, PATIENCE, Target};
+use crate::{MachineInfo, Node, REQUEST_DEADLINE, Target};
 
 impl Node {
     /// The end of what a machine has printed on its present owner. This is not activity.
     pub async fn console(&self, target: Target<'_>) -> Result<(Vec<u8>, Epoch)> {
-        let deadline = self.env().now() + PATIENCE;
+        let deadline = self.env().now() + REQUEST_DEADLINE;
         let MachineInfo { epoch, life, .. } = self.machine(target).await?;
-        let (run, name) = (self.this_run(), target.name);
-        let row = run.gossip().get(&LogName::machine(name));
-        let owner = row.and_then(|row| run.gossip().member(row.machine()?.owner?));
+        let (local, name) = (self.local(), target.name);
+        let row = local.gossip().get(&LogName::machine(name));
+        let owner = row.and_then(|row| local.gossip().member(row.machine()?.owner?));
         if let (Some(owner), Some(life)) = (owner, life)
-            && let Ok(Answer::Console(bytes)) =
-                run.call_on(&owner.run, Call::Console { name: name.clone(), life }, deadline).await
+            && let Ok(Answer::Console(bytes)) = local
+                .call_on(&owner.incarnation, Call::Console { name: name.clone(), life }, deadline)
+                .await
         {
             return Ok((bytes, epoch));
         }

@@ -6,8 +6,8 @@ use roost_fence::record::{Receipt, RequestId};
 use roost_types::{Code, Epoch, Error, Instant, Life, LogName, Name, Profile, Result, Settings};
 use serde::Serialize;
 
-use crate::machine::{Create, Detail, Forked, Order};
-use crate::{Extras, MachineInfo, MachineState, Node, PATIENCE, Target, names};
+use crate::machine::{Command, Create, Detail, Forked};
+use crate::{Extras, MachineInfo, MachineState, Node, REQUEST_DEADLINE, Target, names};
 
 /// The least time that a fork is given once its parent has been saved.
 const PLACE_WITHIN: Duration = Duration::from_millis(800);
@@ -54,7 +54,7 @@ impl Node {
     ) -> Result<MachineInfo> {
         settings.validate()?;
         let profile = extras.apply(&Profile::default(), &mut settings, self.unix_time_ms())?;
-        let deadline = self.env().now() + PATIENCE;
+        let deadline = self.env().now() + REQUEST_DEADLINE;
         let naming = self.naming(name, idempotency_key, &("create", &settings, extras))?;
         let create = naming.create(settings, profile, None);
         Ok(self.place_new(&naming, create, deadline).await?.0)
@@ -85,12 +85,12 @@ impl Node {
         let began = self.env().now();
         let what = ("fork", parent.name, &checkpoint, extras);
         let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
-        if let Some(made) = self.already_made(&naming, began + PATIENCE).await? {
+        if let Some(made) = self.already_made(&naming, began + REQUEST_DEADLINE).await? {
             return Ok(made);
         }
-        let share_by = began + PATIENCE - PLACE_WITHIN;
+        let share_by = began + REQUEST_DEADLINE - PLACE_WITHIN;
         loop {
-            let share = Order::Share { checkpoint: checkpoint.clone() };
+            let share = Command::Share { checkpoint: checkpoint.clone() };
             let report = self.order_by(parent, share, share_by).await?;
             let (Some(row), Detail::Shared(forked, inherited)) =
                 (report.row.machine(), report.detail)
@@ -101,7 +101,7 @@ impl Node {
             let profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
             let create = naming.create(settings, profile, Some(*forked));
             // A large parent may have used up the time in moving data, which is allowed for.
-            let deadline = (began + PATIENCE).max(self.env().now() + PLACE_WITHIN);
+            let deadline = (began + REQUEST_DEADLINE).max(self.env().now() + PLACE_WITHIN);
             match self.place_under_a_name(&naming, create, deadline).await {
                 // The share closed before it was pinned. The parent opens another, or is gone.
                 Err(error) if error.code == Code::Unavailable && self.env().now() < share_by => {}
@@ -157,7 +157,7 @@ impl Node {
         if !naming.may_be_repeat {
             return Ok(None);
         }
-        let record = match self.this_run().read(&LogName::machine(&naming.name), deadline).await {
+        let record = match self.local().read(&LogName::machine(&naming.name), deadline).await {
             Err(error) if error.code == Code::NotFound => return Ok(None),
             record => record?,
         };

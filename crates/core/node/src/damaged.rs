@@ -6,19 +6,19 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::damage::Remains;
 use roost_fence::index::Fate;
-use roost_fence::lease::Standing;
+use roost_fence::lease::LeaseState;
 use roost_fence::record::Record;
 use roost_store::Class;
-use roost_types::{Code, Epoch, Instant, Kind, LogName, Name, Result, RunId};
+use roost_types::{Code, Epoch, IncarnationId, Instant, Kind, LogName, Name, Result};
 
 use crate::calls::{Answer, Call};
-use crate::routing::Bounce;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
+use crate::routing::RouteError;
 
 const CLASS: Class = Class::Waiting;
 const HOSTS_ASKED_AT_ONCE: usize = 32;
 
-impl ThisRun {
+impl LocalIncarnation {
     /// Finishes a delete that has had this `outcome`, if that says that the log is damaged.
     pub async fn or_delete_damaged(
         self: &Arc<Self>,
@@ -40,12 +40,12 @@ impl ThisRun {
         log: LogName,
         deadline: Instant,
     ) -> Result<Epoch> {
-        let deleted = self.see_through(self.clone().write_grave(log, deadline));
+        let deleted = self.see_through(self.clone().write_tombstone(log, deadline));
         let late = |_| Code::Interrupted.because("the bucket did not answer in time");
         self.env.timeout_at(deadline, deleted).await.map_err(late)?
     }
 
-    async fn write_grave(self: Arc<Self>, name: LogName, deadline: Instant) -> Result<Epoch> {
+    async fn write_tombstone(self: Arc<Self>, name: LogName, deadline: Instant) -> Result<Epoch> {
         let changed = || Code::Interrupted.because(format!("{name} changed meanwhile"));
         let log = self.fence.log(name.clone());
         let remains = log.remains(CLASS).await?.ok_or_else(changed)?;
@@ -54,11 +54,11 @@ impl ThisRun {
             Kind::Volume => self.check_unattached(&name, &remains).await?,
             Kind::Token | Kind::Image => {}
         }
-        let grave = log.delete_damaged(&remains, CLASS).await?.map_err(|_| changed())?;
+        let tombstone = log.delete_damaged(&remains, CLASS).await?.map_err(|_| changed())?;
         tracing::warn!(log = %name, "deleted a damaged log");
-        self.gossip().publish(grave.row(&name));
-        self.bury(name.clone(), remains.birth().position);
-        Ok(grave.epoch)
+        self.gossip().publish(tombstone.row(&name));
+        self.collect_deleted(name.clone(), remains.birth().position);
+        Ok(tombstone.epoch)
     }
 
     /// The lost entry may have named any host as the owner, so each one that has a lease is asked.
@@ -68,32 +68,34 @@ impl ThisRun {
         remains: &Remains,
         deadline: Instant,
     ) -> Result<()> {
-        let mut runs = self.lease_holders().await?;
+        let mut incarnations = self.lease_holders().await?;
         let machine = remains.readable.as_ref().and_then(Record::machine);
-        runs.extend(machine.and_then(|machine| Some(machine.owner.as_ref()?.id)));
-        let checks = runs.into_iter().map(|run| self.check_not_held(run, name, deadline));
+        incarnations.extend(machine.and_then(|machine| Some(machine.owner.as_ref()?.id)));
+        let checks =
+            incarnations.into_iter().map(|local| self.check_not_held(local, name, deadline));
         stream::iter(Vec::from_iter(checks)).buffered(HOSTS_ASKED_AT_ONCE).try_collect().await
     }
 
     async fn check_not_held(
         self: &Arc<Self>,
-        run: RunId,
+        incarnation: IncarnationId,
         name: &Name,
         deadline: Instant,
     ) -> Result<()> {
-        let lease = self.fence.read_lease(run, CLASS).await?.map(|lease| lease.record);
-        let Some(lease) = lease.filter(|lease| lease.standing != Standing::Ended) else {
+        let lease = self.fence.read_lease(incarnation, CLASS).await?.map(|lease| lease.record);
+        let Some(lease) = lease.filter(|lease| lease.state != LeaseState::Ended) else {
             return Ok(());
         };
-        let answer: Result<Answer, Bounce> =
-            self.call_on(&lease.run, Call::Status { name: name.clone() }, deadline).await;
+        let answer: Result<Answer, RouteError> =
+            self.call_on(&lease.incarnation, Call::Status { name: name.clone() }, deadline).await;
         match answer {
             Ok(Answer::NotHere) => return Ok(()),
             // The caller's next try goes to this owner, which can delete it in the usual way.
             Ok(Answer::Report(report)) => self.gossip().learn(report.row),
-            _ => self.suspect(run),
+            _ => self.suspect(incarnation),
         }
-        let why = format!("host {} may still be answering for machine {name}", lease.run.host);
+        let why =
+            format!("host {} may still be answering for machine {name}", lease.incarnation.host);
         Err(Code::Unavailable.because(why))
     }
 

@@ -10,7 +10,7 @@ use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings};
 
 use crate::machine::Forked;
 use crate::routing::not_found;
-use crate::{Node, PATIENCE};
+use crate::{Node, REQUEST_DEADLINE};
 
 const MAX_REMEMBERED: usize = 256;
 
@@ -47,14 +47,14 @@ impl Node {
             return Ok(settings);
         }
         let Image { memory_mib, disk_mib, .. } =
-            self.ready_image(image, self.env().now() + PATIENCE).await?;
+            self.ready_image(image, self.env().now() + REQUEST_DEADLINE).await?;
         Ok(Settings { memory_mib, disk_mib, ..settings })
     }
 
     /// An image, as the bucket has it.
     pub async fn image(&self, name: &Name) -> Result<ImageInfo> {
         let log = LogName::image(name);
-        let record = self.this_run().look_up(&log, self.env().now() + PATIENCE).await?;
+        let record = self.local().look_up(&log, self.env().now() + REQUEST_DEADLINE).await?;
         let image = record.image().ok_or_else(|| not_found(&log))?;
         let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
         Ok(ImageInfo {
@@ -70,7 +70,7 @@ impl Node {
     pub async fn images(&self) -> Result<Vec<ImageInfo>> {
         let listed = async {
             let mut images = Vec::new();
-            let names = self.this_run().fence.image_names().await?;
+            let names = self.local().fence.image_names().await?;
             for name in &names {
                 match self.image(name).await {
                     Err(error) if matches!(error.code, Code::NotFound | Code::Damaged) => {}
@@ -80,22 +80,28 @@ impl Node {
             Ok(images)
         };
         let late = |_| Code::Unavailable.because("the bucket is not answering");
-        self.env().timeout(PATIENCE, listed).await.map_err(late)?
+        self.env().timeout(REQUEST_DEADLINE, listed).await.map_err(late)?
     }
 
     /// Deletes an image. Its machines are not affected.
     pub async fn delete_image(&self, name: &Name) -> Result<()> {
-        let (run, log) = (self.this_run(), LogName::image(name));
+        let (local, log) = (self.local(), LogName::image(name));
         let deleted = async move {
-            let grave = run.fence.delete_image(&log.name).await?.ok_or_else(|| not_found(&log))?;
-            run.gossip().publish(grave.row(&log));
-            if let roost_fence::record::State::Grave(grave) = grave.state {
-                grave.birth.into_iter().for_each(|birth| run.bury(log.clone(), birth.position));
+            let tombstone =
+                local.fence.delete_image(&log.name).await?.ok_or_else(|| not_found(&log))?;
+            local.gossip().publish(tombstone.row(&log));
+            if let roost_fence::record::State::Tombstone(tombstone) = tombstone.state {
+                tombstone
+                    .birth
+                    .into_iter()
+                    .for_each(|birth| local.collect_deleted(log.clone(), birth.position));
             }
             Ok(())
         };
-        let (run, deadline) = (self.this_run(), self.env().now() + PATIENCE);
-        run.or_delete_damaged(run.see_through(deleted).await, LogName::image(name), deadline).await
+        let (local, deadline) = (self.local(), self.env().now() + REQUEST_DEADLINE);
+        local
+            .or_delete_damaged(local.see_through(deleted).await, LogName::image(name), deadline)
+            .await
     }
 
     /// What a new machine with these settings starts from, unless it is a probe.
@@ -136,7 +142,7 @@ impl Node {
         let remembered = known.lock().get(name).filter(|it| Some(it.stamp) >= stamp).cloned();
         let record = match remembered {
             Some(record) => Some(record),
-            None => match self.this_run().look_up(&log, deadline).await {
+            None => match self.local().look_up(&log, deadline).await {
                 Err(error) if error.code == Code::NotFound => None,
                 record => Some(Arc::new(record?)),
             },

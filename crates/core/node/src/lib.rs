@@ -6,20 +6,21 @@
 //! | `routing` | where a request should go, and what to do when that fails |
 //! | `machine` | one machine's life on its owner: arriving, waking, sleeping, committing, leaving |
 //! | `placement` | which host gets a new machine, and whether the fleet is full |
-//! | `lookout` | whether another host is dead, slow or cut off |
+//! | `failure_detector` | whether another host is dead, slow or cut off |
 //! | `api`, `console`, `create`, `damaged`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
-//! | `chores` | what nobody is waiting for: rescue, balance, collection |
+//! | `background` | what nobody is waiting for: rescue, balance, collection |
 
 mod allowance;
 mod api;
+mod background;
 mod backlog;
 mod calls;
-mod chores;
 mod console;
 mod create;
 mod damaged;
+mod failure_detector;
 mod images;
-mod lookout;
+mod local;
 mod machine;
 mod names;
 mod node;
@@ -27,20 +28,19 @@ mod placement;
 mod profiles;
 mod recent;
 mod routing;
-mod this_run;
 mod tokens;
 mod volumes;
 
-pub use allowance::Allowance;
+pub use allowance::RateLimit;
 pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
-pub use chores::Unsaved;
+pub use background::Unsaved;
 pub use images::ImageInfo;
-pub use machine::{Admission, Credential, Pass, Wake};
+pub use machine::{Admission, Credential, Permit, Wake};
 pub use node::{Config, Node, Parts};
 pub use profiles::{Extras, Timeout};
-pub use routing::{Bounce, Route, RoutedCall};
+pub use routing::{Route, RouteError, RoutedCall};
 pub use tokens::TokenInfo;
 pub use volumes::VolumeInfo;
 
 /// How long a request or call may take to start having effect. Clients are promised 10 s.
-pub const PATIENCE: std::time::Duration = std::time::Duration::from_secs(9);
+pub const REQUEST_DEADLINE: std::time::Duration = std::time::Duration::from_secs(9);

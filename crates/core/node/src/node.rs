@@ -1,4 +1,4 @@
-//! The host as a whole: one run after another, for as long as the process lives.
+//! The host as a whole: one incarnation after another, for as long as the process lives.
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,20 +10,22 @@ use parking_lot::RwLock;
 use roost_chunks::Chunks;
 use roost_driver::Driver;
 use roost_fence::Fence;
-use roost_fence::collect::Bin;
+use roost_fence::collect::DeleteQueue;
 use roost_fence::fleet::FleetMember;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_store::Bucket;
-use roost_types::{Env, HostName, Instant, LogName, Name, Network, Result, Row, RunId, Service};
+use roost_types::{
+    Env, HostName, IncarnationId, Instant, LogName, Name, Network, Result, Row, Service,
+};
 
 use crate::api::Hints;
 use crate::images::KnownImages;
-use crate::machine::{Admission, Pass};
-use crate::routing::{Bounce, LAST_ANSWERS};
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
+use crate::machine::{Admission, Permit};
+use crate::routing::{LAST_ANSWERS, RouteError};
 use crate::tokens::TokenLookups;
-use crate::{calls, chores};
+use crate::{background, calls};
 
 /// How long a new row usually takes to get to every host.
 const NEWS_TAKES: Duration = Duration::from_millis(250);
@@ -58,12 +60,12 @@ pub struct Parts {
     pub driver: Arc<dyn Driver>,
 }
 
-/// What outlasts a run.
+/// What outlasts an incarnation.
 pub(crate) struct Host {
     pub config: Config,
     pub parts: Parts,
     pub gossip: Gossip,
-    pub bin: Bin,
+    pub delete_queue: DeleteQueue,
     pub hints: Hints,
     pub token_lookups: TokenLookups,
     pub images: KnownImages,
@@ -73,7 +75,7 @@ pub(crate) struct Host {
 #[derive(Clone)]
 pub struct Node {
     pub(crate) host: Arc<Host>,
-    current: Arc<RwLock<Arc<ThisRun>>>,
+    current: Arc<RwLock<Arc<LocalIncarnation>>>,
     is_leaving: Arc<AtomicBool>,
 }
 
@@ -82,53 +84,53 @@ impl Node {
     pub async fn start(config: Config, parts: Parts) -> Self {
         let env = parts.env.clone();
         let (lease, watched) = take_lease(&config, &parts).await;
-        let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.run().clone());
-        let bin = Bin::start(Fence::new(env.clone(), parts.bucket.clone()));
+        let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.incarnation().clone());
+        let delete_queue = DeleteQueue::start(Fence::new(env.clone(), parts.bucket.clone()));
         let host = Arc::new(Host {
             config,
             parts,
             gossip,
-            bin,
+            delete_queue,
             hints: Hints::default(),
             token_lookups: TokenLookups::default(),
             images: KnownImages::default(),
         });
-        let run = ThisRun::new(host.clone(), lease, false);
-        watched.get_or_init(|| Arc::downgrade(&run));
-        let node = Self { host, current: Arc::new(RwLock::new(run)), is_leaving: Arc::default() };
+        let local = LocalIncarnation::new(host.clone(), lease, false);
+        watched.get_or_init(|| Arc::downgrade(&local));
+        let node = Self { host, current: Arc::new(RwLock::new(local)), is_leaving: Arc::default() };
         env.spawn(node.clone().rejoin_when_revoked());
         node
     }
 
-    /// A host that finds itself revoked kills its guests and rejoins as a new run, owning nothing.
+    /// A host that finds itself revoked kills its guests and rejoins as a new incarnation, owning nothing.
     async fn rejoin_when_revoked(self) {
         loop {
-            let run = self.this_run();
-            chores::start(&self, &run);
-            run.lease.over().await;
-            run.end().await;
+            let local = self.local();
+            background::start(&self, &local);
+            local.lease.over().await;
+            local.end().await;
             if self.is_leaving.load(SeqCst) {
                 return;
             }
-            tracing::error!(run = %run.id(), "this host's lease was revoked; rejoining");
+            tracing::error!(local = %local.id(), "this host's lease was revoked; rejoining");
             metrics::counter!("roost_leases_lost_total").increment(1);
 
             let (lease, watched) = take_lease(&self.host.config, &self.host.parts).await;
-            self.host.gossip.begin_run(lease.run().clone());
-            self.host.gossip.announce_ended(run.id());
-            let next = ThisRun::new(self.host.clone(), lease, true);
+            self.host.gossip.begin_incarnation(lease.incarnation().clone());
+            self.host.gossip.announce_ended(local.id());
+            let next = LocalIncarnation::new(self.host.clone(), lease, true);
             watched.get_or_init(|| Arc::downgrade(&next));
             *self.current.write() = next.clone();
-            // `shut_down` may have found the old run, and nobody would hand over for this one.
+            // `shut_down` may have found the old incarnation, and nobody would hand over for this one.
             if self.is_leaving.load(SeqCst) {
                 // It has had no time to run a guest.
-                let _ = chores::leave(&next).await;
+                let _ = background::leave(&next).await;
                 return;
             }
         }
     }
 
-    pub(crate) fn this_run(&self) -> Arc<ThisRun> {
+    pub(crate) fn local(&self) -> Arc<LocalIncarnation> {
         self.current.read().clone()
     }
 
@@ -146,21 +148,21 @@ impl Node {
         &self.host.config.host
     }
 
-    /// The run whose lease it holds, or last held.
-    pub fn run_id(&self) -> RunId {
-        self.this_run().id()
+    /// The incarnation whose lease it holds, or last held.
+    pub fn incarnation_id(&self) -> IncarnationId {
+        self.local().id()
     }
 
     /// The peer ports of the other hosts that are not known to be dead.
     pub fn peers(&self) -> Vec<SocketAddr> {
         let members = self.host.gossip.members().into_iter();
-        let addresses = members.filter(|m| m.status != Status::Dead).map(|m| m.run.address);
+        let addresses = members.filter(|m| m.status != Status::Dead).map(|m| m.incarnation.address);
         addresses.filter(|&address| address != self.host.config.address).collect()
     }
 
     /// Whether it holds a lease, and has caught up with its peers' rows or else the bucket's.
     pub fn is_ready(&self) -> bool {
-        self.this_run().lease.is_live() && self.host.gossip.is_caught_up()
+        self.local().lease.is_live() && self.host.gossip.is_caught_up()
     }
 
     /// Whether the replica says that a `port` of `name` needs no token. Its owner checks again.
@@ -178,22 +180,22 @@ impl Node {
         if let Some(machine) = gossip.get(&LogName::machine(name)).as_ref().and_then(Row::machine) {
             return Some(machine.settings.is_public_on(port));
         }
-        let until = || if self.this_run().doubts.spend(now) { now + NEWS_TAKES } else { now };
+        let until = || if self.local().doubts.spend(now) { now + NEWS_TAKES } else { now };
         (gossip.is_caught_up() && now >= *doubt.get_or_insert_with(until)).then_some(false)
     }
 
     /// Holds a request until its machine runs on this host, taking the machine over and waking it
     /// if need be.
-    pub async fn admit(&self, name: &Name, admission: Admission) -> Result<Pass, Bounce> {
-        self.this_run().admit(name, admission).await
+    pub async fn admit(&self, name: &Name, admission: Admission) -> Result<Permit, RouteError> {
+        self.local().admit(name, admission).await
     }
 
-    /// Completes once this host has heard that the lease of `run` has ended, and no sooner than a
+    /// Completes once this host has heard that the lease of `incarnation` has ended, and no sooner than a
     /// moment from now: what a host sent just before it ended its own lease may be on its way.
-    pub async fn lease_ended(&self, run: RunId) {
+    pub async fn lease_ended(&self, incarnation: IncarnationId) {
         loop {
-            self.env().doze(LAST_ANSWERS).await;
-            if self.host.gossip.has_ended(run) {
+            self.env().sleep_coarsely(LAST_ANSWERS).await;
+            if self.host.gossip.has_ended(incarnation) {
                 return;
             }
         }
@@ -208,30 +210,33 @@ impl Node {
     pub async fn on_call(&self, service: Service, request: Bytes, deadline: Instant) -> Bytes {
         match service {
             Service::Gossip => self.host.gossip.on_call(request).await,
-            Service::Node => calls::answer(&self.this_run(), &request, deadline).await,
+            Service::Node => calls::answer(&self.local(), &request, deadline).await,
         }
     }
 
     /// Hands every machine over with its memory, saves those that nobody can take, and ends the
     /// lease. The host can still forward requests afterwards.
-    pub async fn shut_down(&self) -> Result<(), chores::Unsaved> {
+    pub async fn shut_down(&self) -> Result<(), background::Unsaved> {
         self.is_leaving.store(true, SeqCst);
-        chores::leave(&self.this_run()).await
+        background::leave(&self.local()).await
     }
 }
 
-/// A lease that is renewed only while the run that is then put in the cell is responsive.
-async fn take_lease(config: &Config, parts: &Parts) -> (Lease, Arc<OnceLock<Weak<ThisRun>>>) {
-    let watched = Arc::new(OnceLock::<Weak<ThisRun>>::new());
+/// A lease that is renewed only while the incarnation that is then put in the cell is responsive.
+async fn take_lease(
+    config: &Config,
+    parts: &Parts,
+) -> (Lease, Arc<OnceLock<Weak<LocalIncarnation>>>) {
+    let watched = Arc::new(OnceLock::<Weak<LocalIncarnation>>::new());
     let cell = watched.clone();
     let pulse = move || {
-        if let Some(run) = cell.get().and_then(Weak::upgrade) {
-            run.advertise();
+        if let Some(local) = cell.get().and_then(Weak::upgrade) {
+            local.advertise();
         }
     };
     let fence = Fence::new(parts.env.clone(), parts.bucket.clone());
     let acquire = fence.acquire_lease(config.host.clone(), config.address, pulse);
     let lease = parts.fleet.take_lease(acquire).await;
-    tracing::info!(host = %config.host, run = %lease.run().id, "took a lease");
+    tracing::info!(host = %config.host, local = %lease.incarnation().id, "took a lease");
     (lease, watched)
 }

@@ -7,13 +7,15 @@ use futures::{StreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::record::Receipt;
 use roost_store::Class;
-use roost_types::{Code, Drivers, Instant, LogName, Name, Position, Result, Run, RunId, Settings};
+use roost_types::{
+    Code, Drivers, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Settings,
+};
 
 use crate::Node;
 use crate::calls::{Answer, Call};
-use crate::machine::{Create, Detail, Offer, Order};
-use crate::routing::Bounce;
-use crate::this_run::{ThisRun, has_room};
+use crate::local::{LocalIncarnation, has_room};
+use crate::machine::{Command, Create, Detail, Offer};
+use crate::routing::RouteError;
 
 /// How many hosts that were last heard to be full are offered a machine all the same.
 const FULL_HOSTS_ASKED: usize = 4;
@@ -30,8 +32,8 @@ struct Placement<'a> {
     create: &'a Create,
     since: Position,
     deadline: Instant,
-    /// The runs that may yet act on an offer.
-    unanswered: Vec<RunId>,
+    /// The incarnations that may yet act on an offer.
+    unanswered: Vec<IncarnationId>,
 }
 
 impl Node {
@@ -42,17 +44,19 @@ impl Node {
         create: &Create,
         deadline: Instant,
     ) -> Result<Placed> {
-        let since = self.this_run().known_position(&LogName::machine(name));
+        let since = self.local().known_position(&LogName::machine(name));
         let mut placement = Placement { name, create, since, deadline, unanswered: Vec::new() };
         let refusal = loop {
-            let run = self.this_run();
-            match placement.attempt(&run).await {
+            let local = self.local();
+            match placement.attempt(&local).await {
                 Ok(placed) => return Ok(placed),
-                Err(Bounce::Later(_)) if run.env.now() + 2 * RETRY_AFTER < deadline => {
-                    run.env.sleep(run.env.jitter(RETRY_AFTER)).await;
+                Err(RouteError::Later(_)) if local.env.now() + 2 * RETRY_AFTER < deadline => {
+                    local.env.sleep(local.env.jitter(RETRY_AFTER)).await;
                 }
-                Err(Bounce::Later(error) | Bounce::Failed(error)) => break error,
-                Err(_) => break Code::FleetFull.because(run.why_no_room(create.settings.needs())),
+                Err(RouteError::Later(error) | RouteError::Failed(error)) => break error,
+                Err(_) => {
+                    break Code::FleetFull.because(local.why_no_room(create.settings.needs()));
+                }
             }
         };
         Err(if placement.unanswered.is_empty() { refusal } else { refusal.after_possible_effect() })
@@ -63,89 +67,95 @@ const OUT_OF_REACH: &str = "this host cannot reach the hosts that may have a fre
 const IN_MINORITY: &str =
     "this host lost its lease, and takes no machine until it can reach a majority of the fleet";
 
-fn out_of_reach(run: &ThisRun) -> Bounce {
-    let why = if run.machines.is_on_probation() { IN_MINORITY } else { OUT_OF_REACH };
-    run.check_lease().err().unwrap_or_else(|| Bounce::Later(Code::Unavailable.because(why)))
+fn out_of_reach(local: &LocalIncarnation) -> RouteError {
+    let why = if local.machines.is_on_probation() { IN_MINORITY } else { OUT_OF_REACH };
+    local.check_lease().err().unwrap_or_else(|| RouteError::Later(Code::Unavailable.because(why)))
 }
 
 impl Placement<'_> {
-    /// `Bounce::Full` means that no host has room. That is final, so gossip's word is not enough.
-    async fn attempt(&mut self, run: &Arc<ThisRun>) -> Result<Placed, Bounce> {
+    /// `RouteError::Full` means that no host has room. That is final, so gossip's word is not enough.
+    async fn attempt(&mut self, local: &Arc<LocalIncarnation>) -> Result<Placed, RouteError> {
         let needs = self.create.settings.needs();
         let (mut likely, full): (Vec<_>, Vec<_>) =
-            run.willing_with(self.name, needs).partition(|member| has_room(&member.summary));
+            local.willing_with(self.name, needs).partition(|member| has_room(&member.summary));
         // A slot may have come free; and even a full host can say whether the name is taken.
         likely.extend(full.into_iter().take(FULL_HOSTS_ASKED));
-        match self.offer(run, likely.into_iter().map(|member| member.run).collect()).await {
-            Err(Bounce::Full) => {}
+        match self.offer(local, likely.into_iter().map(|member| member.incarnation).collect()).await
+        {
+            Err(RouteError::Full) => {}
             outcome => return outcome,
         }
 
-        let survey = run.env.timeout_at(self.deadline, run.survey()).await;
+        let survey = local.env.timeout_at(self.deadline, local.survey()).await;
         let too_slow =
             Code::Unavailable.because("the bucket or the other hosts did not answer in time");
-        let survey = survey.map_err(|_| Bounce::Later(too_slow))??;
+        let survey = survey.map_err(|_| RouteError::Later(too_slow))??;
         let vacancies = survey.vacancies.iter().filter(|(_, drivers)| drivers.covers(needs));
         let vacancies: Vec<_> = vacancies.map(|(host, _)| host.clone()).collect();
-        let (is_full, is_certain) = (vacancies.is_empty(), survey.is_whole && run.lease.is_live());
-        match self.offer(run, vacancies).await {
-            Err(Bounce::Full) if !is_certain => Err(out_of_reach(run)),
-            Err(Bounce::Full) if !is_full => {
+        let (is_full, is_certain) =
+            (vacancies.is_empty(), survey.is_whole && local.lease.is_live());
+        match self.offer(local, vacancies).await {
+            Err(RouteError::Full) if !is_certain => Err(out_of_reach(local)),
+            Err(RouteError::Full) if !is_full => {
                 let why = "the last free slots are being taken, or their hosts are stopping";
-                Err(Bounce::Later(Code::Unavailable.because(why)))
+                Err(RouteError::Later(Code::Unavailable.because(why)))
             }
             outcome => outcome,
         }
     }
 
-    /// Offers the machine to each of `hosts` in turn. `Bounce::Full` means that all said so.
-    async fn offer(&mut self, run: &Arc<ThisRun>, hosts: Vec<Run>) -> Result<Placed, Bounce> {
-        let mut outcome = Bounce::Full;
+    /// Offers the machine to each of `hosts` in turn. `RouteError::Full` means that all said so.
+    async fn offer(
+        &mut self,
+        local: &Arc<LocalIncarnation>,
+        hosts: Vec<Incarnation>,
+    ) -> Result<Placed, RouteError> {
+        let mut outcome = RouteError::Full;
         for host in hosts {
             let offer = Offer { create: self.create.clone(), since: self.since };
-            let call = Call::order(self.name, Order::Create(Box::new(offer)));
-            match run.call_on(&host, call, self.deadline).await {
+            let call = Call::order(self.name, Command::Create(Box::new(offer)));
+            match local.call_on(&host, call, self.deadline).await {
                 Ok(Answer::Report(report)) => {
                     if let (Some(row), Detail::Created { receipt, call }) =
                         (report.row.machine(), &report.detail)
                     {
-                        run.gossip().learn(report.row.clone());
+                        local.gossip().learn(report.row.clone());
                         if *call != self.create.call {
-                            self.outlive_offers(run).await?;
+                            self.outlive_offers(local).await?;
                         }
                         return Ok((row.settings.clone(), receipt.clone()));
                     }
                 }
-                Err(Bounce::Full) => continue,
-                Err(bounce @ Bounce::Failed(_)) => return Err(bounce),
+                Err(RouteError::Full) => continue,
+                Err(route_error @ RouteError::Failed(_)) => return Err(route_error),
                 // If it has lost the bucket, it will soon be seen to be silent and passed over.
-                Err(bounce @ Bounce::Later(_)) => {
-                    run.suspect(host.id);
-                    return Err(bounce);
+                Err(route_error @ RouteError::Later(_)) => {
+                    local.suspect(host.id);
+                    return Err(route_error);
                 }
-                Err(Bounce::Unreachable | Bounce::Moved(_)) => run.suspect(host.id),
-                Ok(_) | Err(Bounce::Unanswered) => self.unanswered.push(host.id),
+                Err(RouteError::Unreachable | RouteError::Moved(_)) => local.suspect(host.id),
+                Ok(_) | Err(RouteError::Unanswered) => self.unanswered.push(host.id),
             }
-            outcome = out_of_reach(run);
+            outcome = out_of_reach(local);
         }
         Err(outcome)
     }
 
-    /// Waits until the unanswered offers can have no more effect. They would know the grave of a
+    /// Waits until the unanswered offers can have no more effect. They would know the tombstone of a
     /// machine that this call made, but not of one that a repeat made, and bring that back.
-    async fn outlive_offers(&self, run: &Arc<ThisRun>) -> Result<(), Bounce> {
+    async fn outlive_offers(&self, local: &Arc<LocalIncarnation>) -> Result<(), RouteError> {
         let outlive = async {
             for &peer in &self.unanswered {
-                while !run.gossip().has_ended(peer)
-                    || run.has_ended(peer, Class::Waiting).await != Ok(true)
+                while !local.gossip().has_ended(peer)
+                    || local.has_ended(peer, Class::Waiting).await != Ok(true)
                 {
-                    run.suspect(peer);
-                    run.await_verdict().await;
+                    local.suspect(peer);
+                    local.await_verdict().await;
                 }
             }
         };
-        let late = |_| Bounce::Failed(Code::Interrupted.because("its host did not answer"));
-        run.env.timeout_at(self.deadline, outlive).await.map_err(late)
+        let late = |_| RouteError::Failed(Code::Interrupted.because("its host did not answer"));
+        local.env.timeout_at(self.deadline, outlive).await.map_err(late)
     }
 }
 
@@ -153,12 +163,12 @@ impl Placement<'_> {
 pub(crate) struct Survey {
     began: Instant,
     /// Those with a slot to give.
-    vacancies: Vec<(Run, Drivers)>,
+    vacancies: Vec<(Incarnation, Drivers)>,
     /// Whether all of them answered.
     is_whole: bool,
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     /// Why no host takes the orphan `name`, for its client. `missed_one` says that a host which
     /// seemed to have room could not be reached.
     pub fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str {
@@ -167,7 +177,7 @@ impl ThisRun {
             IN_MINORITY
         } else if missed_one
             || !self.gossip().missing().is_empty()
-            || self.gossip().members().iter().any(|member| is_silent(member.run.id))
+            || self.gossip().members().iter().any(|member| is_silent(member.incarnation.id))
         {
             OUT_OF_REACH
         } else {
@@ -178,7 +188,7 @@ impl ThisRun {
     /// Why hosts that can all be reached have no slot for a machine that `needs` these drivers.
     fn why_no_room(&self, needs: Drivers) -> &'static str {
         let mut roomy = self.gossip().members();
-        roomy.retain(|it| has_room(&it.summary) && !self.gossip().has_ended(it.run.id));
+        roomy.retain(|it| has_room(&it.summary) && !self.gossip().has_ended(it.incarnation.id));
         let mut able = roomy.iter().filter(|it| it.summary.drivers.covers(needs)).peekable();
         if roomy.is_empty() {
             "no host has a free slot"

@@ -5,7 +5,7 @@ use roost_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::machine::Order;
+use crate::machine::Command;
 use crate::{Node, Target};
 
 /// How many rows are copied out of the replica at a time.
@@ -91,7 +91,7 @@ fn after(unix_ms: u64, seconds: u32) -> u64 {
 impl Node {
     /// Changes a machine's timeout, durably. This wakes nothing, and writes no row.
     pub async fn set_timeout(&self, target: Target<'_>, timeout: Timeout) -> Result<()> {
-        self.order(target, Order::SetTimeout(timeout)).await.map(drop)
+        self.order(target, Command::SetTimeout(timeout)).await.map(drop)
     }
 
     /// Up to `limit` names of Linux machines, in order, that may have what `wanted` stands for.

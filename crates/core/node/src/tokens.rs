@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use roost_fence::index::Marker;
-use roost_fence::record::{Birth, Grave, Machine, Record, State, Token};
+use roost_fence::index::Intent;
+use roost_fence::record::{Birth, Machine, Record, State, Token, Tombstone};
 use roost_store::Class;
 use roost_types::{Code, Epoch, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
 
+use crate::local::LocalIncarnation;
 use crate::routing::not_found;
-use crate::this_run::ThisRun;
-use crate::{Node, PATIENCE};
+use crate::{Node, REQUEST_DEADLINE};
 
 /// How many tokens, or names for one new token, may be being looked up at once.
 const LANES: usize = 32;
@@ -45,10 +45,10 @@ impl Node {
     /// For each name, the machine that a token made now is for: the one that has the name, or else
     /// the next to have it. The bucket is asked, since the replica may show an earlier machine.
     pub async fn lives(&self, names: &[Name], deadline: Instant) -> Result<Vec<Life>> {
-        let run = &self.this_run();
+        let local = &self.local();
         let life = |name: Name| async move {
-            let log = run.fence.log(LogName::machine(&name));
-            let tail = log.tail_near(run.known_position(log.name()), Class::Waiting).await?;
+            let log = local.fence.log(LogName::machine(&name));
+            let tail = log.tail_near(local.known_position(log.name()), Class::Waiting).await?;
             let last = tail.as_ref().map(|tail| &tail.record);
             Ok(last
                 .and_then(Record::machine)
@@ -61,22 +61,23 @@ impl Node {
 
     /// Records a new token, durably. Its `id` has never been used before.
     pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
-        let run = self.this_run();
-        run.see_through(run.clone().create_token(token, machines)).await
+        let local = self.local();
+        local.see_through(local.clone().create_token(token, machines)).await
     }
 
     /// Revokes a token, durably. Other hosts hear of it by gossip.
     pub async fn revoke_token(&self, id: &Name) -> Result<()> {
-        let run = self.this_run();
-        let (log, deadline) = (LogName::token(id), run.env.now() + PATIENCE);
-        let revoked = run.see_through(run.clone().revoke_token(log.clone(), Class::Waiting)).await;
-        run.or_delete_damaged(revoked, log, deadline).await
+        let local = self.local();
+        let (log, deadline) = (LogName::token(id), local.env.now() + REQUEST_DEADLINE);
+        let revoked =
+            local.see_through(local.clone().revoke_token(log.clone(), Class::Waiting)).await;
+        local.or_delete_damaged(revoked, log, deadline).await
     }
 
     /// A token and the machines that it is for, as the bucket has them.
     pub async fn token(&self, id: &Name) -> Result<(TokenInfo, Vec<Name>)> {
         let log = LogName::token(id);
-        match self.this_run().look_up(&log, self.env().now() + PATIENCE).await?.state {
+        match self.local().look_up(&log, self.env().now() + REQUEST_DEADLINE).await?.state {
             State::Token(token) => {
                 let Token { expires_unix_ms, machines, .. } = *token;
                 Ok((TokenInfo { id: id.clone(), expires_unix_ms }, machines))
@@ -129,7 +130,7 @@ impl Node {
             return Ok(stands);
         }
         metrics::counter!("roost_token_lookups_total").increment(1);
-        match self.this_run().read(log, deadline).await {
+        match self.local().read(log, deadline).await {
             Ok(_) => Ok(true),
             // Nobody is given a token before its birth has landed, so this is final.
             Err(error) if error.code == Code::NotFound => {
@@ -151,10 +152,10 @@ pub(crate) fn info(row: &Row) -> Option<TokenInfo> {
     Some(TokenInfo { id: row.name().clone(), expires_unix_ms })
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     async fn create_token(self: Arc<Self>, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
         let (log, position) = (LogName::token(&token.id), Position::default());
-        self.fence.mark(&Marker { log: log.clone(), position }, Class::Waiting).await?;
+        self.fence.mark(&Intent { log: log.clone(), position }, Class::Waiting).await?;
         let birth = Birth { position, nonce: self.env.random() };
         let expires_unix_ms = token.expires_unix_ms;
         let state = State::Token(Box::new(Token { birth, machines, expires_unix_ms }));
@@ -174,14 +175,14 @@ impl ThisRun {
             self.observe(log.name(), &last);
             return Err(not_found(log.name()));
         };
-        // If this host dies before telling anyone, an audit wonders at this and finds the grave.
+        // If this host dies before telling anyone, an audit wonders at this and finds the tombstone.
         let stamp = last.next();
-        self.fence.mark(&Marker { log: log.name().clone(), position: stamp }, class).await?;
-        let grave = State::Grave(Grave { birth: Some(birth), ..Grave::default() });
-        // Nothing but a grave can follow a token, so whoever wins, it is revoked.
-        drop(log.claim(Some(&last), last.epoch, grave, class).await);
+        self.fence.mark(&Intent { log: log.name().clone(), position: stamp }, class).await?;
+        let tombstone = State::Tombstone(Tombstone { birth: Some(birth), ..Tombstone::default() });
+        // Nothing but a tombstone can follow a token, so whoever wins, it is revoked.
+        drop(log.claim(Some(&last), last.epoch, tombstone, class).await);
         self.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
-        self.bury(log.name().clone(), birth.position);
+        self.collect_deleted(log.name().clone(), birth.position);
         Ok(())
     }
 }

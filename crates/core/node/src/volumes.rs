@@ -7,17 +7,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_fence::collect::strays;
-use roost_fence::index::{Fate, Marker};
+use roost_fence::collect::garbage;
+use roost_fence::index::{Fate, Intent};
 use roost_fence::log::{Log, Tail, Writer};
-use roost_fence::record::{Birth, Grave, Holder, Machine, Record, RequestId, State, Volume};
+use roost_fence::record::{Birth, Holder, Machine, Record, RequestId, State, Tombstone, Volume};
 use roost_store::Class;
 use roost_types::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 
 use crate::create::name_taken;
-use crate::routing::{Bounce, not_found};
-use crate::this_run::ThisRun;
-use crate::{Node, PATIENCE};
+use crate::local::LocalIncarnation;
+use crate::routing::{RouteError, not_found};
+use crate::{Node, REQUEST_DEADLINE};
 
 const CLAIM_ATTEMPTS: usize = 8;
 /// How long a machine that has reserved a volume is given to be born, before a rival prevents that.
@@ -44,21 +44,21 @@ impl Node {
     ) -> Result<VolumeInfo> {
         Settings::validate_size("size_mib", size_mib, Settings::DISK_MIB)?;
         let request = self.request_id(idempotency_key, &("volume", &name, size_mib));
-        let (run, log) = (self.this_run(), LogName::volume(&name));
-        let deadline = run.env.now() + PATIENCE;
-        run.see_through(run.clone().create_volume(log, size_mib, request, deadline)).await?;
+        let (local, log) = (self.local(), LogName::volume(&name));
+        let deadline = local.env.now() + REQUEST_DEADLINE;
+        local.see_through(local.clone().create_volume(log, size_mib, request, deadline)).await?;
         Ok(VolumeInfo { name, size_mib, machine: None })
     }
 
     /// A volume, as the bucket has it.
     pub async fn volume(&self, name: &Name) -> Result<VolumeInfo> {
-        let (run, log) = (self.this_run(), LogName::volume(name));
-        let deadline = run.env.now() + PATIENCE;
-        let record = run.look_up(&log, deadline).await?;
+        let (local, log) = (self.local(), LogName::volume(name));
+        let deadline = local.env.now() + REQUEST_DEADLINE;
+        let record = local.look_up(&log, deadline).await?;
         let volume = record.volume().ok_or_else(|| not_found(&log))?;
         let mut machine = None;
         if let Some(holder) = &volume.holder {
-            match run.look_up(&LogName::machine(&holder.machine), deadline).await {
+            match local.look_up(&LogName::machine(&holder.machine), deadline).await {
                 Ok(found) if found.birth() == Some(holder.birth) => {
                     machine = Some(holder.machine.clone())
                 }
@@ -86,11 +86,11 @@ impl Node {
 
     /// Deletes a volume that is not attached.
     pub async fn delete_volume(&self, name: &Name) -> Result<()> {
-        let run = self.this_run();
-        let deadline = run.env.now() + PATIENCE;
+        let local = self.local();
+        let deadline = local.env.now() + REQUEST_DEADLINE;
         let log = LogName::volume(name);
-        let deleted = run.see_through(run.clone().delete_volume(log.clone(), deadline)).await;
-        run.or_delete_damaged(deleted, log, deadline).await
+        let deleted = local.see_through(local.clone().delete_volume(log.clone(), deadline)).await;
+        local.or_delete_damaged(deleted, log, deadline).await
     }
 }
 
@@ -105,7 +105,7 @@ fn contended(log: &Log) -> Error {
     Code::Unavailable.because(format!("{} is contended", log.name()))
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     /// Refuses to act on a tail that may have been read after the caller gave up: the volume may
     /// have been through a whole life since. A write aimed before then can only be refused.
     fn is_in_time(&self, deadline: Instant) -> Result<()> {
@@ -135,7 +135,7 @@ impl ThisRun {
             }
             self.is_in_time(deadline)?;
             let position = last.as_ref().map(Record::next).unwrap_or_default();
-            self.fence.mark(&Marker { log: log.name().clone(), position }, class).await?;
+            self.fence.mark(&Intent { log: log.name().clone(), position }, class).await?;
             let birth = Birth { position, nonce: self.env.random() };
             let data = Default::default();
             let volume = Volume { birth, request, size_mib, holder: None, data, writes: 0 };
@@ -153,17 +153,18 @@ impl ThisRun {
         for _ in 0..CLAIM_ATTEMPTS {
             let (tail, volume) = self.unattached(&log).await?;
             self.is_in_time(deadline)?;
-            let grave = State::Grave(Grave { birth: Some(volume.birth), ..Grave::default() });
+            let tombstone =
+                State::Tombstone(Tombstone { birth: Some(volume.birth), ..Tombstone::default() });
             let last = &tail.record;
-            // If this host dies before telling anyone, an audit wonders at this and finds the grave.
-            let marker = Marker { log: log.name().clone(), position: last.next() };
-            self.fence.mark(&marker, Class::Waiting).await?;
-            if let Ok(writer) = log.claim(Some(last), last.epoch, grave, Class::Waiting).await {
+            // If this host dies before telling anyone, an audit wonders at this and finds the tombstone.
+            let intent = Intent { log: log.name().clone(), position: last.next() };
+            self.fence.mark(&intent, Class::Waiting).await?;
+            if let Ok(writer) = log.claim(Some(last), last.epoch, tombstone, Class::Waiting).await {
                 self.gossip().publish(writer.last().row(log.name()));
-                self.bury(log.name().clone(), volume.birth.position);
+                self.collect_deleted(log.name().clone(), volume.birth.position);
                 return Ok(());
             }
-            // The grave may have landed, and the name been used again before that was confirmed.
+            // The tombstone may have landed, and the name been used again before that was confirmed.
             let now = log
                 .tail(Class::Waiting)
                 .await
@@ -181,17 +182,17 @@ impl ThisRun {
         name: &Name,
         holder: Holder,
         epoch: Epoch,
-    ) -> Result<Writer, Bounce> {
+    ) -> Result<Writer, RouteError> {
         let log = self.fence.log(LogName::volume(name));
         for _ in 0..CLAIM_ATTEMPTS {
-            let (tail, volume) = self.unattached(&log).await.map_err(Bounce::from)?;
+            let (tail, volume) = self.unattached(&log).await.map_err(RouteError::from)?;
             log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
             let volume = Volume { holder: Some(holder.clone()), ..volume };
             if let Some(writer) = self.seize(&log, &tail, volume, epoch, Class::Waiting).await {
                 return Ok(writer);
             }
         }
-        Err(Bounce::Later(contended(&log)))
+        Err(RouteError::Later(contended(&log)))
     }
 
     /// Fences the volume of `machine`, for its owner in `epoch`.
@@ -201,7 +202,7 @@ impl ThisRun {
         machine: &Machine,
         epoch: Epoch,
         class: Class,
-    ) -> Result<Writer, Bounce> {
+    ) -> Result<Writer, RouteError> {
         let log = self.fence.log(LogName::volume(name));
         for _ in 0..CLAIM_ATTEMPTS {
             let missing = || log.incomplete("its log is missing".into());
@@ -217,7 +218,7 @@ impl ThisRun {
                 return Ok(writer);
             }
         }
-        Err(Bounce::Later(contended(&log)))
+        Err(RouteError::Later(contended(&log)))
     }
 
     async fn seize(
@@ -230,7 +231,7 @@ impl ThisRun {
     ) -> Option<Writer> {
         let state = State::Volume(Box::new(volume));
         let writer = log.claim(Some(&tail.record), epoch, state, class).await.ok()?;
-        self.host.bin.discard(strays(log.name(), writer.last(), &tail.objects));
+        self.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
         Some(writer)
     }
 
@@ -253,7 +254,7 @@ impl ThisRun {
                 }
                 Fate::Pending if pending.replace(birth) == Some(birth) => {
                     self.fence
-                        .forestall(&Marker { log: holder, position: birth.position }, class)
+                        .forestall(&Intent { log: holder, position: birth.position }, class)
                         .await?;
                 }
                 Fate::Pending => self.env.sleep(self.env.jitter(BIRTH_TAKES)).await,

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{FleetFormat, Formats};
 
-/// The beat that [`Env::doze`] keeps to.
+/// The beat that [`Env::sleep_coarsely`] keeps to.
 const TICK: Duration = Duration::from_millis(200);
 
 /// A reading of one host's steady clock, which keeps counting while the host is suspended.
@@ -161,8 +161,8 @@ impl Env {
 
     /// Completes at the tick that is nearest to `duration` from now.
     ///
-    /// It is for standing chores. To wake costs more than most of them do, so they wake together.
-    pub fn doze(&self, duration: Duration) -> BoxFuture<'static, ()> {
+    /// It is for standing background tasks. To wake costs more than most of them do, so they wake together.
+    pub fn sleep_coarsely(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let due = nanos(self.now() + duration.max(TICK) + TICK / 2 - self.first_tick);
         self.sleep_until(self.first_tick + Duration::from_nanos(due - due % nanos(TICK)))
     }

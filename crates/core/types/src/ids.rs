@@ -46,28 +46,28 @@ impl Life {
     }
 }
 
-/// Names one run of a host, from taking a lease to losing it. Random, and never used again.
+/// Names one incarnation of a host, from taking a lease to losing it. Random, and never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RunId(pub u64);
+pub struct IncarnationId(pub u64);
 
-impl fmt::Display for RunId {
+impl fmt::Display for IncarnationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
     }
 }
 
-impl FromStr for RunId {
+impl FromStr for IncarnationId {
     type Err = std::num::ParseIntError;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         u64::from_str_radix(text, 16).map(Self)
     }
 }
 
-/// One run of a host, and where to reach it. Machines are owned by runs, never by names.
+/// One incarnation of a host, and where to reach it. Machines are owned by incarnations, never by names.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Run {
-    /// The run's identity.
-    pub id: RunId,
+pub struct Incarnation {
+    /// The incarnation's identity.
+    pub id: IncarnationId,
     /// The host's `--name`.
     pub host: HostName,
     /// Its peer port.

@@ -16,7 +16,7 @@ mod trace;
 pub use env::{Elapsed, Env, Instant, Runtime, Safeguard, Task};
 pub use error::{Code, Error, Result};
 pub use formats::{FleetFormat, Formats};
-pub use ids::{Epoch, Kind, Life, LogName, Position, Run, RunId};
+pub use ids::{Epoch, Incarnation, IncarnationId, Kind, Life, LogName, Position};
 pub use name::{HostName, Name};
 pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
 pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LogName, Name, Position, RunId, Settings};
+use crate::{Epoch, IncarnationId, LogName, Name, Position, Settings};
 
 /// A whole record of what one log said at one position. It tells where to look and proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +42,8 @@ pub enum Value {
 pub struct MachineRow {
     /// Its epoch.
     pub epoch: Epoch,
-    /// The run that owns it, which may have died since; none between two owners.
-    pub owner: Option<RunId>,
+    /// The incarnation that owns it, which may have died since; none between two owners.
+    pub owner: Option<IncarnationId>,
     /// What it was created with.
     pub settings: Settings,
 }

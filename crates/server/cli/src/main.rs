@@ -46,7 +46,7 @@ enum Command {
 
 fn main() -> ExitCode {
     // These are this same binary, so they come before any flag, thread or log exists.
-    roost_host::main_if_coroner();
+    roost_host::main_if_crash_monitor();
     roost_qemu::main_if_jailer();
     roost_init::main_if_init();
     roost_agent::main_if_agent();

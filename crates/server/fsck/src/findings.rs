@@ -3,11 +3,11 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::fork::parse_pin;
 use roost_fence::record::Record;
-use roost_fence::register::Register;
+use roost_fence::register::ShardSnapshot;
 use roost_fence::{Fence, FenceError};
 use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::codec::DecodeError;
-use roost_types::{Epoch, LogName, RunId};
+use roost_types::{Epoch, IncarnationId, LogName};
 
 const READS_AT_ONCE: usize = 48;
 
@@ -18,8 +18,8 @@ const PUT_BACK: &str = "Put the objects back from a copy made while no host was 
 pub enum Problem {
     /// In which space, and what its audit found.
     Chunks(String, String),
-    /// The key that its marker should have.
-    NoMarker(String),
+    /// The key that its intent record should have.
+    NoIntent(String),
     /// The generation that has no entry.
     NoSeal(u32),
     /// The key that its pin should have, if that is known.
@@ -41,7 +41,7 @@ pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -
             "{log}, {space}: {found}. Those pages are lost, and no guest is given wrong ones in \
              their place. {PUT_BACK}{or_restore}, or delete it."
         ),
-        Problem::NoMarker(key) => format!(
+        Problem::NoIntent(key) => format!(
             "{log} is not in the index, so a new fleet may not list it, and its space may never be \
              collected. Write an empty object at {key}."
         ),
@@ -110,13 +110,15 @@ async fn check(
     class: Class,
 ) -> Result<Option<String>, FenceError> {
     if let Some(name) = key.strip_prefix("leases/") {
-        let Some(run) = name.parse().ok().filter(|run: &RunId| run.to_string() == name) else {
+        let Some(incarnation) =
+            name.parse().ok().filter(|incarnation: &IncarnationId| incarnation.to_string() == name)
+        else {
             return Ok(Some(foreign(&key)));
         };
-        return match fence.read_lease(run, class).await {
+        return match fence.read_lease(incarnation, class).await {
             Err(error) if error.is_damage() => Ok(Some(format!(
                 "{error}. It never counts as ended, so no host takes over the machines that it \
-                 covers. Make sure that no running host has logged taking the lease {run}, and \
+                 covers. Make sure that no running host has logged taking the lease {incarnation}, and \
                  then delete it."
             ))),
             read => read.map(|_| None),
@@ -127,7 +129,7 @@ async fn check(
     }
     match bucket.get(&key, Part::Whole, class).await {
         Err(StoreError::NotFound) => Ok(None),
-        object => Ok(Register::parse(&object?.bytes).is_none().then(|| {
+        object => Ok(ShardSnapshot::parse(&object?.bytes).is_none().then(|| {
             format!(
                 "{key} cannot be read. Nothing is lost, but a large fleet would be slower to list \
                  its machines after losing every host. Delete it."

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use roost_chunks::{Manifest, PackId, audit};
 use roost_fence::collect::{is_mark, seals};
 use roost_fence::fork::pin_key;
-use roost_fence::index::Marker;
+use roost_fence::index::Intent;
 use roost_fence::log::Tail;
 use roost_fence::record::{Record, Snapshot, State, Volume};
 use roost_fence::{Fence, FenceError};
@@ -71,18 +71,18 @@ pub async fn walk(
     }
     let fence = Fence::new(env, bucket.clone());
     let mut report = Report::default();
-    let mut markers = BTreeMap::new();
+    let mut intents = BTreeMap::new();
     for object in bucket.list_all("index/", CLASS).await? {
-        match Marker::parse(&object.key).filter(|marker| marker.key() == object.key) {
-            Some(marker) => {
-                logs.entry(marker.log.clone()).or_default();
-                markers.insert(marker, object.size > 0);
+        match Intent::parse(&object.key).filter(|intent| intent.key() == object.key) {
+            Some(intent) => {
+                logs.entry(intent.log.clone()).or_default();
+                intents.insert(intent, object.size > 0);
             }
             None => report.problems.push(findings::foreign(&object.key)),
         }
     }
     report.problems.extend(findings::outside_logs(&bucket, &fence, CLASS).await?);
-    let walker = Walker { bucket, fence, markers, audits: Mutex::default() };
+    let walker = Walker { bucket, fence, intents, audits: Mutex::default() };
 
     let mut needed = BTreeSet::new();
     let mut checks = stream::iter(logs.keys())
@@ -140,7 +140,7 @@ struct Walker {
     bucket: Bucket,
     fence: Fence,
     /// Each with whether it says that its birth landed.
-    markers: BTreeMap<Marker, bool>,
+    intents: BTreeMap<Intent, bool>,
     audits: Mutex<BTreeMap<[u8; 32], SharedAudit>>,
 }
 
@@ -163,10 +163,10 @@ impl Walker {
                 tail => tail?,
             };
             let end = tail.as_ref().map(|tail| tail.record.position);
-            for (marker, _) in
-                self.markers_of(name).filter(|&(it, &born)| born && Some(it.position) > end)
+            for (intent, _) in
+                self.intents_of(name).filter(|&(it, &born)| born && Some(it.position) > end)
             {
-                self.fence.check_birth(marker, CLASS).await?;
+                self.fence.check_birth(intent, CLASS).await?;
             }
             let Some(tail) = tail else { return Ok(Some(Checked::default())) };
             let mut checked = self.check_tail(name, tail).await?;
@@ -182,9 +182,9 @@ impl Walker {
         Ok(None)
     }
 
-    fn markers_of(&self, log: &LogName) -> impl Iterator<Item = (&Marker, &bool)> {
-        let first = Marker { log: log.clone(), position: Default::default() };
-        self.markers.range(first..).take_while(move |(marker, _)| marker.log == *log)
+    fn intents_of(&self, log: &LogName) -> impl Iterator<Item = (&Intent, &bool)> {
+        let first = Intent { log: log.clone(), position: Default::default() };
+        self.intents.range(first..).take_while(move |(intent, _)| intent.log == *log)
     }
 
     /// Checks that a machine and its volume are from the same time.
@@ -222,9 +222,9 @@ impl Walker {
                 .extend(found.iter().map(|problem| Problem::Chunks(what.clone(), problem.clone())));
         }
         if let Some(birth) = record.birth() {
-            let marker = Marker { log: log.clone(), position: birth.position };
-            if !self.markers.contains_key(&marker) && !self.exists(&marker.key()).await? {
-                problems.push(Problem::NoMarker(marker.key()));
+            let intent = Intent { log: log.clone(), position: birth.position };
+            if !self.intents.contains_key(&intent) && !self.exists(&intent.key()).await? {
+                problems.push(Problem::NoIntent(intent.key()));
             }
             let sealed: BTreeSet<_> = seals(&tail.objects).iter().map(|it| it.generation).collect();
             let lived = birth.position.generation..record.position.generation;
@@ -251,11 +251,11 @@ impl Walker {
     async fn kept_for_forks(&self, log: &LogName, tail: &Tail) -> Result<Vec<PackId>, FenceError> {
         let living = tail.record.birth().map(|birth| birth.position);
         let mut kept = Vec::new();
-        for (marker, _) in self.markers_of(log) {
-            if Some(marker.position) != living
-                && let Some((_, _, grave)) = self.fence.find_grave(marker, tail).await?
+        for (intent, _) in self.intents_of(log) {
+            if Some(intent.position) != living
+                && let Some((_, _, tombstone)) = self.fence.find_tombstone(intent, tail).await?
             {
-                for share in &grave.shares {
+                for share in &tombstone.shares {
                     if self.fence.has_pins(log, share.id, CLASS).await? {
                         kept.extend(share.packs(log));
                     }
@@ -268,11 +268,11 @@ impl Walker {
     async fn audit(&self, manifest: &Manifest) -> Result<Vec<String>, StoreError> {
         let bytes = postcard::to_stdvec(manifest).expect("a manifest is plain data");
         let shared = self.audits.lock().entry(blake3::hash(&bytes).into()).or_default().clone();
-        let run = async || {
+        let incarnation = async || {
             let audit = audit(&self.bucket, manifest).await?;
             Ok(audit.problems.iter().map(ToString::to_string).collect())
         };
-        shared.get_or_try_init(run).await.cloned()
+        shared.get_or_try_init(incarnation).await.cloned()
     }
 
     async fn exists(&self, key: &str) -> Result<bool, StoreError> {
@@ -285,7 +285,7 @@ impl Walker {
 
 fn manifests(record: &Record) -> Vec<(String, &Manifest)> {
     match &record.state {
-        State::Grave(_) | State::Token(_) | State::Redacted(_) => Vec::new(),
+        State::Tombstone(_) | State::Token(_) | State::Redacted(_) => Vec::new(),
         State::Volume(volume) => vec![("data".into(), &volume.data)],
         State::Image(image) => {
             let Snapshot { memory, devices, disk, .. } = &image.snapshot;

@@ -3,7 +3,7 @@
 use anyhow::Context;
 use roost_fence::Fence;
 use roost_fence::fleet::FleetError;
-use roost_fence::lease::Standing;
+use roost_fence::lease::LeaseState;
 use roost_store::{Bucket, Class};
 use roost_types::{Env, FleetFormat, SystemRuntime};
 
@@ -55,10 +55,13 @@ async fn show(fence: &Fence) -> anyhow::Result<()> {
     for key in &record.keys {
         println!("key     {key}");
     }
-    for run in fence.leases(Class::Waiting).await? {
-        match fence.read_lease(run, Class::Waiting).await.map(|it| it.map(|it| it.record)) {
-            Ok(Some(lease)) if lease.standing != Standing::Ended => {
-                println!("host    {} reads up to format {}", lease.run.host, lease.max_format);
+    for incarnation in fence.leases(Class::Waiting).await? {
+        match fence.read_lease(incarnation, Class::Waiting).await.map(|it| it.map(|it| it.record)) {
+            Ok(Some(lease)) if lease.state != LeaseState::Ended => {
+                println!(
+                    "host    {} reads up to format {}",
+                    lease.incarnation.host, lease.max_format
+                );
             }
             Ok(_) => {}
             Err(error) => println!("host    unknown: {error}"),

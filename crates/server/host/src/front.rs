@@ -7,7 +7,7 @@ use http::header::CONNECTION;
 use http::{HeaderValue, Request, Response, Version};
 use http_body::Body as _;
 use hyper::body::Incoming;
-use roost_node::PATIENCE;
+use roost_node::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Error, Instant, TraceId};
 use tower_service::Service;
 
@@ -44,7 +44,9 @@ impl Front {
             response.headers_mut().insert("server-timing", total);
         }
         // hyper would wait for the rest of a body that is not coming, and keep the connection.
-        if may_dawdle && response.status().is_server_error() && self.env.now() >= arrived + PATIENCE
+        if may_dawdle
+            && response.status().is_server_error()
+            && self.env.now() >= arrived + REQUEST_DEADLINE
         {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -73,7 +75,7 @@ impl Front {
         let node = || self.ingress.get().map(|ingress| ingress.node());
         let is_refused = node().is_none()
             && !request.headers().contains_key(TOKEN)
-            && !is_public(&self.env, node, &machine, port, arrived + PATIENCE).await;
+            && !is_public(&self.env, node, &machine, port, arrived + REQUEST_DEADLINE).await;
         let mut response = match self.ingress.get() {
             _ if is_refused => refusal(&Caller::Stranger.refused("Roost-Token")).map(whole),
             Some(ingress) => ingress.enter(id, &machine, port, request, arrived).await,

@@ -5,7 +5,7 @@
 //! | `process` | starts everything in order, and stops it in order |
 //! | `listener`, `tls`, `front` | take clients' connections, and sort their requests |
 //! | `ingress` | carries requests to guests, and their answers back |
-//! | `coroner` | outlives a crash, to end the lease at once |
+//! | `crash_monitor` | outlives a crash, to end the lease at once |
 //! | `doctor` | says beforehand whether all that would work on this computer |
 //! | `fleet` | shows the fleet record, and replaces a lost cluster key |
 //! | `api` | everything else that a client can ask, in Roost's API or in E2B's |
@@ -15,7 +15,7 @@ mod api;
 mod args;
 mod body;
 mod connections;
-mod coroner;
+mod crash_monitor;
 pub mod doctor;
 mod drivers;
 pub mod fleet;
@@ -33,5 +33,5 @@ mod tls;
 mod unread;
 
 pub use args::Args;
-pub use coroner::main_if_coroner;
+pub use crash_monitor::main_if_crash_monitor;
 pub use process::run;

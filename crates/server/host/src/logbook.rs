@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::{HeaderName, Response};
-use roost_node::Allowance;
+use roost_node::RateLimit;
 use roost_types::{Env, TraceId};
 use tracing::Level;
 
@@ -25,12 +25,12 @@ pub enum Subject<'a> {
 /// Logs trouble as `info`, since nobody can turn on `debug` after the fact, and the rest as `debug`.
 pub struct Logbook {
     env: Env,
-    troubles: Allowance,
+    troubles: RateLimit,
 }
 
 impl Logbook {
     pub fn new(env: Env) -> Self {
-        Self { env, troubles: Allowance::new(TROUBLES_PER_S, TROUBLE_BURST) }
+        Self { env, troubles: RateLimit::new(TROUBLES_PER_S, TROUBLE_BURST) }
     }
 
     /// Logs the answer to a request, and marks it with the request's id.

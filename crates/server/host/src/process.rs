@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::api::Api;
 use crate::args::{Args, Secrets, check_advertised};
-use crate::coroner::Coroner;
+use crate::crash_monitor::CrashMonitor;
 use crate::drivers::{HostDrivers, outbound_policy};
 use crate::front::Front;
 use crate::ingress::Ingress;
@@ -137,11 +137,11 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     front.ingress.get_or_init(|| ingress);
     api.open(node.clone());
 
-    let mut coroner = Coroner::new(&args.bucket, args.bucket_endpoint.as_deref());
+    let mut crash_monitor = CrashMonitor::new(&args.bucket, args.bucket_endpoint.as_deref());
     loop {
-        coroner.appoint(node.run_id());
+        crash_monitor.appoint(node.incarnation_id());
         tokio::select! {
-            () = env.doze(TENDING) => {}
+            () = env.sleep_coarsely(TENDING) => {}
             // It has lost its lease and may not take another, so it has nothing to hand over.
             refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
             () = signals.next() => break,
@@ -225,7 +225,7 @@ async fn tend(
         held.set(ingress.held() as f64);
         // Without this, samples would pile up for as long as nobody reads `/metrics`.
         metrics.run_upkeep();
-        env.doze(TENDING).await;
+        env.sleep_coarsely(TENDING).await;
     }
 }
 

@@ -30,7 +30,7 @@ const TICK: Duration = Duration::from_millis(200);
 /// A longer gap between ticks is a stall. A request that may have waited no longer than this counts
 /// as new, since that much fits between its deadline and the 10 s that clients are promised.
 const MAX_GAP: Duration = Duration::from_millis(700);
-const _: () = assert!(roost_node::PATIENCE.as_millis() + MAX_GAP.as_millis() < 10_000);
+const _: () = assert!(roost_node::REQUEST_DEADLINE.as_millis() + MAX_GAP.as_millis() < 10_000);
 
 /// A time such that every socket that was readable then has had its reader woken.
 pub struct PollClock {
@@ -71,7 +71,7 @@ impl PollClock {
                     tracing::warn!(?gap, "this host stalled");
                 }
             }
-            self.env.doze(TICK).await;
+            self.env.sleep_coarsely(TICK).await;
         }
     }
 

@@ -58,11 +58,11 @@ impl<Work> Drop for Foreman<Work> {
 /// Calls `work` once with each number below `pieces`. A piece should take about 70 µs. If this is
 /// dropped, pieces that have begun are finished, and no others.
 ///
-/// A helper does `chores` afterwards, since it is awake anyway. If there is none, the caller does.
+/// A helper does `background` afterwards, since it is awake anyway. If there is none, the caller does.
 pub async fn share(
     pieces: usize,
     work: impl Fn(usize) + Send + Sync + 'static,
-    chores: impl FnOnce() + Send + 'static,
+    background: impl FnOnce() + Send + 'static,
 ) {
     if pieces == 0 {
         return;
@@ -70,20 +70,20 @@ pub async fn share(
     let progress = Progress { unclaimed: 0..pieces, unfinished: pieces };
     let foreman =
         Foreman(Arc::new(Job { work, progress: Mutex::new(progress), finished: Notify::new() }));
-    let (helpers, mut chores) = ((pieces - 1) / PIECES_PER_THREAD, Some(chores));
+    let (helpers, mut background) = ((pieces - 1) / PIECES_PER_THREAD, Some(background));
     for _ in 0..helpers.min(MAX_HELPERS).min(*SPARE_CORES) {
-        let (job, chores) = (foreman.0.clone(), chores.take());
+        let (job, background) = (foreman.0.clone(), background.take());
         tokio::task::spawn_blocking(move || {
             while job.advance() {}
             drop(job);
             stop_jumping_queues();
-            chores.into_iter().for_each(|chores| chores());
+            background.into_iter().for_each(|background| background());
         });
     }
     while foreman.0.advance() {
         tokio::task::yield_now().await;
     }
-    chores.into_iter().for_each(|chores| chores());
+    background.into_iter().for_each(|background| background());
     expect_within(LAST_PIECES, foreman.0.finished.notified()).await;
 }
 
@@ -130,12 +130,12 @@ mod tests {
                 std::thread::yield_now();
                 noted.lock().push(piece);
             };
-            let (chores, chores_done) = tokio::sync::oneshot::channel();
-            share(pieces, work, || chores.send(()).unwrap()).await;
+            let (background, background_done) = tokio::sync::oneshot::channel();
+            share(pieces, work, || background.send(()).unwrap()).await;
             let mut done = done.lock().clone();
             done.sort_unstable();
             assert!(done.into_iter().eq(0..pieces));
-            assert_eq!(chores_done.await.is_ok(), pieces > 0);
+            assert_eq!(background_done.await.is_ok(), pieces > 0);
         }
     }
 

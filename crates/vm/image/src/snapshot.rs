@@ -155,8 +155,8 @@ impl Builder {
 
     /// Gives the name up. The hosts collect what was stored.
     pub async fn abandon(self) {
-        let grave = State::Grave(self.image.grave(self.writer.log().name()));
-        let buried = self.writer.resign(grave, Class::Waiting);
+        let tombstone = State::Tombstone(self.image.tombstone(self.writer.log().name()));
+        let buried = self.writer.resign(tombstone, Class::Waiting);
         // Failing that, the next image of this name does it.
         let _ = tokio::time::timeout(Duration::from_secs(10), buried).await;
     }

@@ -30,11 +30,13 @@ impl Turn<'_> {
 
     pub(super) fn create(&mut self, tail: Option<Record>, op: Op) -> Option<Task> {
         let is_copy = op == Op::CreateCopy;
-        if tail.is_some_and(|tail| tail.machine().is_some() || is_copy && self.has_buried(tail)) {
+        if tail
+            .is_some_and(|tail| tail.machine().is_some() || is_copy && self.has_tombstone_of(tail))
+        {
             return None;
         }
         let share = if op == Op::Fork { Some(self.ledger.offered?) } else { None };
-        let mut birth = Record::seal(self.name, tail, self.id, State::Grave(None));
+        let mut birth = Record::seal(self.name, tail, self.id, State::Tombstone(None));
         birth.epoch += 1;
         birth.deeds |= self.deed();
         birth.state = State::Machine(Machine {
@@ -56,17 +58,17 @@ impl Turn<'_> {
         })
     }
 
-    /// `Log::has_buried`. A grave never changes and is never deleted, so reading one needs no step.
-    fn has_buried(&self, tail: Record) -> bool {
+    /// `Log::has_tombstone_of`. A tombstone never changes and is never deleted, so reading one needs no step.
+    fn has_tombstone_of(&self, tail: Record) -> bool {
         let is_read = |entry: &&Record| {
             entry.key == tail.key
                 || entry.key.log == tail.key.log
                     && entry.key < tail.key
-                    && self.world.upholds(Safeguard::CreateReadsEarlierGraves)
+                    && self.world.upholds(Safeguard::CreateReadsEarlierTombstones)
         };
         let is_it =
-            |entry: &Record| matches!(entry.state, State::Grave(Some(it)) if it.birth.is_copy);
-        self.world.upholds(Safeguard::CreateKnowsItsGrave)
+            |entry: &Record| matches!(entry.state, State::Tombstone(Some(it)) if it.birth.is_copy);
+        self.world.upholds(Safeguard::CreateKnowsItsTombstone)
             && self.bucket.entries.iter().filter(is_read).any(is_it)
     }
 
@@ -119,17 +121,17 @@ impl Turn<'_> {
         then: AfterWrite,
     ) -> Option<Task> {
         let is_vacant = tail.is_none_or(|tail| tail.machine().is_none());
-        let grave = Record::seal(log, tail, self.id, State::Grave(None));
-        is_vacant.then(|| Task::Writing(Write::append(grave), then))
+        let tombstone = Record::seal(log, tail, self.id, State::Tombstone(None));
+        is_vacant.then(|| Task::Writing(Write::append(tombstone), then))
     }
 
     fn seize(&mut self, tail: Record, want: Want) -> Option<Task> {
-        let mut claim = Record::seal(Name::Volume, Some(tail), self.id, State::Grave(None));
+        let mut claim = Record::seal(Name::Volume, Some(tail), self.id, State::Tombstone(None));
         let Want::Birth(birth) = want else {
-            let grave = Write::claim(self.world, &tail, claim);
-            return Some(match self.world.upholds(Safeguard::MarkBeforeGrave) {
-                true => Task::Marking(grave),
-                false => Task::Writing(grave, AfterWrite::Nothing),
+            let tombstone = Write::claim(self.world, &tail, claim);
+            return Some(match self.world.upholds(Safeguard::MarkBeforeTombstone) {
+                true => Task::Marking(tombstone),
+                false => Task::Writing(tombstone, AfterWrite::Nothing),
             });
         };
         let holder = Some(birth.machine()?.birth);
@@ -161,7 +163,7 @@ impl Turn<'_> {
         self.host.volume = Some(Attached { last, written, contents: last.deeds, commit: None });
     }
 
-    /// `collect::strays`.
+    /// `collect::garbage`.
     pub(super) fn sweep(&mut self, claim: &Record) {
         self.bucket.sweep(self.world, claim, &claim.packs().collect::<Vec<_>>());
     }

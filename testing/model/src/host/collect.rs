@@ -1,4 +1,4 @@
-//! `chores::shares` and `audit`, and `Fence::clear_grave`: letting go of what is no longer needed.
+//! `background::shares` and `audit`, and `Fence::clear_tombstone`: letting go of what is no longer needed.
 
 use super::{AfterRead, AfterWrite, Task, Turn, read};
 use crate::Safeguard;
@@ -12,11 +12,12 @@ impl Turn<'_> {
             .then_some(Task::ListingPins(last))
     }
 
-    /// A machine's grave is a seal that nothing undoes, so finding it needs no steps of its own.
-    pub(super) fn clear_grave(&mut self, log: Name) -> Option<Task> {
-        let is_grave = |entry: &&Record| matches!(entry.state, State::Grave(Some(_)));
-        let grave = self.bucket.entries.iter().filter(|e| e.key.log == log).rfind(is_grave)?;
-        Some(Task::ListingPins(*grave))
+    /// A machine's tombstone is a seal that nothing undoes, so finding it needs no steps of its own.
+    pub(super) fn clear_tombstone(&mut self, log: Name) -> Option<Task> {
+        let is_tombstone = |entry: &&Record| matches!(entry.state, State::Tombstone(Some(_)));
+        let tombstone =
+            self.bucket.entries.iter().filter(|e| e.key.log == log).rfind(is_tombstone)?;
+        Some(Task::ListingPins(*tombstone))
     }
 
     pub(super) fn list_pins(&mut self, record: Record) -> Task {
@@ -57,10 +58,11 @@ impl Turn<'_> {
         let share = machine.share.filter(|_| is_pinned);
         let shared: Vec<_> =
             share.iter().flat_map(|Share { snapshot, .. }| snapshot.packs()).collect();
-        let kept = if self.world.upholds(Safeguard::GraveKeepsShares) { &shared[..] } else { &[] };
+        let kept =
+            if self.world.upholds(Safeguard::TombstoneKeepsShares) { &shared[..] } else { &[] };
         self.bucket.sweep(self.world, &record, kept);
         if shared.iter().all(|&pack| record.owns(pack))
-            || !self.world.upholds(Safeguard::GraveKeepsItsPin)
+            || !self.world.upholds(Safeguard::TombstoneKeepsItsPin)
         {
             self.bucket.pins.retain(|pin| pin.child != machine.birth);
         }
@@ -73,21 +75,22 @@ impl Turn<'_> {
     }
 
     fn redact_life(&mut self, birth: Birth) {
-        let ends_it = |it: &&Record| matches!(it.state, State::Grave(Some(m)) if m.birth == birth);
-        if let Some(&grave) =
+        let ends_it =
+            |it: &&Record| matches!(it.state, State::Tombstone(Some(m)) if m.birth == birth);
+        if let Some(&tombstone) =
             self.bucket.entries.iter().find(ends_it).filter(|_| self.world.redacts)
         {
-            self.bucket.redact_life(&grave, birth);
+            self.bucket.redact_life(&tombstone, birth);
         }
     }
 
     /// `Fence::detach_volume`.
     pub(super) fn detach(&mut self, tail: Record, birth: Birth) -> Option<Task> {
         let volume = tail.volume()?;
-        let is_its =
-            volume.holder == Some(birth) || !self.world.upholds(Safeguard::GraveFreesOnlyItsOwn);
-        if !is_its || !self.world.upholds(Safeguard::GraveFencesItsVolume) {
-            self.finish_grave(&tail, birth);
+        let is_its = volume.holder == Some(birth)
+            || !self.world.upholds(Safeguard::TombstoneFreesOnlyItsOwn);
+        if !is_its || !self.world.upholds(Safeguard::TombstoneFencesItsVolume) {
+            self.finish_tombstone(&tail, birth);
             return None;
         }
         let free = State::Volume(Volume { holder: None, ..volume });
@@ -95,18 +98,18 @@ impl Turn<'_> {
         Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::Detached(birth)))
     }
 
-    /// Sweeps the volume up to `last`. The grave's marker then goes, and nobody comes here again.
-    pub(super) fn finish_grave(&mut self, last: &Record, birth: Birth) {
+    /// Sweeps the volume up to `last`. The tombstone's intent record then goes, and nobody comes here again.
+    pub(super) fn finish_tombstone(&mut self, last: &Record, birth: Birth) {
         self.sweep(last);
         self.ledger.cleared_holder = Some(birth);
         self.redact_life(birth);
     }
 
     /// `Audit::look`. The deleter may never tell anyone, so only this tells the replicas.
-    pub(super) fn audit(&mut self, tail: Record, marker: Key) -> Option<Task> {
-        (tail.key >= marker).then(|| {
-            self.ledger.told_of_the_volumes_grave |= tail.volume().is_none();
-            Task::Unmarking(marker)
+    pub(super) fn audit(&mut self, tail: Record, intent: Key) -> Option<Task> {
+        (tail.key >= intent).then(|| {
+            self.ledger.told_of_the_volumes_tombstone |= tail.volume().is_none();
+            Task::Unmarking(intent)
         })
     }
 
@@ -122,7 +125,7 @@ impl Turn<'_> {
 
 fn machine_in(record: &Record) -> Option<Machine> {
     match record.state {
-        State::Machine(machine) | State::Grave(Some(machine)) => Some(machine),
+        State::Machine(machine) | State::Tombstone(Some(machine)) => Some(machine),
         _ => None,
     }
 }

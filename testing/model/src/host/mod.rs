@@ -45,9 +45,9 @@ pub enum Task {
     AwaitingVolume(u8, Record, AfterWrite),
     /// For this birth.
     Pinning(Record),
-    /// Before this grave of the volume.
+    /// Before this tombstone of the volume.
     Marking(Write),
-    /// This marker, which has been looked into.
+    /// This intent record, which has been looked into.
     Unmarking(Key),
     /// Of the share in this record.
     ListingPins(Record),
@@ -122,9 +122,9 @@ impl<'a> Turn<'a> {
                 read(self.name, AfterRead::Create(op))
             }
             Op::DeleteVolume => read(Name::Volume, AfterRead::FindHolder(Want::Delete)),
-            Op::AuditVolume => read(Name::Volume, AfterRead::Audit(*self.bucket.markers.first()?)),
+            Op::AuditVolume => read(Name::Volume, AfterRead::Audit(*self.bucket.intents.first()?)),
             Op::Forestall(name) => read(name, AfterRead::Forestall(name)),
-            Op::ClearGrave(name) => self.clear_grave(name)?,
+            Op::ClearTombstone(name) => self.clear_tombstone(name)?,
             _ => self.obey(op)?,
         };
         Some(())
@@ -145,12 +145,12 @@ impl<'a> Turn<'a> {
             },
             Task::ReadingLease(tail) => self.claim_machine(tail)?,
             Task::Pinning(birth) => self.pin(birth)?,
-            Task::Marking(grave) => {
-                insert(&mut self.bucket.markers, grave.record.key);
-                Task::Writing(grave, AfterWrite::Nothing)
+            Task::Marking(tombstone) => {
+                insert(&mut self.bucket.intents, tombstone.record.key);
+                Task::Writing(tombstone, AfterWrite::Nothing)
             }
-            Task::Unmarking(marker) => {
-                self.bucket.markers.retain(|other| *other != marker);
+            Task::Unmarking(intent) => {
+                self.bucket.intents.retain(|other| *other != intent);
                 Task::Idle
             }
             Task::ListingPins(record) => self.list_pins(record),
@@ -176,7 +176,7 @@ impl<'a> Turn<'a> {
             AfterRead::ClaimVolume => self.claim_volume(tail?),
             AfterRead::Forestall(log) => self.forestall(log, tail, AfterWrite::Nothing),
             AfterRead::Detach(birth) => self.detach(tail?, birth),
-            AfterRead::Audit(marker) => self.audit(tail?, marker),
+            AfterRead::Audit(intent) => self.audit(tail?, intent),
         }
     }
 
@@ -203,7 +203,7 @@ impl<'a> Turn<'a> {
             AfterWrite::Forestalled(want) => {
                 return read(Name::Volume, AfterRead::FindHolder(want));
             }
-            AfterWrite::Detached(birth) => self.finish_grave(&record, birth),
+            AfterWrite::Detached(birth) => self.finish_tombstone(&record, birth),
             AfterWrite::Committed => self.committed(record),
             AfterWrite::Resigned => self.let_go(),
             AfterWrite::Nothing => {}
@@ -256,7 +256,7 @@ fn read(log: Name, then: AfterRead) -> Task {
     Task::Reading(Read::List(log), then)
 }
 
-/// Nobody appends to an empty log or after a grave, so a birth needs no confirming.
+/// Nobody appends to an empty log or after a tombstone, so a birth needs no confirming.
 fn give_birth(birth: Record) -> Task {
     Task::Writing(Write::append(birth), AfterWrite::Born)
 }

@@ -1,4 +1,4 @@
-//! `machine::owner`, `scribe` and `disks`: what an owner does with its machine and its volume.
+//! `machine::owner`, `log_writer` and `disks`: what an owner does with its machine and its volume.
 
 use super::{AfterRead, AfterWrite, Task, Turn, read};
 use crate::bucket::Write;
@@ -61,7 +61,7 @@ impl Turn<'_> {
             Op::LoseGuest => return self.go_back(Machine { saved: saved.usable(), ..machine }),
             Op::Restore => return self.go_back(Machine { saved: machine.checkpoint?, ..machine }),
             Op::Release => return self.resign(State::Machine(Machine { owner: None, ..machine })),
-            Op::Delete => return self.resign(State::Grave(Some(machine))),
+            Op::Delete => return self.resign(State::Tombstone(Some(machine))),
             _ => return None,
         }
         self.commit(machine)

@@ -25,7 +25,7 @@ every_promise_holds! {
     stale_volume_owners,
     rival_creators,
     a_volume_moves,
-    a_grave_frees_its_volume,
+    a_tombstone_frees_its_volume,
     a_volume_is_deleted,
     stray_creates,
     tombstones,
@@ -86,12 +86,12 @@ without! {
     the_volumes_epoch_rule: VolumeEpochRule in stale_volume_owners breaks OwnerKeepsItsVolume;
     the_volumes_holder_rule: VolumeHolderRule in a_volume_moves breaks OwnerKeepsItsVolume;
     forestalling: ForestallFirst in rival_creators breaks OneMachinePerVolume;
-    marking_a_volumes_grave: MarkBeforeGrave in a_volume_is_deleted breaks DeletedVolumeIsFound;
-    a_graves_fence: GraveFencesItsVolume in a_grave_frees_its_volume breaks ClearedGraveLeavesNothing;
-    a_graves_holder_rule: GraveFreesOnlyItsOwn in a_grave_frees_its_volume breaks OneMachinePerVolume;
+    marking_a_volumes_tombstone: MarkBeforeTombstone in a_volume_is_deleted breaks DeletedVolumeIsFound;
+    a_tombstones_fence: TombstoneFencesItsVolume in a_tombstone_frees_its_volume breaks ClearedTombstoneLeavesNothing;
+    a_tombstones_holder_rule: TombstoneFreesOnlyItsOwn in a_tombstone_frees_its_volume breaks OneMachinePerVolume;
 
-    knowing_ones_own_grave: CreateKnowsItsGrave in stray_creates breaks OneBirthPerCall;
-    reading_earlier_graves: CreateReadsEarlierGraves in stray_creates breaks OneBirthPerCall;
+    knowing_ones_own_tombstone: CreateKnowsItsTombstone in stray_creates breaks OneBirthPerCall;
+    reading_earlier_tombstones: CreateReadsEarlierTombstones in stray_creates breaks OneBirthPerCall;
 
     the_volume_before_memory: VolumeBeforeMemory in stale_volume_owners breaks MemoryOnlyWithItsDisks;
     comparing_volume_writes: CompareVolumeWrites in checkpoints breaks MemoryOnlyWithItsDisks;
@@ -103,8 +103,8 @@ without! {
     closing_before_listing: CloseThenList in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
     counting_unborn_forks: UnbornForksCount in a_fork_races_its_parent breaks NoNeededPackIsDeleted;
     unpinning_last: UnpinLast in a_fork_grows_up breaks NoNeededPackIsDeleted;
-    a_graves_shares: GraveKeepsShares in three_generations breaks NoNeededPackIsDeleted;
+    a_tombstones_shares: TombstoneKeepsShares in three_generations breaks NoNeededPackIsDeleted;
     passing_over_a_redacted_entry: RedactedIsNoTail in tombstones breaks NothingAcknowledgedIsLost;
     a_redacted_entrys_birth: RedactionKeepsTheBirth in tombstones_of_ancestors breaks NoNeededPackIsDeleted;
-    a_graves_pin: GraveKeepsItsPin in three_generations breaks NoNeededPackIsDeleted;
+    a_tombstones_pin: TombstoneKeepsItsPin in three_generations breaks NoNeededPackIsDeleted;
 }

@@ -88,18 +88,18 @@ pub fn a_volume_moves() -> World {
     World { timeouts: 0, ..world(&hosts, &[MovedVolume, ReusedName]) }
 }
 
-/// A deleted machine's grave is cleared while its old owner still writes to the volume, and another
+/// A deleted machine's tombstone is cleared while its old owner still writes to the volume, and another
 /// machine wants that.
-pub fn a_grave_frees_its_volume() -> World {
+pub fn a_tombstone_frees_its_volume() -> World {
     let hosts = [
         host(A, &[CreateWithVolume, WriteVolume], 2, &[WriteVolume, Delete]),
-        host(A, &[], 3, &[TakeOver, Delete, ClearGrave(A)]),
+        host(A, &[], 3, &[TakeOver, Delete, ClearTombstone(A)]),
         host(B, &[], 2, &[CreateWithVolume, WriteVolume]),
     ];
     world(&hosts, &[FreedVolume, MovedVolume])
 }
 
-/// Two hosts delete the volume and die, as a machine wants it and an audit looks into their markers.
+/// Two hosts delete the volume and die, as a machine wants it and an audit looks into their intent records.
 pub fn a_volume_is_deleted() -> World {
     let hosts = [
         host(A, &[], 2, &[CreateWithVolume, Delete]),
@@ -123,7 +123,7 @@ pub fn stray_creates() -> World {
 /// log to take it over, to use its name, or to get its volume.
 pub fn tombstones() -> World {
     let hosts = [
-        host(A, &[CreateWithVolume], 3, &[Flush, Delete, ClearGrave(A)]),
+        host(A, &[CreateWithVolume], 3, &[Flush, Delete, ClearTombstone(A)]),
         host(A, &[], 2, &[TakeOver, Create, Flush]),
         host(A, &[], 1, &[CreateWithVolume, Forestall(A)]),
     ];
@@ -133,9 +133,9 @@ pub fn tombstones() -> World {
 /// The entries of a fork and of its parent are redacted while the fork's own fork reads their packs.
 pub fn tombstones_of_ancestors() -> World {
     let hosts = [
-        host(A, &[Create, Flush, Share], 2, &[Delete, ClearGrave(A)]),
-        host(B, &[Fork, Sleep, Share], 2, &[Delete, ClearGrave(B)]),
-        host(C, &[], 3, &[Fork, Delete, ClearGrave(C)]),
+        host(A, &[Create, Flush, Share], 2, &[Delete, ClearTombstone(A)]),
+        host(B, &[Fork, Sleep, Share], 2, &[Delete, ClearTombstone(B)]),
+        host(C, &[], 3, &[Fork, Delete, ClearTombstone(C)]),
     ];
     World { redacts: true, ..world(&hosts, &[Redaction, OrphanedFork, CollectedShare]) }
 }
@@ -153,8 +153,13 @@ pub fn checkpoints() -> World {
 /// A fork is made while its parent, under either of two owners, lets the share go or is deleted.
 pub fn a_fork_races_its_parent() -> World {
     let hosts = [
-        host(A, &[Create, Flush, Share, Flush], 2, &[CloseShare, DropShare, Delete, ClearGrave(A)]),
-        host(A, &[], 2, &[TakeOver, DropShare, Delete, ClearGrave(A)]),
+        host(
+            A,
+            &[Create, Flush, Share, Flush],
+            2,
+            &[CloseShare, DropShare, Delete, ClearTombstone(A)],
+        ),
+        host(A, &[], 2, &[TakeOver, DropShare, Delete, ClearTombstone(A)]),
         host(B, &[], 1, &[Fork]),
         host(B, &[], 1, &[Fork, Create]),
     ];
@@ -164,7 +169,7 @@ pub fn a_fork_races_its_parent() -> World {
 /// A fork replaces what it inherited and lets go of its parent, under two owners.
 pub fn a_fork_grows_up() -> World {
     let hosts = [
-        host(A, &[Create, Flush, Share], 3, &[CloseShare, DropShare, Delete, ClearGrave(A)]),
+        host(A, &[Create, Flush, Share], 3, &[CloseShare, DropShare, Delete, ClearTombstone(A)]),
         host(B, &[Fork], 3, &[Flush, Checkpoint, DropCheckpoint, Unpin]),
         host(B, &[], 2, &[TakeOver, Flush, Unpin]),
     ];
@@ -177,7 +182,7 @@ pub fn three_generations() -> World {
         host(A, &[Create, Flush, Share], 2, &[Delete, Fork, Flush]),
         host(B, &[Fork, Sleep, Share], 1, &[Delete]),
         host(C, &[], 2, &[Fork, Delete]),
-        host(C, &[], 3, &[ClearGrave(A), ClearGrave(B), ClearGrave(C), Forestall(A)]),
+        host(C, &[], 3, &[ClearTombstone(A), ClearTombstone(B), ClearTombstone(C), Forestall(A)]),
     ];
     world(&hosts, &[OrphanedFork, CollectedShare, ReusedName, ForestalledBirth])
 }
@@ -204,8 +209,8 @@ pub fn everything() -> World {
         Unpin,
         DeleteVolume,
         Forestall(A),
-        ClearGrave(A),
-        ClearGrave(B),
+        ClearTombstone(A),
+        ClearTombstone(B),
     ];
     let first = &[CreateWithVolume, Flush, Sleep, Checkpoint, Share];
     let hosts = [host(A, first, 2, ALL), host(A, &[], 1, ALL), host(B, &[], 1, ALL)];

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use roost_fence::lease::{Standing, TERM};
-use roost_types::RunId;
+use roost_fence::lease::{LeaseState, TERM};
+use roost_types::IncarnationId;
 
 use super::{Oracle, Trouble, demand};
 use crate::executor::ProcessId;
@@ -13,7 +13,7 @@ const AFTERMATH: Duration = Duration::from_secs(10);
 
 pub struct Seen {
     pub holder: ProcessId,
-    pub standing: Standing,
+    pub state: LeaseState,
     /// Whether another host revoked or ended it.
     pub was_taken: bool,
     pub is_removed: bool,
@@ -21,56 +21,62 @@ pub struct Seen {
     pub changed_at: Duration,
 }
 
-pub fn run_of(key: &str) -> Option<RunId> {
+pub fn run_of(key: &str) -> Option<IncarnationId> {
     key.strip_prefix("leases/")?.parse().ok()
 }
 
 impl Oracle {
-    pub(super) fn lease_was_put(&mut self, run: RunId, writer: ProcessId) {
-        let Some(lease) = self.reader.lease(run) else {
-            return self.report("bucket-sound", format!("the lease of {run} cannot be read"));
+    pub(super) fn lease_was_put(&mut self, incarnation: IncarnationId, writer: ProcessId) {
+        let Some(lease) = self.reader.lease(incarnation) else {
+            return self
+                .report("bucket-sound", format!("the lease of {incarnation} cannot be read"));
         };
-        let (now, standing, host) = (self.now(), lease.standing, lease.run.host);
-        let Some(before) = self.leases.get(&run) else {
+        let (now, state, host) = (self.now(), lease.state, lease.incarnation.host);
+        let Some(before) = self.leases.get(&incarnation) else {
             let (was_taken, is_removed) = (false, false);
             let seen = Seen {
                 holder: writer,
-                standing,
+                state,
                 was_taken,
                 is_removed,
                 began_at: now,
                 changed_at: now,
             };
-            self.leases.insert(run, seen);
+            self.leases.insert(incarnation, seen);
             return;
         };
-        let goes_down = before.standing == Standing::Held
-            || before.standing == Standing::Revoked && standing == Standing::Ended;
-        demand!(self, goes_down, "one-host", "the lease of {host} came back as {standing:?}");
+        let goes_down = before.state == LeaseState::Held
+            || before.state == LeaseState::Revoked && state == LeaseState::Ended;
+        demand!(self, goes_down, "one-host", "the lease of {host} came back as {state:?}");
         let (holder, is_taken) = (before.holder, writer != before.holder);
         if is_taken {
-            tracing::info!(%host, %run, ?standing, by = writer.0, "a lease is taken away");
+            tracing::info!(%host, %incarnation, ?state, by = writer.0, "a lease is taken away");
             let since = before.changed_at.saturating_sub(AFTERMATH);
-            let is_excused = before.standing == Standing::Revoked
+            let is_excused = before.state == LeaseState::Revoked
                 || self.troubles.any_since(since, |it| {
-                    it.hinders(holder) || standing == Standing::Revoked && it == Trouble::Network
+                    it.hinders(holder) || state == LeaseState::Revoked && it == Trouble::Network
                 });
-            demand!(self, is_excused, "no-false-takeover", "{host} is healthy, but {standing:?}");
+            demand!(self, is_excused, "no-false-takeover", "{host} is healthy, but {state:?}");
             // The fastest clock gains 2%.
-            let waited = standing != Standing::Ended || now - before.changed_at >= TERM * 98 / 100;
+            let waited = state != LeaseState::Ended || now - before.changed_at >= TERM * 98 / 100;
             demand!(self, waited, "one-host", "the lease of {host} was ended within its term");
-            self.count(if standing == Standing::Ended { "leases ended" } else { "leases revoked" });
+            self.count(if state == LeaseState::Ended { "leases ended" } else { "leases revoked" });
         }
-        let seen = self.leases.get_mut(&run).expect("it was there a moment ago");
-        (seen.standing, seen.changed_at) = (standing, now);
+        let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");
+        (seen.state, seen.changed_at) = (state, now);
         seen.was_taken |= is_taken;
     }
 
-    pub(super) fn lease_was_deleted(&mut self, run: RunId) {
-        let Some(seen) = self.leases.get_mut(&run) else { return };
+    pub(super) fn lease_was_deleted(&mut self, incarnation: IncarnationId) {
+        let Some(seen) = self.leases.get_mut(&incarnation) else { return };
         seen.is_removed = true;
-        let has_ended = seen.standing == Standing::Ended;
-        demand!(self, has_ended, "one-host", "the lease of {run} was deleted before it had ended");
+        let has_ended = seen.state == LeaseState::Ended;
+        demand!(
+            self,
+            has_ended,
+            "one-host",
+            "the lease of {incarnation} was deleted before it had ended"
+        );
     }
 
     /// How many leases are in the bucket.
@@ -78,8 +84,11 @@ impl Oracle {
         self.leases.values().filter(|seen| !seen.is_removed).count()
     }
 
-    /// The process that `run` is a run of, unless its lease has been revoked.
-    pub fn holder(&self, run: RunId) -> Option<ProcessId> {
-        self.leases.get(&run).filter(|seen| seen.standing == Standing::Held).map(|seen| seen.holder)
+    /// The process that `incarnation` is a run of, unless its lease has been revoked.
+    pub fn holder(&self, incarnation: IncarnationId) -> Option<ProcessId> {
+        self.leases
+            .get(&incarnation)
+            .filter(|seen| seen.state == LeaseState::Held)
+            .map(|seen| seen.holder)
     }
 }

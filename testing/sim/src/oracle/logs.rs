@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use roost_chunks::PackId;
-use roost_fence::lease::Standing;
+use roost_fence::lease::LeaseState;
 use roost_fence::record::{Machine, Record, State};
 use roost_types::{Kind, LogName, Name, OnTimeout};
 
@@ -93,7 +93,10 @@ impl Oracle {
 
     fn commit(&mut self, entry: PackId, last: Option<Record>, record: Record, writer: ProcessId) {
         let log = entry.log.clone();
-        let owner = record.machine().and_then(|it| it.owner.as_ref()).map(|run| run.host.as_str());
+        let owner = record
+            .machine()
+            .and_then(|it| it.owner.as_ref())
+            .map(|incarnation| incarnation.host.as_str());
         let (epoch, is_alive, seals) = (record.epoch, record.birth().is_some(), record.seals);
         tracing::info!(%entry, %epoch, owner, is_alive, seals, writer = writer.0, "committed");
         let packs = if is_alive { record.packs(&log) } else { BTreeSet::new() };
@@ -131,15 +134,15 @@ impl Oracle {
                 self.report("bucket-sound", format!("{entry} ends its log redacted"))
             }
             State::Token(_) => {}
-            State::Grave(_) if log.kind == Kind::Token => {}
-            State::Grave(_) if born.is_none() => self.count("births forestalled"),
-            State::Grave(_) if log.kind == Kind::Volume => {
+            State::Tombstone(_) if log.kind == Kind::Token => {}
+            State::Tombstone(_) if born.is_none() => self.count("births forestalled"),
+            State::Tombstone(_) if log.kind == Kind::Volume => {
                 self.effect(&log.name, Effect::VolumeDeleted)
             }
-            State::Grave(_) if last.as_ref().is_some_and(|last| self.has_timed_out(last)) => {
+            State::Tombstone(_) if last.as_ref().is_some_and(|last| self.has_timed_out(last)) => {
                 self.count("timeouts")
             }
-            State::Grave(_) => self.effect(&log.name, Effect::Deleted),
+            State::Tombstone(_) => self.effect(&log.name, Effect::Deleted),
         }
         self.commits += 1;
         self.count("commits");
@@ -164,7 +167,7 @@ impl Oracle {
         let is_in_order = record.epoch > last_epoch || record.epoch == last_epoch && !has_new_owner;
         demand!(self, is_in_order, "epoch-order", "{name} has epoch {} again", record.epoch);
         if let Some(owner) = owner_before.filter(|_| has_new_owner) {
-            let has_ended = self.leases[&owner.id].standing == Standing::Ended;
+            let has_ended = self.leases[&owner.id].state == LeaseState::Ended;
             demand!(self, has_ended, "one-host", "{name} was taken from live {}", owner.host);
         }
         if before.is_none() {
@@ -216,11 +219,12 @@ impl Oracle {
         while let Some(origin) = origins.pop() {
             let log = origin.parent.clone();
             for commit in self.logs.get(&log).into_iter().flatten() {
-                if let State::Grave(grave) = &commit.record.state
-                    && let Some(share) = grave.shares.iter().find(|share| share.id == origin.share)
+                if let State::Tombstone(tombstone) = &commit.record.state
+                    && let Some(share) =
+                        tombstone.shares.iter().find(|share| share.id == origin.share)
                 {
                     pinned.extend(share.packs(&log));
-                    origins.extend(grave.origin.as_ref().filter(|_| share.inherits));
+                    origins.extend(tombstone.origin.as_ref().filter(|_| share.inherits));
                 }
             }
         }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use roost_chunks::PackId;
 use roost_store::MemoryBackend;
-use roost_types::{Epoch, LogName, Name, RunId};
+use roost_types::{Epoch, IncarnationId, LogName, Name};
 use tokio_util::sync::CancellationToken;
 
 pub use self::calls::CallId;
@@ -73,7 +73,7 @@ pub struct Oracle {
     is_crowded: bool,
     /// Of each host.
     slots: usize,
-    leases: BTreeMap<RunId, leases::Seen>,
+    leases: BTreeMap<IncarnationId, leases::Seen>,
     /// The entries that extended each log, in order.
     logs: BTreeMap<LogName, Vec<logs::Commit>>,
     commits: u64,
@@ -133,8 +133,8 @@ impl Oracle {
     }
 
     pub(crate) fn was_put(&mut self, key: &str, writer: ProcessId) {
-        if let Some(run) = leases::run_of(key) {
-            return self.lease_was_put(run, writer);
+        if let Some(incarnation) = leases::run_of(key) {
+            return self.lease_was_put(incarnation, writer);
         }
         match PackId::parse(key) {
             Some(pack) => self.object_was_put(pack, writer),
@@ -144,8 +144,8 @@ impl Oracle {
 
     pub(crate) fn was_deleted(&mut self, key: &str, deleter: ProcessId) {
         tracing::debug!(key, deleter = deleter.0, "deleted");
-        if let Some(run) = leases::run_of(key) {
-            self.lease_was_deleted(run);
+        if let Some(incarnation) = leases::run_of(key) {
+            self.lease_was_deleted(incarnation);
         } else if let Some(pack) = PackId::parse(key) {
             self.object_was_deleted(&pack);
         }

@@ -8,7 +8,7 @@ use roost_fence::lease::LeaseRecord;
 use roost_fence::record::Record;
 use roost_fence::{Fence, FenceError};
 use roost_store::{Bucket, Class, MemoryBackend};
-use roost_types::{Env, PAGE_BYTES, RunId};
+use roost_types::{Env, IncarnationId, PAGE_BYTES};
 
 use crate::Chance;
 use crate::executor::Executor;
@@ -35,8 +35,8 @@ impl Reader {
         Self { executor, fence: Fence::new(env.clone(), bucket.clone()), env, bucket, chunks }
     }
 
-    pub fn lease(&self, run: RunId) -> Option<LeaseRecord> {
-        let read = self.fence.read_lease(run, Class::Lease);
+    pub fn lease(&self, incarnation: IncarnationId) -> Option<LeaseRecord> {
+        let read = self.fence.read_lease(incarnation, Class::Lease);
         Some(self.executor.block_on(read).ok()??.record)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_fence::lease::Standing;
+use roost_fence::lease::LeaseState;
 use roost_fence::record::Record;
 use roost_node::MachineInfo;
 use roost_types::{Code, Epoch, Error, Kind, LogName, Name};
@@ -213,12 +213,15 @@ impl Oracle {
     /// Whether each host that held a lease throughout the attempt was, at some moment of it, full
     /// or unwilling. No fault excuses a 507: it is final.
     fn had_no_free_slot(&self, attempt: &Attempt) -> bool {
-        let mut hosts = self.leases.iter().filter(|(_, lease)| {
-            lease.standing == Standing::Held && lease.began_at < attempt.began
-        });
-        hosts.all(|(run, lease)| {
+        let mut hosts = self
+            .leases
+            .iter()
+            .filter(|(_, lease)| lease.state == LeaseState::Held && lease.began_at < attempt.began);
+        hosts.all(|(incarnation, lease)| {
             let is_its = |it: &Record| {
-                it.machine().and_then(|it| it.owner.as_ref()).is_some_and(|it| it.id == *run)
+                it.machine()
+                    .and_then(|it| it.owner.as_ref())
+                    .is_some_and(|it| it.id == *incarnation)
             };
             let owned =
                 self.logs.keys().filter(|log| self.ever(attempt, log, |it| it.is_some_and(is_its)));

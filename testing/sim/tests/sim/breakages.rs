@@ -115,7 +115,7 @@ fn a_crashed_hosts_machine_answers_long_before_its_lease_would_have_run_out() {
         assert_eq!(owned_by(world, &names, &dead).len(), 1);
         world.kill(&dead);
         let killed = world.now();
-        futures::join!(world.send_coroner(&dead), insist(world, &names[0]));
+        futures::join!(world.send_crash_monitor(&dead), insist(world, &names[0]));
         // A watch alone would not look a second time until 800 ms had passed.
         assert!(world.now() - killed < Duration::from_millis(700), "{:?}", world.now() - killed);
     });

@@ -66,7 +66,7 @@ fn nothing_of_a_deleted_machine_stays_whatever_its_history() {
         for text in &planted {
             demand_gone(world, "", text).await;
         }
-        // Long enough for every grave to be looked at again, and the pins with them.
+        // Long enough for every tombstone to be looked at again, and the pins with them.
         world.pass_ms(200_000).await;
         change_owner(world, &grandchild, true).await;
         world.demand_answers().await;

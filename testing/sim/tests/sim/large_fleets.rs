@@ -88,7 +88,7 @@ fn a_wiped_fleet_lists_its_machines_from_registers_and_none_that_was_deleted() {
         count(world, &names[0]).await.expect("nothing is wrong yet");
         world.call(fork.of(&names[0])).await.expect("nothing is wrong yet");
         world.pass_ms(35_000).await;
-        // Too late for the registers. The first has a fork, which keeps its marker.
+        // Too late for the registers. The first has a fork, which keeps its intent record.
         for name in &names[..20] {
             world.call(Ask::Delete.of(name)).await.expect("nothing is wrong yet");
         }

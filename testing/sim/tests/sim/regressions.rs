@@ -151,7 +151,7 @@ fn a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_a
             world.call(Ask::Delete.of(&pair[0])).await.expect("all is well");
             world.call(create(0).of(&pair[0])).await.expect("the name is free");
         }
-        // Audits have by now found each grave pinned, and will not look again for minutes.
+        // Audits have by now found each tombstone pinned, and will not look again for minutes.
         world.pass_ms(35_000).await;
         world.call(Ask::Delete.of(&names[5])).await.expect("all is well");
         assert!(world.until(seconds(20), || world.oracle().garbage().is_empty()).await);
@@ -456,10 +456,10 @@ fn a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_te
         let blind = world.break_bucket(blind);
         world.call_at(&hosts[1], Ask::DeleteVolume.of(&volume)).await.expect("it is free");
         world.kill(&hosts[1]);
-        let markers = || {
+        let intents = || {
             world.store.contents().into_iter().filter(|(key, _)| key.starts_with("index/")).count()
         };
-        assert!(world.until(seconds(60), || markers() < 2).await);
+        assert!(world.until(seconds(60), || intents() < 2).await);
         world.kill(&hosts[2]);
         drop((deaf, blind));
         world.settle(false).await;

@@ -103,7 +103,7 @@ pub fn epochs(world: &World, names: &[Name]) -> Vec<Epoch> {
 pub fn is_on(world: &World, name: &Name, host: &Host) -> bool {
     let oracle = world.oracle();
     let owner = oracle.tail(&LogName::machine(name)).and_then(|it| it.machine()?.owner.as_ref());
-    owner.is_some_and(|run| run.host == host.name)
+    owner.is_some_and(|incarnation| incarnation.host == host.name)
 }
 
 /// Those of `names` that `host` owns, of which there must be some.

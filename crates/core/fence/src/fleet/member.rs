@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use roost_store::{Class, ETag};
-use roost_types::{FleetFormat, HostName, RunId};
+use roost_types::{FleetFormat, HostName, IncarnationId};
 use tokio::sync::watch;
 
 use super::{FleetError, FleetRecord, LEASES_READ_AT_ONCE};
-use crate::lease::{Lease, Standing};
+use crate::lease::{Lease, LeaseState};
 use crate::{Fence, FenceError};
 
 /// A process that the fleet record has admitted.
@@ -121,8 +121,8 @@ impl FleetMember {
 
     /// Raises the fleet's format by one, if this host and every other holder of a lease reads that.
     ///
-    /// `heard_of` are the runs that gossip knows, whose leases are read even if a listing omits them.
-    pub async fn raise_format(&self, heard_of: &[RunId]) -> Result<Raise, FleetError> {
+    /// `heard_of` are the incarnations that gossip knows, whose leases are read even if a listing omits them.
+    pub async fn raise_format(&self, heard_of: &[IncarnationId]) -> Result<Raise, FleetError> {
         let (mut record, mut etag) = self.read(Class::Background).await?;
         let next = record.format.next();
         if next > self.fence.env.formats().max() {
@@ -145,16 +145,16 @@ impl FleetMember {
     async fn holder_below(
         &self,
         format: FleetFormat,
-        heard_of: &[RunId],
+        heard_of: &[IncarnationId],
     ) -> Result<Option<HostName>, FenceError> {
-        let mut runs = BTreeSet::from_iter(self.fence.leases(Class::Background).await?);
-        runs.extend(heard_of);
-        let read = |run| self.fence.read_lease(run, Class::Background);
-        let mut leases = stream::iter(runs).map(read).buffered(LEASES_READ_AT_ONCE);
+        let mut incarnations = BTreeSet::from_iter(self.fence.leases(Class::Background).await?);
+        incarnations.extend(heard_of);
+        let read = |incarnation| self.fence.read_lease(incarnation, Class::Background);
+        let mut leases = stream::iter(incarnations).map(read).buffered(LEASES_READ_AT_ONCE);
         while let Some(lease) = leases.next().await {
             let Some(lease) = lease?.map(|lease| lease.record) else { continue };
-            if lease.standing != Standing::Ended && lease.max_format < format {
-                return Ok(Some(lease.run.host));
+            if lease.state != LeaseState::Ended && lease.max_format < format {
+                return Ok(Some(lease.incarnation.host));
             }
         }
         Ok(None)

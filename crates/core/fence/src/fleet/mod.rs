@@ -11,7 +11,7 @@ use roost_types::{FleetFormat, Formats, HostName, Kind};
 use serde::{Deserialize, Serialize};
 
 pub use self::member::{FleetMember, Raise};
-use crate::lease::{Sighting, Standing, TERM};
+use crate::lease::{LeaseState, Sighting, TERM};
 use crate::{Fence, FenceError};
 
 /// Where the fleet record is, under the fleet's prefix.
@@ -180,7 +180,7 @@ impl Fence {
             self.env.sleep(TERM).await;
         }
         if let Some(lease) = self.open_leases().await?.into_iter().find(|it| !before.contains(it)) {
-            return Err(FleetError::HostRunning(lease.record.run.host));
+            return Err(FleetError::HostRunning(lease.record.incarnation.host));
         }
         let keys = fingerprints(&record.id);
         self.write_fleet(FleetRecord { keys, ..record }, Some(etag)).await?;
@@ -189,14 +189,15 @@ impl Fence {
 
     /// The leases that have not ended. One that cannot be read is being renewed by nobody.
     async fn open_leases(&self) -> Result<Vec<Sighting>, FenceError> {
-        let read = async |run| match self.read_lease(run, Class::Waiting).await {
+        let read = async |incarnation| match self.read_lease(incarnation, Class::Waiting).await {
             Err(FenceError::Unreadable { .. }) => Ok(None),
             lease => lease,
         };
-        let runs = stream::iter(self.leases(Class::Waiting).await?);
-        let leases: Vec<_> = runs.map(read).buffered(LEASES_READ_AT_ONCE).try_collect().await?;
+        let incarnations = stream::iter(self.leases(Class::Waiting).await?);
+        let leases: Vec<_> =
+            incarnations.map(read).buffered(LEASES_READ_AT_ONCE).try_collect().await?;
         let leases = leases.into_iter().flatten();
-        Ok(leases.filter(|lease| lease.record.standing != Standing::Ended).collect())
+        Ok(leases.filter(|lease| lease.record.state != LeaseState::Ended).collect())
     }
 
     /// A new fleet has no older host to wait for, so it begins at its founder's newest format.

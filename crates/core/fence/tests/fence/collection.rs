@@ -1,6 +1,6 @@
 //! Entries that collection rewrites or that others lean on, and readers who were paused meanwhile.
 
-use roost_fence::record::{Checkpoint, Grave, Machine, Receipt};
+use roost_fence::record::{Checkpoint, Machine, Receipt, Tombstone};
 
 use super::*;
 
@@ -40,12 +40,12 @@ impl Host {
     }
 
     async fn delete_and_collect(&self, writer: Writer) {
-        let grave = State::Grave(Grave { birth: Some(BIRTH), ..Grave::default() });
-        let marker = Marker { log: writer.log().name().clone(), position: BIRTH.position };
+        let tombstone = State::Tombstone(Tombstone { birth: Some(BIRTH), ..Tombstone::default() });
+        let intent = Intent { log: writer.log().name().clone(), position: BIRTH.position };
         let log = writer.log().clone();
-        writer.resign(grave, CLASS).await.expect("no rival");
+        writer.resign(tombstone, CLASS).await.expect("no rival");
         let tail = log.tail(CLASS).await.expect("a bucket").expect("a log");
-        assert!(self.fence.clear_grave(&marker, &tail).await.expect("a bucket").done);
+        assert!(self.fence.clear_tombstone(&intent, &tail).await.expect("a bucket").done);
         let born = log.read(BIRTH.position, CLASS).await.expect("a bucket").expect("it stays");
         assert_eq!(born.state, State::Redacted(BIRTH));
     }
@@ -61,7 +61,7 @@ async fn a_slow_reader_does_not_take_a_redacted_entry_for_the_tail() {
         host.delete_and_collect(owner).await;
     };
     let (found, ()) = tokio::join!(reader.tail(), between_its_list_and_its_read);
-    assert!(matches!(found.state, State::Grave(_)), "{found:?}");
+    assert!(matches!(found.state, State::Tombstone(_)), "{found:?}");
 }
 
 #[tokio::test(start_paused = true)]

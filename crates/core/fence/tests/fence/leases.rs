@@ -27,7 +27,7 @@ async fn a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_anothe
     let [holder] = hosts();
     holder.suffer(Fault::LoseOneAnswer);
     let held = holder.lease().await;
-    assert_eq!(holder.fence.leases(CLASS).await.unwrap(), [held.run().id]);
+    assert_eq!(holder.fence.leases(CLASS).await.unwrap(), [held.incarnation().id]);
     sleep(2 * TERM).await;
     assert!(held.is_live());
 }
@@ -68,7 +68,7 @@ async fn outlast_after_a_listing(meanwhile: impl AsyncFnOnce(&Host, &Host)) -> D
     sleep(Duration::from_secs(2)).await;
     meanwhile(&holder, &watcher).await;
     let mut roll = watcher.fence.roll(&roll, CLASS).await.expect("a bucket");
-    let (peer, began) = (held.run().id, Instant::now());
+    let (peer, began) = (held.incarnation().id, Instant::now());
     let mut watch = Watch::new(watcher.fence.clone(), own, peer).after(roll.remove(&peer));
     while watch.step().await != Verdict::Ended {}
     assert!(!held.is_live());
@@ -99,7 +99,7 @@ async fn a_revoked_lease_is_waited_out_for_a_whole_term() {
     let [holder, watcher] = hosts();
     let (held, own) = (holder.lease().await, watcher.lease().await);
     holder.suffer(Fault::Unreachable);
-    watcher.fence.revoke(held.run().id).await.unwrap();
+    watcher.fence.revoke(held.incarnation().id).await.unwrap();
     assert!(held.is_live(), "it cannot know");
     watcher.outlast(&own, &held).await;
     assert!(!held.is_live());

@@ -12,9 +12,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proptest::prelude::*;
-use roost_fence::collect::{Bin, strays};
+use roost_fence::collect::{DeleteQueue, garbage};
 use roost_fence::fork::pin_key;
-use roost_fence::index::{Fate, Marker};
+use roost_fence::index::{Fate, Intent};
 use roost_fence::lease::Lease;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Origin, Record, RequestId, State, Volume};
@@ -147,7 +147,7 @@ impl Host {
     async fn collect(&self, record: &Record) {
         let objects = self.log.objects(Position::default(), CLASS).await.expect("a bucket");
         let keys: Vec<_> =
-            strays(self.log.name(), record, &objects).iter().map(|p| p.key()).collect();
+            garbage(self.log.name(), record, &objects).iter().map(|p| p.key()).collect();
         self.link.delete(&keys).await.expect("a bucket");
     }
 
@@ -158,7 +158,7 @@ impl Host {
 
     /// Watches `peer` until its lease has ended.
     async fn outlast(&self, own: &Lease, peer: &Lease) {
-        let mut watch = Watch::new(self.fence.clone(), own.clone(), peer.run().id);
+        let mut watch = Watch::new(self.fence.clone(), own.clone(), peer.incarnation().id);
         while watch.step().await != Verdict::Ended {}
     }
 }
@@ -275,7 +275,7 @@ async fn a_taker_sweeps_the_entry_that_it_took_over_from() {
     commit(&mut old.claim(None).await.unwrap(), 1).await.unwrap();
     let tail = new.log.tail(CLASS).await.unwrap().unwrap();
     let owner = new.claim(Some(&tail.record)).await.unwrap();
-    let swept = strays(new.log.name(), owner.last(), &tail.objects);
+    let swept = garbage(new.log.name(), owner.last(), &tail.objects);
     assert_eq!(swept, [new.log.entry(tail.record.position)]);
 }
 
@@ -285,9 +285,9 @@ async fn what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_i
     let mut owner = host.claim(None).await.unwrap();
     commit(&mut owner, 1).await.unwrap();
     let dropped = owner.append(Vec::new(), Epoch(1), state(2), CLASS).await.unwrap();
-    let bin = Bin::start(host.fence.clone());
+    let delete_queue = DeleteQueue::start(host.fence.clone());
     host.suffer(Fault::Unreachable);
-    bin.discard(dropped);
+    delete_queue.discard(dropped);
     sleep(Duration::from_secs(60)).await;
     host.suffer(Fault::None);
     sleep(Duration::from_secs(60)).await;
@@ -301,11 +301,11 @@ async fn what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_i
 #[tokio::test(start_paused = true)]
 async fn a_forestalled_birth_cannot_land() {
     let [slow, other] = hosts();
-    let marker = Marker { log: slow.log.name().clone(), position: Position::default() };
-    assert!(matches!(other.fence.fate(&marker, CLASS).await, Ok(Fate::Pending)));
-    other.fence.forestall(&marker, CLASS).await.unwrap();
+    let intent = Intent { log: slow.log.name().clone(), position: Position::default() };
+    assert!(matches!(other.fence.fate(&intent, CLASS).await, Ok(Fate::Pending)));
+    other.fence.forestall(&intent, CLASS).await.unwrap();
     assert!(slow.claim(None).await.is_err());
-    assert!(matches!(other.fence.fate(&marker, CLASS).await, Ok(Fate::Over(_))));
+    assert!(matches!(other.fence.fate(&intent, CLASS).await, Ok(Fate::Over(_))));
 }
 
 /// Stores `change(bytes)` over the only object under `prefix`.
@@ -381,8 +381,8 @@ proptest! {
         block_on(async {
             let [host] = hosts();
             host.link.store.put(&key, Vec::new(), Condition::None).await.unwrap();
-            for marker in host.fence.markers(None, CLASS).await.unwrap() {
-                assert_eq!(marker.key().rsplit('/').next(), key.rsplit('/').next());
+            for intent in host.fence.intents(None, CLASS).await.unwrap() {
+                assert_eq!(intent.key().rsplit('/').next(), key.rsplit('/').next());
             }
         });
     }
@@ -391,9 +391,9 @@ proptest! {
     fn junk_in_place_of_a_lease_is_an_error_and_not_an_ending(junk: Vec<u8>) {
         block_on(async {
             let [host] = hosts();
-            let run = host.lease().await.run().id;
+            let incarnation = host.lease().await.incarnation().id;
             tamper(&host, "leases/", |bytes| *bytes = junk).await;
-            let read = host.fence.read_lease(run, CLASS).await;
+            let read = host.fence.read_lease(incarnation, CLASS).await;
             assert!(matches!(read, Err(FenceError::Unreadable { .. })));
         });
     }
@@ -427,15 +427,15 @@ async fn a_damaged_entry_goes_on_fencing_whether_or_not_it_was_a_seal() {
         old.link.put(&key, vec!["cut sh".into()], Condition::None).await.unwrap();
 
         let remains = operator.log.remains(CLASS).await.unwrap().unwrap();
-        let grave = operator.log.delete_damaged(&remains, CLASS).await.unwrap().unwrap();
-        assert!(grave.epoch > Epoch(2));
-        let marker = Marker { log: old.log.name().clone(), position: Position::default() };
+        let tombstone = operator.log.delete_damaged(&remains, CLASS).await.unwrap().unwrap();
+        assert!(tombstone.epoch > Epoch(2));
+        let intent = Intent { log: old.log.name().clone(), position: Position::default() };
         let tail = operator.log.tail(CLASS).await.unwrap().unwrap();
-        assert!(operator.fence.clear_grave(&marker, &tail).await.unwrap().done);
+        assert!(operator.fence.clear_tombstone(&intent, &tail).await.unwrap().done);
 
         for writer in &mut writers {
             assert_eq!(commit(writer, 99).await, Err(Fenced), "a seal: {is_seal}");
         }
-        assert_eq!(old.tail().await.position, grave.position);
+        assert_eq!(old.tail().await.position, tombstone.position);
     }
 }

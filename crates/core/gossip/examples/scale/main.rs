@@ -192,7 +192,7 @@ impl Fleet {
         let took = self.world.until(secs(30), "known", || self.world.all_are_live()).await;
         println!("all hosts knew it {took:.1?} later");
         self.world.kill(leases.len());
-        old.gossip.retire(host.run.id);
+        old.gossip.retire(host.incarnation.id);
         self.world.env.sleep(secs(3)).await;
     }
 
@@ -235,7 +235,7 @@ impl Fleet {
             self.world.env.sleep(STEP * 10).await;
         }
         for (finder, dead) in hosts.iter().zip(&hosts[survivors..]) {
-            finder.gossip.announce_ended(dead.run.id);
+            finder.gossip.announce_ended(dead.incarnation.id);
         }
         self.generation += 1;
         let orphans = (0..self.owners.len()).filter(|&number| self.owners[number] >= survivors);
@@ -250,7 +250,7 @@ impl Fleet {
 
     fn time_reads(&self) {
         const CALLS: usize = 100_000;
-        let (gossip, runs) = (self.world.host(0).gossip, self.world.runs());
+        let (gossip, incarnations) = (self.world.host(0).gossip, self.world.runs());
         let keys: Vec<_> = (0..CALLS).map(|it| key(it * 7919 % self.owners.len())).collect();
         let time = |what: &str, read: &dyn Fn(usize) -> bool| {
             let start = real_time();
@@ -259,8 +259,8 @@ impl Fleet {
         };
         print!("real time a call:");
         time("get", &|it| gossip.get(&keys[it]).is_some());
-        time("member", &|it| gossip.member(runs[it % runs.len()].id).is_some());
-        time("has_ended", &|it| gossip.has_ended(runs[it % runs.len()].id));
+        time("member", &|it| gossip.member(incarnations[it % incarnations.len()].id).is_some());
+        time("has_ended", &|it| gossip.has_ended(incarnations[it % incarnations.len()].id));
         time("is_first", &|it| gossip.is_first(keys[it].name.as_str()));
         time("rank_top(3)", &|it| gossip.rank_top(keys[it].name.as_str(), 3).is_empty());
         time("rank", &|it| gossip.rank(keys[it].name.as_str()).is_empty());

@@ -16,7 +16,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use roost_types::codec::Format;
-use roost_types::{Instant, MAX_DATAGRAM_BYTES, Run, RunId};
+use roost_types::{Incarnation, IncarnationId, Instant, MAX_DATAGRAM_BYTES};
 
 use self::push::Outbox;
 use crate::fates::Fates;
@@ -44,7 +44,7 @@ pub struct Effects {
 
 /// All of one host's gossip state.
 pub struct Protocol {
-    pub me: Run,
+    pub me: Incarnation,
     pub roster: Roster,
     pub fates: Fates,
     pub replica: Replica,
@@ -58,15 +58,15 @@ pub struct Protocol {
     random: Xoshiro256PlusPlus,
     next_round: Instant,
     busy_until: Instant,
-    audit_cursor: RunId,
+    audit_cursor: IncarnationId,
     /// How far peers have got with the authors that this host is behind with, while it is busy.
-    wanted: BTreeMap<RunId, Seq>,
+    wanted: BTreeMap<IncarnationId, Seq>,
     /// Gone rows first seen before this may be dropped.
     gone_horizon: Instant,
 }
 
 impl Protocol {
-    pub fn new(me: Run, seed: u64, now: Instant) -> Self {
+    pub fn new(me: Incarnation, seed: u64, now: Instant) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut roster = Roster::default();
         roster.set(&me, Status::Alive, now);
@@ -84,7 +84,7 @@ impl Protocol {
             random,
             next_round: now + BUSY_ROUND,
             busy_until: now + STAY_BUSY,
-            audit_cursor: RunId(0),
+            audit_cursor: IncarnationId(0),
             wanted: BTreeMap::new(),
             gone_horizon: now - KEEP_GONE,
         }
@@ -95,7 +95,7 @@ impl Protocol {
             self.skipped += 1;
             return;
         };
-        let from = RunId::from(from);
+        let from = IncarnationId::from(from);
         match message {
             Message::Swim(packet) => self.on_swim(from, &packet, now),
             Message::Members(rumours) => self.on_members(rumours, now),
@@ -105,7 +105,7 @@ impl Protocol {
             Message::Survivors(lists) => lists.iter().for_each(|it| self.replica.doom(it, now)),
             question => {
                 // A stranger is answered once SWIM has said where it is.
-                if let Some(peer) = self.roster.get(from).map(|seat| seat.run.address) {
+                if let Some(peer) = self.roster.get(from).map(|seat| seat.incarnation.address) {
                     self.answer(peer, question, now);
                 }
             }
@@ -113,7 +113,7 @@ impl Protocol {
     }
 
     pub fn on_delta(&mut self, delta: &Delta, now: Instant) {
-        let author = RunId::from(delta.author);
+        let author = IncarnationId::from(delta.author);
         if author != self.me.id && !self.fates.is_retired(author) {
             self.skipped += self.replica.apply(delta, now);
             self.stay_busy(now);
@@ -169,21 +169,21 @@ impl Protocol {
 
     /// The other members that are not dead.
     fn peers(&self) -> impl Iterator<Item = &Seat> {
-        self.roster.live().filter(|seat| seat.run.id != self.me.id)
+        self.roster.live().filter(|seat| seat.incarnation.id != self.me.id)
     }
 
     fn random_peers(&mut self, count: usize) -> Vec<SocketAddr> {
-        let peers = self.roster.live().filter(|seat| seat.run.id != self.me.id);
-        peers.map(|seat| seat.run.address).sample(&mut self.random, count)
+        let peers = self.roster.live().filter(|seat| seat.incarnation.id != self.me.id);
+        peers.map(|seat| seat.incarnation.address).sample(&mut self.random, count)
     }
 
     pub fn member(&self, seat: &Seat) -> Member {
-        let summary = if seat.run.id == self.me.id {
+        let summary = if seat.incarnation.id == self.me.id {
             self.outbox.summary
         } else {
-            self.replica.pulse(seat.run.id).map(|pulse| pulse.summary).unwrap_or_default()
+            self.replica.pulse(seat.incarnation.id).map(|pulse| pulse.summary).unwrap_or_default()
         };
-        Member { run: seat.run.clone(), status: seat.status, summary }
+        Member { incarnation: seat.incarnation.clone(), status: seat.status, summary }
     }
 
     pub fn stats(&self) -> Stats {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use roost_types::{Instant, Name, Row, RunId};
+use roost_types::{IncarnationId, Instant, Name, Row};
 
 use super::Protocol;
 use crate::fates::Fact;
@@ -78,8 +78,8 @@ impl Outbox {
         self.pulse_urgent = true;
     }
 
-    /// A new run owns nothing.
-    pub fn begin_run(&mut self) {
+    /// A new incarnation owns nothing.
+    pub fn begin_incarnation(&mut self) {
         self.summary = Summary { machines: 0, running: 0, ..self.summary };
         self.awake.clear();
         self.pulse_soon();
@@ -111,7 +111,7 @@ impl Protocol {
         self.outbox.awake = names;
     }
 
-    pub fn is_awake(&self, owner: RunId, name: &Name) -> bool {
+    pub fn is_awake(&self, owner: IncarnationId, name: &Name) -> bool {
         if owner == self.me.id {
             self.outbox.awake.contains(name)
         } else {
@@ -163,7 +163,7 @@ impl Protocol {
         }
     }
 
-    /// Sends all that this run has written, whatever the budget: it will not get another chance.
+    /// Sends all that this incarnation has written, whatever the budget: it will not get another chance.
     pub(super) fn flush_all(&mut self, now: Instant) {
         if !self.fates.is_retired(self.me.id) {
             self.push_entries(usize::MAX, now);
@@ -218,15 +218,19 @@ impl Protocol {
     /// Who this host's entries go to, and into how many groups that splits the fleet, if any.
     fn first_hop(&self) -> (Option<u16>, Vec<SocketAddr>) {
         if self.roster.live_count() <= SMALL_FLEET {
-            return (None, self.peers().map(|seat| seat.run.address).collect());
+            return (None, self.peers().map(|seat| seat.incarnation.address).collect());
         }
         // A power of two, so that hosts whose views differ a little still split alike.
         let groups = (self.roster.live_count().isqrt() * 3 / 4).next_power_of_two();
         // Each author has its own relays: that spreads the work, and keeps its entries in order.
         let mut relays = vec![None; groups];
         for seat in self.peers() {
-            let merit = (seat.status, hash::pair(self.me.id.0, seat.run.id.0), seat.run.address);
-            let relay = &mut relays[hash::part(seat.run.id, groups)];
+            let merit = (
+                seat.status,
+                hash::pair(self.me.id.0, seat.incarnation.id.0),
+                seat.incarnation.address,
+            );
+            let relay = &mut relays[hash::part(seat.incarnation.id, groups)];
             *relay = Some(relay.map_or(merit, |best| merit.min(best)));
         }
         (Some(groups as u16), relays.into_iter().flatten().map(|(.., address)| address).collect())
@@ -234,10 +238,10 @@ impl Protocol {
 
     fn push_relayed(&mut self, now: Instant) {
         for (groups, deltas) in std::mem::take(&mut self.outbox.relayed) {
-            let group_of = |run| hash::part(run, groups.into());
+            let group_of = |incarnation| hash::part(incarnation, groups.into());
             let mine = group_of(self.me.id);
-            let group = self.peers().filter(|seat| group_of(seat.run.id) == mine);
-            let group: Vec<_> = group.map(|seat| seat.run.address).collect();
+            let group = self.peers().filter(|seat| group_of(seat.incarnation.id) == mine);
+            let group: Vec<_> = group.map(|seat| seat.incarnation.address).collect();
             for deltas in batches(deltas) {
                 self.send(&group, Message::Deltas(deltas));
             }

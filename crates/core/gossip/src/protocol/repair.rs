@@ -10,7 +10,7 @@
 use std::net::SocketAddr;
 
 use rand::RngExt;
-use roost_types::{Instant, RunId};
+use roost_types::{IncarnationId, Instant};
 
 use super::Protocol;
 use crate::Status;
@@ -79,8 +79,8 @@ impl Protocol {
 
     /// Behind a partition, a successor's author may be out of reach of all the peers on this side.
     fn hears_everyone(&self) -> bool {
-        let has_ended = |run| self.fates.get(run).is_some();
-        self.roster.all().all(|seat| seat.status == Status::Alive || has_ended(seat.run.id))
+        let has_ended = |incarnation| self.fates.get(incarnation).is_some();
+        self.roster.all().all(|seat| seat.status == Status::Alive || has_ended(seat.incarnation.id))
     }
 
     fn on_digest(&mut self, theirs: &Digest, now: Instant) -> Vec<Message> {
@@ -105,7 +105,7 @@ impl Protocol {
         let parts = self.differing_parts(&ours.members, &theirs.members);
         let members = parts.into_iter().flat_map(|part| {
             let everyone = self.membership.others().chain([self.myself()]);
-            everyone.filter(move |member| hash::part(member.id().run.id, PARTS) == part)
+            everyone.filter(move |member| hash::part(member.id().incarnation.id, PARTS) == part)
         });
         answers.extend(batches(members).take(MAX_LISTS).map(Message::Members));
 
@@ -122,7 +122,7 @@ impl Protocol {
         if ours.holdings != theirs.holdings
             && let Some(holdings) = { batches(self.replica.holdings(self.audit_cursor)).next() }
         {
-            self.audit_cursor = holdings.last().map_or(RunId(0), |last| last.author.into());
+            self.audit_cursor = holdings.last().map_or(IncarnationId(0), |last| last.author.into());
             answers.push(Message::Audit(holdings));
         }
         answers
@@ -135,7 +135,7 @@ impl Protocol {
         parts.filter(|&part| ours[part] != theirs[part]).collect()
     }
 
-    fn on_versions(&mut self, peer: SocketAddr, theirs: Vec<(RunId, Seq)>) -> Vec<Message> {
+    fn on_versions(&mut self, peer: SocketAddr, theirs: Vec<(IncarnationId, Seq)>) -> Vec<Message> {
         for &(author, version) in &theirs {
             if self.replica.version(author) < version && self.wanted.len() < MAX_WANTED_AUTHORS {
                 let last = self.wanted.entry(author).or_default();
@@ -151,7 +151,10 @@ impl Protocol {
     }
 
     /// The questions for what is missing here up to `versions`, and how many entries that is.
-    fn wants(&self, versions: impl IntoIterator<Item = (RunId, Seq)>) -> (Vec<Message>, u64) {
+    fn wants(
+        &self,
+        versions: impl IntoIterator<Item = (IncarnationId, Seq)>,
+    ) -> (Vec<Message>, u64) {
         let (mut wants, mut lacking) = (Vec::new(), 0u64);
         for (author, version) in versions {
             if self.copying > 0 || author == self.me.id || self.fates.is_retired(author) {

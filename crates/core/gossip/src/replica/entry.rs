@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use roost_types::{
-    Epoch, Kind, LogName, MachineRow, Name, Ports, Position, Row, RunId, Settings, Sketch, Value,
+    Epoch, IncarnationId, Kind, LogName, MachineRow, Name, Ports, Position, Row, Settings, Sketch,
+    Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +58,7 @@ fn fits_short_form(settings: &Settings) -> bool {
 }
 
 impl Entry {
-    pub fn encode(self, author: RunId) -> Bytes {
+    pub fn encode(self, author: IncarnationId) -> Bytes {
         let encoded = match self {
             Self::Pulse(pulse) => Encoded::Pulse(pulse),
             Self::Row {
@@ -86,7 +87,7 @@ impl Entry {
             .into()
     }
 
-    pub fn decode(bytes: &[u8], author: RunId) -> Option<Self> {
+    pub fn decode(bytes: &[u8], author: IncarnationId) -> Option<Self> {
         let (encoded, []) = postcard::take_from_bytes(bytes).ok()? else { return None };
         Some(match encoded {
             Encoded::Pulse(pulse) => Self::Pulse(pulse),

@@ -1,7 +1,7 @@
 //! What the replica gives to other hosts, and takes from them.
 
 use bytes::Bytes;
-use roost_types::{Instant, RunId};
+use roost_types::{IncarnationId, Instant};
 
 use super::Replica;
 use super::entry::Entry;
@@ -15,11 +15,11 @@ const MAX_AUTHORS: usize = 1 << 14;
 const MAX_UNREADABLE: usize = 4096;
 
 impl Replica {
-    pub fn version(&self, author: RunId) -> Seq {
+    pub fn version(&self, author: IncarnationId) -> Seq {
         self.streams.get(&author).map_or(0, |stream| stream.version)
     }
 
-    pub fn versions(&self) -> impl Iterator<Item = (RunId, Seq)> {
+    pub fn versions(&self) -> impl Iterator<Item = (IncarnationId, Seq)> {
         self.streams.iter().map(|(&author, stream)| (author, stream.version))
     }
 
@@ -36,7 +36,7 @@ impl Replica {
     }
 
     /// The stretches of one author's entries, up to `last`, that have not arrived here.
-    pub fn gaps(&self, author: RunId, last: Seq) -> Vec<(Seq, Seq)> {
+    pub fn gaps(&self, author: IncarnationId, last: Seq) -> Vec<(Seq, Seq)> {
         match self.streams.get(&author) {
             Some(stream) => stream.gaps(last).collect(),
             None => Stream::default().gaps(last).collect(),
@@ -44,7 +44,12 @@ impl Replica {
     }
 
     /// One author's entries in `after + 1 ..= until`, in deltas that each fit a datagram.
-    pub fn deltas(&self, author: RunId, mut after: Seq, until: Seq) -> impl Iterator<Item = Delta> {
+    pub fn deltas(
+        &self,
+        author: IncarnationId,
+        mut after: Seq,
+        until: Seq,
+    ) -> impl Iterator<Item = Delta> {
         std::iter::from_fn(move || {
             let stream =
                 self.streams.get(&author).filter(|stream| stream.version.min(until) > after)?;
@@ -57,7 +62,13 @@ impl Replica {
         })
     }
 
-    fn encode(&self, author: RunId, stream: &Stream, seq: Seq, item: Item) -> Option<Bytes> {
+    fn encode(
+        &self,
+        author: IncarnationId,
+        stream: &Stream,
+        seq: Seq,
+        item: Item,
+    ) -> Option<Bytes> {
         let entry = match item {
             Item::Row(index) | Item::Gone(index) => {
                 let held = self.table.at(index);
@@ -71,7 +82,7 @@ impl Replica {
 
     /// Takes a delta in, also ahead of its turn, and says how much of it could not be read.
     pub fn apply(&mut self, delta: &Delta, now: Instant) -> u64 {
-        let author = RunId::from(delta.author);
+        let author = IncarnationId::from(delta.author);
         let Some(last) = delta.after.checked_add(delta.span) else { return 1 };
         if self.streams.len() >= MAX_AUTHORS && !self.streams.contains_key(&author) {
             return 1;
@@ -99,7 +110,7 @@ impl Replica {
     }
 
     /// What stands of each author, beginning after `cursor` and going round.
-    pub fn holdings(&self, cursor: RunId) -> impl Iterator<Item = Holding> {
+    pub fn holdings(&self, cursor: IncarnationId) -> impl Iterator<Item = Holding> {
         let later = self.streams.iter().filter(move |(author, _)| **author > cursor);
         later.chain(self.streams.range(..=cursor)).map(|(&author, stream)| Holding {
             author: author.into(),
@@ -125,7 +136,7 @@ impl Replica {
 
     /// Dooms the entries that a peer has seen and no longer holds.
     pub fn doom(&mut self, survivors: &Survivors, now: Instant) {
-        let author = RunId::from(survivors.author);
+        let author = IncarnationId::from(survivors.author);
         let Some(stream) = self.streams.get(&author) else { return };
         let standing: Vec<Seq> =
             follow_gaps(survivors.after, survivors.gaps.iter().copied()).collect();
@@ -174,7 +185,7 @@ mod tests {
 
     /// A replica of one row, which an audit has shown to be superseded.
     fn with_doomed(key: &LogName, value: Value) -> Replica {
-        let (author, mut replica) = (RunId(1), Replica::default());
+        let (author, mut replica) = (IncarnationId(1), Replica::default());
         replica.write(Row { key: key.clone(), stamp: Position::default(), value }, |_| true);
         replica.release(author, 1, at(0));
         replica.doom(&Survivors { author: author.into(), after: 0, span: 1, gaps: vec![] }, at(1));

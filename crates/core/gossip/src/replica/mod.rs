@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_types::{Instant, Kind, LogName, Name, Position, Row, RunId, Value};
+use roost_types::{IncarnationId, Instant, Kind, LogName, Name, Position, Row, Value};
 
 use self::arena::Index;
 use self::entry::Claim;
@@ -63,14 +63,14 @@ struct Local {
 #[derive(Default)]
 pub struct Replica {
     table: Table,
-    streams: BTreeMap<RunId, Stream>,
+    streams: BTreeMap<IncarnationId, Stream>,
     local: BTreeMap<LogName, Local>,
     unsent: VecDeque<LogName>,
     /// When hints were heard and Gone rows were first seen, the oldest first.
     hints: VecDeque<(Instant, LogName, Position)>,
     gone: VecDeque<(Instant, LogName, Position)>,
     /// Entries that an audit showed to be superseded, and when.
-    doomed: BTreeMap<(RunId, Seq), Instant>,
+    doomed: BTreeMap<(IncarnationId, Seq), Instant>,
     level_at: Instant,
     in_touch_at: Option<Instant>,
     /// Until when it has lately been absent.
@@ -81,7 +81,7 @@ pub struct Replica {
     unconfirmed: VecDeque<(Instant, LogName, Position)>,
     machines: usize,
     machines_sum: u64,
-    owned: BTreeMap<RunId, usize>,
+    owned: BTreeMap<IncarnationId, usize>,
 }
 
 impl Replica {
@@ -110,7 +110,7 @@ impl Replica {
     /// The rows that `author` has sent whose [`Held::outline`] is `wanted`, and that nothing here supersedes.
     pub fn rows_by(
         &self,
-        author: RunId,
+        author: IncarnationId,
         wanted: impl Fn(&Value) -> bool,
     ) -> impl Iterator<Item = Row> {
         let items = self.streams.get(&author).into_iter().flat_map(Stream::items);
@@ -124,7 +124,7 @@ impl Replica {
     }
 
     /// The rows of `author` that came after entries which have not. They are not passed on.
-    pub fn stranded_rows(&self, author: RunId) -> Vec<Row> {
+    pub fn stranded_rows(&self, author: IncarnationId) -> Vec<Row> {
         let Some(stream) = self.streams.get(&author) else { return Vec::new() };
         let rows = stream.between(stream.version, Seq::MAX).filter_map(|(_, item)| match item {
             Item::Row(index) | Item::Gone(index) => Some(self.table.at(index).row()),
@@ -138,21 +138,21 @@ impl Replica {
         self.local.values().filter(|local| local.unsent).map(|local| &local.row)
     }
 
-    pub fn authors(&self) -> impl Iterator<Item = RunId> {
+    pub fn authors(&self) -> impl Iterator<Item = IncarnationId> {
         self.streams.keys().copied()
     }
 
-    pub fn pulse(&self, author: RunId) -> Option<&Pulse> {
+    pub fn pulse(&self, author: IncarnationId) -> Option<&Pulse> {
         self.streams.get(&author).map(|stream| &stream.pulse)
     }
 
     /// The number under which `author` wrote the winning row of a machine.
-    pub fn seq_of(&self, author: RunId, name: &Name) -> Option<Seq> {
+    pub fn seq_of(&self, author: IncarnationId, name: &Name) -> Option<Seq> {
         let held = self.table.get(&LogName::machine(name))?;
         (held.author() == author).then_some(held.seq())
     }
 
-    pub fn is_awake(&self, owner: RunId, name: &Name) -> bool {
+    pub fn is_awake(&self, owner: IncarnationId, name: &Name) -> bool {
         self.pulse(owner).zip(self.seq_of(owner, name)).is_some_and(|(pulse, seq)| {
             follow_gaps(0, pulse.awake.iter().copied()).find(|&awake| awake >= seq) == Some(seq)
         })
@@ -163,7 +163,7 @@ impl Replica {
         (self.machines, self.machines_sum)
     }
 
-    pub fn owned_by(&self, owner: RunId) -> usize {
+    pub fn owned_by(&self, owner: IncarnationId) -> usize {
         self.owned.get(&owner).copied().unwrap_or(0)
     }
 
@@ -178,7 +178,7 @@ impl Replica {
 
     /// Shows a row of this host's at once, queues it to be sent, and says whether it was news. The
     /// same row as another author's is news only if `may_replace` says so of that author.
-    pub fn write(&mut self, row: Row, may_replace: impl FnOnce(RunId) -> bool) -> bool {
+    pub fn write(&mut self, row: Row, may_replace: impl FnOnce(IncarnationId) -> bool) -> bool {
         let queued = self.local.get(&row.key).is_some_and(|local| local.unsent);
         let is_news = match (self.local.get(&row.key), self.table.get(&row.key)) {
             (Some(local), _) => {
@@ -224,7 +224,7 @@ impl Replica {
     }
 
     /// Numbers up to `limit` of this host's queued rows as entries of `me`, and says how many.
-    pub fn release(&mut self, me: RunId, limit: usize, now: Instant) -> usize {
+    pub fn release(&mut self, me: IncarnationId, limit: usize, now: Instant) -> usize {
         let mut released = 0;
         while released < limit
             && let Some(key) = self.unsent.pop_front()
@@ -243,12 +243,12 @@ impl Replica {
         released
     }
 
-    pub fn write_pulse(&mut self, me: RunId, pulse: Pulse) {
+    pub fn write_pulse(&mut self, me: IncarnationId, pulse: Pulse) {
         let seq = self.next_seq(me);
         self.streams.entry(me).or_default().set_pulse(seq, pulse);
     }
 
-    fn next_seq(&mut self, me: RunId) -> Seq {
+    fn next_seq(&mut self, me: IncarnationId) -> Seq {
         let stream = self.streams.entry(me).or_default();
         stream.version += 1;
         stream.version
@@ -256,7 +256,7 @@ impl Replica {
 
     /// Keeps whichever is the later of an author's row and the table's. The order is the same on
     /// every host and at every time, or two hosts could each drop the row that the other kept.
-    fn merge(&mut self, row: Row, claim: Claim, author: RunId, seq: Seq, now: Instant) {
+    fn merge(&mut self, row: Row, claim: Claim, author: IncarnationId, seq: Seq, now: Instant) {
         let (key, stamp, is_gone) = (row.key.clone(), row.stamp, row.value == Value::Gone);
         // Between equals the owner's copy stands, because its pulses name machines by its entries.
         let order = |it: Held| (it.stamp(), it.claim(), it.is_by_owner(), it.author(), it.seq());
@@ -316,7 +316,7 @@ impl Replica {
 
     /// Drops an author and its rows, but for the Gone ones: those see their time out, and are
     /// returned.
-    pub fn retire(&mut self, author: RunId, now: Instant) -> Vec<Row> {
+    pub fn retire(&mut self, author: IncarnationId, now: Instant) -> Vec<Row> {
         let mut gone = Vec::new();
         for item in self.streams.remove(&author).unwrap_or_default().items() {
             match item {
@@ -353,7 +353,7 @@ impl Replica {
     /// or the machine's owner `has_ended` and what it last did may have died with it.
     pub fn take_stale_hint(
         &mut self,
-        has_ended: impl Fn(RunId) -> bool,
+        has_ended: impl Fn(IncarnationId) -> bool,
         now: Instant,
     ) -> Option<LogName> {
         while let Some((_, key, stamp)) =

@@ -1,7 +1,7 @@
 //! What rows have in common, kept once.
 
 use hashbrown::HashTable;
-use roost_types::{RunId, Value};
+use roost_types::{IncarnationId, Value};
 
 use super::entry::Claim;
 use crate::hash;
@@ -12,7 +12,7 @@ pub type ShapeId = u32;
 /// All that one author's machines share if they were made alike.
 #[derive(PartialEq)]
 pub struct Shape {
-    pub author: RunId,
+    pub author: IncarnationId,
     pub claim: Claim,
     /// With whatever differs from row to row left blank.
     pub value: Value,

@@ -6,7 +6,7 @@
 use std::mem::take;
 
 use hashbrown::HashTable;
-use roost_types::{Epoch, Kind, LogName, Name, Position, Row, RunId, Sketch, Value};
+use roost_types::{Epoch, IncarnationId, Kind, LogName, Name, Position, Row, Sketch, Value};
 use serde::{Deserialize, Serialize};
 
 use super::arena::{Arena, Index};
@@ -53,7 +53,7 @@ impl Held<'_> {
         self.record.stamp
     }
 
-    pub fn author(&self) -> RunId {
+    pub fn author(&self) -> IncarnationId {
         self.shape.author
     }
 
@@ -98,8 +98,8 @@ impl Held<'_> {
     }
 }
 
-pub fn is_owned_by(value: &Value, run: RunId) -> bool {
-    matches!(value, Value::Machine(machine) if machine.owner == Some(run))
+pub fn is_owned_by(value: &Value, incarnation: IncarnationId) -> bool {
+    matches!(value, Value::Machine(machine) if machine.owner == Some(incarnation))
 }
 
 /// Rows by key.
@@ -155,7 +155,7 @@ impl Table {
     }
 
     /// Adds a row whose key is not in the table.
-    pub fn insert(&mut self, row: Row, claim: Claim, author: RunId, seq: Seq) -> Index {
+    pub fn insert(&mut self, row: Row, claim: Claim, author: IncarnationId, seq: Seq) -> Index {
         let Row { key, stamp, mut value } = row;
         let (number, sketch, volume) = match &mut value {
             Value::Machine(it) => {
@@ -183,7 +183,7 @@ impl Table {
     }
 
     /// Removes a key's row, and says which entry of which author it came in.
-    pub fn remove(&mut self, key: &LogName) -> Option<(RunId, Seq)> {
+    pub fn remove(&mut self, key: &LogName) -> Option<(IncarnationId, Seq)> {
         let (arena, key) = (&self.arena, key_of(key));
         let (table, hash) = place(key);
         let (index, _) =
@@ -246,7 +246,8 @@ mod tests {
             idle_timeout_ms: number() % 50,
             ..Settings::default()
         };
-        let machine = MachineRow { epoch: Epoch(number()), owner: Some(RunId(1)), settings };
+        let machine =
+            MachineRow { epoch: Epoch(number()), owner: Some(IncarnationId(1)), settings };
         let (kind, value) = match number() % 8 {
             0 => (Kind::Machine, Value::Gone),
             1 => (Kind::Volume, Value::Volume { size_mib: number() as u32 }),
@@ -262,10 +263,10 @@ mod tests {
     fn it_holds_what_a_plain_map_would_while_it_fills_and_empties() {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
         let (mut table, mut map) =
-            (Table::default(), BTreeMap::<LogName, (Row, RunId, Seq)>::new());
+            (Table::default(), BTreeMap::<LogName, (Row, IncarnationId, Seq)>::new());
         for step in 0..60_000 {
             let (row, author, seq) =
-                (any_row(&mut random), RunId(step % 3), u64::MAX >> (step % 64));
+                (any_row(&mut random), IncarnationId(step % 3), u64::MAX >> (step % 64));
             let key = row.key.clone();
             let held = table.get(&key).map(|it| (it.author(), it.seq(), it.row()));
             assert_eq!(held.map(|(author, seq, row)| (row, author, seq)).as_ref(), map.get(&key));

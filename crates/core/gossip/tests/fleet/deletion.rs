@@ -30,13 +30,13 @@ async fn a_host_that_missed_a_gone_rows_whole_life_drops_the_machine_and_infects
     isolate(&world, 0);
     // Another host than the author deletes it, so the author's own entries say nothing of it.
     world.host(2).gossip.publish(gone(1, 2));
-    world.host(2).gossip.retire(world.host(0).run.id);
+    world.host(2).gossip.retire(world.host(0).incarnation.id);
     world.env.sleep(secs(3600)).await;
     assert_eq!(world.host(1).gossip.get(&key(1)), None, "the Gone row has expired");
     assert_eq!(world.host(0).gossip.digest().0, 50);
 
     world.heal();
-    world.begin_run(0);
+    world.begin_incarnation(0);
     let agreement = world.until(secs(10), "agreement", || world.agree_on(49));
     tokio::join!(agreement, stays_deleted(&world, 1..5));
 }
@@ -68,7 +68,7 @@ async fn a_deletion_outlives_its_author() {
     deleter.gossip.publish(gone(1, 2));
     world.env.sleep(secs(1)).await;
     world.kill(0);
-    world.host(2).gossip.retire(deleter.run.id);
+    world.host(2).gossip.retire(deleter.incarnation.id);
     world.env.sleep(secs(30)).await;
     world.heal();
     stays_deleted(&world, 2..5).await;
@@ -85,7 +85,7 @@ async fn a_superseded_row_does_not_win_again_when_the_winners_author_is_retired(
     second.take([1], 2);
     world.env.sleep(secs(1)).await;
     world.kill(0);
-    world.host(2).gossip.retire(second.run.id);
+    world.host(2).gossip.retire(second.incarnation.id);
     world.env.sleep(secs(1)).await;
     world.heal();
     stays_deleted(&world, 2..5).await;
@@ -101,13 +101,15 @@ async fn a_retired_runs_rows_are_never_taken_again() {
     let world = World::settled(5, 4).await;
     isolate(&world, 0);
     let away = world.host(0);
-    world.host(1).gossip.retire(away.run.id);
+    world.host(1).gossip.retire(away.incarnation.id);
     away.take([1], 1);
     world.env.sleep(secs(10)).await;
     world.heal();
-    world.begin_run(0);
+    world.begin_incarnation(0);
     stays_deleted(&world, 1..4).await;
-    assert!(world.agree_on(0) && world.all(|gossip| !gossip.authors().contains(&away.run.id)));
+    assert!(
+        world.agree_on(0) && world.all(|gossip| !gossip.authors().contains(&away.incarnation.id))
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -121,7 +123,7 @@ async fn a_row_that_its_authors_retirer_never_saw_is_reported_lost() {
     world.env.sleep(secs(10)).await;
     world.kill(0);
     world.host(2).take([1], 2);
-    world.host(2).gossip.retire(author.run.id);
+    world.host(2).gossip.retire(author.incarnation.id);
     world.heal();
     world.env.sleep(secs(10)).await;
     let lost = |number| {
@@ -151,8 +153,8 @@ async fn memory_levels_off_while_machines_and_hosts_come_and_go() {
         (minute * 100..minute * 100 + 100).for_each(|it| host.gossip.publish(gone(it, 1)));
         world.env.sleep(secs(30)).await;
         if minute % 7 == 0 {
-            let successor = world.begin_run(minute % 4);
-            successor.gossip.retire(host.run.id);
+            let successor = world.begin_incarnation(minute % 4);
+            successor.gossip.retire(host.incarnation.id);
         }
         assert!(world.all(|gossip| gossip.stats().rows <= 1500 && gossip.authors().len() <= 5));
     }

@@ -27,7 +27,7 @@ static REAL: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
         world.set_loss(20);
         world.host(2).gossip.publish(gone(1, 1));
         world.host(2).take(5..1500, 2);
-        world.host(1).gossip.announce_ended(world.host(20).run.id);
+        world.host(1).gossip.announce_ended(world.host(20).incarnation.id);
         world.start(34).gossip.catch_up(&world.runs()).await;
         world.env.sleep(secs(3)).await;
         let mut kinds = std::collections::BTreeMap::<_, Vec<Bytes>>::new();

@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use roost_gossip::{Gossip, Status, Summary};
-use roost_types::RunId;
+use roost_types::IncarnationId;
 
 use crate::world::{World, key, secs};
 
-fn status(gossip: &Gossip, run: RunId) -> Option<Status> {
-    gossip.member(run).map(|member| member.status)
+fn status(gossip: &Gossip, incarnation: IncarnationId) -> Option<Status> {
+    gossip.member(incarnation).map(|member| member.status)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_crashed_host_is_suspected_and_then_dead_everywhere() {
     let world = World::settled(1, 40).await;
-    let victim = world.host(7).run.id;
+    let victim = world.host(7).incarnation.id;
     world.kill(7);
     let is_suspected = || !world.all(|gossip| status(gossip, victim) != Some(Status::Suspect));
     world.until(secs(5), "suspected", is_suspected).await;
@@ -56,13 +56,13 @@ async fn a_restarted_host_replaces_its_old_self_whose_rows_stay() {
     let new = world.start(3);
     assert!(new.gossip.catch_up(&leases).await);
     let replaced = |gossip: &Gossip| {
-        status(gossip, old.run.id) == Some(Status::Dead)
+        status(gossip, old.incarnation.id) == Some(Status::Dead)
             && gossip
-                .member(new.run.id)
+                .member(new.incarnation.id)
                 .is_some_and(|it| it.status == Status::Alive && it.summary.slots > 0)
     };
     world.until(secs(2), "replaced", || world.all(replaced)).await;
-    assert!(world.all(|gossip| gossip.rows_by(old.run.id).len() == 100));
+    assert!(world.all(|gossip| gossip.rows_by(old.incarnation.id).len() == 100));
     assert!(!old_firsts.is_empty());
     assert_eq!(firsts(&new.gossip), old_firsts);
 }
@@ -72,12 +72,13 @@ async fn a_revoked_host_carries_on_as_a_new_run() {
     let world = World::settled(5, 5).await;
     let old = world.host(0);
     old.take(0..10, 1);
-    let new = world.begin_run(0);
+    let new = world.begin_incarnation(0);
     new.take(0..4, 2);
     let is_known = |gossip: &Gossip| {
-        status(gossip, old.run.id) == Some(Status::Dead)
-            && status(gossip, new.run.id) == Some(Status::Alive)
-            && (gossip.rows_by(old.run.id).len(), gossip.rows_by(new.run.id).len()) == (6, 4)
+        status(gossip, old.incarnation.id) == Some(Status::Dead)
+            && status(gossip, new.incarnation.id) == Some(Status::Alive)
+            && (gossip.rows_by(old.incarnation.id).len(), gossip.rows_by(new.incarnation.id).len())
+                == (6, 4)
     };
     world.until(secs(1), "both runs are known", || world.all(is_known)).await;
 }
@@ -85,11 +86,11 @@ async fn a_revoked_host_carries_on_as_a_new_run() {
 #[tokio::test(start_paused = true)]
 async fn a_run_that_has_ended_stays_dead_although_it_speaks() {
     let world = World::settled(6, 40).await;
-    let zombie = world.host(9).run.id;
+    let zombie = world.host(9).incarnation.id;
     // It hears nothing, so it does not know, and goes on talking.
     world.cut(|_, to| to == 9);
     world.host(0).gossip.announce_ended(zombie);
-    let others = || world.hosts().into_iter().filter(|host| host.run.id != zombie);
+    let others = || world.hosts().into_iter().filter(|host| host.incarnation.id != zombie);
     let all_know = || others().all(|host| host.gossip.has_ended(zombie));
     world.until(secs(1), "all know", all_know).await;
     for second in 0..30 {
@@ -106,9 +107,10 @@ async fn a_host_that_exits_at_once_has_still_been_heard() {
     let world = World::settled(7, 4).await;
     let leaver = world.host(0);
     leaver.take(0..3000, 1);
-    leaver.gossip.announce_ended(leaver.run.id);
+    leaver.gossip.announce_ended(leaver.incarnation.id);
     world.kill(0);
-    let heard = || world.agree_on(3000) && world.all(|gossip| gossip.has_ended(leaver.run.id));
+    let heard =
+        || world.agree_on(3000) && world.all(|gossip| gossip.has_ended(leaver.incarnation.id));
     world.until(Duration::from_millis(200), "heard", heard).await;
 }
 
@@ -119,16 +121,16 @@ async fn facts_reach_a_host_that_was_away() {
     let (ended, retired) = (world.host(3), world.host(4));
     world.kill(3);
     world.kill(4);
-    world.host(1).gossip.announce_ended(ended.run.id);
-    world.host(1).gossip.retire(retired.run.id);
-    (0..3000).for_each(|run| world.host(2).gossip.retire(RunId(run)));
+    world.host(1).gossip.announce_ended(ended.incarnation.id);
+    world.host(1).gossip.retire(retired.incarnation.id);
+    (0..3000).for_each(|incarnation| world.host(2).gossip.retire(IncarnationId(incarnation)));
     world.env.sleep(secs(600)).await;
     world.heal();
     let knows = |gossip: &Gossip| {
-        gossip.has_ended(ended.run.id)
-            && gossip.member(ended.run.id).is_some()
-            && !gossip.authors().contains(&retired.run.id)
-            && (0..3000).all(|run| gossip.has_ended(RunId(run)))
+        gossip.has_ended(ended.incarnation.id)
+            && gossip.member(ended.incarnation.id).is_some()
+            && !gossip.authors().contains(&retired.incarnation.id)
+            && (0..3000).all(|incarnation| gossip.has_ended(IncarnationId(incarnation)))
     };
     world.until(secs(10), "all know", || world.all(knows)).await;
 }
@@ -153,31 +155,35 @@ async fn draining_spreads_at_once_and_activity_at_a_fixed_rate() {
     assert!(bytes[1] < bytes[0] * 3 / 2, "{bytes:?}");
 
     owner.gossip.set_awake(&(1..1000).map(|n| key(n).name).collect::<Vec<_>>());
-    let is_exact = || (0..1000).all(|n| other.is_awake(owner.run.id, &key(n).name) == (n > 0));
+    let is_exact =
+        || (0..1000).all(|n| other.is_awake(owner.incarnation.id, &key(n).name) == (n > 0));
     world.until(secs(2), "awake", is_exact).await;
     owner.gossip.set_summary(Summary { slots: 1000, draining: true, ..Summary::default() });
-    let is_draining = || other.member(owner.run.id).is_some_and(|it| it.summary.draining);
+    let is_draining = || other.member(owner.incarnation.id).is_some_and(|it| it.summary.draining);
     world.until(Duration::from_millis(50), "draining", is_draining).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_death_moves_only_the_dead_hosts_keys_and_spreads_them() {
     let world = World::settled(10, 20).await;
-    let (gossip, victim) = (world.host(0).gossip, world.host(5).run.id);
+    let (gossip, victim) = (world.host(0).gossip, world.host(5).incarnation.id);
     let keys: Vec<String> = (0..4000).map(|number| format!("key-{number}")).collect();
     let before: Vec<_> = keys.iter().map(|key| gossip.rank(key)).collect();
     for (key, ranking) in keys.iter().zip(&before) {
         assert_eq!(gossip.rank_top(key, 3), ranking[..3]);
         let firsts = world.hosts().into_iter().filter(|host| host.gossip.is_first(key));
-        assert_eq!(firsts.map(|host| host.run).collect::<Vec<_>>(), [ranking[0].run.clone()]);
+        assert_eq!(
+            firsts.map(|host| host.incarnation).collect::<Vec<_>>(),
+            [ranking[0].incarnation.clone()]
+        );
     }
     gossip.announce_ended(victim);
     let mut heirs = std::collections::BTreeSet::new();
     for (key, mut ranking) in keys.iter().zip(before) {
-        if ranking[0].run.id == victim {
-            heirs.insert(ranking[1].run.id);
+        if ranking[0].incarnation.id == victim {
+            heirs.insert(ranking[1].incarnation.id);
         }
-        ranking.retain(|member| member.run.id != victim);
+        ranking.retain(|member| member.incarnation.id != victim);
         assert_eq!(gossip.rank(key), ranking);
     }
     assert_eq!(heirs.len(), 19);
@@ -188,7 +194,11 @@ async fn a_death_moves_only_the_dead_hosts_keys_and_spreads_them() {
 async fn the_ranking_is_pinned() {
     let gossip = World::settled(11, 6).await.host(0).gossip;
     let order = |key| -> String {
-        gossip.rank(key).iter().map(|member| member.run.host.as_str()[5..].to_owned()).collect()
+        gossip
+            .rank(key)
+            .iter()
+            .map(|member| member.incarnation.host.as_str()[5..].to_owned())
+            .collect()
     };
     assert_eq!([order("brisk-vole"), order("a"), order("")], ["012534", "243105", "502134"]);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use roost_types::{Kind, LogName, Row, RunId, Value};
+use roost_types::{IncarnationId, Kind, LogName, Row, Value};
 
 use crate::world::{Traffic, World, gone, key, machine, secs};
 
@@ -15,7 +15,7 @@ async fn a_row_is_seen_at_home_at_once_and_in_a_small_fleet_within_milliseconds(
     let author = world.host(0);
     author.take([1], 1);
     assert_eq!(author.gossip.get(&key(1)), Some(machine(1, 1, &author)));
-    assert_eq!(author.gossip.rows_by(author.run.id), [machine(1, 1, &author)]);
+    assert_eq!(author.gossip.rows_by(author.incarnation.id), [machine(1, 1, &author)]);
     world.env.sleep(Duration::from_millis(5)).await;
     assert!(world.all(|gossip| gossip.get(&key(1)) == Some(machine(1, 1, &author))));
 }
@@ -136,7 +136,7 @@ async fn an_unchanged_or_losing_row_is_not_written() {
     other.gossip.publish(machine(1, 5, &author));
     other.take([1], 4);
     assert!(world.all(|gossip| gossip.stats().delayed_rows == 0));
-    assert!(world.all(|gossip| gossip.rows_by(author.run.id) == [machine(1, 5, &author)]));
+    assert!(world.all(|gossip| gossip.rows_by(author.incarnation.id) == [machine(1, 5, &author)]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,7 +148,7 @@ async fn a_dead_authors_row_is_taken_over_under_the_same_stamp() {
     // From one dead author to the next, whichever of their ids is the higher.
     for number in 0..4 {
         world.env.sleep(secs(1)).await;
-        let (dead, heir) = (world.host(number).run.id, world.host(number + 1));
+        let (dead, heir) = (world.host(number).incarnation.id, world.host(number + 1));
         world.kill(number);
         heir.gossip.announce_ended(dead);
         heir.gossip.publish(row.clone());
@@ -156,7 +156,7 @@ async fn a_dead_authors_row_is_taken_over_under_the_same_stamp() {
         assert!(world.all(|gossip| gossip.rows_by(dead).is_empty()));
         heir.gossip.retire(dead);
         world.env.sleep(secs(1)).await;
-        assert!(world.all(|gossip| gossip.rows_by(heir.run.id) == [row.clone()]));
+        assert!(world.all(|gossip| gossip.rows_by(heir.incarnation.id) == [row.clone()]));
         assert!(world.all(|gossip| gossip.list(Kind::Volume, None, 9) == [row.clone()]));
     }
 }
@@ -173,7 +173,7 @@ async fn an_owners_copy_of_a_row_beats_a_bystanders() {
         owner.take([number], 1);
         owner.gossip.set_awake(&[key(number).name]);
         world.env.sleep(secs(3)).await;
-        assert!(bystander.is_awake(owner.run.id, &key(number).name), "machine {number}");
+        assert!(bystander.is_awake(owner.incarnation.id, &key(number).name), "machine {number}");
     }
 }
 
@@ -225,7 +225,7 @@ async fn a_list_pages_by_name_through_gossiped_unsent_and_learned_rows() {
 #[tokio::test(start_paused = true)]
 async fn the_digest_is_pinned() {
     let mut host = World::settled(12, 1).await.host(0);
-    host.run.id = RunId(7);
+    host.incarnation.id = IncarnationId(7);
     host.take(0..3, 2);
     assert_eq!(host.gossip.digest(), (3, "540d8836966887d4".to_owned()));
 }

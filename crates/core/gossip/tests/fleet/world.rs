@@ -10,15 +10,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_gossip::{Gossip, Summary};
 use roost_types::{
-    CallError, Env, Epoch, Instant, LogName, MAX_DATAGRAM_BYTES, MachineRow, Network, Position,
-    Row, Run, RunId, Service, Settings, TokioTimeRuntime, Value,
+    CallError, Env, Epoch, Incarnation, IncarnationId, Instant, LogName, MAX_DATAGRAM_BYTES,
+    MachineRow, Network, Position, Row, Service, Settings, TokioTimeRuntime, Value,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One host.
 #[derive(Clone)]
 pub struct Host {
-    pub run: Run,
+    pub incarnation: Incarnation,
     pub gossip: Gossip,
     pub env: Env,
 }
@@ -69,38 +69,43 @@ impl World {
             tap: None,
         };
         let world = Arc::new(Self { env, lanes, wires: Mutex::new(wires) });
-        let runs: Vec<Run> = (0..count).map(|number| world.start(number).run).collect();
+        let incarnations: Vec<Incarnation> =
+            (0..count).map(|number| world.start(number).incarnation).collect();
         for host in world.hosts() {
-            host.gossip.introduce(&runs);
+            host.gossip.introduce(&incarnations);
             host.gossip.set_caught_up();
         }
         world.until(secs(10), "all have met", || world.all_are_live()).await;
         world
     }
 
-    /// Starts a new run of host `number`, in place of any that is there. It knows nobody.
+    /// Starts a new incarnation of host `number`, in place of any that is there. It knows nobody.
     pub fn start(self: &Arc<Self>, number: usize) -> Host {
         self.kill(number);
-        let run = Run {
-            id: RunId(self.env.random()),
+        let incarnation = Incarnation {
+            id: IncarnationId(self.env.random()),
             host: format!("host-{number}").parse().expect("a valid name"),
             address: SocketAddr::from(([10, 0, 0, 1], 10_000 + number as u16)),
         };
         let lane = self.lanes[number % self.lanes.len()].clone();
         let env = lane.scoped();
         let port = Arc::new(Port { world: Arc::downgrade(self), number, lane });
-        let host = Host { gossip: Gossip::start(env.clone(), port, run.clone()), run, env };
+        let host = Host {
+            gossip: Gossip::start(env.clone(), port, incarnation.clone()),
+            incarnation,
+            env,
+        };
         host.gossip.set_summary(Summary { slots: 1000, ..Summary::default() });
         self.wires.lock().hosts.insert(number, host.clone());
         host
     }
 
-    /// Has host `number` carry on as a new run, as it does when its lease is revoked.
-    pub fn begin_run(&self, number: usize) -> Host {
+    /// Has host `number` carry on as a new incarnation, as it does when its lease is revoked.
+    pub fn begin_incarnation(&self, number: usize) -> Host {
         let mut host = self.host(number);
-        host.run.id = RunId(self.env.random());
+        host.incarnation.id = IncarnationId(self.env.random());
         self.wires.lock().hosts.insert(number, host.clone());
-        host.gossip.begin_run(host.run.clone());
+        host.gossip.begin_incarnation(host.incarnation.clone());
         host
     }
 
@@ -117,8 +122,8 @@ impl World {
         self.wires.lock().hosts.values().cloned().collect()
     }
 
-    pub fn runs(&self) -> Vec<Run> {
-        self.hosts().into_iter().map(|host| host.run).collect()
+    pub fn runs(&self) -> Vec<Incarnation> {
+        self.hosts().into_iter().map(|host| host.incarnation).collect()
     }
 
     pub fn set_loss(&self, percent: u64) {
@@ -272,7 +277,7 @@ pub fn machine(number: usize, generation: u32, owner: &Host) -> Row {
     let volume = number.is_multiple_of(10).then(|| key.name.clone());
     let machine = MachineRow {
         epoch: Epoch(generation.into()),
-        owner: Some(owner.run.id),
+        owner: Some(owner.incarnation.id),
         settings: Settings { volume, ..Settings::default() },
     };
     Row { key, stamp: Position { generation, index: 0 }, value: Value::Machine(machine) }

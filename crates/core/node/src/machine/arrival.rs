@@ -3,21 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_fence::collect::strays;
-use roost_fence::index::Marker;
+use roost_fence::collect::garbage;
+use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, Snapshot, State};
 use roost_store::{Class, Widths};
-use roost_types::{Code, Epoch, Instant, Life, LogName, Name, Run, Settings};
+use roost_types::{Code, Epoch, Incarnation, Instant, Life, LogName, Name, Settings};
 
 use super::disks::Spaces;
 use super::mailbox::Mailbox;
-use super::orders::{Create, Detail, Offer, Order, Report};
+use super::orders::{Command, Create, Detail, Offer, Report};
 use super::owner::Owner;
-use super::registry::{Mail, Notice, Slot, Terms};
+use super::registry::{MachineStatus, Message, Slot, Terms};
 use crate::calls::{Answer, Call};
-use crate::routing::Bounce;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
+use crate::routing::RouteError;
 
 /// How often to aim at a log again after someone else has written the position first.
 const CLAIM_ATTEMPTS: usize = 4;
@@ -30,10 +30,10 @@ pub(super) const TAKEOVERS: Widths =
 const LONGEST_TURN: Duration = Duration::from_secs(4);
 
 /// What the actor of one name works with, whether or not it owns a machine of that name.
-pub(super) struct Desk {
-    pub run: Arc<ThisRun>,
+pub(super) struct ActorContext {
+    pub local: Arc<LocalIncarnation>,
     pub name: Name,
-    pub notice: Arc<Notice>,
+    pub notice: Arc<MachineStatus>,
     pub mailbox: Mailbox,
     pub slot: Option<Slot>,
     /// The spaces of the machine just claimed, if they have been read ahead for its first wake.
@@ -48,94 +48,94 @@ enum Arrival {
     Repeated(Report),
 }
 
-impl Desk {
-    /// The actor: works through `mail` and all that follows it, and ends when it owns nothing.
-    pub async fn act(mut self, mut mail: Box<Mail>) {
+impl ActorContext {
+    /// The actor: works through `message` and all that follows it, and ends when it owns nothing.
+    pub async fn act(mut self, mut message: Box<Message>) {
         loop {
-            if !mail.is_abandoned() {
-                self.take_on(mail).await;
+            if !message.is_abandoned() {
+                self.take_on(message).await;
                 self.slot = None;
             }
-            match self.run.machines.next_or_retire(&self.name, &self.mailbox) {
-                Some(next) => mail = next,
+            match self.local.machines.next_or_retire(&self.name, &self.mailbox) {
+                Some(next) => message = next,
                 None => return,
             }
         }
     }
 
-    async fn take_on(&mut self, mail: Box<Mail>) {
-        let is_create = matches!(*mail, Mail::Order { order: Order::Create(_), .. });
-        let class = self.class_for(&mail);
-        match (Box::pin(self.arrive(&mail)).await, *mail) {
-            (Ok(Arrival::Claimed { machine, volume, wakes }), mail) => {
+    async fn take_on(&mut self, message: Box<Message>) {
+        let is_create = matches!(*message, Message::Command { order: Command::Create(_), .. });
+        let class = self.class_for(&message);
+        match (Box::pin(self.arrive(&message)).await, *message) {
+            (Ok(Arrival::Claimed { machine, volume, wakes }), message) => {
                 let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
                 // If this fails, the first wake tries again.
                 let _ = Box::pin(owner.claim_volume(class)).await;
-                // Before any mail, which may be an order to suspend it.
+                // Before any message, which may be an order to suspend it.
                 if wakes {
                     let _ = Box::pin(owner.wake()).await;
                 }
-                owner.serve(Box::new(mail)).await;
+                owner.serve(Box::new(message)).await;
             }
-            (Ok(Arrival::Repeated(report)), Mail::Order { reply, .. }) => {
+            (Ok(Arrival::Repeated(report)), Message::Command { reply, .. }) => {
                 drop(reply.send(Ok(report)))
             }
-            (Ok(Arrival::Repeated(_)), Mail::Request { .. }) => {
+            (Ok(Arrival::Repeated(_)), Message::Request { .. }) => {
                 unreachable!("requests create nothing")
             }
-            (Err(bounce), mail) => {
+            (Err(route_error), message) => {
                 // A herd that came to the wrong host is sent on after one look at the bucket.
-                let is_for_all = !is_create && matches!(bounce, Bounce::Moved(Some(_)));
+                let is_for_all = !is_create && matches!(route_error, RouteError::Moved(Some(_)));
                 while is_for_all && let Some(queued) = self.mailbox.take() {
-                    queued.bounce(bounce.clone());
+                    queued.route_error(route_error.clone());
                 }
-                mail.bounce(bounce);
+                message.route_error(route_error);
             }
         }
     }
 
-    fn class_for(&self, mail: &Mail) -> Class {
-        match mail {
-            Mail::Order { order: Order::Take { from: None, .. } | Order::Tidy(_), .. }
-                if self.mailbox.is_empty() =>
-            {
-                Class::Background
-            }
+    fn class_for(&self, message: &Message) -> Class {
+        match message {
+            Message::Command {
+                order: Command::Take { from: None, .. } | Command::Tidy(_), ..
+            } if self.mailbox.is_empty() => Class::Background,
             _ => Class::Waiting,
         }
     }
 
-    async fn arrive(&mut self, mail: &Mail) -> Result<Arrival, Bounce> {
-        let log = self.run.fence.log(LogName::machine(&self.name));
+    async fn arrive(&mut self, message: &Message) -> Result<Arrival, RouteError> {
+        let log = self.local.fence.log(LogName::machine(&self.name));
         let mut wake_in = None;
-        let needs_slot = match mail {
-            Mail::Order { order: Order::Create(offer), terms, .. } => {
+        let needs_slot = match message {
+            Message::Command { order: Command::Create(offer), terms, .. } => {
                 return self.create(&log, offer, terms).await;
             }
-            Mail::Order { order: Order::Release { .. } | Order::Tidy(_), .. } => {
-                return Err(Bounce::Moved(None));
+            Message::Command { order: Command::Release { .. } | Command::Tidy(_), .. } => {
+                return Err(RouteError::Moved(None));
             }
-            Mail::Order {
-                order: Order::Take { from: Some(from), even_if_awake }, terms, ..
+            Message::Command {
+                order: Command::Take { from: Some(from), even_if_awake },
+                terms,
+                ..
             } => {
                 wake_in = self.invite(from, *even_if_awake, terms.deadline).await?;
                 true
             }
-            Mail::Order { order, terms, .. } => order.needs_slot(terms.epochs.only),
-            Mail::Request { .. } => true,
+            Message::Command { order, terms, .. } => order.needs_slot(terms.epochs.only),
+            Message::Request { .. } => true,
         };
         for _ in 0..CLAIM_ATTEMPTS {
-            if let Ok(machine) = self.take_over_in_turn(&log, mail, needs_slot).await? {
+            if let Ok(machine) = self.take_over_in_turn(&log, message, needs_slot).await? {
                 let wakes = wake_in == Some(machine.last().epoch);
                 return Ok(Arrival::Claimed { machine, volume: None, wakes });
             }
         }
-        Err(Bounce::Moved(None))
+        Err(RouteError::Moved(None))
     }
 
-    fn take_slot(&mut self, is_needed: bool) -> Result<(), Bounce> {
+    fn take_slot(&mut self, is_needed: bool) -> Result<(), RouteError> {
         if self.slot.is_none() {
-            self.slot = Some(Slot::take(&self.run, is_needed)?);
+            self.slot = Some(Slot::take(&self.local, is_needed)?);
         }
         Ok(())
     }
@@ -145,35 +145,35 @@ impl Desk {
     /// If its guest is to go on running, returns the epoch that follows the release.
     async fn invite(
         &mut self,
-        from: &Run,
+        from: &Incarnation,
         even_if_awake: bool,
         deadline: Instant,
-    ) -> Result<Option<Epoch>, Bounce> {
+    ) -> Result<Option<Epoch>, RouteError> {
         self.take_slot(true)?;
-        let call = Call::order(&self.name, Order::Release { even_if_awake });
-        let Answer::Report(report) = self.run.call_on(from, call, deadline).await? else {
+        let call = Call::order(&self.name, Command::Release { even_if_awake });
+        let Answer::Report(report) = self.local.call_on(from, call, deadline).await? else {
             return Ok(None);
         };
-        self.run.gossip().learn(report.row);
+        self.local.gossip().learn(report.row);
         Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
     }
 
     async fn take_over_in_turn(
         &mut self,
         log: &Log,
-        mail: &Mail,
+        message: &Message,
         needs_slot: bool,
-    ) -> Result<Result<Writer, Fenced>, Bounce> {
-        if !matches!(mail, Mail::Request { .. }) {
-            return self.take_over(log, mail, needs_slot).await;
+    ) -> Result<Result<Writer, Fenced>, RouteError> {
+        if !matches!(message, Message::Request { .. }) {
+            return self.take_over(log, message, needs_slot).await;
         }
-        let run = self.run.clone();
-        let turn = run.machines.takeovers.enter(1).await.map_err(|swamped| {
+        let local = self.local.clone();
+        let turn = local.machines.takeovers.enter(1).await.map_err(|swamped| {
             metrics::counter!("roost_wakes_refused_total").increment(1);
-            Bounce::Failed(Code::Overloaded.because(swamped.to_string()))
+            RouteError::Failed(Code::Overloaded.because(swamped.to_string()))
         })?;
-        let mut taking = std::pin::pin!(self.take_over(log, mail, needs_slot));
-        let in_time = run.env.timeout(LONGEST_TURN, &mut taking).await;
+        let mut taking = std::pin::pin!(self.take_over(log, message, needs_slot));
+        let in_time = local.env.timeout(LONGEST_TURN, &mut taking).await;
         drop(turn);
         match in_time {
             Ok(taken) => taken,
@@ -185,49 +185,52 @@ impl Desk {
     async fn take_over(
         &mut self,
         log: &Log,
-        mail: &Mail,
+        message: &Message,
         needs_slot: bool,
-    ) -> Result<Result<Writer, Fenced>, Bounce> {
-        let (run, class) = (self.run.clone(), self.class_for(mail));
+    ) -> Result<Result<Writer, Fenced>, RouteError> {
+        let (local, class) = (self.local.clone(), self.class_for(message));
         // The replica usually names the owner, so its lease can be read beside the log.
         let read_lease = async {
-            let owner = run.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
-            if let Some(owner) = owner.filter(|&owner| run.gossip().has_ended(owner)) {
-                let _ = run.fence.lease_end(owner, class).await;
+            let owner = local.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
+            if let Some(owner) = owner.filter(|&owner| local.gossip().has_ended(owner)) {
+                let _ = local.fence.lease_end(owner, class).await;
             }
         };
         let (tail, ()) = futures::join!(log.tail(class), read_lease);
-        let tail = tail?.ok_or(Bounce::Moved(None))?;
+        let tail = tail?.ok_or(RouteError::Moved(None))?;
         let last = &tail.record;
-        let moved = || Bounce::Moved(Some(run.observe(log.name(), last)));
+        let moved = || RouteError::Moved(Some(local.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
-        let vacancy = run.fence.vacancy(last, &run.lease, self.class_for(mail)).await?;
+        let vacancy = local.fence.vacancy(last, &local.lease, self.class_for(message)).await?;
         let vacancy = vacancy.ok_or_else(moved)?;
-        if let Some(owner) = machine.owner.as_ref().filter(|owner| owner.id != run.id()) {
-            run.gossip().announce_ended(owner.id);
+        if let Some(owner) = machine.owner.as_ref().filter(|owner| owner.id != local.id()) {
+            local.gossip().announce_ended(owner.id);
         }
         // The owner checks too, but a refusal should leave the machine where it is.
-        mail.check_token(machine).inspect_err(|_| drop(moved()))?;
+        message.check_token(machine).inspect_err(|_| drop(moved()))?;
         // A restore and a delete have no use for the saved state, and are the ways out if it is damaged.
-        if !matches!(mail, Mail::Order { order: Order::Delete | Order::Restore { .. }, .. }) {
-            log.check_packs(&tail, machine.saved.usable().packs(), self.class_for(mail)).await?;
+        if !matches!(
+            message,
+            Message::Command { order: Command::Delete | Command::Restore { .. }, .. }
+        ) {
+            log.check_packs(&tail, machine.saved.usable().packs(), self.class_for(message)).await?;
         }
-        if needs_slot && !run.host.parts.driver.drivers().covers(machine.settings.needs()) {
+        if needs_slot && !local.host.parts.driver.drivers().covers(machine.settings.needs()) {
             drop(moved());
-            return Err(Bounce::Full);
+            return Err(RouteError::Full);
         }
         self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
-        if !run.lease.is_live() {
+        if !local.lease.is_live() {
             return Err(lapsed());
         }
 
-        let (owner, saved) = (Some(run.lease.run().clone()), machine.saved.usable());
-        let read_ahead = self.read_ahead_for(mail, &machine.settings, &saved);
+        let (owner, saved) = (Some(local.lease.incarnation().clone()), machine.saved.usable());
+        let read_ahead = self.read_ahead_for(message, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
-        let claimed = log.take_over(vacancy, state, self.class_for(mail)).await;
+        let claimed = log.take_over(vacancy, state, self.class_for(message)).await;
         if let Ok(writer) = &claimed {
             self.read_ahead = read_ahead;
-            run.host.bin.discard(strays(log.name(), writer.last(), &tail.objects));
+            local.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
             let how = if machine.owner.is_some() { "rescue" } else { "move" };
             metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
@@ -238,14 +241,21 @@ impl Desk {
     /// Begins to read what a waiting request's wake will need, beside the claim and not after it.
     /// This only fills the cache, so it needs no right to the machine. But the claim may be refused,
     /// and so it is not done when the bucket is short of room.
-    fn read_ahead_for(&self, mail: &Mail, settings: &Settings, saved: &Snapshot) -> Option<Spaces> {
-        let run = &self.run;
-        let wakes = matches!(mail, Mail::Request { .. });
-        (wakes && run.machines.takeovers.is_calm() && run.host.parts.chunks.is_calm()).then(|| {
-            let spaces = Spaces::open(run, settings, saved);
-            run.env.spawn(spaces.clone().prefetch());
-            spaces
-        })
+    fn read_ahead_for(
+        &self,
+        message: &Message,
+        settings: &Settings,
+        saved: &Snapshot,
+    ) -> Option<Spaces> {
+        let local = &self.local;
+        let wakes = matches!(message, Message::Request { .. });
+        (wakes && local.machines.takeovers.is_calm() && local.host.parts.chunks.is_calm()).then(
+            || {
+                let spaces = Spaces::open(local, settings, saved);
+                local.env.spawn(spaces.clone().prefetch());
+                spaces
+            },
+        )
     }
 
     async fn create(
@@ -253,17 +263,17 @@ impl Desk {
         log: &Log,
         Offer { create, since }: &Offer,
         terms: &Terms,
-    ) -> Result<Arrival, Bounce> {
-        if self.run.machines.is_on_probation() {
+    ) -> Result<Arrival, RouteError> {
+        if self.local.machines.is_on_probation() {
             // Not `Full`: it has room, and will soon be allowed to use it.
-            return Err(Bounce::Moved(None));
+            return Err(RouteError::Moved(None));
         }
         let has_slot = self.take_slot(true);
-        // Most names are new. Nothing but a marker is written if that guess is wrong.
+        // Most names are new. Nothing but an intent record is written if that guess is wrong.
         let mut is_guessing = has_slot.is_ok()
             && create.settings.volume.is_none()
             && create.life.is_none()
-            && self.run.gossip().get(log.name()).is_none();
+            && self.local.gossip().get(log.name()).is_none();
         let mut volume_refusal = None;
         for _ in 0..CLAIM_ATTEMPTS {
             let tail = match std::mem::take(&mut is_guessing) {
@@ -272,14 +282,14 @@ impl Desk {
             };
             let last = tail.as_ref().map(|tail| &tail.record);
             if let Some(last) = last.filter(|last| last.machine().is_some()) {
-                self.run.observe(log.name(), last);
+                self.local.observe(log.name(), last);
                 return answer_repeated_create(self, last, create).map(Arrival::Repeated);
             }
             if let Some(tail) = &tail
-                && log.has_buried(create.call, tail, *since).await?
+                && log.has_tombstone_of(create.call, tail, *since).await?
             {
                 let why = format!("{} was created, and has been deleted since", log.name());
-                return Err(Bounce::Failed(Code::Interrupted.because(why)));
+                return Err(RouteError::Failed(Code::Interrupted.because(why)));
             }
             Record::next_life(last).check(create.life)?;
             volume_refusal.take().map_or(has_slot.clone(), Err)?;
@@ -287,13 +297,13 @@ impl Desk {
                 Ok(Ok(arrival)) => return Ok(arrival),
                 Ok(Err(Fenced)) => {}
                 // The volume may have gone to an earlier copy of this very request.
-                Err(Bounce::Failed(error)) if error.code == Code::VolumeAttached => {
-                    volume_refusal = Some(Bounce::Failed(error));
+                Err(RouteError::Failed(error)) if error.code == Code::VolumeAttached => {
+                    volume_refusal = Some(RouteError::Failed(error));
                 }
-                Err(bounce) => return Err(bounce),
+                Err(route_error) => return Err(route_error),
             }
         }
-        Err(Bounce::Later(Code::Unavailable.because(format!("{} is contended", log.name()))))
+        Err(RouteError::Later(Code::Unavailable.because(format!("{} is contended", log.name()))))
     }
 
     /// Writes all that must exist before a birth, and then the birth.
@@ -303,19 +313,21 @@ impl Desk {
         last: Option<&Record>,
         create: &Create,
         terms: &Terms,
-    ) -> Result<Result<Arrival, Fenced>, Bounce> {
-        let (run, class) = (&self.run, Class::Waiting);
+    ) -> Result<Result<Arrival, Fenced>, RouteError> {
+        let (local, class) = (&self.local, Class::Waiting);
         let position = last.map(Record::next).unwrap_or_default();
-        let birth = Birth::attempt(position, create.call, run.env.random());
+        let birth = Birth::attempt(position, create.call, local.env.random());
         let Life(epoch) = Record::next_life(last);
 
-        let marker = Marker { log: log.name().clone(), position };
-        let marked = async { Ok(run.fence.mark(&marker, class).await?) };
+        let intent = Intent { log: log.name().clone(), position };
+        let marked = async { Ok(local.fence.mark(&intent, class).await?) };
         let pinned = async {
             match &create.forked {
-                Some(fork) if !run.fence.pin(&fork.origin, &self.name, birth, class).await? => Err(
-                    Bounce::Failed(Code::Unavailable.because("the parent changed during the fork")),
-                ),
+                Some(fork) if !local.fence.pin(&fork.origin, &self.name, birth, class).await? => {
+                    Err(RouteError::Failed(
+                        Code::Unavailable.because("the parent changed during the fork"),
+                    ))
+                }
                 _ => Ok(()),
             }
         };
@@ -323,19 +335,19 @@ impl Desk {
         let mut volume = None;
         if let Some(name) = &create.settings.volume {
             let holder = Holder { machine: self.name.clone(), birth };
-            volume = Some(Box::new(run.reserve_volume(name, holder, epoch).await?));
+            volume = Some(Box::new(local.reserve_volume(name, holder, epoch).await?));
         }
         // On every attempt: once the caller has given up it may create the machine elsewhere, and
         // delete it again. A birth aimed before then can only find its position taken.
-        if !run.lease.is_live() {
+        if !local.lease.is_live() {
             return Err(lapsed());
         }
-        let now = run.env.now();
+        let now = local.env.now();
         if now >= terms.deadline || !terms.begin(now) {
-            return Err(Bounce::Failed(Code::Unavailable.because("the bucket was too slow")));
+            return Err(RouteError::Failed(Code::Unavailable.because("the bucket was too slow")));
         }
 
-        let owner = run.lease.run().clone();
+        let owner = local.lease.incarnation().clone();
         let machine = Machine {
             birth,
             receipt: Receipt {
@@ -357,24 +369,24 @@ impl Desk {
     }
 }
 
-fn lapsed() -> Bounce {
-    Bounce::Later(Code::Unavailable.because("the new host's lease has lapsed"))
+fn lapsed() -> RouteError {
+    RouteError::Later(Code::Unavailable.because("the new host's lease has lapsed"))
 }
 
 /// The first answer again if `create` is what made the machine in `record`, or else a refusal.
 pub(super) fn answer_repeated_create(
-    desk: &Desk,
+    context: &ActorContext,
     record: &Record,
     create: &Create,
-) -> Result<Report, Bounce> {
+) -> Result<Report, RouteError> {
     if let Some(machine) = record.machine() {
         machine.life().check(create.life)?;
     }
     match record.machine() {
         Some(Machine { receipt, birth, .. }) if receipt.request == create.request => {
             let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };
-            Ok(desk.notice.report(&desk.name, record, created))
+            Ok(context.notice.report(&context.name, record, created))
         }
-        _ => Err(Bounce::Failed(crate::create::name_taken(&LogName::machine(&desk.name)))),
+        _ => Err(RouteError::Failed(crate::create::name_taken(&LogName::machine(&context.name)))),
     }
 }

@@ -15,7 +15,7 @@ use roost_types::{Env, Instant, PAGE_BYTES, PAGES_PER_MIB, Safeguard, Settings, 
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
 /// How old a write to the root disk may get before a flush begins.
 const FLUSH_AFTER: Duration = Duration::from_secs(20);
@@ -43,12 +43,12 @@ pub struct Spaces {
 }
 
 impl Spaces {
-    pub fn open(run: &ThisRun, settings: &Settings, saved: &Snapshot) -> Self {
+    pub fn open(local: &LocalIncarnation, settings: &Settings, saved: &Snapshot) -> Self {
         let open = |manifest: &Manifest, pages| {
-            Space::open(&run.host.parts.chunks, manifest.clone(), pages)
+            Space::open(&local.host.parts.chunks, manifest.clone(), pages)
         };
         let disk = RootDisk {
-            env: run.env.clone(),
+            env: local.env.clone(),
             space: open(&saved.disk, u64::from(settings.disk_mib) * PAGES_PER_MIB),
             exposure: Mutex::default(),
             is_filling: Notify::new(),
@@ -96,10 +96,11 @@ impl Spaces {
             DeviceState::Inline(state) => return Ok(state.clone()),
             DeviceState::Paged { bytes } => *bytes as usize,
         };
-        let runs = [PageRun { first: 0, count: length.div_ceil(PAGE_BYTES) as u32 }];
+        let incarnations = [PageRun { first: 0, count: length.div_ceil(PAGE_BYTES) as u32 }];
         let mut pages = vec![0; length.next_multiple_of(PAGE_BYTES)];
         // The driver would fetch the working set next: let that share the wait.
-        futures::join!(read(env, &self.devices, &runs, &mut pages), self.memory.prefetch()).0?;
+        futures::join!(read(env, &self.devices, &incarnations, &mut pages), self.memory.prefetch())
+            .0?;
         pages.truncate(length);
         Ok(pages.into())
     }
@@ -152,9 +153,14 @@ impl Spaces {
 }
 
 /// Reads for a guest. While the bucket is away the guest stalls, rather than being lost.
-async fn read(env: &Env, space: &Space, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+async fn read(
+    env: &Env,
+    space: &Space,
+    incarnations: &[PageRun],
+    out: &mut [u8],
+) -> Result<(), DiskError> {
     loop {
-        match space.read(runs, out).await {
+        match space.read(incarnations, out).await {
             Err(error) if error.is_retryable() => env.sleep(env.jitter(RETRY_AFTER)).await,
             outcome => return outcome.map_err(|error| DiskError(error.to_string())),
         }
@@ -233,8 +239,8 @@ impl Disk for RootDisk {
         self.space.pages()
     }
 
-    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
-        read(&self.env, &self.space, runs, out).await
+    async fn read(&self, incarnations: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        read(&self.env, &self.space, incarnations, out).await
     }
 
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
@@ -289,12 +295,12 @@ impl Progress {
 
 impl Volume {
     /// Opens the volume that `writer` has claimed. It commits until the task is dropped.
-    pub fn open(run: &Arc<ThisRun>, writer: Writer) -> (Arc<Self>, Task) {
+    pub fn open(local: &Arc<LocalIncarnation>, writer: Writer) -> (Arc<Self>, Task) {
         let record = writer.last().volume().expect("a volume's writer holds a volume");
         let pages = u64::from(record.size_mib) * PAGES_PER_MIB;
         let volume = Arc::new(Self {
-            env: run.env.clone(),
-            space: Space::open(&run.host.parts.chunks, record.data.clone(), pages),
+            env: local.env.clone(),
+            space: Space::open(&local.host.parts.chunks, record.data.clone(), pages),
             progress: Mutex::new(Progress {
                 written: record.writes,
                 wanted: 0,
@@ -304,7 +310,7 @@ impl Volume {
             committed: Notify::new(),
             failed: CancellationToken::new(),
         });
-        let task = run.env.spawn_owned(volume.clone().commit_on_demand(run.clone(), writer));
+        let task = local.env.spawn_owned(volume.clone().commit_on_demand(local.clone(), writer));
         (volume, task)
     }
 
@@ -328,7 +334,7 @@ impl Volume {
         self.failed.is_cancelled()
     }
 
-    async fn commit_on_demand(self: Arc<Self>, run: Arc<ThisRun>, mut writer: Writer) {
+    async fn commit_on_demand(self: Arc<Self>, local: Arc<LocalIncarnation>, mut writer: Writer) {
         let _failed_when_dropped = self.failed.drop_guard_ref();
         let mut hurry_until = Instant::default();
         loop {
@@ -337,7 +343,7 @@ impl Volume {
             if !self.env.upholds(Safeguard::DurableAck) {
                 self.env.sleep(Duration::from_secs(1)).await;
             }
-            if let Err(error) = Box::pin(self.commit(&run, &mut writer)).await {
+            if let Err(error) = Box::pin(self.commit(&local, &mut writer)).await {
                 tracing::error!(volume = %writer.log().name().name, %error, "cannot commit");
                 return;
             }
@@ -348,7 +354,11 @@ impl Volume {
         }
     }
 
-    async fn commit(&self, run: &ThisRun, writer: &mut Writer) -> Result<(), CommitError> {
+    async fn commit(
+        &self,
+        local: &LocalIncarnation,
+        writer: &mut Writer,
+    ) -> Result<(), CommitError> {
         let (frozen, writes) = {
             let progress = self.progress.lock();
             if progress.durable == progress.written {
@@ -357,13 +367,13 @@ impl Volume {
             (self.space.freeze(), progress.written)
         };
         let class = Class::Waiting;
-        let (added, pack, staged) = draft(run, writer, &[&frozen], class).await?;
+        let (added, pack, staged) = draft(local, writer, &[&frozen], class).await?;
         let mut record = writer.last().volume().expect("a volume's writer holds a volume").clone();
         (record.data, record.writes) = (added[0].manifest.clone(), writes);
         let state = State::Volume(Box::new(record));
         let dropped = writer.append(pack, writer.last().epoch, state, class).await?;
         staged.committed();
-        run.host.bin.discard(dropped);
+        local.host.delete_queue.discard(dropped);
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);
         self.progress.lock().durable = writes;
         self.committed.notify_waiters();
@@ -377,8 +387,8 @@ impl Disk for Volume {
         self.space.pages()
     }
 
-    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
-        read(&self.env, &self.space, runs, out).await
+    async fn read(&self, incarnations: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        read(&self.env, &self.space, incarnations, out).await
     }
 
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
@@ -414,7 +424,7 @@ pub enum CommitError {
 
 /// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away.
 pub async fn draft(
-    run: &ThisRun,
+    local: &LocalIncarnation,
     writer: &Writer,
     spaces: &[&Frozen],
     class: Class,
@@ -422,7 +432,7 @@ pub async fn draft(
     loop {
         let attempt = async {
             let log = writer.log().name().clone();
-            let mut draft = Draft::new(&run.host.parts.chunks, log, writer.last().next(), class);
+            let mut draft = Draft::new(&local.host.parts.chunks, log, writer.last().next(), class);
             let mut added = Vec::new();
             for frozen in spaces {
                 added.push(draft.add(frozen).await?);
@@ -431,7 +441,9 @@ pub async fn draft(
             Ok::<_, roost_chunks::DraftError>((added, pack, staged))
         };
         match attempt.await {
-            Err(error) if error.is_retryable() => run.env.sleep(run.env.jitter(RETRY_AFTER)).await,
+            Err(error) if error.is_retryable() => {
+                local.env.sleep(local.env.jitter(RETRY_AFTER)).await
+            }
             outcome => return Ok(outcome?),
         }
     }

@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use roost_types::Code;
 use tokio::sync::Notify;
 
-use super::registry::Mail;
-use crate::routing::Bounce;
+use super::registry::Message;
+use crate::routing::RouteError;
 
 /// How many messages of one urgency may wait, so that a flood of others cannot keep a delete out.
-const MAX_MAIL: usize = 4096;
+const MAX_MESSAGE: usize = 4096;
 
 /// The actor's end. Dropping it drops all that is waiting, which tells the senders.
 #[derive(Default)]
@@ -31,23 +31,23 @@ struct Shared {
 #[derive(Default)]
 struct State {
     /// By falling urgency, and then in the order of arrival.
-    queue: VecDeque<Box<Mail>>,
+    queue: VecDeque<Box<Message>>,
     is_closed: bool,
 }
 
 impl Sender {
-    pub fn post(&self, mail: Box<Mail>) -> Result<(), Bounce> {
-        let (mut state, urgency) = (self.0.state.lock(), mail.urgency());
+    pub fn post(&self, message: Box<Message>) -> Result<(), RouteError> {
+        let (mut state, urgency) = (self.0.state.lock(), message.urgency());
         if state.is_closed {
-            return Err(Bounce::Moved(None));
+            return Err(RouteError::Moved(None));
         }
         let first = state.queue.partition_point(|other| other.urgency() > urgency);
         let end = state.queue.partition_point(|other| other.urgency() >= urgency);
-        if end - first >= MAX_MAIL {
+        if end - first >= MAX_MESSAGE {
             let full = Code::Overloaded.because("too much is waiting for the machine");
-            return Err(Bounce::Failed(full));
+            return Err(RouteError::Failed(full));
         }
-        state.queue.insert(end, mail);
+        state.queue.insert(end, message);
         self.0.posted.notify_one();
         Ok(())
     }
@@ -63,25 +63,25 @@ impl Mailbox {
     }
 
     /// Takes the first message.
-    pub fn take(&self) -> Option<Box<Mail>> {
+    pub fn take(&self) -> Option<Box<Message>> {
         self.take_if(|_| true)
     }
 
     /// Takes the first message that is `wanted`.
-    pub fn take_if(&self, wanted: impl Fn(&Mail) -> bool) -> Option<Box<Mail>> {
+    pub fn take_if(&self, wanted: impl Fn(&Message) -> bool) -> Option<Box<Message>> {
         let queue = &mut self.0.state.lock().queue;
-        let mail = queue.remove(queue.iter().position(|mail| wanted(mail))?);
+        let message = queue.remove(queue.iter().position(|message| wanted(message))?);
         if queue.is_empty() {
             // A machine that sleeps should not keep the room that a herd once needed.
             queue.shrink_to(1);
         }
-        mail
+        message
     }
 
     /// Returns a message that was taken, ahead of the others of its urgency.
-    pub fn put_back(&self, mail: Box<Mail>) {
+    pub fn put_back(&self, message: Box<Message>) {
         let queue = &mut self.0.state.lock().queue;
-        queue.insert(queue.partition_point(|other| other.urgency() > mail.urgency()), mail);
+        queue.insert(queue.partition_point(|other| other.urgency() > message.urgency()), message);
     }
 
     /// Completes if a message has been posted since this last completed.

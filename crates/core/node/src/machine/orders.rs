@@ -3,19 +3,19 @@
 use std::sync::Arc;
 
 use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
-use roost_types::{HostName, Life, Position, Profile, Row, Run, Settings};
+use roost_types::{HostName, Incarnation, Life, Position, Profile, Row, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::scribe::Edit;
+use super::log_writer::Edit;
 use crate::{CheckpointInfo, Timeout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum Command {
     /// Claim the name, and own the new machine.
     Create(Box<Offer>),
     /// Own the machine if it is an orphan, or if `from` will release it. Nobody is waiting.
     Take {
-        from: Option<Run>,
+        from: Option<Incarnation>,
         even_if_awake: bool,
     },
     /// Save the machine and leave it without an owner.
@@ -94,7 +94,7 @@ pub(crate) struct Forked {
     pub parent_epoch: roost_types::Epoch,
 }
 
-impl Order {
+impl Command {
     /// Whether doing it twice is as good as doing it once, and answers the same.
     pub fn may_repeat(&self) -> bool {
         !matches!(

@@ -13,16 +13,16 @@ use roost_types::{Code, Drivers, Epoch, Instant, Life, LogName, Name, Safeguard}
 use tokio::sync::oneshot;
 
 use super::arrival;
-use super::door::{Admission, Door, Pass};
+use super::gate::{Admission, Permit, RequestGate};
 use super::mailbox::{self, Mailbox};
-use super::orders::{Detail, Order, Report, Urgency};
+use super::orders::{Command, Detail, Report, Urgency};
 use super::queued::QueuedBytes;
 use super::sleeps::Sleeps;
 use super::turnstile::Turnstile;
 use crate::Config;
 use crate::calls::Answer;
-use crate::routing::Bounce;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
+use crate::routing::RouteError;
 
 /// How many names a host may be working on beyond the machines that it has slots for.
 const MAX_ARRIVALS: usize = 2048;
@@ -52,20 +52,20 @@ struct Inner {
 
 struct Handle {
     mailbox: mailbox::Sender,
-    notice: Arc<Notice>,
+    notice: Arc<MachineStatus>,
 }
 
 /// What an actor shows to the rest of the host.
 #[derive(Default)]
-pub(super) struct Notice {
+pub(super) struct MachineStatus {
     /// The last commit, for as long as this host owns the machine.
     pub record: Mutex<Option<Arc<Record>>>,
-    pub door: Mutex<Option<Arc<Door>>>,
+    pub gate: Mutex<Option<Arc<RequestGate>>>,
     /// Sleeps that are not in the bucket yet.
     pub sleeps_in_flight: AtomicU32,
     /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
     pub is_epoch_ending: AtomicBool,
-    /// Whether a guest is being started. Its process may exist, though it has no door yet.
+    /// Whether a guest is being started. Its process may exist, though it has no gate yet.
     pub is_starting: AtomicBool,
     /// Whether a large commit is being uploaded.
     pub is_uploading: AtomicBool,
@@ -74,11 +74,11 @@ pub(super) struct Notice {
     pub console: Console,
 }
 
-pub(super) type Reply<T> = oneshot::Sender<Result<T, Bounce>>;
+pub(super) type Reply<T> = oneshot::Sender<Result<T, RouteError>>;
 
-pub(super) enum Mail {
-    Request { admission: Admission, arrived: Instant, reply: Reply<Pass> },
-    Order { order: Order, terms: Terms, reply: Reply<Report> },
+pub(super) enum Message {
+    Request { admission: Admission, arrived: Instant, reply: Reply<Permit> },
+    Command { order: Command, terms: Terms, reply: Reply<Report> },
 }
 
 /// The epochs in which an order may be carried out.
@@ -109,42 +109,42 @@ impl Terms {
     }
 }
 
-impl Mail {
+impl Message {
     pub fn urgency(&self) -> Urgency {
         match self {
             Self::Request { .. } => Urgency::Ordinary,
-            Self::Order { order, .. } => order.urgency(),
+            Self::Command { order, .. } => order.urgency(),
         }
     }
 
     pub fn is_abandoned(&self) -> bool {
         match self {
             Self::Request { reply, .. } => reply.is_closed(),
-            Self::Order { reply, .. } => reply.is_closed(),
+            Self::Command { reply, .. } => reply.is_closed(),
         }
     }
 
     /// Refuses a caller whose token is not good for `machine`.
-    pub fn check_token(&self, machine: &Machine) -> Result<(), Bounce> {
+    pub fn check_token(&self, machine: &Machine) -> Result<(), RouteError> {
         match self {
             Self::Request { admission, .. } => admission.check(&machine.settings, machine.life()),
-            Self::Order { terms, .. } => Ok(machine.life().check(terms.epochs.life)?),
+            Self::Command { terms, .. } => Ok(machine.life().check(terms.epochs.life)?),
         }
     }
 
-    pub fn bounce(self, bounce: Bounce) {
+    pub fn route_error(self, route_error: RouteError) {
         match self {
-            Self::Request { reply, .. } => drop(reply.send(Err(bounce))),
-            Self::Order { reply, .. } => drop(reply.send(Err(bounce))),
+            Self::Request { reply, .. } => drop(reply.send(Err(route_error))),
+            Self::Command { reply, .. } => drop(reply.send(Err(route_error))),
         }
     }
 }
 
-impl Notice {
+impl MachineStatus {
     /// Whether the machine has state that is not in the bucket.
     fn is_awake(&self) -> bool {
         // In this order: each of these is raised before the one above it is lowered.
-        let has_guest = self.door.lock().is_some();
+        let has_guest = self.gate.lock().is_some();
         has_guest || self.sleeps_in_flight.load(SeqCst) > 0 || self.is_epoch_ending.load(SeqCst)
     }
 
@@ -166,20 +166,20 @@ impl Notice {
 }
 
 /// One of this host's slots, until it is dropped.
-pub(super) struct Slot(Arc<ThisRun>);
+pub(super) struct Slot(Arc<LocalIncarnation>);
 
 impl Slot {
     /// Takes a slot. Unless `is_needed`, the host gives one that it does not have, for a moment.
-    pub fn take(run: &Arc<ThisRun>, is_needed: bool) -> Result<Self, Bounce> {
-        let mut inner = run.machines.inner.lock();
-        let has_room = inner.slots_taken < run.machines.slots && !inner.draining;
+    pub fn take(local: &Arc<LocalIncarnation>, is_needed: bool) -> Result<Self, RouteError> {
+        let mut inner = local.machines.inner.lock();
+        let has_room = inner.slots_taken < local.machines.slots && !inner.draining;
         if inner.on_probation || inner.closing || (is_needed && !has_room) {
-            return Err(Bounce::Full);
+            return Err(RouteError::Full);
         }
         inner.slots_taken += 1;
         drop(inner);
-        run.advertise();
-        Ok(Self(run.clone()))
+        local.advertise();
+        Ok(Self(local.clone()))
     }
 }
 
@@ -251,7 +251,7 @@ impl Machines {
         self.inner.lock().closing
     }
 
-    fn notice(&self, name: &Name) -> Option<Arc<Notice>> {
+    fn notice(&self, name: &Name) -> Option<Arc<MachineStatus>> {
         self.inner.lock().actors.get(name).map(|handle| handle.notice.clone())
     }
 
@@ -284,32 +284,32 @@ impl Machines {
     }
 
     /// Shows or withdraws a machine's running guest.
-    pub(super) fn set_door(&self, notice: &Notice, door: Option<Arc<Door>>) {
-        let is_running = door.is_some();
-        let was_running = std::mem::replace(&mut *notice.door.lock(), door).is_some();
+    pub(super) fn set_gate(&self, notice: &MachineStatus, gate: Option<Arc<RequestGate>>) {
+        let is_running = gate.is_some();
+        let was_running = std::mem::replace(&mut *notice.gate.lock(), gate).is_some();
         let mut inner = self.inner.lock();
         inner.running = inner.running + u32::from(is_running) - u32::from(was_running);
     }
 
-    /// The actor's next mail. If there is none the actor is forgotten, so none can come any more.
-    pub(super) fn next_or_retire(&self, name: &Name, mailbox: &Mailbox) -> Option<Box<Mail>> {
+    /// The actor's next message. If there is none the actor is forgotten, so none can come any more.
+    pub(super) fn next_or_retire(&self, name: &Name, mailbox: &Mailbox) -> Option<Box<Message>> {
         let mut inner = self.inner.lock();
-        let mail = mailbox.take();
-        if mail.is_none() {
+        let message = mailbox.take();
+        if message.is_none() {
             inner.actors.remove(name);
         }
-        mail
+        message
     }
 
     /// Kills every guest, once the actors have been stopped.
     pub async fn abandon(&self) {
         let actors = std::mem::take(&mut self.inner.lock().actors);
-        let doors = actors.values().filter_map(|handle| handle.notice.door.lock().clone());
-        futures::future::join_all(doors.map(|door| async move { door.slam().await })).await;
+        let gates = actors.values().filter_map(|handle| handle.notice.gate.lock().clone());
+        futures::future::join_all(gates.map(|gate| async move { gate.slam().await })).await;
     }
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     pub fn owns(&self, name: &Name) -> bool {
         let notice = self.machines.notice(name);
         notice.is_some_and(|notice| notice.record.lock().is_some())
@@ -319,29 +319,29 @@ impl ThisRun {
         self: &Arc<Self>,
         name: &Name,
         admission: Admission,
-    ) -> Result<Pass, Bounce> {
+    ) -> Result<Permit, RouteError> {
         let arrived = self.env.now();
         self.check_lease()?;
         if !self.env.upholds(Safeguard::QuietActivity) {
             self.gossip_activity(name);
         }
-        let door = self.machines.notice(name).and_then(|notice| notice.door.lock().clone());
-        if let Some(door) = door
-            && let Some(pass) = door.enter(admission, None)
+        let gate = self.machines.notice(name).and_then(|notice| notice.gate.lock().clone());
+        if let Some(gate) = gate
+            && let Some(pass) = gate.enter(admission, None)
         {
             // A request that is refused has still kept its machine awake: a wake would cost more.
             let pass = pass?;
-            let is_quiet = || door.is_quiet(arrived);
-            self.machines.turnstile.check_request(arrived, is_quiet).map_err(Bounce::Failed)?;
+            let is_quiet = || gate.is_quiet(arrived);
+            self.machines.turnstile.check_request(arrived, is_quiet).map_err(RouteError::Failed)?;
             return Ok(pass);
         }
         let (reply, replied) = oneshot::channel();
-        self.post(name, Mail::Request { admission, arrived, reply })?;
+        self.post(name, Message::Request { admission, arrived, reply })?;
         match self.env.timeout_at(admission.deadline, replied).await {
-            Ok(reply) => reply.unwrap_or(Err(Bounce::Moved(None))),
+            Ok(reply) => reply.unwrap_or(Err(RouteError::Moved(None))),
             Err(_) => {
                 let late = format!("machine {name} did not wake in time");
-                Err(Bounce::Failed(Code::Unavailable.because(late)))
+                Err(RouteError::Failed(Code::Unavailable.because(late)))
             }
         }
     }
@@ -357,16 +357,16 @@ impl ThisRun {
     pub async fn order(
         self: &Arc<Self>,
         name: &Name,
-        order: Order,
+        order: Command,
         epochs: Epochs,
         deadline: Instant,
-    ) -> Result<Answer, Bounce> {
+    ) -> Result<Answer, RouteError> {
         self.check_lease()?;
         let may_repeat = order.may_repeat();
         let decided = Arc::new(OnceLock::new());
         let terms = Terms { epochs, arrived: self.env.now(), deadline, has_begun: decided.clone() };
         let (reply, replied) = oneshot::channel();
-        self.post(name, Mail::Order { order, terms, reply })?;
+        self.post(name, Message::Command { order, terms, reply })?;
 
         let outcome = self.env.timeout_at(deadline, replied).await;
         let has_begun = *decided.get_or_init(|| false);
@@ -377,42 +377,42 @@ impl ThisRun {
             Ok(Ok(Ok(report))) if self.await_lease(deadline).await => {
                 Ok(Answer::Report(Box::new(report)))
             }
-            Ok(Ok(Err(bounce))) => Err(bounce),
-            Ok(Err(_)) if !has_begun => Err(Bounce::Moved(None)),
-            Ok(_) => Err(Bounce::Unanswered),
+            Ok(Ok(Err(route_error))) => Err(route_error),
+            Ok(Err(_)) if !has_begun => Err(RouteError::Moved(None)),
+            Ok(_) => Err(RouteError::Unanswered),
             Err(_) if (may_repeat || !has_begun) && self.lease.is_live() && is_uploading() => {
                 Ok(Answer::Working)
             }
-            Err(_) if has_begun => Err(Bounce::Failed(Code::Interrupted.because(late()))),
-            Err(_) => Err(Bounce::Failed(Code::Unavailable.because(late()))),
+            Err(_) if has_begun => Err(RouteError::Failed(Code::Interrupted.because(late()))),
+            Err(_) => Err(RouteError::Failed(Code::Unavailable.because(late()))),
         }
     }
 
     /// Posts to the actor of `name`, starting one if there is none.
-    fn post(self: &Arc<Self>, name: &Name, mail: Mail) -> Result<(), Bounce> {
-        let overloaded = |what| Bounce::Failed(Code::Overloaded.because(what));
+    fn post(self: &Arc<Self>, name: &Name, message: Message) -> Result<(), RouteError> {
+        let overloaded = |what| RouteError::Failed(Code::Overloaded.because(what));
         let mut inner = self.machines.inner.lock();
         if let Some(handle) = inner.actors.get(name) {
-            return handle.mailbox.post(Box::new(mail));
+            return handle.mailbox.post(Box::new(message));
         }
         if inner.actors.len() >= self.machines.slots as usize + MAX_ARRIVALS {
             return Err(overloaded("too many machines are arriving at this host"));
         }
         let mailbox = Mailbox::default();
-        let notice = Arc::new(Notice::default());
+        let notice = Arc::new(MachineStatus::default());
         inner
             .actors
             .insert(name.clone(), Handle { mailbox: mailbox.sender(), notice: notice.clone() });
         drop(inner);
-        let desk = arrival::Desk {
-            run: self.clone(),
+        let context = arrival::ActorContext {
+            local: self.clone(),
             name: name.clone(),
             notice,
             mailbox,
             slot: None,
             read_ahead: None,
         };
-        self.env.spawn(desk.act(Box::new(mail)));
+        self.env.spawn(context.act(Box::new(message)));
         Ok(())
     }
 }

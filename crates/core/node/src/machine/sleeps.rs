@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_types::Instant;
 
-use super::registry::Notice;
+use super::registry::MachineStatus;
 
 /// The bucket is behind if this many have waited this long. A few large machines may rightly take
 /// longer, and a herd may rightly be more.
@@ -26,11 +26,11 @@ pub(super) struct Sleeps(Arc<Mutex<BTreeSet<(Instant, u32)>>>);
 pub(super) struct Sleep {
     all: Sleeps,
     key: (Instant, u32),
-    notice: Arc<Notice>,
+    notice: Arc<MachineStatus>,
 }
 
 impl Sleeps {
-    pub fn begin(&self, notice: &Arc<Notice>, now: Instant) -> Sleep {
+    pub fn begin(&self, notice: &Arc<MachineStatus>, now: Instant) -> Sleep {
         let mut all = self.0.lock();
         let same_instant = all.range((now, 0)..=(now, u32::MAX)).next_back();
         let key = (now, same_instant.map_or(0, |&(_, number)| number + 1));

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roost_types::{Code, Env, Instant, Result};
 use tokio::sync::oneshot;
 
-use crate::Allowance;
+use crate::RateLimit;
 
 /// A queue that has not shrunk at so many looks in a row, this far apart, is not a herd.
 const LOOKS: u8 = 3;
@@ -32,7 +32,7 @@ const REQUEST_BURST: u32 = 64;
 
 pub(super) struct Turnstile {
     state: Mutex<State>,
-    harmless: Allowance,
+    harmless: RateLimit,
 }
 
 struct State {
@@ -72,7 +72,7 @@ impl Turnstile {
             requests_due: 0.0,
         };
         let harmless_per_s = HARMLESS_REQUESTS_PER_S_PER_TURN * starts_at_once as u32;
-        Self { state: Mutex::new(state), harmless: Allowance::new(harmless_per_s, REQUEST_BURST) }
+        Self { state: Mutex::new(state), harmless: RateLimit::new(harmless_per_s, REQUEST_BURST) }
     }
 
     /// Waits for a turn to start a guest, unless the host is overloaded.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_gossip::Status;
-use roost_types::{Instant, LogName, Name, Result, RunId};
+use roost_types::{IncarnationId, Instant, LogName, Name, Result};
 
 use super::router::{Action, Event, Hop, Router};
 use super::view::{FailureDetector, HostView};
-use super::{Bounce, RoutedCall};
+use super::{RouteError, RoutedCall};
 use crate::Node;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
 /// How long a forward may go unanswered before the owner's lease is looked at.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
@@ -30,33 +30,35 @@ impl Node {
         call: &mut C,
     ) -> Result<C::Output> {
         let mut router = Router::new(name, deadline, call.needs_slot());
-        let (mut run, mut event) = (self.this_run(), Event::Ready);
+        let (mut local, mut event) = (self.local(), Event::Ready);
         loop {
-            event = match router.step(&HostView(&run), event) {
-                Action::Attempt(hop) => match attempt(&run, hop, call).await {
+            event = match router.step(&HostView(&local), event) {
+                Action::Attempt(hop) => match attempt(&local, hop, call).await {
                     Ok(output) => return Ok(output),
-                    Err(bounce) => Event::Bounced { bounce, may_repeat: call.may_repeat() },
+                    Err(route_error) => {
+                        Event::Bounced { route_error, may_repeat: call.may_repeat() }
+                    }
                 },
                 Action::LookUp => {
                     let log = LogName::machine(name);
-                    Event::LookedUp(run.look_up(&log, deadline).await.map(|record| {
+                    Event::LookedUp(local.look_up(&log, deadline).await.map(|record| {
                         (record.row(&log), record.machine().and_then(|it| it.owner.clone()))
                     }))
                 }
                 Action::Sleep(until) => {
-                    run.env.sleep_until(until).await;
+                    local.env.sleep_until(until).await;
                     Event::Ready
                 }
                 Action::AwaitDetector => {
-                    run.await_verdict().await;
+                    local.await_verdict().await;
                     Event::Ready
                 }
                 Action::AwaitOwnLease(until) => {
-                    run.await_lease(until).await;
+                    local.await_lease(until).await;
                     Event::Ready
                 }
                 Action::StartOver => {
-                    run = self.this_run();
+                    local = self.local();
                     Event::Ready
                 }
                 Action::Fail(error) => return Err(error),
@@ -67,26 +69,28 @@ impl Node {
 
 /// Makes one attempt, and tells the failure detector whether the other host answered.
 async fn attempt<C: RoutedCall>(
-    run: &Arc<ThisRun>,
+    local: &Arc<LocalIncarnation>,
     hop: Hop,
     call: &mut C,
-) -> Result<C::Output, Bounce> {
+) -> Result<C::Output, RouteError> {
     let Some(route) = hop.route() else { return call.here().await };
-    let outcome = run.unless_ended(route.run, call.there(route)).await;
+    let outcome = local.unless_ended(route.incarnation, call.there(route)).await;
     match &outcome {
-        Err(Bounce::Unreachable | Bounce::Unanswered) => HostView(run).failed_to_reach(route.run),
-        _ => HostView(run).reached(route.run, route.via),
+        Err(RouteError::Unreachable | RouteError::Unanswered) => {
+            HostView(local).failed_to_reach(route.incarnation)
+        }
+        _ => HostView(local).reached(route.incarnation, route.via),
     }
     outcome
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     /// Waits for a forward to `peer` for as long as its lease lasts.
     pub async fn unless_ended<T>(
         self: &Arc<Self>,
-        peer: RunId,
-        forward: impl Future<Output = Result<T, Bounce>>,
-    ) -> Result<T, Bounce> {
+        peer: IncarnationId,
+        forward: impl Future<Output = Result<T, RouteError>>,
+    ) -> Result<T, RouteError> {
         let ended = async {
             let mut suspect_at = self.env.now();
             let status = || self.gossip().member(peer).map(|member| member.status);
@@ -114,7 +118,7 @@ impl ThisRun {
         tokio::select! {
             biased;
             outcome = forward => outcome,
-            () = ended => Err(Bounce::Unanswered),
+            () = ended => Err(RouteError::Unanswered),
         }
     }
 }

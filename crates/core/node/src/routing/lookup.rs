@@ -4,9 +4,9 @@ use roost_fence::record::Record;
 use roost_store::Class;
 use roost_types::{Code, Error, Instant, LogName, Result};
 
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
-impl ThisRun {
+impl LocalIncarnation {
     /// Reads what lives at `log` from the bucket, within this host's budget for that.
     pub async fn look_up(&self, log: &LogName, deadline: Instant) -> Result<Record> {
         self.allow_lookup()?;

@@ -16,7 +16,7 @@ mod view;
 
 use std::net::SocketAddr;
 
-use roost_types::{Code, Error, Row, Run, RunId};
+use roost_types::{Code, Error, Incarnation, IncarnationId, Row};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::driver::LAST_ANSWERS;
@@ -28,10 +28,13 @@ pub trait RoutedCall: Send {
     type Output: Send;
 
     /// Does it on this host.
-    fn here(&mut self) -> impl Future<Output = Result<Self::Output, Bounce>> + Send;
+    fn here(&mut self) -> impl Future<Output = Result<Self::Output, RouteError>> + Send;
 
     /// Has another host do it. The future is dropped if that host's lease ends meanwhile.
-    fn there(&mut self, route: Route) -> impl Future<Output = Result<Self::Output, Bounce>> + Send;
+    fn there(
+        &mut self,
+        route: Route,
+    ) -> impl Future<Output = Result<Self::Output, RouteError>> + Send;
 
     /// Whether it may be tried again, after an attempt that went unanswered.
     fn may_repeat(&self) -> bool;
@@ -49,19 +52,19 @@ pub struct Route {
     pub owner: SocketAddr,
     /// A third host that passes the request on.
     pub via: Option<SocketAddr>,
-    /// The run that is meant.
-    pub run: RunId,
+    /// The incarnation that is meant.
+    pub incarnation: IncarnationId,
 }
 
 impl Route {
-    pub(crate) fn to(run: &Run) -> Self {
-        Self { owner: run.address, via: None, run: run.id }
+    pub(crate) fn to(incarnation: &Incarnation) -> Self {
+        Self { owner: incarnation.address, via: None, incarnation: incarnation.id }
     }
 }
 
 /// Why one attempt at a [`RoutedCall`] did not succeed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Bounce {
+pub enum RouteError {
     /// No effect: that host is not the owner. This is what it knows instead.
     Moved(Option<Row>),
     /// No effect: that host could not be reached.
@@ -76,14 +79,14 @@ pub enum Bounce {
     Later(Error),
 }
 
-impl From<Error> for Bounce {
+impl From<Error> for RouteError {
     fn from(error: Error) -> Self {
         let may_pass = error.code.status() == 503 && error.code != Code::Damaged;
         if may_pass { Self::Later(error) } else { Self::Failed(error) }
     }
 }
 
-impl From<roost_fence::FenceError> for Bounce {
+impl From<roost_fence::FenceError> for RouteError {
     fn from(error: roost_fence::FenceError) -> Self {
         match error {
             roost_fence::FenceError::Store(_) => Self::Later(error.into()),

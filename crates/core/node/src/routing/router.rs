@@ -18,10 +18,12 @@ use std::time::Duration;
 
 use roost_fence::watch::Verdict;
 use roost_gossip::Status;
-use roost_types::{Code, Error, Instant, LogName, Name, Position, Result, Row, Run, RunId};
+use roost_types::{
+    Code, Error, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Row,
+};
 
 use super::view::View;
-use super::{Bounce, Route};
+use super::{Route, RouteError};
 use crate::backlog::Held;
 
 /// How often one call may ask the bucket where its machine is.
@@ -55,9 +57,9 @@ pub(super) enum State {
     AwaitingTurn(Held),
     /// A host that can take the machine, which has no owner.
     AwaitingSlot,
-    /// The end of the lease of an `owner` at whose address another run has answered. That run reads
+    /// The end of the lease of an `owner` at whose address another incarnation has answered. That incarnation reads
     /// the bucket each time it is asked, so it is not asked again before `until`.
-    AwaitingReplacedOwner { owner: RunId, until: Instant },
+    AwaitingReplacedOwner { owner: IncarnationId, until: Instant },
     /// This host's own lease, after a host has said to try later. If that has lapsed too, the bucket
     /// is probably away for all, and calls must not keep asking.
     AwaitingOwnLease,
@@ -82,9 +84,9 @@ pub(super) enum Event {
     /// The call is new, or its wait is over.
     Ready,
     /// The bucket gave the machine's row and its owner, or failed to.
-    LookedUp(Result<(Row, Option<Run>)>),
+    LookedUp(Result<(Row, Option<Incarnation>)>),
     /// The attempt did not succeed. `may_repeat` says whether the call is safe to make twice.
-    Bounced { bounce: Bounce, may_repeat: bool },
+    Bounced { route_error: RouteError, may_repeat: bool },
 }
 
 /// What the driver is to do next.
@@ -123,7 +125,7 @@ struct Location {
     /// The stamp of the row by which the last hop was chosen.
     followed: Option<Position>,
     /// The owner that the bucket named. Only this gives the address of one that gossip has not met.
-    owner_in_bucket: Option<Run>,
+    owner_in_bucket: Option<Incarnation>,
     /// Whether there is reason to think that the replica's row is out of date.
     is_doubted: bool,
     /// Whether the call has been let into the queue of those that wait for a turn to look up.
@@ -145,7 +147,7 @@ struct SilentOwner {
 struct Takeover {
     needs_slot: bool,
     /// The hosts that did not take it, in this pass down its ranking.
-    declined: Vec<RunId>,
+    declined: Vec<IncarnationId>,
     /// Whether one of those could not be reached.
     missed_one: bool,
     /// When the first pass ended with no taker.
@@ -212,8 +214,8 @@ impl Router {
             (State::LookingUp { known }, Event::LookedUp(found)) => {
                 self.on_lookup(view, known, found)
             }
-            (State::Attempting(hop), Event::Bounced { bounce, may_repeat }) => {
-                self.on_bounce(view, hop, bounce, may_repeat)
+            (State::Attempting(hop), Event::Bounced { route_error, may_repeat }) => {
+                self.on_bounce(view, hop, route_error, may_repeat)
             }
             (State::AwaitingReplacedOwner { owner, until }, Event::Ready) => {
                 self.await_replaced_owner(view, owner, until)
@@ -275,7 +277,7 @@ impl Router {
         &mut self,
         view: &impl View,
         known: Option<Row>,
-        found: Result<(Row, Option<Run>)>,
+        found: Result<(Row, Option<Incarnation>)>,
     ) -> Transition {
         match found {
             Ok((row, owner)) => {
@@ -305,14 +307,14 @@ impl Router {
         }
     }
 
-    fn go_to_owner(&mut self, view: &impl View, owner: RunId) -> Transition {
+    fn go_to_owner(&mut self, view: &impl View, owner: IncarnationId) -> Transition {
         if owner == view.me().id {
             return attempt(Hop::Here);
         }
         let verdict = view.verdict(owner);
         let (address, seems_dead) = match (view.member(owner), &self.location.owner_in_bucket) {
-            (Some(member), _) => (member.run.address, member.status == Status::Dead),
-            // Most likely it died before this host began, and another run has its address.
+            (Some(member), _) => (member.incarnation.address, member.status == Status::Dead),
+            // Most likely it died before this host began, and another incarnation has its address.
             (None, _) if verdict != Verdict::Renewing && view.is_unmet(owner) => {
                 return self.await_verdict(view, owner);
             }
@@ -332,7 +334,7 @@ impl Router {
         }
         let other_way = || self.owner.try_relay.then(|| view.any_relay(owner)).flatten();
         let via = view.working_relay(owner).or_else(other_way);
-        attempt(Hop::Owner(Route { owner: address, via, run: owner }))
+        attempt(Hop::Owner(Route { owner: address, via, incarnation: owner }))
     }
 
     fn go_to_taker(&mut self, view: &impl View) -> Transition {
@@ -359,27 +361,27 @@ impl Router {
         &mut self,
         view: &impl View,
         hop: Hop,
-        bounce: Bounce,
+        route_error: RouteError,
         may_repeat: bool,
     ) -> Transition {
-        if bounce == Bounce::Unanswered && !may_repeat {
+        if route_error == RouteError::Unanswered && !may_repeat {
             let what = format!("machine {} or its host failed during the request", self.log.name);
             return self.fail(Code::Interrupted.because(what));
         }
-        self.setbacks.may_have_acted |= bounce == Bounce::Unanswered;
-        match (bounce, hop) {
-            (Bounce::Failed(error), _) => return self.fail(error),
-            (Bounce::Later(error), _) => {
+        self.setbacks.may_have_acted |= route_error == RouteError::Unanswered;
+        match (route_error, hop) {
+            (RouteError::Failed(error), _) => return self.fail(error),
+            (RouteError::Later(error), _) => {
                 self.setbacks.last_error = Some(error);
-                hop.route().inspect(|route| view.suspect(route.run));
+                hop.route().inspect(|route| view.suspect(route.incarnation));
                 let until = self.deadline.min(view.now() + OUTAGE_PAUSE);
                 return (State::AwaitingOwnLease, Action::AwaitOwnLease(until));
             }
-            (Bounce::Moved(Some(row)), _) if Some(row.stamp) > self.location.followed => {
+            (RouteError::Moved(Some(row)), _) if Some(row.stamp) > self.location.followed => {
                 view.learn(row);
                 return START_OVER;
             }
-            (Bounce::Moved(Some(row)), Hop::Owner(Route { run: owner, .. }))
+            (RouteError::Moved(Some(row)), Hop::Owner(Route { incarnation: owner, .. }))
                 if row.machine().is_some_and(|machine| machine.owner == Some(owner)) =>
             {
                 view.suspect(owner);
@@ -387,42 +389,47 @@ impl Router {
                 let until = self.deadline.min(view.now() + LOOK_UP_EVERY);
                 return self.await_replaced_owner(view, owner, until);
             }
-            (Bounce::Moved(_) | Bounce::Full, Hop::Owner(route)) => {
-                // Another run may have the owner's address by now.
-                view.suspect(route.run);
+            (RouteError::Moved(_) | RouteError::Full, Hop::Owner(route)) => {
+                // Another incarnation may have the owner's address by now.
+                view.suspect(route.incarnation);
                 self.location.is_doubted = true;
             }
-            (Bounce::Moved(_), Hop::Here | Hop::Taker(_)) => self.location.is_doubted = true,
-            (Bounce::Full, Hop::Here) => self.takeover.declined.push(view.me().id),
+            (RouteError::Moved(_), Hop::Here | Hop::Taker(_)) => self.location.is_doubted = true,
+            (RouteError::Full, Hop::Here) => self.takeover.declined.push(view.me().id),
             (
-                bounce @ (Bounce::Full | Bounce::Unreachable | Bounce::Unanswered),
+                route_error @ (RouteError::Full | RouteError::Unreachable | RouteError::Unanswered),
                 Hop::Taker(to),
             ) => {
-                self.takeover.missed_one |= bounce != Bounce::Full;
-                self.takeover.declined.push(to.run);
+                self.takeover.missed_one |= route_error != RouteError::Full;
+                self.takeover.declined.push(to.incarnation);
                 return START_OVER;
             }
-            (Bounce::Unreachable | Bounce::Unanswered, Hop::Owner(route)) => {
-                self.hold(view, route.run);
+            (RouteError::Unreachable | RouteError::Unanswered, Hop::Owner(route)) => {
+                self.hold(view, route.incarnation);
                 self.owner.try_relay = route.via.is_none();
                 // If the owner lives, it may have handed the machine on without this host's hearing.
                 self.location.is_doubted = self.location.is_doubted
-                    || view.verdict(route.run) == Verdict::Renewing
+                    || view.verdict(route.incarnation) == Verdict::Renewing
                         && self.location.may_look_up(view.now())
                         && view.spend_recheck();
             }
-            (Bounce::Unreachable | Bounce::Unanswered, Hop::Here) => {}
+            (RouteError::Unreachable | RouteError::Unanswered, Hop::Here) => {}
         }
         self.pause(view, State::BackingOff)
     }
 
-    fn await_verdict(&mut self, view: &impl View, owner: RunId) -> Transition {
+    fn await_verdict(&mut self, view: &impl View, owner: IncarnationId) -> Transition {
         view.suspect(owner);
         self.hold(view, owner);
         (State::AwaitingVerdict, Action::AwaitDetector)
     }
 
-    fn await_replaced_owner(&self, view: &impl View, owner: RunId, until: Instant) -> Transition {
+    fn await_replaced_owner(
+        &self,
+        view: &impl View,
+        owner: IncarnationId,
+        until: Instant,
+    ) -> Transition {
         if view.now() < until && !view.has_ended(owner) {
             (State::AwaitingReplacedOwner { owner, until }, Action::AwaitDetector)
         } else {
@@ -430,7 +437,7 @@ impl Router {
         }
     }
 
-    fn hold(&mut self, view: &impl View, owner: RunId) {
+    fn hold(&mut self, view: &impl View, owner: IncarnationId) {
         // A call that was in the dead host's hands until its lease ended has waited enough.
         if !view.has_ended(owner) {
             self.owner.held.get_or_insert_with(|| view.hold(owner));

@@ -7,23 +7,23 @@ use std::time::Duration;
 use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status, Summary};
 use roost_types::{
-    Code, Epoch, Instant, LogName, MachineRow, Name, Position, Result, Row, Run, RunId, Settings,
-    Value,
+    Code, Epoch, Incarnation, IncarnationId, Instant, LogName, MachineRow, Name, Position, Result,
+    Row, Settings, Value,
 };
 
 use super::router::{AWAIT_SLOT_FOR, Action, Event, Hop, LOOK_UP_EVERY, Router, State};
 use super::view::{FailureDetector, View};
-use super::{Bounce, Route};
-use crate::PATIENCE;
+use super::{Route, RouteError};
+use crate::REQUEST_DEADLINE;
 use crate::backlog::{Backlog, Held};
 
 const ME: u64 = 1;
 const OWNER: u64 = 2;
 const THIRD: u64 = 3;
 
-fn run(id: u64) -> Run {
+fn run(id: u64) -> Incarnation {
     let address = ([10, 0, 0, id as u8], 7).into();
-    Run { id: RunId(id), host: format!("host-{id}").parse().unwrap(), address }
+    Incarnation { id: IncarnationId(id), host: format!("host-{id}").parse().unwrap(), address }
 }
 
 fn vole() -> Name {
@@ -33,24 +33,24 @@ fn vole() -> Name {
 /// The machine's row as of `epoch`.
 fn row(epoch: u64, owner: u64) -> Row {
     let stamp = Position { generation: epoch as u32, index: 0 };
-    let (epoch, owner) = (Epoch(epoch), Some(RunId(owner)));
+    let (epoch, owner) = (Epoch(epoch), Some(IncarnationId(owner)));
     let value = Value::Machine(MachineRow { epoch, owner, settings: Settings::default() });
     Row { key: LogName::machine(&vole()), stamp, value }
 }
 
 /// What one host believes. The router's reports are written down here.
 struct Fleet {
-    me: Run,
+    me: Incarnation,
     now: Instant,
     row: RefCell<Option<Row>>,
-    members: Vec<(Run, Status)>,
-    ended: Vec<RunId>,
+    members: Vec<(Incarnation, Status)>,
+    ended: Vec<IncarnationId>,
     verdict: Verdict,
-    takers: Vec<Run>,
+    takers: Vec<Incarnation>,
     may_look_up: bool,
     is_flooded: bool,
     backlog: Backlog,
-    suspected: Cell<Option<RunId>>,
+    suspected: Cell<Option<IncarnationId>>,
 }
 
 /// Three healthy hosts, of which another than this one owns the machine.
@@ -68,7 +68,7 @@ fn fleet() -> (Fleet, Router) {
         backlog: Backlog::default(),
         suspected: Cell::default(),
     };
-    (fleet, Router::new(&vole(), Instant::default() + PATIENCE, true))
+    (fleet, Router::new(&vole(), Instant::default() + REQUEST_DEADLINE, true))
 }
 
 impl View for Fleet {
@@ -78,7 +78,7 @@ impl View for Fleet {
     fn jitter(&self, duration: Duration) -> Duration {
         duration
     }
-    fn me(&self) -> &Run {
+    fn me(&self) -> &Incarnation {
         &self.me
     }
     fn owns(&self, _: &Name) -> bool {
@@ -90,13 +90,13 @@ impl View for Fleet {
     fn learn(&self, row: Row) {
         self.row.replace(Some(row));
     }
-    fn taker(&self, _: &Name, declined: &[RunId]) -> Option<Run> {
-        self.takers.iter().find(|run| !declined.contains(&run.id)).cloned()
+    fn taker(&self, _: &Name, declined: &[IncarnationId]) -> Option<Incarnation> {
+        self.takers.iter().find(|local| !declined.contains(&local.id)).cloned()
     }
     fn why_no_taker(&self, _: &Name, missed_one: bool) -> &'static str {
         if missed_one { "unreachable" } else { "full" }
     }
-    fn hold(&self, owner: RunId) -> Held {
+    fn hold(&self, owner: IncarnationId) -> Held {
         self.backlog.hold(owner, self.now)
     }
     fn spend_fleet_lookup(&self) -> bool {
@@ -111,30 +111,31 @@ impl View for Fleet {
 }
 
 impl FailureDetector for Fleet {
-    fn member(&self, peer: RunId) -> Option<Member> {
-        let (run, status) = self.members.iter().find(|(run, _)| run.id == peer)?.clone();
-        Some(Member { run, status, summary: Summary::default() })
+    fn member(&self, peer: IncarnationId) -> Option<Member> {
+        let (incarnation, status) =
+            self.members.iter().find(|(incarnation, _)| incarnation.id == peer)?.clone();
+        Some(Member { incarnation, status, summary: Summary::default() })
     }
-    fn has_ended(&self, peer: RunId) -> bool {
+    fn has_ended(&self, peer: IncarnationId) -> bool {
         self.ended.contains(&peer)
     }
-    fn is_unmet(&self, _: RunId) -> bool {
+    fn is_unmet(&self, _: IncarnationId) -> bool {
         false
     }
-    fn verdict(&self, _: RunId) -> Verdict {
+    fn verdict(&self, _: IncarnationId) -> Verdict {
         self.verdict
     }
-    fn working_relay(&self, _: RunId) -> Option<SocketAddr> {
+    fn working_relay(&self, _: IncarnationId) -> Option<SocketAddr> {
         None
     }
-    fn any_relay(&self, _: RunId) -> Option<SocketAddr> {
+    fn any_relay(&self, _: IncarnationId) -> Option<SocketAddr> {
         Some(run(THIRD).address)
     }
-    fn suspect(&self, peer: RunId) {
+    fn suspect(&self, peer: IncarnationId) {
         self.suspected.set(Some(peer));
     }
-    fn failed_to_reach(&self, _: RunId) {}
-    fn reached(&self, _: RunId, _: Option<SocketAddr>) {}
+    fn failed_to_reach(&self, _: IncarnationId) {}
+    fn reached(&self, _: IncarnationId, _: Option<SocketAddr>) {}
 }
 
 impl Router {
@@ -147,8 +148,8 @@ impl Router {
     }
 }
 
-fn bounced(bounce: Bounce) -> Event {
-    Event::Bounced { bounce, may_repeat: true }
+fn bounced(route_error: RouteError) -> Event {
+    Event::Bounced { route_error, may_repeat: true }
 }
 
 fn to_owner(id: u64) -> Action {
@@ -171,8 +172,11 @@ fn failure(action: Action) -> (Code, String) {
 fn a_redirect_with_a_newer_row_is_followed_at_once() {
     let (fleet, mut router) = fleet();
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
-    assert_eq!(router.next(&fleet, bounced(Bounce::Moved(Some(row(2, THIRD))))), to_owner(THIRD));
-    let moved_here = bounced(Bounce::Moved(Some(row(3, ME))));
+    assert_eq!(
+        router.next(&fleet, bounced(RouteError::Moved(Some(row(2, THIRD))))),
+        to_owner(THIRD)
+    );
+    let moved_here = bounced(RouteError::Moved(Some(row(3, ME))));
     assert_eq!(router.next(&fleet, moved_here), Action::Attempt(Hop::Here));
 }
 
@@ -180,13 +184,13 @@ fn a_redirect_with_a_newer_row_is_followed_at_once() {
 fn a_redirect_to_nowhere_leads_to_the_bucket_but_only_once_a_second() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    router.next(&fleet, bounced(Bounce::Moved(None)));
+    router.next(&fleet, bounced(RouteError::Moved(None)));
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
     let away = Event::LookedUp(Err(Code::Unavailable.because("away")));
     assert_eq!(router.next(&fleet, away), to_owner(OWNER));
-    router.next(&fleet, bounced(Bounce::Moved(None)));
+    router.next(&fleet, bounced(RouteError::Moved(None)));
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
-    router.next(&fleet, bounced(Bounce::Moved(None)));
+    router.next(&fleet, bounced(RouteError::Moved(None)));
     fleet.now = fleet.now + 2 * LOOK_UP_EVERY;
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
 }
@@ -223,19 +227,19 @@ fn an_unreachable_owner_is_tried_directly_and_through_a_relay_by_turns_with_grow
         let route = Route { via: relay, ..Route::to(&run(OWNER)) };
         assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Owner(route)));
         let pause = Action::Sleep(fleet.now + Duration::from_millis(pause_ms));
-        assert_eq!(router.next(&fleet, bounced(Bounce::Unreachable)), pause);
+        assert_eq!(router.next(&fleet, bounced(RouteError::Unreachable)), pause);
     }
 }
 
 #[test]
 fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_for_its_turn() {
     let (mut fleet, mut router) = fleet();
-    let _earlier = fleet.hold(RunId(OWNER));
+    let _earlier = fleet.hold(IncarnationId(OWNER));
     fleet.verdict = Verdict::Silent;
     router.next(&fleet, Event::Ready);
     assert_eq!(*router.state(), State::AwaitingVerdict);
-    assert_eq!(fleet.suspected.get(), Some(RunId(OWNER)));
-    fleet.ended.push(RunId(OWNER));
+    assert_eq!(fleet.suspected.get(), Some(IncarnationId(OWNER)));
+    fleet.ended.push(IncarnationId(OWNER));
     assert!(matches!(router.next(&fleet, Event::Ready), Action::Sleep(until) if until > fleet.now));
     assert!(matches!(router.state(), State::AwaitingTurn(_)));
     assert_eq!(router.next(&fleet, Event::Ready), to_taker(THIRD));
@@ -249,7 +253,7 @@ fn an_owner_that_gossip_calls_dead_is_tried_only_while_it_renews_its_lease() {
     fleet.verdict = Verdict::Renewing;
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
     // It may have handed the machine on.
-    router.next(&fleet, bounced(Bounce::Unreachable));
+    router.next(&fleet, bounced(RouteError::Unreachable));
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
 }
 
@@ -257,7 +261,7 @@ fn an_owner_that_gossip_calls_dead_is_tried_only_while_it_renews_its_lease() {
 fn another_run_at_the_owners_address_is_not_asked_again_at_once() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    router.next(&fleet, bounced(Bounce::Moved(Some(row(1, OWNER)))));
+    router.next(&fleet, bounced(RouteError::Moved(Some(row(1, OWNER)))));
     assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
     assert!(matches!(router.state(), State::AwaitingReplacedOwner { .. }));
     fleet.now = fleet.now + LOOK_UP_EVERY;
@@ -267,24 +271,24 @@ fn another_run_at_the_owners_address_is_not_asked_again_at_once() {
 #[test]
 fn an_orphan_goes_down_its_ranking_and_is_refused_with_the_reason_of_the_last_pass() {
     let (mut fleet, mut router) = fleet();
-    fleet.ended.push(RunId(OWNER));
+    fleet.ended.push(IncarnationId(OWNER));
     let mut pass = |fleet: &Fleet, first_answer| {
         assert_eq!(router.next(fleet, Event::Ready), to_taker(THIRD));
         assert_eq!(router.next(fleet, bounced(first_answer)), Action::Attempt(Hop::Here));
-        router.next(fleet, bounced(Bounce::Full));
+        router.next(fleet, bounced(RouteError::Full));
         router.next(fleet, Event::Ready)
     };
-    assert_eq!(pass(&fleet, Bounce::Full), Action::AwaitDetector);
+    assert_eq!(pass(&fleet, RouteError::Full), Action::AwaitDetector);
     fleet.now = fleet.now + 2 * AWAIT_SLOT_FOR;
     let expected = (Code::Unavailable, "machine vole is safe, but unreachable".into());
-    assert_eq!(failure(pass(&fleet, Bounce::Unreachable)), expected);
+    assert_eq!(failure(pass(&fleet, RouteError::Unreachable)), expected);
 }
 
 #[test]
 fn a_call_that_needs_no_slot_is_made_here_when_no_host_has_one() {
     let (mut fleet, _) = fleet();
-    (fleet.ended, fleet.takers) = (vec![RunId(OWNER)], Vec::new());
-    let mut router = Router::new(&vole(), fleet.now + PATIENCE, false);
+    (fleet.ended, fleet.takers) = (vec![IncarnationId(OWNER)], Vec::new());
+    let mut router = Router::new(&vole(), fleet.now + REQUEST_DEADLINE, false);
     assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Here));
 }
 
@@ -292,11 +296,11 @@ fn a_call_that_needs_no_slot_is_made_here_when_no_host_has_one() {
 fn a_call_that_is_put_off_waits_for_this_hosts_lease_and_ends_with_the_reason_it_was_given() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    let later = bounced(Bounce::Later(Code::Unavailable.because("no bucket")));
+    let later = bounced(RouteError::Later(Code::Unavailable.because("no bucket")));
     assert!(matches!(router.next(&fleet, later), Action::AwaitOwnLease(_)));
     router.next(&fleet, Event::Ready);
     assert_eq!(*router.state(), State::BackingOff);
-    fleet.now = fleet.now + PATIENCE;
+    fleet.now = fleet.now + REQUEST_DEADLINE;
     assert_eq!(failure(router.next(&fleet, Event::Ready)), (Code::Unavailable, "no bucket".into()));
 }
 
@@ -304,18 +308,21 @@ fn a_call_that_is_put_off_waits_for_this_hosts_lease_and_ends_with_the_reason_it
 fn after_an_unanswered_attempt_no_error_says_that_the_call_had_no_effect() {
     let (fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    router.next(&fleet, bounced(Bounce::Unanswered));
+    router.next(&fleet, bounced(RouteError::Unanswered));
     router.next(&fleet, Event::Ready);
-    let gone = bounced(Bounce::Failed(Code::NotFound.because("gone")));
+    let gone = bounced(RouteError::Failed(Code::NotFound.because("gone")));
     assert_eq!(failure(router.next(&fleet, gone)).0, Code::Interrupted);
 }
 
 #[test]
 fn a_call_that_is_not_safe_to_repeat_is_sent_again_only_if_it_was_never_delivered() {
     let (fleet, mut router) = fleet();
-    let once_only = |bounce| Event::Bounced { bounce, may_repeat: false };
+    let once_only = |route_error| Event::Bounced { route_error, may_repeat: false };
     router.next(&fleet, Event::Ready);
-    router.next(&fleet, once_only(Bounce::Unreachable));
+    router.next(&fleet, once_only(RouteError::Unreachable));
     assert!(matches!(router.next(&fleet, Event::Ready), Action::Attempt(_)));
-    assert_eq!(failure(router.next(&fleet, once_only(Bounce::Unanswered))).0, Code::Interrupted);
+    assert_eq!(
+        failure(router.next(&fleet, once_only(RouteError::Unanswered))).0,
+        Code::Interrupted
+    );
 }

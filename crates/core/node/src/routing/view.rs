@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status};
-use roost_types::{Instant, LogName, Name, Result, Row, Run, RunId};
+use roost_types::{Incarnation, IncarnationId, Instant, LogName, Name, Result, Row};
 
 use crate::backlog::Held;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
 /// This host, its replica and its budgets for lookups.
 pub(super) trait View: FailureDetector {
@@ -18,8 +18,8 @@ pub(super) trait View: FailureDetector {
     /// A random duration of about `duration`.
     fn jitter(&self, duration: Duration) -> Duration;
 
-    /// This host's own run.
-    fn me(&self) -> &Run;
+    /// This host's own incarnation.
+    fn me(&self) -> &Incarnation;
 
     /// Whether this host owns the machine. That is certain, unlike what the replica says.
     fn owns(&self, name: &Name) -> bool;
@@ -31,13 +31,13 @@ pub(super) trait View: FailureDetector {
     fn learn(&self, row: Row);
 
     /// The best host that seems able to take the orphan `name`, other than those that have `declined`.
-    fn taker(&self, name: &Name, declined: &[RunId]) -> Option<Run>;
+    fn taker(&self, name: &Name, declined: &[IncarnationId]) -> Option<Incarnation>;
 
     /// Why there is none, for the client. `missed_one` says that a taker could not be reached.
     fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str;
 
     /// Takes a place among the calls that wait for the lease of `owner` to end.
-    fn hold(&self, owner: RunId) -> Held;
+    fn hold(&self, owner: IncarnationId) -> Held;
 
     /// Spends this host's share of the lookups that the whole fleet may make, if any is left.
     fn spend_fleet_lookup(&self) -> bool;
@@ -53,35 +53,35 @@ pub(super) trait View: FailureDetector {
 /// time or a refusal, and never gives a machine a second owner.
 pub(super) trait FailureDetector {
     /// What gossip says of `peer`, if it has heard of it.
-    fn member(&self, peer: RunId) -> Option<Member>;
+    fn member(&self, peer: IncarnationId) -> Option<Member>;
 
     /// Whether this host has heard that the lease of `peer` has ended.
-    fn has_ended(&self, peer: RunId) -> bool;
+    fn has_ended(&self, peer: IncarnationId) -> bool;
 
     /// Whether `peer` had a lease at the last listing, although gossip has not heard of it.
-    fn is_unmet(&self, peer: RunId) -> bool;
+    fn is_unmet(&self, peer: IncarnationId) -> bool;
 
     /// What has lately been seen of the lease of `peer`.
-    fn verdict(&self, peer: RunId) -> Verdict;
+    fn verdict(&self, peer: IncarnationId) -> Verdict;
 
     /// The third host through which `peer` has lately been reached, if that host is still there.
-    fn working_relay(&self, peer: RunId) -> Option<SocketAddr>;
+    fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr>;
 
     /// Some third host through which `peer` might be reached.
-    fn any_relay(&self, peer: RunId) -> Option<SocketAddr>;
+    fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr>;
 
     /// Asks for `peer` to be looked into.
-    fn suspect(&self, peer: RunId);
+    fn suspect(&self, peer: IncarnationId);
 
     /// Reports that a call could not be got to `peer`.
-    fn failed_to_reach(&self, peer: RunId);
+    fn failed_to_reach(&self, peer: IncarnationId);
 
     /// Reports that `peer` answered, through `via` if that is given.
-    fn reached(&self, peer: RunId, via: Option<SocketAddr>);
+    fn reached(&self, peer: IncarnationId, via: Option<SocketAddr>);
 }
 
 /// The view that a real host has.
-pub(super) struct HostView<'a>(pub &'a Arc<ThisRun>);
+pub(super) struct HostView<'a>(pub &'a Arc<LocalIncarnation>);
 
 impl View for HostView<'_> {
     fn now(&self) -> Instant {
@@ -92,8 +92,8 @@ impl View for HostView<'_> {
         self.0.env.jitter(duration)
     }
 
-    fn me(&self) -> &Run {
-        self.0.lease.run()
+    fn me(&self) -> &Incarnation {
+        self.0.lease.incarnation()
     }
 
     fn owns(&self, name: &Name) -> bool {
@@ -108,16 +108,19 @@ impl View for HostView<'_> {
         self.0.gossip().learn(row);
     }
 
-    fn taker(&self, name: &Name, declined: &[RunId]) -> Option<Run> {
-        self.0.takers(name).map(|member| member.run).find(|run| !declined.contains(&run.id))
+    fn taker(&self, name: &Name, declined: &[IncarnationId]) -> Option<Incarnation> {
+        self.0
+            .takers(name)
+            .map(|member| member.incarnation)
+            .find(|local| !declined.contains(&local.id))
     }
 
     fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str {
         self.0.why_no_taker(name, missed_one)
     }
 
-    fn hold(&self, owner: RunId) -> Held {
-        self.0.lookout.backlog.hold(owner, self.now())
+    fn hold(&self, owner: IncarnationId) -> Held {
+        self.0.failure_detector.backlog.hold(owner, self.now())
     }
 
     fn spend_fleet_lookup(&self) -> bool {
@@ -134,54 +137,56 @@ impl View for HostView<'_> {
 }
 
 impl FailureDetector for HostView<'_> {
-    fn member(&self, peer: RunId) -> Option<Member> {
+    fn member(&self, peer: IncarnationId) -> Option<Member> {
         self.0.gossip().member(peer)
     }
 
-    fn has_ended(&self, peer: RunId) -> bool {
+    fn has_ended(&self, peer: IncarnationId) -> bool {
         self.0.gossip().has_ended(peer)
     }
 
-    fn is_unmet(&self, peer: RunId) -> bool {
+    fn is_unmet(&self, peer: IncarnationId) -> bool {
         self.0.is_unmet(peer)
     }
 
-    fn verdict(&self, peer: RunId) -> Verdict {
+    fn verdict(&self, peer: IncarnationId) -> Verdict {
         self.0.concern(peer).0
     }
 
-    fn working_relay(&self, peer: RunId) -> Option<SocketAddr> {
+    fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
         // A host that has left is about to exit, with whatever it is passing on.
         self.0.concern(peer).1.filter(|relay| self.0.third_hosts(peer).contains(relay))
     }
 
-    fn any_relay(&self, peer: RunId) -> Option<SocketAddr> {
+    fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
         self.0.third_host(peer)
     }
 
-    fn suspect(&self, peer: RunId) {
+    fn suspect(&self, peer: IncarnationId) {
         self.0.suspect(peer);
     }
 
-    fn failed_to_reach(&self, peer: RunId) {
+    fn failed_to_reach(&self, peer: IncarnationId) {
         self.0.failed_to_reach(peer);
     }
 
-    fn reached(&self, peer: RunId, via: Option<SocketAddr>) {
+    fn reached(&self, peer: IncarnationId, via: Option<SocketAddr>) {
         self.0.reached(peer, via);
     }
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     /// The live hosts other than this one and `peer`.
-    fn third_hosts(&self, peer: RunId) -> Vec<SocketAddr> {
+    fn third_hosts(&self, peer: IncarnationId) -> Vec<SocketAddr> {
         let mut others = self.gossip().members();
-        others.retain(|m| m.status == Status::Alive && m.run.id != peer && m.run.id != self.id());
-        others.into_iter().map(|member| member.run.address).collect()
+        others.retain(|m| {
+            m.status == Status::Alive && m.incarnation.id != peer && m.incarnation.id != self.id()
+        });
+        others.into_iter().map(|member| member.incarnation.address).collect()
     }
 
     /// A live host other than this one and `peer`, chosen at random.
-    pub fn third_host(&self, peer: RunId) -> Option<SocketAddr> {
+    pub fn third_host(&self, peer: IncarnationId) -> Option<SocketAddr> {
         let others = self.third_hosts(peer);
         Some(others[(self.env.random() as usize).checked_rem(others.len())?])
     }

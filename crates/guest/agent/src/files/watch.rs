@@ -33,7 +33,7 @@ const KINDS: [(ReadFlags, &str); 5] = [
 ];
 
 /// One watch on a directory.
-struct Lookout {
+struct FailureDetector {
     inotify: AsyncFd<OwnedFd>,
     root: PathBuf,
     watch: Watch,
@@ -48,16 +48,20 @@ struct Seen {
     has_lost_some: bool,
 }
 
-impl Lookout {
+impl FailureDetector {
     async fn open(user: &User, watch: Watch) -> Result<Arc<Self>, Fault> {
         let root = user.resolve(&watch.path);
         let inotify =
             inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).map_err(at(&root))?;
         let inotify = crate::pollable(inotify).map_err(at(&root))?;
-        let lookout = Arc::new(Self { inotify, root, watch, seen: Mutex::default() });
+        let failure_detector = Arc::new(Self { inotify, root, watch, seen: Mutex::default() });
         aside(move || {
-            lookout.add(&mut lookout.seen.lock(), &lookout.root, false)?;
-            Ok(lookout)
+            failure_detector.add(
+                &mut failure_detector.seen.lock(),
+                &failure_detector.root,
+                false,
+            )?;
+            Ok(failure_detector)
         })
         .await
     }
@@ -150,14 +154,17 @@ pub async fn follow(
     user: &User,
     watch: Watch,
 ) -> Result<impl Stream<Item = Result<Watched, Fault>> + use<>, Fault> {
-    let changes = stream::try_unfold(Lookout::open(user, watch).await?, async |lookout| {
-        loop {
-            match lookout.take(1)?.pop() {
-                Some(change) => return Ok(Some((Watched::Filesystem(change), lookout))),
-                None => lookout.wait_and_look().await?,
+    let changes =
+        stream::try_unfold(FailureDetector::open(user, watch).await?, async |failure_detector| {
+            loop {
+                match failure_detector.take(1)?.pop() {
+                    Some(change) => {
+                        return Ok(Some((Watched::Filesystem(change), failure_detector)));
+                    }
+                    None => failure_detector.wait_and_look().await?,
+                }
             }
-        }
-    });
+        });
     Ok(stream::iter([Ok(Watched::Start(Empty {}))]).chain(changes))
 }
 
@@ -167,29 +174,33 @@ pub struct Watchers(Mutex<VecDeque<Polled>>);
 
 struct Polled {
     id: String,
-    lookout: Arc<Lookout>,
+    failure_detector: Arc<FailureDetector>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Watchers {
     pub async fn create(&self, user: &User, watch: Watch) -> Result<Watcher, Fault> {
-        let lookout = Lookout::open(user, watch).await?;
-        let own = lookout.clone();
+        let failure_detector = FailureDetector::open(user, watch).await?;
+        let own = failure_detector.clone();
         let task = tokio::spawn(async move { while own.wait_and_look().await.is_ok() {} });
         let id = task.id().to_string();
         let mut watchers = self.0.lock();
         if watchers.len() >= MAX_POLLED {
             watchers.pop_front();
         }
-        watchers.push_back(Polled { id: id.clone(), lookout, _task: AbortOnDropHandle::new(task) });
+        watchers.push_back(Polled {
+            id: id.clone(),
+            failure_detector,
+            _task: AbortOnDropHandle::new(task),
+        });
         Ok(Watcher { watcher_id: id })
     }
 
     pub fn poll(&self, watcher: &Watcher) -> Result<Changes, Fault> {
         let watchers = self.0.lock();
-        let lookout = &watchers[place(&watchers, watcher)?].lookout;
-        lookout.look();
-        Ok(Changes { events: lookout.take(usize::MAX)? })
+        let failure_detector = &watchers[place(&watchers, watcher)?].failure_detector;
+        failure_detector.look();
+        Ok(Changes { events: failure_detector.take(usize::MAX)? })
     }
 
     pub fn remove(&self, watcher: &Watcher) -> Result<Empty, Fault> {

@@ -150,8 +150,7 @@ async fn held_leases(lab: &Lab) -> usize {
     let mut held = 0;
     for (key, _) in lab.objects("leases/").await {
         let lease = lab.store.get(&key, Part::Whole).await.unwrap().bytes;
-        held +=
-            usize::from(serde_json::from_slice::<Value>(&lease).unwrap()["standing"] != "ended");
+        held += usize::from(serde_json::from_slice::<Value>(&lease).unwrap()["state"] != "ended");
     }
     held
 }

@@ -15,7 +15,7 @@ mod cache;
 mod checkpoints;
 mod collection;
 mod command_line;
-mod coroner;
+mod crash_monitor;
 mod damage;
 mod dashboard;
 mod dev;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_peer::{Keys, PeerPort};
 use roost_store::prefix_of;
-use roost_types::{Env, Network, RunId, Service, SystemRuntime};
+use roost_types::{Env, IncarnationId, Network, Service, SystemRuntime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 
@@ -15,7 +15,7 @@ use crate::harness::*;
 /// seven bits, no third host, the call, and `true`.
 async fn drain_call(lab: &Lab) -> Vec<u8> {
     let (lease, _) = lab.objects("leases/").await.remove(0);
-    let RunId(run) = lease["leases/".len()..].parse().unwrap();
+    let IncarnationId(run) = lease["leases/".len()..].parse().unwrap();
     let group = |at: u32| (run >> at) as u8 & 127 | u8::from(run >> at > 127) << 7;
     let groups = (0..=run.ilog2()).step_by(7).map(group);
     [4, 0].into_iter().chain(groups).chain([0, 2, 1]).collect()

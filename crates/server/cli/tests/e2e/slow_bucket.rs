@@ -136,7 +136,7 @@ async fn an_owner_says_nothing_of_a_machine_once_it_has_sent_its_last_entry() {
         hold.release().await;
         status
     };
-    // The grave is in the bucket, so any other host would say that the machine is gone.
+    // The tombstone is in the bucket, so any other host would say that the machine is gone.
     assert_eq!(refusal(tokio::join!(client.delete("vole"), status).1), 404);
 }
 

@@ -39,7 +39,7 @@ fn sources_under(folder: &Path) -> String {
 #[tokio::test]
 async fn a_new_host_already_shows_every_series_that_the_alerts_name() {
     let lab = Lab::start(1).await;
-    let sources = sources_under(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    let sources = sources_under(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
     let metrics = lab.client(0).metrics().await.unwrap();
     assert!(selections().len() > 20);
     for (name, label) in selections() {

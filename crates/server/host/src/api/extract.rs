@@ -8,7 +8,7 @@ use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{Extensions, HeaderMap, HeaderValue};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use roost_node::{Credential, Node, PATIENCE, Target};
+use roost_node::{Credential, Node, REQUEST_DEADLINE, Target};
 use roost_types::{Code, Epoch, Error, Instant, Life, Name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -53,7 +53,8 @@ fn bad(why: impl std::fmt::Display) -> Refused {
 }
 
 fn deadline(api: &Api, extensions: &Extensions) -> Instant {
-    extensions.get::<Arrival>().map_or_else(|| api.env.now(), |arrival| arrival.0) + PATIENCE
+    extensions.get::<Arrival>().map_or_else(|| api.env.now(), |arrival| arrival.0)
+        + REQUEST_DEADLINE
 }
 
 /// A call that cannot have lain in the kernel, through a stall, until its client gave up.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use http::StatusCode;
-use roost_node::{PATIENCE, TokenInfo};
+use roost_node::{REQUEST_DEADLINE, TokenInfo};
 use roost_types::{Code, Name};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -88,7 +88,7 @@ pub async fn create(
     }
     let life_ms = u64::from(expires_in_s.unwrap_or(DEFAULT_LIFE_S)) * 1000;
     api.tokens.check_room(&machines)?;
-    let lives = call.node.lives(&machines, api.env.now() + PATIENCE / 2).await?;
+    let lives = call.node.lives(&machines, api.env.now() + REQUEST_DEADLINE / 2).await?;
     let claimed = machines.iter().cloned().zip(lives).collect();
     let (info, secret) = api.tokens.mint(claimed, call.node.unix_time_ms() + life_ms)?;
     call.node.create_token(info.clone(), machines.clone()).await?;

@@ -23,10 +23,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
-use roost_node::{Bounce, Credential, Node, PATIENCE, Route, RoutedCall, Target};
+use roost_node::{Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target};
 use roost_peer::{Broken, Content, Flow, Message, Parcel, Wire};
 use roost_types::codec::Format;
-use roost_types::{CallError, Code, Env, Instant, Name, Result, RunId, TraceId};
+use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 use tokio::sync::Semaphore;
 
 pub use self::headers::{TOKEN, machine_addressed};
@@ -96,7 +96,7 @@ impl Ingress {
         request: Request<Incoming>,
         arrived: Instant,
     ) -> Result<Response<Body>> {
-        let (deadline, (mut request, body)) = (arrived + PATIENCE, request.into_parts());
+        let (deadline, (mut request, body)) = (arrived + REQUEST_DEADLINE, request.into_parts());
         let credential = self.authorize(machine, port, &request, deadline).await?;
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
@@ -171,11 +171,11 @@ impl Ingress {
     pub async fn receive(&self, request: Message, deadline: Instant) -> Message {
         let Ok(ticket) = Ticket::decode(&request.head) else {
             let error = Code::Unavailable.because("the hosts run versions that do not fit");
-            return ticket::pack(Err(Bounce::Failed(error)));
+            return ticket::pack(Err(RouteError::Failed(error)));
         };
         let outcome = self.visit_for_peer(&ticket, request.content, deadline).await;
-        ticket::pack(outcome.inspect_err(|bounce| {
-            tracing::debug!(request = %ticket.id, machine = %ticket.machine, ?bounce, "bounced");
+        ticket::pack(outcome.inspect_err(|route_error| {
+            tracing::debug!(request = %ticket.id, machine = %ticket.machine, ?route_error, "bounced");
         }))
     }
 
@@ -184,11 +184,11 @@ impl Ingress {
         ticket: &Ticket,
         content: Content,
         deadline: Instant,
-    ) -> Result<Answer, Bounce> {
-        let hold = self.holds.take(&ticket.machine).map_err(Bounce::Failed)?;
+    ) -> Result<Answer, RouteError> {
+        let hold = self.holds.take(&ticket.machine).map_err(RouteError::Failed)?;
         let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
         let _room = self.forwarded_bytes.try_acquire_many(bytes as u32).map_err(|_| {
-            Bounce::Failed(Code::Overloaded.because("the machine's host has too much in hand"))
+            RouteError::Failed(Code::Overloaded.because("the machine's host has too much in hand"))
         })?;
         let mut answer = visit(&self.env, &self.node, ticket, &content.into(), deadline).await?;
         if let Content::Flow(flow) = answer.content {
@@ -211,7 +211,7 @@ struct Journey<'a> {
 impl Journey<'_> {
     /// Breaks `answer` off if the lease of `owner` ends while more of it is awaited. An owner that
     /// has lost the bucket cannot read that for itself, and would keep a quiet stream open.
-    fn within_lease(&self, mut answer: Answer, owner: RunId) -> Answer {
+    fn within_lease(&self, mut answer: Answer, owner: IncarnationId) -> Answer {
         let Content::Flow(flow) = answer.content else { return answer };
         let next = move |(mut flow, node): (Flow, Node)| async move {
             let piece = tokio::select! {
@@ -227,14 +227,14 @@ impl Journey<'_> {
     }
 
     /// A bounce that had no effect is final too, if part of a streamed body went with it.
-    fn judge(&self, bounce: Bounce) -> Bounce {
-        tracing::debug!(request = %self.ticket.id, ?bounce, "bounced");
-        match bounce {
-            Bounce::Unanswered | Bounce::Failed(_) => bounce,
-            _ if self.parcel.is_intact() => bounce,
-            _ => {
-                Bounce::Failed(Code::Unavailable.because("the machine moved; send the body again"))
-            }
+    fn judge(&self, route_error: RouteError) -> RouteError {
+        tracing::debug!(request = %self.ticket.id, ?route_error, "bounced");
+        match route_error {
+            RouteError::Unanswered | RouteError::Failed(_) => route_error,
+            _ if self.parcel.is_intact() => route_error,
+            _ => RouteError::Failed(
+                Code::Unavailable.because("the machine moved; send the body again"),
+            ),
         }
     }
 }
@@ -242,23 +242,24 @@ impl Journey<'_> {
 impl RoutedCall for Journey<'_> {
     type Output = Answer;
 
-    async fn here(&mut self) -> Result<Answer, Bounce> {
+    async fn here(&mut self) -> Result<Answer, RouteError> {
         let Ingress { env, node, .. } = self.ingress;
         let outcome = visit(env, node, &self.ticket, &self.parcel, self.deadline).await;
-        let outcome = outcome.map(|answer| self.within_lease(answer, node.run_id()));
-        outcome.map_err(|bounce| self.judge(bounce))
+        let outcome = outcome.map(|answer| self.within_lease(answer, node.incarnation_id()));
+        outcome.map_err(|route_error| self.judge(route_error))
     }
 
-    async fn there(&mut self, route: Route) -> Result<Answer, Bounce> {
+    async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
         let (wire, head) = (&self.ingress.wire, Bytes::from(self.ticket.encode()));
         let outcome =
             wire.forward(route.owner, route.via, &head, &self.parcel, self.deadline).await;
         let outcome = outcome.map_err(|error| match error {
-            CallError::NotDelivered => Bounce::Unreachable,
-            CallError::Unanswered => Bounce::Unanswered,
+            CallError::NotDelivered => RouteError::Unreachable,
+            CallError::Unanswered => RouteError::Unanswered,
         });
-        let outcome = outcome.and_then(ticket::unpack).map_err(|bounce| self.judge(bounce));
-        outcome.map(|answer| self.within_lease(answer, route.run))
+        let outcome =
+            outcome.and_then(ticket::unpack).map_err(|route_error| self.judge(route_error));
+        outcome.map(|answer| self.within_lease(answer, route.incarnation))
     }
 
     fn may_repeat(&self) -> bool {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_node::{Bounce, Credential, Wake};
+use roost_node::{Credential, RouteError, Wake};
 use roost_peer::{Content, Message};
 use roost_types::codec::Format;
 use roost_types::{Epoch, HostName, Name, TraceId};
@@ -59,7 +59,7 @@ pub struct Receipt {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Outcome(Result<Receipt, Bounce>);
+struct Outcome(Result<Receipt, RouteError>);
 
 impl Format for Outcome {
     const NAME: &'static str = "a forwarded request's outcome";
@@ -67,17 +67,17 @@ impl Format for Outcome {
 }
 
 /// The message that carries an owner's answer or bounce back.
-pub fn pack(outcome: Result<Answer, Bounce>) -> Message {
+pub fn pack(outcome: Result<Answer, RouteError>) -> Message {
     match outcome {
         Ok(Answer { receipt, content }) => {
             Message { head: Outcome(Ok(receipt)).encode().into(), content }
         }
-        Err(bounce) => Message::bare(Outcome(Err(bounce)).encode()),
+        Err(route_error) => Message::bare(Outcome(Err(route_error)).encode()),
     }
 }
 
-pub fn unpack(Message { head, content }: Message) -> Result<Answer, Bounce> {
-    let receipt = Outcome::decode(&head).map_err(|_| Bounce::Unanswered)?.0?;
+pub fn unpack(Message { head, content }: Message) -> Result<Answer, RouteError> {
+    let receipt = Outcome::decode(&head).map_err(|_| RouteError::Unanswered)?.0?;
     Ok(Answer { receipt, content })
 }
 
@@ -93,8 +93,8 @@ mod tests {
             let (head, framing) = ("GET / HTTP/1.1\r\n\r\n".into(), Framing::Length(7));
             let machine = "vole".parse().unwrap();
             let ticket = Ticket { id: TraceId(1), machine, port: None, credential: Credential::None, head, framing };
-            let bounce = pack(Err(Bounce::Moved(None))).head;
-            for mut bytes in [ticket.encode(), bounce.into(), [&[1, 0], &junk[..]].concat()] {
+            let route_error = pack(Err(RouteError::Moved(None))).head;
+            for mut bytes in [ticket.encode(), route_error.into(), [&[1, 0], &junk[..]].concat()] {
                 *at.get_mut(&mut bytes) = byte;
                 drop((Ticket::decode(&bytes), unpack(Message::bare(bytes))));
             }

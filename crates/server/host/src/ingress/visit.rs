@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use roost_node::{Admission, Bounce, Node, Pass, Wake};
+use roost_node::{Admission, Node, Permit, RouteError, Wake};
 use roost_peer::{Broken, Content, Parcel, Piece};
 use roost_types::{Code, Env, Instant, Task};
 use tokio::sync::Semaphore;
@@ -47,7 +47,7 @@ impl Links {
         Some(idle.remove(newest).link)
     }
 
-    fn keep(self: &Arc<Self>, env: &Env, pass: &Pass, port: Option<u16>, link: Link) {
+    fn keep(self: &Arc<Self>, env: &Env, pass: &Permit, port: Option<u16>, link: Link) {
         let Some(link) = link.into_idle() else { return };
         let expiry = pass.guest().idle_connection_limit().map(|limit| {
             let at = env.now() + limit;
@@ -79,7 +79,7 @@ pub async fn visit(
     ticket: &Ticket,
     parcel: &Parcel,
     deadline: Instant,
-) -> Result<Answer, Bounce> {
+) -> Result<Answer, RouteError> {
     let admission = Admission { deadline, port: ticket.port, credential: ticket.credential };
     let mut pass = node.admit(&ticket.machine, admission).await?;
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), pass.wake_time(), None);
@@ -92,7 +92,7 @@ pub async fn visit(
         // Only this loop tries again, since only here is it known what the request has waited for.
         if env.now() + 2 * pause >= deadline || !parcel.is_intact() {
             let why = format!("the guest takes no connection: {why}");
-            return Err(Bounce::Failed(Code::Unavailable.because(why)));
+            return Err(RouteError::Failed(Code::Unavailable.because(why)));
         }
         first_wake = first_wake.or(Some(pass.wake()).filter(|wake| *wake != Wake::None));
         // The guest may have crashed, and then the next pass is for another.
@@ -136,14 +136,14 @@ struct NotListening(String);
 /// The head of the answer, and the link that it came on. All that the link has read is cleared.
 async fn ask(
     env: &Env,
-    pass: &Pass,
+    pass: &Permit,
     ticket: &Ticket,
     parcel: &Parcel,
     deadline: Instant,
-) -> Result<Result<(Link, Head), NotListening>, Bounce> {
+) -> Result<Result<(Link, Head), NotListening>, RouteError> {
     let links = pass.attachment::<Links>();
     let _turn = env.timeout_at(deadline, links.turns.acquire()).await.map_err(|_| {
-        Bounce::Failed(Code::Overloaded.because("the guest is busy with other requests"))
+        RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
     })?;
     loop {
         let kept = links.take(ticket.port);
@@ -177,24 +177,24 @@ async fn ask(
             Ok(head) => return Ok(Ok((link, head))),
             Err(Failure::NotDelivered) if !is_new => {}
             Err(Failure::NotDelivered) => return Ok(Err(NotListening("it hung up".into()))),
-            Err(Failure::Unanswered) => return Err(Bounce::Unanswered),
+            Err(Failure::Unanswered) => return Err(RouteError::Unanswered),
             Err(Failure::Unreadable(why)) => return Err(interrupted(why)),
         }
     }
 }
 
-fn too_late() -> Bounce {
-    Bounce::Failed(Code::Unavailable.because("the guest could not be reached in time"))
+fn too_late() -> RouteError {
+    RouteError::Failed(Code::Unavailable.because("the guest could not be reached in time"))
 }
 
-fn interrupted(why: impl Display) -> Bounce {
-    Bounce::Failed(Code::Interrupted.because(why))
+fn interrupted(why: impl Display) -> RouteError {
+    RouteError::Failed(Code::Interrupted.because(why))
 }
 
 /// The rest of an answer. While it lives, the machine stays awake.
 struct Outflow {
     env: Env,
-    pass: Pass,
+    pass: Permit,
     port: Option<u16>,
     link: Option<Link>,
 }

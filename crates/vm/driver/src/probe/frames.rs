@@ -282,7 +282,7 @@ impl Frames {
     }
 
     /// Work for the pool that no wake should wait for: on the files released, and on the next one.
-    pub fn chores(&self) -> impl FnOnce() + Send + use<> {
+    pub fn background(&self) -> impl FnOnce() + Send + use<> {
         let (pool, pages) = (self.home.clone(), self.stock().used_pages);
         move || {
             pool.disown();

@@ -104,7 +104,7 @@ impl Preload {
             let runs = runs_of(this.pages_of(wanted[index]));
             this.frames.fill(wanted[index], |frames| this.space.read_cached(&runs, frames));
         };
-        crew::share(pieces, fill, self.frames.chores()).await;
+        crew::share(pieces, fill, self.frames.background()).await;
         self.frames.unfilled()
     }
 

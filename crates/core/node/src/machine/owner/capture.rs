@@ -14,11 +14,11 @@ use roost_types::{Code, Instant};
 use tokio::sync::OwnedMutexGuard;
 
 use super::{Guest, Loss, Owner, Step};
-use crate::machine::door::Door;
+use crate::machine::gate::RequestGate;
+use crate::machine::log_writer::{Capture, Contents, Edit};
 use crate::machine::orders::{Report, Urgency};
-use crate::machine::registry::{Mail, Reply};
-use crate::machine::scribe::{Capture, Contents, Edit};
-use crate::routing::Bounce;
+use crate::machine::registry::{Message, Reply};
+use crate::routing::RouteError;
 
 /// How long requests in flight are given to finish before a guest is asked to pause for a sleep.
 const GRACE: Duration = Duration::from_secs(3);
@@ -29,7 +29,7 @@ const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
 /// Why a guest's state was not taken.
 pub(super) enum Uncaptured {
     /// The guest carries on, and this is what to tell whoever asked.
-    Refused(Bounce),
+    Refused(RouteError),
     Crashed,
 }
 
@@ -39,58 +39,60 @@ type Pause = OwnedMutexGuard<()>;
 impl Owner<'_> {
     /// Ends the guest, if there is one and it pauses `by` then, and queues its state.
     pub(super) async fn sleep(&mut self, by: Instant) -> Result<(), Uncaptured> {
-        let Guest::Running { door, .. } = &self.guest else { return Ok(()) };
-        let (door, run) = (door.clone(), self.desk.run.clone());
+        let Guest::Running { gate, .. } = &self.guest else { return Ok(()) };
+        let (gate, local) = (gate.clone(), self.context.local.clone());
         // The guest is left at least as long to pause as its requests had to finish.
-        let grace = door.shut(GRACE.min((by - run.env.now()) / 2));
+        let grace = gate.shut(GRACE.min((by - local.env.now()) / 2));
         if let Err(overtaken) = self.unless_overtaken(Urgency::Ordinary, grace).await {
-            door.reopen();
+            gate.reopen();
             return Err(Uncaptured::Refused(overtaken));
         }
-        let has_cut_clients_off = door.is_in_use() & door.guest.hang_up();
-        let (mut capture, _pause) = self.capture(&door, by).await.map_err(|why| {
-            door.reopen();
+        let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();
+        let (mut capture, _pause) = self.capture(&gate, by).await.map_err(|why| {
+            gate.reopen();
             match why {
-                Uncaptured::Refused(Bounce::Failed(error)) if has_cut_clients_off => {
-                    Uncaptured::Refused(Bounce::Failed(error.after_possible_effect()))
+                Uncaptured::Refused(RouteError::Failed(error)) if has_cut_clients_off => {
+                    Uncaptured::Refused(RouteError::Failed(error.after_possible_effect()))
                 }
                 why => why,
             }
         })?;
-        door.shut(LAST_ANSWERS).await;
-        capture.sleep = Some(run.machines.sleeps.begin(&self.desk.notice, run.env.now()));
+        gate.shut(LAST_ANSWERS).await;
+        capture.sleep = Some(local.machines.sleeps.begin(&self.context.notice, local.env.now()));
         self.guest = Guest::Gone(Some(capture.resume.clone()));
-        door.slam().await;
-        run.machines.set_door(&self.desk.notice, None);
-        self.scribe.submit(Contents::All(capture), Edit::None, None);
+        gate.slam().await;
+        local.machines.set_gate(&self.context.notice, None);
+        self.log_writer.submit(Contents::All(capture), Edit::None, None);
         metrics::counter!("roost_sleeps_total").increment(1);
         Ok(())
     }
 
     /// Commits the present state together with `edit`. A guest pauses only while it is captured.
     pub(super) async fn snapshot(&mut self, edit: Edit, by: Instant, reply: Reply<Report>) -> Step {
-        let Guest::Running { door, .. } = &self.guest else {
-            self.scribe.submit(Contents::None, edit, Some(reply));
+        let Guest::Running { gate, .. } = &self.guest else {
+            self.log_writer.submit(Contents::None, edit, Some(reply));
             return Continue(());
         };
-        let (door, began) = (door.clone(), self.desk.run.env.now());
-        let (capture, pause) = match self.capture(&door, by).await {
+        let (gate, began) = (gate.clone(), self.context.local.env.now());
+        let (capture, pause) = match self.capture(&gate, by).await {
             Ok(captured) => captured,
             Err(why) => return self.fail_to_save(why, reply).await,
         };
-        self.resume(&door, pause);
-        self.scribe.submit(Contents::All(capture), edit, Some(reply));
+        self.resume(&gate, pause);
+        self.log_writer.submit(Contents::All(capture), edit, Some(reply));
 
         // The capture serves every call that was already waiting for one.
-        let shares_it = |mail: &Mail| {
-            matches!(mail, Mail::Order { order, terms, .. }
+        let shares_it = |message: &Message| {
+            matches!(message, Message::Command { order, terms, .. }
                 if terms.arrived < began && order.snapshot_edit().is_some())
         };
-        while let Some(mail) = self.desk.mailbox.take_if(shares_it) {
-            let Mail::Order { order, terms, reply } = *mail else { unreachable!("it is an order") };
+        while let Some(message) = self.context.mailbox.take_if(shares_it) {
+            let Message::Command { order, terms, reply } = *message else {
+                unreachable!("it is an order")
+            };
             let edit = order.snapshot_edit().expect("it asks for a snapshot");
             match self.vet(&order, &terms).and_then(|()| self.begin(&terms)) {
-                Ok(()) => self.scribe.submit(Contents::None, edit, Some(reply)),
+                Ok(()) => self.log_writer.submit(Contents::None, edit, Some(reply)),
                 Err(refusal) => drop(reply.send(Err(refusal))),
             }
         }
@@ -105,8 +107,8 @@ impl Owner<'_> {
                 Continue(())
             }
             Uncaptured::Crashed => {
-                let why = format!("machine {} crashed before it could be saved", self.desk.name);
-                drop(reply.send(Err(Bounce::Failed(Code::Interrupted.because(why)))));
+                let why = format!("machine {} crashed before it could be saved", self.context.name);
+                drop(reply.send(Err(RouteError::Failed(Code::Interrupted.because(why)))));
                 self.recover(Loss::Crashed).await
             }
         }
@@ -115,11 +117,11 @@ impl Owner<'_> {
     /// Pauses the guest and takes its state. The guest stays paused only if this succeeds.
     async fn capture(
         &mut self,
-        door: &Arc<Door>,
+        gate: &Arc<RequestGate>,
         by: Instant,
     ) -> Result<(Box<Capture>, Pause), Uncaptured> {
         let mut pause = None;
-        let capturing = self.while_flushing(self.pause_and_copy(door, &mut pause, by));
+        let capturing = self.while_flushing(self.pause_and_copy(gate, &mut pause, by));
         let devices = self.unless_overtaken(Urgency::Ordinary, capturing).await;
         let devices = devices.unwrap_or_else(|overtaken| Err(Uncaptured::Refused(overtaken)));
         let too_large = || Uncaptured::Refused(self.not_saved("its device state is too large"));
@@ -136,7 +138,7 @@ impl Owner<'_> {
                 if matches!(why, Uncaptured::Refused(_)) {
                     metrics::counter!("roost_captures_abandoned_total").increment(1);
                 }
-                pause.into_iter().for_each(|pause| self.resume(door, pause));
+                pause.into_iter().for_each(|pause| self.resume(gate, pause));
                 Err(why)
             }
         }
@@ -145,15 +147,15 @@ impl Owner<'_> {
     /// Returns the guest's device state. `pause` is filled once the guest may need resuming.
     async fn pause_and_copy(
         &self,
-        door: &Door,
+        gate: &RequestGate,
         pause: &mut Option<Pause>,
         by: Instant,
     ) -> Result<Bytes, Uncaptured> {
-        let (env, copied) = (&self.desk.run.env, self.spaces.memory.writes());
+        let (env, copied) = (&self.context.local.env, self.spaces.memory.writes());
         let mut capturing = std::pin::pin!(async {
-            *pause = Some(door.pauses.clone().lock_owned().await);
+            *pause = Some(gate.pauses.clone().lock_owned().await);
             loop {
-                match door.guest.capture().await {
+                match gate.guest.capture().await {
                     Err(error) if error.is_retryable() && env.now() < by => {
                         env.sleep(SHORTAGE_PAUSE).await;
                     }
@@ -174,9 +176,9 @@ impl Owner<'_> {
     }
 
     /// Lets the guest run on. The actor does not wait, since a guest may be slow at this too.
-    fn resume(&self, door: &Door, pause: Pause) {
-        let guest = door.guest.clone();
-        self.desk.run.env.spawn(async move {
+    fn resume(&self, gate: &RequestGate, pause: Pause) {
+        let guest = gate.guest.clone();
+        self.context.local.env.spawn(async move {
             tokio::select! {
                 biased;
                 () = guest.exited() => {}
@@ -187,12 +189,13 @@ impl Owner<'_> {
         });
     }
 
-    pub(super) fn too_busy(&self) -> Bounce {
+    pub(super) fn too_busy(&self) -> RouteError {
         self.not_saved("its guest is busy. If it has hung, reboot the machine")
     }
 
-    fn not_saved(&self, why: impl std::fmt::Display) -> Bounce {
-        let why = format!("machine {} was not saved, and is still running: {why}", self.desk.name);
-        Bounce::Failed(Code::Unavailable.because(why))
+    fn not_saved(&self, why: impl std::fmt::Display) -> RouteError {
+        let why =
+            format!("machine {} was not saved, and is still running: {why}", self.context.name);
+        RouteError::Failed(Code::Unavailable.because(why))
     }
 }

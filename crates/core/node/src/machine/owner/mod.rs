@@ -1,7 +1,7 @@
 //! A machine's life on its owner: waking, sleeping, and going back.
 
 mod capture;
-mod obey;
+mod execute;
 mod timeout;
 
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -17,13 +17,13 @@ use roost_types::{Code, Drivers, Error, Instant, Settings, Task};
 
 use self::capture::Uncaptured;
 use self::timeout::Alarm;
-use super::arrival::Desk;
+use super::arrival::ActorContext;
 use super::disks::{Spaces, Volume};
-use super::door::{Admission, BackDoor, Door, Pass, Tenure};
-use super::orders::{Detail, Order, Report, Urgency};
-use super::registry::Mail;
-use super::scribe::{self, Contents, Edit, Scribe, Trouble};
-use crate::routing::Bounce;
+use super::gate::{Admission, EgressGate, Permit, RequestGate, Tenure};
+use super::log_writer::{self, Contents, Edit, LogWriter, Trouble};
+use super::orders::{Command, Detail, Report, Urgency};
+use super::registry::Message;
+use crate::routing::RouteError;
 
 /// How long an idle guest is given to pause. Requests that come meanwhile wait, and must still be in time.
 const IDLE_PAUSE_LIMIT: Duration = Duration::from_secs(6);
@@ -41,10 +41,10 @@ const MAX_SLEEPS_IN_FLIGHT: u32 = 2;
 type Step = ControlFlow<()>;
 
 pub(super) struct Owner<'a> {
-    desk: &'a mut Desk,
+    context: &'a mut ActorContext,
     settings: Settings,
     alarm: Alarm,
-    scribe: Scribe,
+    log_writer: LogWriter,
     tenure: Arc<Tenure>,
     spaces: Spaces,
     /// Whether the reads made so far were for the coming wake, which they make a cold one.
@@ -57,7 +57,7 @@ enum Guest {
     /// Asleep, with memory that can be resumed on these terms, or none.
     Gone(Option<Resume>),
     Running {
-        door: Arc<Door>,
+        gate: Arc<RequestGate>,
         look_at: Instant,
         has_new_memory: bool,
     },
@@ -80,55 +80,55 @@ enum Event {
     Crashed,
     Due,
     Doomed,
-    Mail(Box<Mail>),
+    Message(Box<Message>),
 }
 
 impl<'a> Owner<'a> {
     /// Takes charge of the machine that `writer` has claimed, and of its volume if that has been.
-    pub fn new(desk: &'a mut Desk, writer: Writer, volume: Option<Writer>) -> Self {
+    pub fn new(context: &'a mut ActorContext, writer: Writer, volume: Option<Writer>) -> Self {
         let machine = machine_of(writer.last());
         let settings = machine.settings.clone();
         let mut owner = Self {
-            tenure: tenure(desk, writer.last()),
-            has_read_ahead: desk.read_ahead.is_some(),
-            spaces: (desk.read_ahead.take())
-                .unwrap_or_else(|| Spaces::open(&desk.run, &settings, &machine.saved)),
-            alarm: Alarm::new(&desk.run, &machine.profile),
+            tenure: tenure(context, writer.last()),
+            has_read_ahead: context.read_ahead.is_some(),
+            spaces: (context.read_ahead.take())
+                .unwrap_or_else(|| Spaces::open(&context.local, &settings, &machine.saved)),
+            alarm: Alarm::new(&context.local, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
-            scribe: Scribe::start(&desk.run, desk.notice.clone(), writer),
+            log_writer: LogWriter::start(&context.local, context.notice.clone(), writer),
             volume_task: None,
             settings,
-            desk,
+            context,
         };
         volume.into_iter().for_each(|volume| owner.attach(volume));
         owner
     }
 
     /// Serves, beginning with `first`, until the machine is no longer this host's.
-    pub async fn serve(mut self, first: Box<Mail>) {
-        let mut event = Event::Mail(first);
+    pub async fn serve(mut self, first: Box<Message>) {
+        let mut event = Event::Message(first);
         while self.handle(event).await.is_continue() {
             // A mailbox that is never empty must not keep this thread from other work.
             tokio::task::coop::consume_budget().await;
             event = self.next_event().await;
         }
         self.stop_answering().await;
-        *self.desk.notice.record.lock() = None;
-        self.desk.notice.is_epoch_ending.store(false, SeqCst);
-        // This desk may go on to serve a stranger's machine of the same name.
-        self.desk.notice.console.clear();
+        *self.context.notice.record.lock() = None;
+        self.context.notice.is_epoch_ending.store(false, SeqCst);
+        // This context may go on to serve a stranger's machine of the same name.
+        self.context.notice.console.clear();
     }
 
     async fn next_event(&mut self) -> Event {
-        let Self { desk, guest, spaces, alarm, scribe, .. } = self;
-        let env = &desk.run.env;
+        let Self { context, guest, spaces, alarm, log_writer, .. } = self;
+        let env = &context.local.env;
         let running = async {
-            let Guest::Running { door, look_at, .. } = &*guest else {
+            let Guest::Running { gate, look_at, .. } = &*guest else {
                 return std::future::pending().await;
             };
             tokio::select! {
                 biased;
-                () = door.guest.exited() => Event::Crashed,
+                () = gate.guest.exited() => Event::Crashed,
                 () = spaces.disk.filling() => Event::Due,
                 () = env.sleep_until(*look_at) => Event::Due,
             }
@@ -137,31 +137,32 @@ impl<'a> Owner<'a> {
         loop {
             // An order to save a running guest stays in the mailbox until there is room for its pages.
             let is_running = matches!(guest, Guest::Running { .. });
-            let [may_move, may_copy] = [true, false].map(|it| !is_running || scribe.has_room(it));
-            let is_ready = |mail: &Mail| match mail {
-                Mail::Order { order, .. } if !mail.is_abandoned() => match order {
-                    Order::Suspend | Order::Release { .. } | Order::Flush => may_move,
-                    Order::Checkpoint { .. } | Order::Share { checkpoint: None } => may_copy,
+            let [may_move, may_copy] =
+                [true, false].map(|it| !is_running || log_writer.has_room(it));
+            let is_ready = |message: &Message| match message {
+                Message::Command { order, .. } if !message.is_abandoned() => match order {
+                    Command::Suspend | Command::Release { .. } | Command::Flush => may_move,
+                    Command::Checkpoint { .. } | Command::Share { checkpoint: None } => may_copy,
                     _ => true,
                 },
                 _ => true,
             };
-            let mail = async {
-                let mail = desk.mailbox.take_if(is_ready);
-                match &mail {
+            let message = async {
+                let message = context.mailbox.take_if(is_ready);
+                match &message {
                     Some(_) => {}
-                    None if desk.mailbox.is_empty() => desk.mailbox.posted().await,
-                    None => drop(env.timeout(ROOM_POLL, desk.mailbox.posted()).await),
+                    None if context.mailbox.is_empty() => context.mailbox.posted().await,
+                    None => drop(env.timeout(ROOM_POLL, context.mailbox.posted()).await),
                 }
-                mail
+                message
             };
             return tokio::select! {
                 biased;
-                trouble = scribe.trouble() => Event::Trouble(trouble),
+                trouble = log_writer.trouble() => Event::Trouble(trouble),
                 () = alarm.doom(env) => Event::Doomed,
                 event = &mut running => event,
-                mail = mail => match mail {
-                    Some(mail) => Event::Mail(mail),
+                message = message => match message {
+                    Some(message) => Event::Message(message),
                     None => continue,
                 },
             };
@@ -173,26 +174,28 @@ impl<'a> Owner<'a> {
         &self,
         urgency: Urgency,
         work: impl Future<Output = T>,
-    ) -> Result<T, Bounce> {
-        let mailbox = &self.desk.mailbox;
-        let overtakes = |mail: &Mail| match mail {
+    ) -> Result<T, RouteError> {
+        let mailbox = &self.context.mailbox;
+        let overtakes = |message: &Message| match message {
             // Its checkpoint may be in a commit that is under way, so it can be neither done nor refused yet.
-            Mail::Order { order: Order::Restore { id }, .. } if !has_checkpoint(self.desk, id) => {
+            Message::Command { order: Command::Restore { id }, .. }
+                if !has_checkpoint(self.context, id) =>
+            {
                 false
             }
-            _ => mail.urgency() > urgency,
+            _ => message.urgency() > urgency,
         };
         let overtaken = async {
             loop {
-                let Some(mail) = mailbox.take_if(overtakes) else {
+                let Some(message) = mailbox.take_if(overtakes) else {
                     mailbox.posted().await;
                     continue;
                 };
-                match &*mail {
-                    Mail::Order { order, terms, .. } if !mail.is_abandoned() => {
+                match &*message {
+                    Message::Command { order, terms, .. } if !message.is_abandoned() => {
                         match self.vet(order, terms) {
-                            Ok(()) => return mailbox.put_back(mail),
-                            Err(refusal) => mail.bounce(refusal),
+                            Ok(()) => return mailbox.put_back(message),
+                            Err(refusal) => message.route_error(refusal),
                         }
                     }
                     _ => {}
@@ -202,7 +205,7 @@ impl<'a> Owner<'a> {
         tokio::select! {
             biased;
             done = work => Ok(done),
-            () = overtaken => Err(scribe::overtaken(&self.desk.name)),
+            () = overtaken => Err(log_writer::overtaken(&self.context.name)),
         }
     }
 
@@ -214,46 +217,50 @@ impl<'a> Owner<'a> {
             Event::Crashed => Box::pin(self.recover(Loss::Crashed)).await,
             Event::Due => Box::pin(self.look_after()).await,
             Event::Doomed => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
-            Event::Mail(mail) if mail.is_abandoned() => Continue(()),
-            Event::Mail(mail) => match *mail {
-                Mail::Request { admission, arrived, reply } => {
+            Event::Message(message) if message.is_abandoned() => Continue(()),
+            Event::Message(message) => match *message {
+                Message::Request { admission, arrived, reply } => {
                     drop(reply.send(Box::pin(self.admit(admission, arrived)).await));
                     Continue(())
                 }
-                Mail::Order { order, terms, reply } => {
-                    Box::pin(self.obey(order, terms, reply)).await
+                Message::Command { order, terms, reply } => {
+                    Box::pin(self.execute(order, terms, reply)).await
                 }
             },
         }
     }
 
-    async fn admit(&mut self, admission: Admission, arrived: Instant) -> Result<Pass, Bounce> {
+    async fn admit(
+        &mut self,
+        admission: Admission,
+        arrived: Instant,
+    ) -> Result<Permit, RouteError> {
         admission.check(&self.settings, self.tenure.life)?;
-        let door = self.wake().await?;
-        let waited = (arrived <= door.opened).then(|| door.opened - arrived);
-        // The end of the run slams the door, perhaps before it has stopped this task.
-        door.enter(admission, waited).unwrap_or(Err(Bounce::Moved(None)))
+        let gate = self.wake().await?;
+        let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
+        // The end of the incarnation slams the gate, perhaps before it has stopped this task.
+        gate.enter(admission, waited).unwrap_or(Err(RouteError::Moved(None)))
     }
 
-    pub async fn wake(&mut self) -> Result<Arc<Door>, Bounce> {
+    pub async fn wake(&mut self) -> Result<Arc<RequestGate>, RouteError> {
         // Writes that the last guest made may be lost with it, and that must not be within an epoch.
         if self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed()) {
             Box::pin(self.go_back(Contents::None, Edit::GoBack(None)))
                 .await
-                .map_err(|_| Bounce::Moved(None))?;
+                .map_err(|_| RouteError::Moved(None))?;
         }
         let resume = match &self.guest {
-            Guest::Running { door, .. } => return Ok(door.clone()),
+            Guest::Running { gate, .. } => return Ok(gate.clone()),
             Guest::Gone(resume) => resume.clone(),
         };
-        let run = self.desk.run.clone();
-        if run.machines.is_closing() {
-            return Err(Bounce::Later(Code::Unavailable.because("its host is shutting down")));
+        let local = self.context.local.clone();
+        if local.machines.is_closing() {
+            return Err(RouteError::Later(Code::Unavailable.because("its host is shutting down")));
         }
         self.claim_volume(Class::Waiting).await?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {
-            let fresh = Spaces::open(&run, &self.settings, &Default::default());
+            let fresh = Spaces::open(&local, &self.settings, &Default::default());
             (self.spaces.memory, self.spaces.devices) = (fresh.memory, fresh.devices);
             self.guest = Guest::Gone(None);
         }
@@ -261,21 +268,21 @@ impl<'a> Owner<'a> {
             if std::mem::take(&mut self.has_read_ahead) { 0 } else { self.spaces.fetches() };
         let fetches_before = resume.as_ref().map(|_| fetches);
         let disk_writes = self.spaces.disk_writes();
-        self.desk.notice.is_starting.store(true, SeqCst);
+        self.context.notice.is_starting.store(true, SeqCst);
         let starting = self.start_in_turn(resume.as_ref());
         let started = self.unless_overtaken(Urgency::Ordinary, starting).await.flatten();
-        let door = started.map(|guest| {
+        let gate = started.map(|guest| {
             let (tenure, spaces) = (self.tenure.clone(), self.spaces.clone());
-            let door = guest.map(|guest| Door::open(guest, tenure, spaces, fetches_before));
-            run.machines.set_door(&self.desk.notice, door.clone());
-            door
+            let gate = guest.map(|guest| RequestGate::open(guest, tenure, spaces, fetches_before));
+            local.machines.set_gate(&self.context.notice, gate.clone());
+            gate
         });
-        self.desk.notice.is_starting.store(false, SeqCst);
+        self.context.notice.is_starting.store(false, SeqCst);
         // The guest ran before it failed, and its disks no longer go with the saved memory.
-        if door.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
+        if gate.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
             let _ = Box::pin(self.recover(Loss::Unstarted)).await;
         }
-        let Some(door) = door? else {
+        let Some(gate) = gate? else {
             metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
             self.go_back(Contents::None, Edit::ForgetMemory).await?;
             return Box::pin(self.wake()).await;
@@ -283,22 +290,23 @@ impl<'a> Owner<'a> {
 
         let first_look = self.settings.idle_timeout().map_or(LONGEST_NAP, |t| t.min(LONGEST_NAP));
         let (look_at, has_new_memory) =
-            (self.alarm.no_later(door.opened, first_look), resume.is_none());
-        self.guest = Guest::Running { door: door.clone(), look_at, has_new_memory };
-        Ok(door)
+            (self.alarm.no_later(gate.opened, first_look), resume.is_none());
+        self.guest = Guest::Running { gate: gate.clone(), look_at, has_new_memory };
+        Ok(gate)
     }
 
     /// Starts the guest when its turn comes, and passes the turn on if it must wait for the bucket.
     async fn start_in_turn(
         &self,
         resume: Option<&Resume>,
-    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, Bounce> {
-        let run = &self.desk.run;
+    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
+        let local = &self.context.local;
         // Turns are for starts that keep the host's own threads busy. A microVM waits in its driver.
         if self.settings.needs() != Drivers::NONE {
             return self.start_guest(resume).await;
         }
-        let mut turn = Some(run.machines.turnstile.turn(&run.env).await.map_err(Bounce::Failed)?);
+        let mut turn =
+            Some(local.machines.turnstile.turn(&local.env).await.map_err(RouteError::Failed)?);
         let fetches = self.spaces.fetches();
         let mut starting = std::pin::pin!(self.start_guest(resume));
         std::future::poll_fn(|context| {
@@ -313,10 +321,10 @@ impl<'a> Owner<'a> {
     async fn start_guest(
         &self,
         resume: Option<&Resume>,
-    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, Bounce> {
-        let run = &self.desk.run;
-        let (env, deadline) = (&run.env, run.env.now() + START_TIMEOUT);
-        let too_late = |late| Bounce::Later(self.cannot_start(late));
+    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
+        let local = &self.context.local;
+        let (env, deadline) = (&local.env, local.env.now() + START_TIMEOUT);
+        let too_late = |late| RouteError::Later(self.cannot_start(late));
         let resume = match resume {
             Some(resume) => {
                 let loading = self.spaces.load_devices(env, &resume.devices);
@@ -325,14 +333,14 @@ impl<'a> Owner<'a> {
             None => None,
         };
         let resume =
-            resume.transpose().map_err(|error| Bounce::Failed(self.cannot_start(error)))?;
-        let (console, is_resuming) = (&self.desk.notice.console, resume.is_some());
+            resume.transpose().map_err(|error| RouteError::Failed(self.cannot_start(error)))?;
+        let (console, is_resuming) = (&self.context.notice.console, resume.is_some());
         if resume.is_none() {
             console.note(format_args!("booting, in epoch {}", self.tenure.epoch));
         }
         let launch = Launch {
             console: console.clone(),
-            name: self.desk.name.clone(),
+            name: self.context.name.clone(),
             settings: self.settings.clone(),
             memory: self.spaces.memory.clone(),
             disk: self.spaces.disk.clone(),
@@ -341,11 +349,11 @@ impl<'a> Owner<'a> {
             outbound: self
                 .settings
                 .outbound
-                .then(|| Arc::new(BackDoor(self.tenure.clone(), self.spaces.disk.clone())) as _),
+                .then(|| Arc::new(EgressGate(self.tenure.clone(), self.spaces.disk.clone())) as _),
         };
         let disk_writes = self.spaces.disk_writes();
         let starting = async {
-            let mut starting = run.host.parts.driver.start(launch);
+            let mut starting = local.host.parts.driver.start(launch);
             match env.timeout_at(deadline, &mut starting).await {
                 // Its saved memory no longer goes with its disks, so this guest has the only copy.
                 Err(_) if is_resuming && disk_writes != self.spaces.disk_writes() => {
@@ -362,51 +370,52 @@ impl<'a> Owner<'a> {
             Err(error) => error,
         };
         if let GuestError::Overloaded(why) = error {
-            return Err(Bounce::Failed(Code::Overloaded.because(why)));
+            return Err(RouteError::Failed(Code::Overloaded.because(why)));
         }
-        tracing::warn!(machine = %self.desk.name, %error, "cannot start a guest");
+        tracing::warn!(machine = %self.context.name, %error, "cannot start a guest");
         console.note(&error);
         match error {
             GuestError::CannotResume(_) => Ok(None),
-            error if error.is_retryable() => Err(Bounce::Later(self.cannot_start(error))),
-            error => Err(Bounce::Failed(self.cannot_start(error))),
+            error if error.is_retryable() => Err(RouteError::Later(self.cannot_start(error))),
+            error => Err(RouteError::Failed(self.cannot_start(error))),
         }
     }
 
     fn cannot_start(&self, why: impl std::fmt::Display) -> Error {
-        Code::Unavailable.because(format!("machine {} cannot start: {why}", self.desk.name))
+        Code::Unavailable.because(format!("machine {} cannot start: {why}", self.context.name))
     }
 
     /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
-    pub async fn claim_volume(&mut self, class: Class) -> Result<(), Bounce> {
+    pub async fn claim_volume(&mut self, class: Class) -> Result<(), RouteError> {
         let is_held = self.spaces.volume.is_some();
         if let Some(volume) = self.settings.volume.as_ref().filter(|_| !is_held) {
             let record = self.record();
             let machine = machine_of(&record);
-            let writer = self.desk.run.claim_volume(volume, machine, record.epoch, class).await?;
+            let writer =
+                self.context.local.claim_volume(volume, machine, record.epoch, class).await?;
             self.attach(writer);
         }
         Ok(())
     }
 
     fn attach(&mut self, writer: Writer) {
-        let (volume, task) = Volume::open(&self.desk.run, writer);
+        let (volume, task) = Volume::open(&self.context.local, writer);
         (self.spaces.volume, self.volume_task) = (Some(volume), Some(task));
     }
 
     /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
     async fn look_after(&mut self) -> Step {
-        let run = &self.desk.run;
-        let Guest::Running { door, look_at, .. } = &mut self.guest else { return Continue(()) };
-        let now = run.env.now();
+        let local = &self.context.local;
+        let Guest::Running { gate, look_at, .. } = &mut self.guest else { return Continue(()) };
+        let now = local.env.now();
         *look_at = self.alarm.no_later(now, LONGEST_NAP);
         // With the bucket away, a sleep would only move the guest's pages into this process.
-        let can_sleep = run.lease.is_live()
-            && !run.machines.sleeps.is_behind(now)
-            && self.scribe.has_room(true)
-            && self.desk.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
-        match self.alarm.idle_timeout(self.settings.idle_timeout(), door.opened, now) {
-            Some(timeout) if can_sleep => match door.shut_if_idle(timeout).await {
+        let can_sleep = local.lease.is_live()
+            && !local.machines.sleeps.is_behind(now)
+            && self.log_writer.has_room(true)
+            && self.context.notice.sleeps_in_flight.load(SeqCst) < MAX_SLEEPS_IN_FLIGHT;
+        match self.alarm.idle_timeout(self.settings.idle_timeout(), gate.opened, now) {
+            Some(timeout) if can_sleep => match gate.shut_if_idle(timeout).await {
                 Ok(()) => return self.sleep_for_idleness().await,
                 Err(idle_at) => *look_at = idle_at.clamp(now + SHORTEST_NAP, *look_at),
             },
@@ -422,13 +431,13 @@ impl<'a> Owner<'a> {
     }
 
     async fn sleep_for_idleness(&mut self) -> Step {
-        match self.sleep(self.desk.run.env.now() + IDLE_PAUSE_LIMIT).await {
+        match self.sleep(self.context.local.env.now() + IDLE_PAUSE_LIMIT).await {
             Ok(()) => {}
             Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
             // It is still at work, perhaps on a request whose client has given up.
             Err(Uncaptured::Refused(_)) => {
                 if let Guest::Running { look_at, .. } = &mut self.guest {
-                    *look_at = self.alarm.no_later(self.desk.run.env.now(), LONGEST_NAP);
+                    *look_at = self.alarm.no_later(self.context.local.env.now(), LONGEST_NAP);
                 }
             }
         }
@@ -436,8 +445,10 @@ impl<'a> Owner<'a> {
     }
 
     fn flush_if_due(&self) {
-        if self.spaces.disk.needs_flush(self.desk.run.env.now()) && !self.scribe.has_pages() {
-            self.scribe.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
+        if self.spaces.disk.needs_flush(self.context.local.env.now())
+            && !self.log_writer.has_pages()
+        {
+            self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
         }
     }
 
@@ -449,7 +460,7 @@ impl<'a> Owner<'a> {
                 biased;
                 done = &mut work => return done,
                 () = self.spaces.disk.filling() => self.flush_if_due(),
-                () = self.desk.run.env.sleep(LONGEST_NAP / 4) => self.flush_if_due(),
+                () = self.context.local.env.sleep(LONGEST_NAP / 4) => self.flush_if_due(),
             }
         }
     }
@@ -457,10 +468,10 @@ impl<'a> Owner<'a> {
     /// Nothing more leaves this host in the present epoch.
     async fn stop_answering(&mut self) {
         self.tenure.is_over.store(true, SeqCst);
-        self.desk.notice.is_epoch_ending.store(true, SeqCst);
-        if let Guest::Running { door, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
-            door.slam().await;
-            self.desk.run.machines.set_door(&self.desk.notice, None);
+        self.context.notice.is_epoch_ending.store(true, SeqCst);
+        if let Guest::Running { gate, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
+            gate.slam().await;
+            self.context.local.machines.set_gate(&self.context.notice, None);
         }
     }
 
@@ -472,9 +483,9 @@ impl<'a> Owner<'a> {
             Loss::Unsaved => ("unsaved", false),
             Loss::Unstarted => ("unstarted", false),
         };
-        tracing::warn!(machine = %self.desk.name, why, "lost a guest; going back to saved state");
+        tracing::warn!(machine = %self.context.name, why, "lost a guest; going back to saved state");
         metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
-        let console = &self.desk.notice.console;
+        let console = &self.context.notice.console;
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
         let has_recovered = keeps_disk && self.keep_disk_and(Edit::GoBack(None)).await.is_ok()
             || self.go_back(Contents::None, Edit::GoBack(None)).await.is_ok();
@@ -483,52 +494,52 @@ impl<'a> Owner<'a> {
 
     /// Begins a new epoch with every write that the guest has made to its root disk. If there are any
     /// since memory was saved, the commit drops that memory.
-    async fn keep_disk_and(&mut self, edit: Edit) -> Result<Report, Bounce> {
+    async fn keep_disk_and(&mut self, edit: Edit) -> Result<Report, RouteError> {
         // Only a guest that is gone has made its last write.
         self.stop_answering().await;
         self.go_back(Contents::Disk(self.spaces.disk.freeze()), edit).await
     }
 
     /// Begins a new epoch, from a checkpoint or else from the last commit and `contents`.
-    async fn go_back(&mut self, contents: Contents, edit: Edit) -> Result<Report, Bounce> {
+    async fn go_back(&mut self, contents: Contents, edit: Edit) -> Result<Report, RouteError> {
         self.stop_answering().await;
-        let committing = self.scribe.commit_with(contents, edit);
+        let committing = self.log_writer.commit_with(contents, edit);
         let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
         let report = report?;
-        self.scribe.clear_trouble();
+        self.log_writer.clear_trouble();
         let record = self.record();
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
-        self.spaces = Spaces { volume, ..Spaces::open(&self.desk.run, &self.settings, saved) };
+        self.spaces = Spaces { volume, ..Spaces::open(&self.context.local, &self.settings, saved) };
         self.guest = Guest::Gone(saved.resume.clone());
-        self.tenure = tenure(self.desk, &record);
-        self.alarm = Alarm::new(&self.desk.run, &machine_of(&record).profile);
+        self.tenure = tenure(self.context, &record);
+        self.alarm = Alarm::new(&self.context.local, &machine_of(&record).profile);
         Ok(report)
     }
 
     fn record(&self) -> Arc<Record> {
-        self.desk.notice.record.lock().clone().expect("an owner has a record")
+        self.context.notice.record.lock().clone().expect("an owner has a record")
     }
 
     fn report(&self) -> Report {
-        self.desk.notice.report(&self.desk.name, &self.record(), Detail::None)
+        self.context.notice.report(&self.context.name, &self.record(), Detail::None)
     }
 }
 
-fn has_checkpoint(desk: &Desk, id: &str) -> bool {
-    let record = desk.notice.record.lock();
-    scribe::checkpoint(machine_of(record.as_ref().expect("an owner has a record")), id).is_ok()
+fn has_checkpoint(context: &ActorContext, id: &str) -> bool {
+    let record = context.notice.record.lock();
+    log_writer::checkpoint(machine_of(record.as_ref().expect("an owner has a record")), id).is_ok()
 }
 
 fn machine_of(record: &Record) -> &Machine {
     record.machine().expect("an owner's record holds a machine")
 }
 
-fn tenure(desk: &Desk, record: &Record) -> Arc<Tenure> {
+fn tenure(context: &ActorContext, record: &Record) -> Arc<Tenure> {
     Arc::new(Tenure {
-        env: desk.run.env.clone(),
-        lease: desk.run.lease.clone(),
-        chunks: desk.run.host.parts.chunks.clone(),
+        env: context.local.env.clone(),
+        lease: context.local.lease.clone(),
+        chunks: context.local.host.parts.chunks.clone(),
         epoch: record.epoch,
         life: machine_of(record).life(),
         settings: machine_of(record).settings.clone(),

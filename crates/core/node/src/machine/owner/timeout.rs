@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_types::{Env, Instant, OnTimeout, Profile};
 
 use crate::Timeout;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
 /// How long a machine must have been quiet to sleep at its timeout. A client in the middle of a row
 /// of calls would only wake it again.
@@ -20,15 +20,15 @@ pub(super) struct Alarm {
 }
 
 impl Alarm {
-    pub fn new(run: &ThisRun, profile: &Profile) -> Self {
+    pub fn new(local: &LocalIncarnation, profile: &Profile) -> Self {
         let mut alarm = Self { unix_ms: None, at: None, action: profile.on_timeout };
-        alarm.set(&run.env, profile.timeout_unix_ms, run.host.parts.bucket.unix_time_ms());
+        alarm.set(&local.env, profile.timeout_unix_ms, local.host.parts.bucket.unix_time_ms());
         alarm
     }
 
-    pub fn change(&mut self, run: &ThisRun, timeout: Timeout) {
-        let now_unix_ms = run.host.parts.bucket.unix_time_ms();
-        self.set(&run.env, timeout.apply(self.unix_ms, now_unix_ms), now_unix_ms);
+    pub fn change(&mut self, local: &LocalIncarnation, timeout: Timeout) {
+        let now_unix_ms = local.host.parts.bucket.unix_time_ms();
+        self.set(&local.env, timeout.apply(self.unix_ms, now_unix_ms), now_unix_ms);
     }
 
     fn set(&mut self, env: &Env, unix_ms: Option<u64>, now_unix_ms: u64) {

@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use http::Uri;
-use roost_node::{MachineInfo, Node, PATIENCE};
+use roost_node::{MachineInfo, Node, REQUEST_DEADLINE};
 use roost_types::{Code, Name, Pairs, Profile, Purpose, Result, Sketch};
 use serde::Deserialize;
 use serde_json::Value;
@@ -76,7 +76,7 @@ impl Search {
         let names = node.candidates(wanted, self.next_token.as_ref(), MAX_ASKED + 1);
         let ask = |name: Name| async move { node.machine((&name).into()).await };
         let mut answers = stream::iter(names.clone()).map(ask).buffered(ASKED_AT_ONCE.min(limit));
-        let deadline = api.env.now() + PATIENCE;
+        let deadline = api.env.now() + REQUEST_DEADLINE;
         let (mut found, mut asked) = (Vec::new(), 0);
         while found.len() < limit && asked < MAX_ASKED {
             match api.env.timeout_at(deadline, answers.next()).await {

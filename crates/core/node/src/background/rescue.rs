@@ -9,8 +9,8 @@ use roost_types::{Kind, LogName, Row};
 
 use super::Pace;
 use crate::Node;
-use crate::machine::Order;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
+use crate::machine::Command;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// How long gossip is given to hear of a lease that was listed. The term counts from the listing anyway.
@@ -27,60 +27,63 @@ const RESCUE_WITHIN_S: usize = 180;
 const RESCUES_AT_ONCE: usize = 32;
 
 /// Looks at the leases of hosts that gossip has doubts about, or has never heard of.
-pub async fn watch_the_missing(run: Arc<ThisRun>) {
+pub async fn watch_the_missing(local: Arc<LocalIncarnation>) {
     loop {
-        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
-        let (gossip, roll) = (run.gossip(), run.lookout.roll.lock().clone());
-        let overdue = roll.iter().filter(|(_, seen)| run.env.now() - seen.since > MEET_WITHIN);
+        local.env.sleep_coarsely(local.env.jitter(LOOK_EVERY)).await;
+        let (gossip, roll) = (local.gossip(), local.failure_detector.roll.lock().clone());
+        let overdue = roll.iter().filter(|(_, seen)| local.env.now() - seen.since > MEET_WITHIN);
         let unmet = gossip.strangers(overdue.map(|(&peer, _)| peer));
         for peer in gossip.missing().into_iter().chain(unmet) {
-            if run.is_watcher_of(peer) {
-                run.suspect(peer);
+            if local.is_watcher_of(peer) {
+                local.suspect(peer);
             }
         }
     }
 }
 
 /// Looks up the rows that went with their author, such as a host that was revoked behind a partition.
-pub async fn find_the_lost(run: Arc<ThisRun>) {
+pub async fn find_the_lost(local: Arc<LocalIncarnation>) {
     loop {
-        run.env.doze(run.env.jitter(LOOK_EVERY)).await;
-        if !run.lease.is_live() || run.machines.is_closing() {
+        local.env.sleep_coarsely(local.env.jitter(LOOK_EVERY)).await;
+        if !local.lease.is_live() || local.machines.is_closing() {
             continue;
         }
-        let lost: Vec<_> = std::iter::from_fn(|| run.gossip().take_lost()).collect();
+        let lost: Vec<_> = std::iter::from_fn(|| local.gossip().take_lost()).collect();
         if !lost.is_empty() {
-            let pace = pace(&run, lost.len());
-            run.paced(lost, pace, RESCUES_AT_ONCE, |log| republish(&run, log)).await;
+            let pace = pace(&local, lost.len());
+            local.paced(lost, pace, RESCUES_AT_ONCE, |log| republish(&local, log)).await;
         }
     }
 }
 
 /// Finds an owner for each orphan that this host is the steward of.
-pub async fn adopt_orphans(node: Node, run: Arc<ThisRun>) {
+pub async fn adopt_orphans(node: Node, local: Arc<LocalIncarnation>) {
     let mut rows_of_the_dead = 0;
     loop {
-        run.env.doze(run.env.jitter(LOOK_EVERY + PAUSE_A_ROW * rows_of_the_dead)).await;
-        if !run.lease.is_live() || run.machines.is_closing() {
+        local
+            .env
+            .sleep_coarsely(local.env.jitter(LOOK_EVERY + PAUSE_A_ROW * rows_of_the_dead))
+            .await;
+        if !local.lease.is_live() || local.machines.is_closing() {
             continue;
         }
-        let rows = wards(&run, &mut rows_of_the_dead);
+        let rows = wards(&local, &mut rows_of_the_dead);
         if !rows.is_empty() {
-            let pace = pace(&run, rows.len());
-            run.paced(rows, pace, RESCUES_AT_ONCE, |row| adopt(&node, &run, row)).await;
+            let pace = pace(&local, rows.len());
+            local.paced(rows, pace, RESCUES_AT_ONCE, |row| adopt(&node, &local, row)).await;
         }
     }
 }
 
-fn pace(run: &ThisRun, rows: usize) -> Pace {
-    let least_per_s = LEAST_RESCUES_PER_S.min(MOST_FLEET_RESCUES_PER_S / run.live_hosts());
-    Pace::new(run, FLEET_RESCUES_PER_S, least_per_s.max(rows.div_ceil(RESCUE_WITHIN_S)))
+fn pace(local: &LocalIncarnation, rows: usize) -> Pace {
+    let least_per_s = LEAST_RESCUES_PER_S.min(MOST_FLEET_RESCUES_PER_S / local.live_hosts());
+    Pace::new(local, FLEET_RESCUES_PER_S, least_per_s.max(rows.div_ceil(RESCUE_WITHIN_S)))
 }
 
 /// The rows that need something done and are this host's to see to: a dead author's if this host
 /// ranks first for them, and its own if they are about machines without a live owner.
-fn wards(run: &Arc<ThisRun>, rows_of_the_dead: &mut u32) -> Vec<Row> {
-    let gossip = run.gossip();
+fn wards(local: &Arc<LocalIncarnation>, rows_of_the_dead: &mut u32) -> Vec<Row> {
+    let gossip = local.gossip();
     let dead = gossip.ended_authors();
     for row in dead.iter().flat_map(|&author| gossip.stranded_rows(author)) {
         gossip.publish(row);
@@ -92,8 +95,8 @@ fn wards(run: &Arc<ThisRun>, rows_of_the_dead: &mut u32) -> Vec<Row> {
     let (mut strangers, mut homeless) = (Vec::new(), 0_u32);
     for row in gossip.rows_for_others() {
         match row.machine().map(|machine| machine.owner) {
-            _ if run.is_orphan(&row) => {
-                let has_taker = run.takers(row.name()).next().is_some();
+            _ if local.is_orphan(&row) => {
+                let has_taker = local.takers(row.name()).next().is_some();
                 homeless += u32::from(!has_taker);
                 rows.extend(has_taker.then_some(row));
             }
@@ -103,32 +106,32 @@ fn wards(run: &Arc<ThisRun>, rows_of_the_dead: &mut u32) -> Vec<Row> {
     }
     metrics::gauge!("roost_orphans_waiting").set(homeless);
     // An owner's lease may have been removed so long ago that gossip has forgotten it. One at a
-    // time: after a whole fleet's restart, every host has rows of every dead run.
-    if let Some(chosen) = (run.env.random() as usize).checked_rem(strangers.len()) {
-        run.suspect(strangers[chosen]);
+    // time: after a whole fleet's restart, every host has rows of every dead incarnation.
+    if let Some(chosen) = (local.env.random() as usize).checked_rem(strangers.len()) {
+        local.suspect(strangers[chosen]);
     }
     rows
 }
 
 /// If this fails, the next audit of the index finds the row missing.
-pub(super) async fn republish(run: &ThisRun, log: LogName) {
-    if let Ok(Some(tail)) = run.fence.log(log.clone()).tail(Class::Background).await {
-        run.gossip().publish(tail.record.row(&log));
+pub(super) async fn republish(local: &LocalIncarnation, log: LogName) {
+    if let Ok(Some(tail)) = local.fence.log(log.clone()).tail(Class::Background).await {
+        local.gossip().publish(tail.record.row(&log));
     }
 }
 
-async fn adopt(node: &Node, run: &Arc<ThisRun>, row: Row) {
-    let is_current = || run.gossip().get(&row.key).is_some_and(|now| now.stamp == row.stamp);
+async fn adopt(node: &Node, local: &Arc<LocalIncarnation>, row: Row) {
+    let is_current = || local.gossip().get(&row.key).is_some_and(|now| now.stamp == row.stamp);
     // While requests are queueing for the bucket, it is left for a later round.
-    if !is_current() || !run.machines.takeovers.is_calm() || !run.host.parts.chunks.is_calm() {
+    if !is_current() || !local.machines.takeovers.is_calm() || !local.host.parts.chunks.is_calm() {
         return;
     }
     if row.key.kind != Kind::Machine {
         // Its author may have deleted it just before dying.
-        return republish(run, row.key).await;
+        return republish(local, row.key).await;
     }
-    if run.is_orphan(&row) && run.takers(row.name()).next().is_some() {
-        let order = Order::Take { from: None, even_if_awake: false };
+    if local.is_orphan(&row) && local.takers(row.name()).next().is_some() {
+        let order = Command::Take { from: None, even_if_awake: false };
         if let Err(error) = node.order(row.name().into(), order).await {
             tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");
         }
@@ -136,6 +139,6 @@ async fn adopt(node: &Node, run: &Arc<ThisRun>, row: Row) {
     // Nobody took it. Under a live author it stays listed, and that author tries again. The bucket
     // is asked first, because its owner may have deleted it just before dying.
     if is_current() {
-        republish(run, row.key).await;
+        republish(local, row.key).await;
     }
 }

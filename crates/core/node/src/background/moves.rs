@@ -11,11 +11,11 @@ use roost_gossip::Member;
 use roost_types::Name;
 
 use super::Pace;
-use crate::PATIENCE;
+use crate::REQUEST_DEADLINE;
 use crate::calls::{Answer, Call};
-use crate::machine::{Epochs, Order};
-use crate::routing::Bounce;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
+use crate::machine::{Command, Epochs};
+use crate::routing::RouteError;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const DRAIN_PER_S: usize = 150;
@@ -32,12 +32,12 @@ const LAST_WORD: Duration = Duration::from_millis(100);
 
 type Owned = (Name, Arc<Record>, bool);
 
-pub async fn drain_when_told(run: Arc<ThisRun>) {
-    while !run.machines.is_closing() {
-        if run.machines.summary().draining {
-            drain(&run).await;
+pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
+    while !local.machines.is_closing() {
+        if local.machines.summary().draining {
+            drain(&local).await;
         }
-        run.env.doze(LOOK_EVERY).await;
+        local.env.sleep_coarsely(LOOK_EVERY).await;
     }
 }
 
@@ -56,90 +56,97 @@ pub enum Unsaved {
 }
 
 /// Hands everything over that can be, saves the rest, and ends the lease.
-pub async fn leave(run: &Arc<ThisRun>) -> Result<(), Unsaved> {
-    let awake = || run.machines.owned().iter().filter(|(_, _, is_awake)| *is_awake).count();
+pub async fn leave(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
+    let awake = || local.machines.owned().iter().filter(|(_, _, is_awake)| *is_awake).count();
     let had_guests = awake() > 0;
-    run.machines.begin_leaving();
-    run.advertise();
+    local.machines.begin_leaving();
+    local.advertise();
     let hand_over = async {
         let mut left = usize::MAX;
-        while run.machines.owned().len() < std::mem::replace(&mut left, run.machines.owned().len())
+        while local.machines.owned().len()
+            < std::mem::replace(&mut left, local.machines.owned().len())
         {
-            drain(run).await;
+            drain(local).await;
         }
     };
-    let _ = run.env.timeout(HAND_OVER_FOR, hand_over).await;
+    let _ = local.env.timeout(HAND_OVER_FOR, hand_over).await;
 
-    run.machines.close();
+    local.machines.close();
     // A slot that holds no machine yet is for one that is being created or taken over.
     let arrivals = async {
-        while run.machines.summary().machines as usize > run.machines.owned().len() {
-            run.env.sleep(LAST_WORD / 10).await;
+        while local.machines.summary().machines as usize > local.machines.owned().len() {
+            local.env.sleep(LAST_WORD / 10).await;
         }
     };
-    let _ = run.env.timeout(ARRIVE_FOR, arrivals).await;
+    let _ = local.env.timeout(ARRIVE_FOR, arrivals).await;
     let save = async {
         // Every one, so that a wake or a commit that was already under way is waited for.
-        let mut unsaved = run.machines.owned();
+        let mut unsaved = local.machines.owned();
         while !unsaved.is_empty() {
-            let deadline = run.env.now() + PATIENCE;
+            let deadline = local.env.now() + REQUEST_DEADLINE;
             let suspends = unsaved
                 .iter()
-                .map(|(name, ..)| run.order(name, Order::Suspend, Epochs::default(), deadline));
+                .map(|(name, ..)| local.order(name, Command::Suspend, Epochs::default(), deadline));
             futures::future::join_all(suspends).await;
-            unsaved = run.machines.owned();
+            unsaved = local.machines.owned();
             unsaved.retain(|(_, _, is_awake)| *is_awake);
-            run.env.sleep(LAST_WORD / 10).await;
+            local.env.sleep(LAST_WORD / 10).await;
         }
     };
-    let _ = run.env.timeout(SAVE_FOR, save).await;
+    let _ = local.env.timeout(SAVE_FOR, save).await;
     // Guests die with their host. One that is ended here first keeps what it has written to its disks.
-    let (still_running, deadline) = (run.machines.summary().running, run.env.now() + KILL_FOR);
-    let mut unsaved = run.machines.owned();
+    let (still_running, deadline) = (local.machines.summary().running, local.env.now() + KILL_FOR);
+    let mut unsaved = local.machines.owned();
     unsaved.retain(|(_, _, is_awake)| *is_awake);
-    let kills =
-        unsaved.iter().map(|(name, ..)| run.order(name, Order::Kill, Epochs::default(), deadline));
+    let kills = unsaved
+        .iter()
+        .map(|(name, ..)| local.order(name, Command::Kill, Epochs::default(), deadline));
     futures::future::join_all(kills).await;
     let outcome = match awake() {
-        0 if had_guests && run.lease.over().now_or_never().is_some() => Err(Unsaved::Revoked),
+        0 if had_guests && local.lease.over().now_or_never().is_some() => Err(Unsaved::Revoked),
         0 if still_running > 0 => Err(Unsaved::NeverPaused(still_running as usize)),
         0 => Ok(()),
         machines => Err(Unsaved::OutOfTime(machines)),
     };
-    if run.env.timeout(RESIGN_FOR, run.lease.resign()).await.is_ok() {
-        run.gossip().announce_ended(run.id());
-        run.host.parts.env.sleep(LAST_WORD).await;
+    if local.env.timeout(RESIGN_FOR, local.lease.resign()).await.is_ok() {
+        local.gossip().announce_ended(local.id());
+        local.host.parts.env.sleep(LAST_WORD).await;
     }
     outcome
 }
 
 /// One pass over this host's machines, the sleeping ones first.
-async fn drain(run: &Arc<ThisRun>) {
-    let mut owned = run.machines.owned();
-    owned.retain(|(name, ..)| run.takers(name).next().is_some());
+async fn drain(local: &Arc<LocalIncarnation>) {
+    let mut owned = local.machines.owned();
+    owned.retain(|(name, ..)| local.takers(name).next().is_some());
     owned.sort_by_key(|(_, _, is_awake)| *is_awake);
     let hand_on = |machine: Owned| async move {
-        let takers: Vec<_> = run.takers(&machine.0).collect();
+        let takers: Vec<_> = local.takers(&machine.0).collect();
         for taker in takers {
-            if !run.machines.summary().draining || !run.owns(&machine.0) {
+            if !local.machines.summary().draining || !local.owns(&machine.0) {
                 break;
             }
-            hand_over(run, &machine.0, &taker, true).await;
+            hand_over(local, &machine.0, &taker, true).await;
         }
     };
-    run.paced(owned, Pace::new(run, 0, DRAIN_PER_S), DRAIN_AT_ONCE, hand_on).await;
+    local.paced(owned, Pace::new(local, 0, DRAIN_PER_S), DRAIN_AT_ONCE, hand_on).await;
 }
 
 pub(super) async fn hand_over(
-    run: &Arc<ThisRun>,
+    local: &Arc<LocalIncarnation>,
     name: &Name,
     taker: &Member,
     even_if_awake: bool,
 ) {
-    let order = Order::Take { from: Some(run.lease.run().clone()), even_if_awake };
-    match run.call_on(&taker.run, Call::order(name, order), run.env.now() + PATIENCE).await {
-        Ok(Answer::Report(report)) => run.gossip().learn(report.row),
-        Err(Bounce::Unreachable | Bounce::Unanswered) => run.suspect(taker.run.id),
+    let order = Command::Take { from: Some(local.lease.incarnation().clone()), even_if_awake };
+    match local
+        .call_on(&taker.incarnation, Call::order(name, order), local.env.now() + REQUEST_DEADLINE)
+        .await
+    {
+        Ok(Answer::Report(report)) => local.gossip().learn(report.row),
+        Err(RouteError::Unreachable | RouteError::Unanswered) => {
+            local.suspect(taker.incarnation.id)
+        }
         outcome => tracing::debug!(machine = %name, ?outcome, "cannot hand over"),
     }
 }

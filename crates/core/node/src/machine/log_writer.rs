@@ -17,11 +17,11 @@ use tokio::sync::{mpsc, oneshot};
 use super::disks::{self, CommitError, FrozenDisk, Spaces};
 use super::orders::{Detail, Forked, Report, Tidy};
 use super::queued::{Charge, MAX_HOST_BYTES, MAX_MACHINE_BYTES, QueuedBytes};
-use super::registry::{Notice, Reply};
+use super::registry::{MachineStatus, Reply};
 use super::sleeps::Sleep;
 use crate::CheckpointInfo;
-use crate::routing::Bounce;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
+use crate::routing::RouteError;
 
 /// Both are in the record, which is written at every sleep.
 const MAX_CHECKPOINTS: usize = 256;
@@ -94,7 +94,7 @@ struct Job {
     _counted: (Arc<()>, [Charge; 2]),
 }
 
-/// Why the actor must stop counting on what it gave the scribe.
+/// Why the actor must stop counting on what it gave the log writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
     /// Another host has the machine.
@@ -103,34 +103,38 @@ pub enum Trouble {
     Unsaved,
 }
 
-/// The actor's end of the scribe.
-pub struct Scribe {
+/// The actor's end of the log writer.
+pub struct LogWriter {
     jobs: mpsc::UnboundedSender<Box<Job>>,
     /// Each job holds a clone of one of these two, so that they count the jobs not yet done.
     with_pages: Arc<()>,
     without_pages: Arc<()>,
     machine_bytes: QueuedBytes,
     host_bytes: QueuedBytes,
-    /// Shared with every job that has been queued since the last [`Scribe::cancel_waiting`].
+    /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
     is_cancelled: Arc<AtomicBool>,
     trouble: mpsc::Receiver<Trouble>,
     _task: Task,
 }
 
-impl Scribe {
-    pub fn start(run: &Arc<ThisRun>, notice: Arc<Notice>, writer: Writer) -> Self {
+impl LogWriter {
+    pub fn start(
+        local: &Arc<LocalIncarnation>,
+        notice: Arc<MachineStatus>,
+        writer: Writer,
+    ) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (alarm, trouble) = mpsc::channel(1);
         let name = writer.log().name().name.clone();
-        let desk = Desk { run: run.clone(), name, notice, alarm };
-        desk.publish(writer.last(), true);
-        let task = run.env.spawn_aside(desk.work(writer, queue));
+        let context = ActorContext { local: local.clone(), name, notice, alarm };
+        context.publish(writer.last(), true);
+        let task = local.env.spawn_aside(context.work(writer, queue));
         Self {
             jobs,
             with_pages: Arc::new(()),
             without_pages: Arc::new(()),
             machine_bytes: QueuedBytes::default(),
-            host_bytes: run.machines.queued.clone(),
+            host_bytes: local.machines.queued.clone(),
             is_cancelled: Arc::default(),
             trouble,
             _task: task,
@@ -177,20 +181,20 @@ impl Scribe {
         let is_cancelled = self.is_cancelled.clone();
         let job =
             Job { contents, edit, class, reply, is_cancelled, _counted: (count.clone(), charges) };
-        // If the scribe has stopped, dropping the reply says so.
+        // If the log writer has stopped, dropping the reply says so.
         drop(self.jobs.send(Box::new(job)));
     }
 
     /// Queues an entry and waits for it.
-    pub async fn commit(&self, edit: Edit) -> Result<Report, Bounce> {
+    pub async fn commit(&self, edit: Edit) -> Result<Report, RouteError> {
         self.commit_with(Contents::None, edit).await
     }
 
     /// The same, with pages.
-    pub async fn commit_with(&self, contents: Contents, edit: Edit) -> Result<Report, Bounce> {
+    pub async fn commit_with(&self, contents: Contents, edit: Edit) -> Result<Report, RouteError> {
         let (reply, replied) = oneshot::channel();
         self.submit(contents, edit, Some(reply));
-        replied.await.unwrap_or(Err(Bounce::Unanswered))
+        replied.await.unwrap_or(Err(RouteError::Unanswered))
     }
 
     pub async fn trouble(&mut self) -> Trouble {
@@ -203,15 +207,15 @@ impl Scribe {
     }
 }
 
-/// The scribe's end.
-struct Desk {
-    run: Arc<ThisRun>,
+/// The log writer's end.
+struct ActorContext {
+    local: Arc<LocalIncarnation>,
     name: Name,
-    notice: Arc<Notice>,
+    notice: Arc<MachineStatus>,
     alarm: mpsc::Sender<Trouble>,
 }
 
-impl Desk {
+impl ActorContext {
     async fn work(self, mut writer: Writer, mut queue: mpsc::UnboundedReceiver<Box<Job>>) {
         // Pages were lost: nothing that builds on them may be saved or acknowledged.
         let mut must_go_back = false;
@@ -231,7 +235,7 @@ impl Desk {
                 return answer(Box::pin(self.resign(writer, &edit)).await);
             }
             if must_go_back && !matches!(edit, Edit::GoBack(_) | Edit::ForgetMemory) {
-                answer(Err(Bounce::Failed(self.lost_state("an earlier commit failed"))));
+                answer(Err(RouteError::Failed(self.lost_state("an earlier commit failed"))));
                 continue;
             }
             must_go_back = false;
@@ -243,17 +247,17 @@ impl Desk {
             match outcome {
                 Ok(detail) => answer(match detail {
                     Ok(detail) => Ok(self.notice.report(&self.name, writer.last(), detail)),
-                    Err(refusal) => Err(Bounce::Failed(refusal)),
+                    Err(refusal) => Err(RouteError::Failed(refusal)),
                 }),
                 Err(CommitError::Fenced(_)) => {
                     tracing::error!(machine = %self.name, "the bucket refused a commit");
-                    return answer(Err(Bounce::Unanswered));
+                    return answer(Err(RouteError::Unanswered));
                 }
                 Err(error) => {
                     tracing::error!(machine = %self.name, %error, "cannot save");
                     must_go_back = true;
                     let _ = self.alarm.try_send(Trouble::Unsaved);
-                    answer(Err(Bounce::Failed(self.lost_state(error))));
+                    answer(Err(RouteError::Failed(self.lost_state(error))));
                 }
             }
         }
@@ -282,7 +286,8 @@ impl Desk {
         let (added, pack, staged) = match frozen.is_empty() {
             true => (Vec::new(), Vec::new(), None),
             false => {
-                let (added, pack, staged) = disks::draft(&self.run, writer, &frozen, class).await?;
+                let (added, pack, staged) =
+                    disks::draft(&self.local, writer, &frozen, class).await?;
                 (added, pack, Some(staged))
             }
         };
@@ -296,7 +301,7 @@ impl Desk {
             let epoch = if goes_back { writer.last().epoch.next() } else { writer.last().epoch };
             let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
             staged.into_iter().for_each(roost_chunks::Staged::committed);
-            self.run.host.bin.discard(dropped);
+            self.local.host.delete_queue.discard(dropped);
             self.publish(writer.last(), goes_back);
             metrics::counter!("roost_commits_total", "of" => contents.label()).increment(1);
         }
@@ -312,7 +317,7 @@ impl Desk {
                         let why = format!("a machine may have {MAX_CHECKPOINTS} checkpoints");
                         return Err(Code::Unprocessable.because(why));
                     }
-                    let created_unix_ms = self.run.host.parts.bucket.unix_time_ms();
+                    let created_unix_ms = self.local.host.parts.bucket.unix_time_ms();
                     let snapshot = machine.saved.usable();
                     machine.checkpoints.push(Checkpoint {
                         id: id.clone(),
@@ -382,17 +387,18 @@ impl Desk {
         Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
     }
 
-    async fn resign(&self, writer: Writer, edit: &Edit) -> Result<Report, Bounce> {
+    async fn resign(&self, writer: Writer, edit: &Edit) -> Result<Report, RouteError> {
         let machine = writer.last().machine().expect("a machine's writer holds a machine");
         let state = match edit {
-            Edit::Delete => State::Grave(machine.grave()),
+            Edit::Delete => State::Tombstone(machine.tombstone()),
             _ => State::Machine(Box::new(Machine { owner: None, ..machine.clone() })),
         };
         // Once the entry lands others act on it, however late its answer comes here.
         *self.notice.record.lock() = None;
-        let record = writer.resign(state, Class::Waiting).await.map_err(|_| Bounce::Unanswered)?;
+        let record =
+            writer.resign(state, Class::Waiting).await.map_err(|_| RouteError::Unanswered)?;
         let report = self.notice.report(&self.name, &record, Detail::None);
-        self.run.gossip().publish(report.row.clone());
+        self.local.gossip().publish(report.row.clone());
         Ok(report)
     }
 
@@ -400,7 +406,7 @@ impl Desk {
         *self.notice.record.lock() = Some(Arc::new(record.clone()));
         if is_new_epoch {
             self.notice.is_epoch_ending.store(false, SeqCst);
-            self.run.gossip().publish(record.row(&roost_types::LogName::machine(&self.name)));
+            self.local.gossip().publish(record.row(&roost_types::LogName::machine(&self.name)));
         }
     }
 }
@@ -430,9 +436,9 @@ async fn next_job(
 }
 
 /// The answer to a call that a more urgent one has cut short. It is tried again after that one.
-pub fn overtaken(name: &Name) -> Bounce {
+pub fn overtaken(name: &Name) -> RouteError {
     let why = format!("machine {name} is being deleted, rebooted or restored");
-    Bounce::Later(Code::Unavailable.because(why))
+    RouteError::Later(Code::Unavailable.because(why))
 }
 
 pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, Error> {

@@ -9,10 +9,10 @@ use super::capture::Uncaptured;
 use super::{Guest, Loss, Owner, Step, has_checkpoint, machine_of};
 use crate::Timeout;
 use crate::machine::arrival::answer_repeated_create;
-use crate::machine::orders::{Detail, Order, Report, Urgency};
+use crate::machine::log_writer::{self, Contents, Edit};
+use crate::machine::orders::{Command, Detail, Report, Urgency};
 use crate::machine::registry::{Reply, Terms};
-use crate::machine::scribe::{self, Contents, Edit};
-use crate::routing::Bounce;
+use crate::routing::RouteError;
 
 /// How long before a call's deadline the wait for its guest ends, so that the refusal is in time.
 const REFUSE_AHEAD: Duration = Duration::from_millis(250);
@@ -21,90 +21,97 @@ const REFUSE_AHEAD: Duration = Duration::from_millis(250);
 const SYNC_BEFORE_REBOOT: Duration = Duration::from_secs(2);
 
 impl Owner<'_> {
-    pub(super) async fn obey(&mut self, order: Order, terms: Terms, reply: Reply<Report>) -> Step {
+    pub(super) async fn execute(
+        &mut self,
+        order: Command,
+        terms: Terms,
+        reply: Reply<Report>,
+    ) -> Step {
         if let Err(refusal) = self.accept(&order, &terms).await {
             return answer(reply, Err(refusal));
         }
         let by = terms.deadline - REFUSE_AHEAD;
         let edit = match order {
-            Order::Create(offer) => {
+            Command::Create(offer) => {
                 let record = self.record();
-                return answer(reply, answer_repeated_create(self.desk, &record, &offer.create));
+                return answer(reply, answer_repeated_create(self.context, &record, &offer.create));
             }
-            Order::Take { .. } => return answer(reply, Ok(self.report())),
-            Order::Wake => {
-                let woken = self.wake().await.map(|door| door.touch());
+            Command::Take { .. } => return answer(reply, Ok(self.report())),
+            Command::Wake => {
+                let woken = self.wake().await.map(|gate| gate.touch());
                 return answer(reply, woken.map(|()| self.report()));
             }
-            Order::Restore { id } => {
+            Command::Restore { id } => {
                 let restored = self.go_back(Contents::None, Edit::GoBack(Some(id))).await;
                 let step = if restored.is_ok() { Continue(()) } else { Break(()) };
                 drop(reply.send(restored));
                 return step;
             }
-            Order::Release { .. } => return self.release(by, reply).await,
-            Order::Delete => return self.delete(reply).await,
-            Order::Reboot => return self.reboot(reply).await,
-            Order::Kill => {
+            Command::Release { .. } => return self.release(by, reply).await,
+            Command::Delete => return self.delete(reply).await,
+            Command::Reboot => return self.reboot(reply).await,
+            Command::Kill => {
                 if matches!(self.guest, Guest::Running { .. }) {
                     self.recover(Loss::Killed).await?;
                 }
                 Edit::None
             }
-            Order::Suspend => match self.sleep(by).await {
+            Command::Suspend => match self.sleep(by).await {
                 Ok(()) => {
-                    *self.desk.notice.suspended_in.lock() = Some(self.tenure.epoch);
+                    *self.context.notice.suspended_in.lock() = Some(self.tenure.epoch);
                     Edit::None
                 }
                 Err(why) => return self.fail_to_save(why, reply).await,
             },
-            Order::Flush => return self.flush(by, reply).await,
-            Order::Checkpoint { id } if !has_checkpoint(self.desk, &id) => {
+            Command::Flush => return self.flush(by, reply).await,
+            Command::Checkpoint { id } if !has_checkpoint(self.context, &id) => {
                 return self.snapshot(Edit::Checkpoint(id), by, reply).await;
             }
-            Order::Share { checkpoint: None } => {
+            Command::Share { checkpoint: None } => {
                 return self.snapshot(Edit::Share(None), by, reply).await;
             }
-            Order::Checkpoint { id } => Edit::Checkpoint(id),
-            Order::Share { checkpoint } => Edit::Share(checkpoint),
-            Order::ListCheckpoints => Edit::ListCheckpoints,
-            Order::DropCheckpoint { id } => Edit::DropCheckpoint(id),
-            Order::Tidy(step) => Edit::Tidy(step),
-            Order::SetTimeout(timeout) => self.set_timeout(timeout),
+            Command::Checkpoint { id } => Edit::Checkpoint(id),
+            Command::Share { checkpoint } => Edit::Share(checkpoint),
+            Command::ListCheckpoints => Edit::ListCheckpoints,
+            Command::DropCheckpoint { id } => Edit::DropCheckpoint(id),
+            Command::Tidy(step) => Edit::Tidy(step),
+            Command::SetTimeout(timeout) => self.set_timeout(timeout),
         };
-        self.scribe.submit(Contents::None, edit, Some(reply));
+        self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
     }
 
     /// Refuses an order while that still has no effect, or else begins it.
-    async fn accept(&self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
+    async fn accept(&self, order: &Command, terms: &Terms) -> Result<(), RouteError> {
         self.vet(order, terms)?;
-        if let Order::Restore { id } = order {
+        if let Command::Restore { id } = order {
             // The guest is about to be killed, so earlier orders on checkpoints must be done.
-            let _ = self.unless_overtaken(Urgency::Restore, self.scribe.commit(Edit::None)).await?;
-            scribe::checkpoint(machine_of(&self.record()), id).map_err(Bounce::Failed)?;
+            let _ =
+                self.unless_overtaken(Urgency::Restore, self.log_writer.commit(Edit::None)).await?;
+            log_writer::checkpoint(machine_of(&self.record()), id).map_err(RouteError::Failed)?;
         }
         self.begin(terms)
     }
 
     /// Whether an order can be carried out as things stand.
-    pub(super) fn vet(&self, order: &Order, terms: &Terms) -> Result<(), Bounce> {
-        let refuse = |code: Code, why: String| Err(Bounce::Failed(code.because(why)));
-        let (name, epoch) = (&self.desk.name, self.tenure.epoch);
+    pub(super) fn vet(&self, order: &Command, terms: &Terms) -> Result<(), RouteError> {
+        let refuse = |code: Code, why: String| Err(RouteError::Failed(code.because(why)));
+        let (name, epoch) = (&self.context.name, self.tenure.epoch);
         self.tenure.life.check(terms.epochs.life)?;
         if terms.epochs.last.is_some_and(|last| epoch > last) {
-            return Err(Bounce::Moved(Some(self.report().row)));
+            return Err(RouteError::Moved(Some(self.report().row)));
         }
         // A repeat gets the first answer again, whatever has become of the epoch since.
-        let is_repeat = matches!(order, Order::Checkpoint { id } if has_checkpoint(self.desk, id));
+        let is_repeat =
+            matches!(order, Command::Checkpoint { id } if has_checkpoint(self.context, id));
         if !is_repeat && terms.epochs.only.is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }
-        if self.scribe.is_swamped() && order.urgency() < Urgency::Reboot {
+        if self.log_writer.is_swamped() && order.urgency() < Urgency::Reboot {
             return refuse(Code::Overloaded, format!("machine {name} has too much to commit"));
         }
         match order {
-            Order::Release { even_if_awake: false } if self.report().is_awake => {
+            Command::Release { even_if_awake: false } if self.report().is_awake => {
                 refuse(Code::Unavailable, format!("machine {name} is awake"))
             }
             _ => Ok(()),
@@ -112,27 +119,27 @@ impl Owner<'_> {
     }
 
     /// From here on the order may have effect, unless its caller has been told that it had none.
-    pub(super) fn begin(&self, terms: &Terms) -> Result<(), Bounce> {
-        if terms.begin(self.desk.run.env.now()) {
+    pub(super) fn begin(&self, terms: &Terms) -> Result<(), RouteError> {
+        if terms.begin(self.context.local.env.now()) {
             return Ok(());
         }
-        let why = format!("machine {} was busy for too long", self.desk.name);
-        Err(Bounce::Failed(Code::Unavailable.because(why)))
+        let why = format!("machine {} was busy for too long", self.context.name);
+        Err(RouteError::Failed(Code::Unavailable.because(why)))
     }
 
     /// The new timeout counts at once, so that the old one cannot strike while this is committed.
     fn set_timeout(&mut self, timeout: Timeout) -> Edit {
-        let run = &self.desk.run;
-        self.alarm.change(run, timeout);
+        let local = &self.context.local;
+        self.alarm.change(local, timeout);
         if let Guest::Running { look_at, .. } = &mut self.guest {
-            *look_at = run.env.now();
+            *look_at = local.env.now();
         }
         Edit::Timeout(self.alarm.unix_ms)
     }
 
     async fn flush(&mut self, by: Instant, reply: Reply<Report>) -> Step {
-        if let Guest::Running { door, .. } = &self.guest {
-            let writing = self.desk.run.env.timeout_at(by, door.guest.flush_caches());
+        if let Guest::Running { gate, .. } = &self.guest {
+            let writing = self.context.local.env.timeout_at(by, gate.guest.flush_caches());
             let written =
                 self.unless_overtaken(Urgency::Ordinary, self.while_flushing(writing)).await;
             match written {
@@ -142,20 +149,21 @@ impl Owner<'_> {
                 Err(overtaken) => return answer(reply, Err(overtaken)),
             }
         }
-        self.scribe.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, Some(reply));
+        self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, Some(reply));
         Continue(())
     }
 
     async fn reboot(&mut self, reply: Reply<Report>) -> Step {
-        if let Guest::Running { door, .. } = &self.guest {
+        if let Guest::Running { gate, .. } = &self.guest {
             // Whatever comes of this, the reboot goes ahead.
-            let writing = self.desk.run.env.timeout(SYNC_BEFORE_REBOOT, door.guest.flush_caches());
+            let writing =
+                self.context.local.env.timeout(SYNC_BEFORE_REBOOT, gate.guest.flush_caches());
             let _ = self.unless_overtaken(Urgency::Reboot, writing).await;
         }
         self.stop_answering().await;
         // The reboot's own commit has every page of the root disk that these would have saved.
-        self.scribe.cancel_waiting();
-        self.desk.notice.console.note("rebooting, as asked");
+        self.log_writer.cancel_waiting();
+        self.context.notice.console.note("rebooting, as asked");
         let rebooted = self.keep_disk_and(Edit::ForgetMemory).await;
         let has_failed = rebooted.is_err();
         drop(reply.send(rebooted));
@@ -172,29 +180,31 @@ impl Owner<'_> {
             Err(Uncaptured::Crashed) => self.recover(Loss::Crashed).await?,
         }
         // Answers that the guest has already given get out while its state is uploaded.
-        let _ = self.scribe.commit(Edit::None).await;
+        let _ = self.log_writer.commit(Edit::None).await;
         self.stop_answering().await;
-        let released = self.scribe.commit(Edit::Release).await;
+        let released = self.log_writer.commit(Edit::Release).await;
         drop(reply.send(released.map(|report| Report { detail, ..report })));
         Break(())
     }
 
     pub(super) async fn delete(&mut self, reply: Reply<Report>) -> Step {
         self.stop_answering().await;
-        self.scribe.cancel_waiting();
+        self.log_writer.cancel_waiting();
         let birth = machine_of(&self.record()).birth;
-        let deleted = self.scribe.commit(Edit::Delete).await;
+        let deleted = self.log_writer.commit(Edit::Delete).await;
         if deleted.is_ok() {
-            self.desk.run.bury(roost_types::LogName::machine(&self.desk.name), birth.position);
+            self.context
+                .local
+                .collect_deleted(roost_types::LogName::machine(&self.context.name), birth.position);
         }
         // The slot is free by the time that the caller hears.
-        self.desk.slot = None;
+        self.context.slot = None;
         drop(reply.send(deleted));
         Break(())
     }
 }
 
-fn answer(reply: Reply<Report>, outcome: Result<Report, Bounce>) -> Step {
+fn answer(reply: Reply<Report>, outcome: Result<Report, RouteError>) -> Step {
     drop(reply.send(outcome));
     Continue(())
 }

@@ -18,31 +18,31 @@ pub(crate) use moves::leave;
 use roost_types::Instant;
 
 use crate::Node;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
-/// Starts the chores of `run`. They end with it.
-pub(crate) fn start(node: &Node, run: &Arc<ThisRun>) {
-    run.env.spawn(roster::keep(run.clone()));
-    run.env.spawn(roster::serve_probation(run.clone()));
-    run.env.spawn(rescue::watch_the_missing(run.clone()));
-    run.env.spawn(rescue::find_the_lost(run.clone()));
-    run.env.spawn(rescue::adopt_orphans(node.clone(), run.clone()));
-    run.env.spawn(moves::drain_when_told(run.clone()));
-    run.env.spawn(balance::keep(run.clone()));
-    run.env.spawn(audit::keep(run.clone()));
-    run.env.spawn(shares::let_go(run.clone()));
-    run.env.spawn(format::raise(run.clone()));
-    run.env.spawn(tell_who_is_awake(run.clone()));
+/// Starts the background tasks of `local`. They end with it.
+pub(crate) fn start(node: &Node, local: &Arc<LocalIncarnation>) {
+    local.env.spawn(roster::keep(local.clone()));
+    local.env.spawn(roster::serve_probation(local.clone()));
+    local.env.spawn(rescue::watch_the_missing(local.clone()));
+    local.env.spawn(rescue::find_the_lost(local.clone()));
+    local.env.spawn(rescue::adopt_orphans(node.clone(), local.clone()));
+    local.env.spawn(moves::drain_when_told(local.clone()));
+    local.env.spawn(balance::keep(local.clone()));
+    local.env.spawn(audit::keep(local.clone()));
+    local.env.spawn(shares::let_go(local.clone()));
+    local.env.spawn(format::raise(local.clone()));
+    local.env.spawn(tell_who_is_awake(local.clone()));
 }
 
-async fn tell_who_is_awake(run: Arc<ThisRun>) {
+async fn tell_who_is_awake(local: Arc<LocalIncarnation>) {
     let mut awake = Vec::new();
     loop {
-        run.env.doze(Duration::from_secs(1)).await;
-        if run.machines.summary().running > 0 || !awake.is_empty() {
-            let owned = run.machines.owned().into_iter();
+        local.env.sleep_coarsely(Duration::from_secs(1)).await;
+        if local.machines.summary().running > 0 || !awake.is_empty() {
+            let owned = local.machines.owned().into_iter();
             awake = owned.filter_map(|(name, _, is_awake)| is_awake.then_some(name)).collect();
-            run.gossip().set_awake(&awake);
+            local.gossip().set_awake(&awake);
         }
     }
 }
@@ -56,9 +56,9 @@ struct Pace {
 
 impl Pace {
     /// `fleet_per_s` divided among the hosts, but never less than `least_per_s` for this one.
-    fn new(run: &ThisRun, fleet_per_s: usize, least_per_s: usize) -> Self {
-        let per_s = (fleet_per_s as f64 / run.live_hosts() as f64).max(least_per_s as f64);
-        Self { every: Duration::from_secs(1).div_f64(per_s), next: run.env.now() }
+    fn new(local: &LocalIncarnation, fleet_per_s: usize, least_per_s: usize) -> Self {
+        let per_s = (fleet_per_s as f64 / local.live_hosts() as f64).max(least_per_s as f64);
+        Self { every: Duration::from_secs(1).div_f64(per_s), next: local.env.now() }
     }
 
     /// When the next piece of work may begin.
@@ -69,7 +69,7 @@ impl Pace {
     }
 }
 
-impl ThisRun {
+impl LocalIncarnation {
     fn live_hosts(&self) -> usize {
         self.gossip().stats().live_members.max(1)
     }

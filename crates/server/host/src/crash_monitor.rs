@@ -1,7 +1,7 @@
 //! A second, idle process that outlives a crashed host by a moment, to end its lease.
 //!
 //! Peers cannot tell a dead host from a slow one, so they wait out a term. This computer's kernel
-//! can tell. Nothing rests on the coroner: if it dies too, or fails, the term is waited out.
+//! can tell. Nothing rests on the crash monitor: if it dies too, or fails, the term is waited out.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -12,46 +12,46 @@ use std::time::Duration;
 use anyhow::Context;
 use roost_fence::Fence;
 use roost_store::Bucket;
-use roost_types::{Env, RunId, SystemRuntime};
+use roost_types::{Env, IncarnationId, SystemRuntime};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
 
-const NAME: &str = "roost-coroner";
+const NAME: &str = "roost-monitor";
 /// How long it outlives its host at most. Any later, and it would save the peers little.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The host's handle on its coroner. Dropping it dismisses the coroner.
-pub struct Coroner {
+/// The host's handle on its crash monitor. Dropping it dismisses the crash monitor.
+pub struct CrashMonitor {
     /// The bucket and, if there is one, its endpoint.
     bucket: Vec<String>,
-    on_duty: Option<(RunId, Child)>,
+    on_duty: Option<(IncarnationId, Child)>,
 }
 
-impl Coroner {
+impl CrashMonitor {
     pub fn new(bucket: &str, endpoint: Option<&str>) -> Self {
         let bucket = std::iter::once(bucket).chain(endpoint).map(Into::into).collect();
         Self { bucket, on_duty: None }
     }
 
-    /// Sees to it that a coroner is waiting to end the lease of `run`.
-    pub fn appoint(&mut self, run: RunId) {
+    /// Sees to it that a crash monitor is waiting to end the lease of `incarnation`.
+    pub fn appoint(&mut self, incarnation: IncarnationId) {
         if let Some((ward, child)) = &mut self.on_duty
-            && *ward == run
+            && *ward == incarnation
             && matches!(child.try_wait(), Ok(None))
         {
             return;
         }
         self.dismiss();
-        match self.spawn(run) {
-            Ok(child) => self.on_duty = Some((run, child)),
-            Err(error) => tracing::warn!(%error, "cannot start the coroner"),
+        match self.spawn(incarnation) {
+            Ok(child) => self.on_duty = Some((incarnation, child)),
+            Err(error) => tracing::warn!(%error, "cannot start the crash monitor"),
         }
     }
 
-    fn spawn(&self, run: RunId) -> io::Result<Child> {
+    fn spawn(&self, incarnation: IncarnationId) -> io::Result<Child> {
         Command::new("/proc/self/exe")
             .arg0(NAME)
-            .arg(run.to_string())
+            .arg(incarnation.to_string())
             .args(&self.bucket)
             // It needs the bucket's keys, and none of the fleet's.
             .env_clear()
@@ -73,14 +73,14 @@ impl Coroner {
     }
 }
 
-impl Drop for Coroner {
+impl Drop for CrashMonitor {
     fn drop(&mut self) {
         self.dismiss();
     }
 }
 
-/// If this process was started as a coroner, is one and exits.
-pub fn main_if_coroner() {
+/// If this process was started as a crash monitor, is one and exits.
+pub fn main_if_crash_monitor() {
     let mut arguments = std::env::args_os();
     if arguments.next().is_some_and(|name| name == NAME) {
         let outcome = attend(arguments.filter_map(|argument| argument.into_string().ok()));
@@ -89,14 +89,14 @@ pub fn main_if_coroner() {
 }
 
 fn attend(mut arguments: impl Iterator<Item = String>) -> anyhow::Result<()> {
-    let run: RunId = arguments.next().context("no run")?.parse()?;
+    let incarnation: IncarnationId = arguments.next().context("no run")?.parse()?;
     let (bucket, endpoint) = (arguments.next().context("no bucket")?, arguments.next());
     await_death(io::stdin())?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let env = Env::new(SystemRuntime::current());
         let backend = roost_store::connect(&env, &bucket, endpoint.as_deref())?;
         let fence = Fence::new(env.clone(), Bucket::new(env, backend));
-        Ok(tokio::time::timeout(PATIENCE, fence.end_lease_of_dead(run)).await??)
+        Ok(tokio::time::timeout(PATIENCE, fence.end_lease_of_dead(incarnation)).await??)
     })
 }
 

@@ -5,31 +5,31 @@ use crate::harness::*;
 /// How many leases the running hosts have had to wait out.
 const WAITED_OUT: &str = "roost_leases_ended_total";
 
-/// Waits for `host` to have a coroner other than `former`.
-async fn coroner_of(lab: &Lab, host: usize, former: Option<u32>) -> u32 {
+/// Waits for `host` to have a crash monitor other than `former`.
+async fn crash_monitor_of(lab: &Lab, host: usize, former: Option<u32>) -> u32 {
     let find = || {
         processes::children(lab.pid(host).unwrap()).into_iter().find(|&pid| {
             let command = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-            command.starts_with(b"roost-coroner") && Some(pid) != former
+            command.starts_with(b"roost-monitor") && Some(pid) != former
         })
     };
-    until("the host has a coroner", async || find().is_some()).await;
+    until("the host has a crash monitor", async || find().is_some()).await;
     find().unwrap()
 }
 
-/// Kills host 0 alone, and waits for its coroner to have gone too.
-async fn crash(lab: &Lab, coroner: u32) {
+/// Kills host 0 alone, and waits for its crash monitor to have gone too.
+async fn crash(lab: &Lab, crash_monitor: u32) {
     lab.kill(0).await;
-    until("the coroner has exited", async || !processes::is_alive(coroner)).await;
+    until("the crash monitor has exited", async || !processes::is_alive(crash_monitor)).await;
 }
 
 #[tokio::test]
 async fn a_crashed_hosts_successor_waits_out_no_lease() {
     let lab = Lab::start(1).await;
     lab.client(0).make("vole").await;
-    let first = coroner_of(&lab, 0, None).await;
+    let first = crash_monitor_of(&lab, 0, None).await;
     processes::signal(first, Signal::KILL);
-    let replacement = coroner_of(&lab, 0, Some(first)).await;
+    let replacement = crash_monitor_of(&lab, 0, Some(first)).await;
     let environment = std::fs::read(format!("/proc/{replacement}/environ")).unwrap();
     assert!(!String::from_utf8_lossy(&environment).contains("ROOST_"));
 
@@ -43,7 +43,7 @@ async fn a_crashed_hosts_successor_waits_out_no_lease() {
 async fn the_lease_of_a_lost_computer_is_waited_out() {
     let lab = Lab::start(1).await;
     lab.client(0).make("vole").await;
-    coroner_of(&lab, 0, None).await;
+    crash_monitor_of(&lab, 0, None).await;
     lab.cut_power(0).await;
     lab.restart(0).await.unwrap();
     retried(async || lab.client(0).status("vole").await).await;
@@ -51,9 +51,9 @@ async fn the_lease_of_a_lost_computer_is_waited_out() {
 }
 
 #[tokio::test]
-async fn a_frozen_host_is_not_dead_and_its_next_run_has_a_coroner_too() {
+async fn a_frozen_host_is_not_dead_and_its_next_run_has_a_crash_monitor_too() {
     let lab = Lab::start(2).await;
-    let first = coroner_of(&lab, 0, None).await;
+    let first = crash_monitor_of(&lab, 0, None).await;
     processes::freeze(lab.pid(0).unwrap()).await;
     until("its peer has waited out the lease", async || {
         lab.client(1).metrics().await.unwrap().sum(WAITED_OUT, "") == Some(1.0)
@@ -62,7 +62,7 @@ async fn a_frozen_host_is_not_dead_and_its_next_run_has_a_coroner_too() {
     assert!(processes::is_alive(first));
 
     lab.signal(0, Signal::CONT);
-    let second = coroner_of(&lab, 0, Some(first)).await;
+    let second = crash_monitor_of(&lab, 0, Some(first)).await;
     assert!(!processes::exists(first));
     lab.terminate(0, PATIENCE).await.unwrap();
     assert!(!processes::exists(second), "a host that leaves in good order takes it along");

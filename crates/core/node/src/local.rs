@@ -1,4 +1,4 @@
-//! One run of a host: a lease, and what is owned under it. All of it ends with the lease.
+//! One incarnation of a host: a lease, and what is owned under it. All of it ends with the lease.
 
 use std::sync::Arc;
 
@@ -7,16 +7,16 @@ use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Member, Status, Summary};
 use roost_types::{
-    Code, Drivers, Env, Instant, LogName, Name, Position, Result, Row, RunId, Value,
+    Code, Drivers, Env, IncarnationId, Instant, LogName, Name, Position, Result, Row, Value,
 };
 
-use crate::allowance::Allowance;
+use crate::allowance::RateLimit;
 use crate::calls::Repeats;
-use crate::lookout::Lookout;
+use crate::failure_detector::FailureDetector;
 use crate::machine::Machines;
 use crate::node::Host;
 use crate::placement::Survey;
-use crate::routing::Bounce;
+use crate::routing::RouteError;
 
 const LOOKUPS_PER_S: u32 = 100;
 const LOOKUP_BURST: u32 = 1000;
@@ -31,36 +31,36 @@ const FIRST_CHOICES: usize = 3;
 const DOUBTS_PER_S: u32 = 1;
 const DOUBT_BURST: u32 = 20;
 
-pub(crate) struct ThisRun {
+pub(crate) struct LocalIncarnation {
     pub host: Arc<Host>,
-    /// Its tasks end with the run.
+    /// Its tasks end with the incarnation.
     pub env: Env,
     pub fence: Fence,
     pub lease: Lease,
     pub machines: Machines,
-    pub lookout: Lookout,
+    pub failure_detector: FailureDetector,
     pub repeats: Repeats,
     pub last_survey: tokio::sync::Mutex<Option<Arc<Survey>>>,
     /// Keeps a flood of unknown names from becoming a flood of bucket calls.
-    pub lookups: Allowance,
+    pub lookups: RateLimit,
     /// Paces requests' lookups when every host lacks every name, after a whole fleet was wiped.
-    pub fleet_lookups: Allowance,
+    pub fleet_lookups: RateLimit,
     /// For looking up a machine whose owner is alive but out of reach. In a partition that is half of them.
-    pub second_thoughts: Allowance,
+    pub second_thoughts: RateLimit,
     /// Likewise for requests without a token that are held until gossip may have named their machine.
-    pub doubts: Allowance,
+    pub doubts: RateLimit,
     /// Likewise for quick looks at the lease of a peer that may have crashed.
-    pub glances: Allowance,
+    pub glances: RateLimit,
     /// Likewise for asking others to watch a lease.
-    pub reports: Allowance,
+    pub reports: RateLimit,
 }
 
-impl ThisRun {
-    /// `on_probation` is for a host whose last run was revoked. It may still be cut off, so it
+impl LocalIncarnation {
+    /// `on_probation` is for a host whose last incarnation was revoked. It may still be cut off, so it
     /// takes nothing until it has reached a majority; it would only be robbed again.
     pub fn new(host: Arc<Host>, lease: Lease, on_probation: bool) -> Arc<Self> {
         let env = host.parts.env.scoped();
-        let run = Self {
+        let local = Self {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
             machines: Machines::new(
                 &host.parts.bucket,
@@ -68,25 +68,25 @@ impl ThisRun {
                 host.parts.driver.drivers(),
                 on_probation,
             ),
-            lookout: Lookout::default(),
+            failure_detector: FailureDetector::default(),
             repeats: Repeats::default(),
             last_survey: Default::default(),
-            lookups: Allowance::new(LOOKUPS_PER_S, LOOKUP_BURST),
-            fleet_lookups: Allowance::new(FLEET_LOOKUPS_PER_S, FLEET_LOOKUPS_PER_S),
-            second_thoughts: Allowance::new(SECOND_THOUGHTS_PER_S, SECOND_THOUGHT_BURST),
-            doubts: Allowance::new(DOUBTS_PER_S, DOUBT_BURST),
-            glances: Allowance::new(GLANCES_PER_S, GLANCE_BURST),
-            reports: Allowance::new(REPORTS_PER_S, REPORT_BURST),
+            lookups: RateLimit::new(LOOKUPS_PER_S, LOOKUP_BURST),
+            fleet_lookups: RateLimit::new(FLEET_LOOKUPS_PER_S, FLEET_LOOKUPS_PER_S),
+            second_thoughts: RateLimit::new(SECOND_THOUGHTS_PER_S, SECOND_THOUGHT_BURST),
+            doubts: RateLimit::new(DOUBTS_PER_S, DOUBT_BURST),
+            glances: RateLimit::new(GLANCES_PER_S, GLANCE_BURST),
+            reports: RateLimit::new(REPORTS_PER_S, REPORT_BURST),
             host,
             env,
             lease,
         };
-        run.advertise();
-        Arc::new(run)
+        local.advertise();
+        Arc::new(local)
     }
 
-    pub fn id(&self) -> RunId {
-        self.lease.run().id
+    pub fn id(&self) -> IncarnationId {
+        self.lease.incarnation().id
     }
 
     pub fn gossip(&self) -> &Gossip {
@@ -110,13 +110,13 @@ impl ThisRun {
 
     /// Turns a request back during a lapse of the lease, to be held by the host that it entered at.
     /// Were it held here and the lease then ended, that host could not know that it had no effect.
-    pub fn check_lease(&self) -> Result<(), Bounce> {
+    pub fn check_lease(&self) -> Result<(), RouteError> {
         if self.lease.is_live() {
             return Ok(());
         }
         let host = &self.host.config.host;
         let why = format!("host {host} cannot renew its lease; the bucket may be unreachable");
-        Err(Bounce::Later(Code::Unavailable.because(why)))
+        Err(RouteError::Later(Code::Unavailable.because(why)))
     }
 
     /// Waits out a lapse of the lease. False if it is over, or `deadline` has come.
@@ -175,12 +175,12 @@ impl ThisRun {
         // Most callers want only the first, and the whole order of a large fleet costs ten times as much.
         let rest = std::iter::once_with(|| self.gossip().rank(name.as_str()));
         let first = self.gossip().rank_top(name.as_str(), FIRST_CHOICES);
-        let seen: Vec<_> = first.iter().map(|member| member.run.id).collect();
-        let rest = rest.flatten().filter(move |member| !seen.contains(&member.run.id));
+        let seen: Vec<_> = first.iter().map(|member| member.incarnation.id).collect();
+        let rest = rest.flatten().filter(move |member| !seen.contains(&member.incarnation.id));
         first.into_iter().chain(rest).filter_map(move |mut member| {
-            if member.run.id == self.id() {
+            if member.incarnation.id == self.id() {
                 member.summary = self.machines.summary();
-            } else if member.status != Status::Alive || self.is_silent(member.run.id) {
+            } else if member.status != Status::Alive || self.is_silent(member.incarnation.id) {
                 return None;
             }
             (!member.summary.draining && member.summary.drivers.covers(needs)).then_some(member)
@@ -188,14 +188,14 @@ impl ThisRun {
     }
 
     /// Runs writes to the bucket to their end, even if the caller cannot wait that long. They need no
-    /// lease, so they outlast this run too.
+    /// lease, so they outlast this incarnation too.
     pub async fn see_through<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.host.parts.env.spawn(async move { drop(sender.send(work.await)) });
-        match self.env.timeout(crate::PATIENCE, receiver).await {
+        match self.env.timeout(crate::REQUEST_DEADLINE, receiver).await {
             Ok(Ok(outcome)) => outcome,
             _ => Err(Code::Interrupted.because("the bucket did not answer in time")),
         }

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_gossip::{Member, Status};
-use roost_types::{Instant, Name, RunId};
+use roost_types::{IncarnationId, Instant, Name};
 
 use super::Pace;
 use super::moves::hand_over;
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
 const FLEET_MOVES_PER_S: usize = 40;
 const MOVES_AT_ONCE: usize = 8;
@@ -29,11 +29,11 @@ const SETTLE_A_COMPANION: Duration = Duration::from_secs(1);
 const SETTLE_LONG_FOR: Duration = Duration::from_secs(60);
 
 struct Balancer {
-    run: Arc<ThisRun>,
-    willing_since: BTreeMap<RunId, Instant>,
+    local: Arc<LocalIncarnation>,
+    willing_since: BTreeMap<IncarnationId, Instant>,
     /// The needy, and how many hosts and own machines there were, when none of those was for them.
     /// Hashing always leaves a few hosts of a large fleet short, and ranking every machine is dear.
-    fruitless: (Vec<RunId>, usize, u32),
+    fruitless: (Vec<IncarnationId>, usize, u32),
     /// How many machines dead hosts still owned in the last round.
     orphans: usize,
 }
@@ -44,39 +44,39 @@ struct Move {
     even_if_awake: bool,
 }
 
-pub async fn keep(run: Arc<ThisRun>) {
+pub async fn keep(local: Arc<LocalIncarnation>) {
     let (willing_since, fruitless) = Default::default();
-    let mut balancer = Balancer { run: run.clone(), willing_since, fruitless, orphans: 0 };
-    while !run.machines.is_closing() {
-        let (began, pace) = (run.env.now(), Pace::new(&run, FLEET_MOVES_PER_S, 0));
+    let mut balancer = Balancer { local: local.clone(), willing_since, fruitless, orphans: 0 };
+    while !local.machines.is_closing() {
+        let (began, pace) = (local.env.now(), Pace::new(&local, FLEET_MOVES_PER_S, 0));
         let round = SHORTEST_ROUND.max(pace.every);
-        if run.lease.is_live() && !run.machines.summary().draining {
+        if local.lease.is_live() && !local.machines.summary().draining {
             let mut moves = balancer.plan();
             moves.truncate(round.div_duration_f64(pace.every).round() as usize);
-            let run = &run;
+            let local = &local;
             let make = |it: Move| async move {
-                hand_over(run, &it.name, &it.taker, it.even_if_awake).await;
+                hand_over(local, &it.name, &it.taker, it.even_if_awake).await;
             };
-            run.paced(moves, pace, MOVES_AT_ONCE, make).await;
+            local.paced(moves, pace, MOVES_AT_ONCE, make).await;
         }
-        run.env.doze(began + run.env.jitter(round) - run.env.now()).await;
+        local.env.sleep_coarsely(began + local.env.jitter(round) - local.env.now()).await;
     }
 }
 
 impl Balancer {
     /// The moves that would be right now, the cheapest first.
     fn plan(&mut self) -> Vec<Move> {
-        let (run, now) = (self.run.clone(), self.run.env.now());
-        let mut members = run.gossip().members();
+        let (local, now) = (self.local.clone(), self.local.env.now());
+        let mut members = local.gossip().members();
         members.retain(|m| m.status == Status::Alive && !m.summary.draining && m.summary.slots > 0);
-        let since = |m: &Member| self.willing_since.get(&m.run.id).copied().unwrap_or(now);
-        self.willing_since = members.iter().map(|m| (m.run.id, since(m))).collect();
-        let age = |m: &Member| now - self.willing_since[&m.run.id];
+        let since = |m: &Member| self.willing_since.get(&m.incarnation.id).copied().unwrap_or(now);
+        self.willing_since = members.iter().map(|m| (m.incarnation.id, since(m))).collect();
+        let age = |m: &Member| now - self.willing_since[&m.incarnation.id];
 
         // A move would queue for the bucket behind the rescues, with its machine out of service.
         // Orphans that no host can take must not stop balancing for ever, so only a change counts.
-        let dead = run.gossip().ended_authors().into_iter();
-        let orphans = dead.map(|owner| run.gossip().owned_by(owner)).sum();
+        let dead = local.gossip().ended_authors().into_iter();
+        let orphans = dead.map(|owner| local.gossip().owned_by(owner)).sum();
         if std::mem::replace(&mut self.orphans, orphans) != orphans && orphans > 0 {
             return Vec::new();
         }
@@ -85,25 +85,25 @@ impl Balancer {
         let fleet_fullness = sum(|m| m.summary.machines) / sum(|m| m.summary.slots).max(1.0);
         let share = |m: &Member| fleet_fullness * f64::from(m.summary.slots);
         let is_short = |m: &&Member| f64::from(m.summary.machines + 2) < 0.9 * share(m);
-        let short = members.iter().filter(|m| m.run.id != run.id()).filter(is_short);
+        let short = members.iter().filter(|m| m.incarnation.id != local.id()).filter(is_short);
         let companions = short.clone().filter(|m| age(m) <= SETTLE_LONG_FOR).count().max(1) - 1;
         let settled = (SETTLE_FOR + SETTLE_A_COMPANION * companions as u32).min(SETTLE_LONG_FOR);
         let mut needy: BTreeMap<_, _> =
-            short.filter(|m| age(m) > settled).map(|m| (m.run.id, m.clone())).collect();
+            short.filter(|m| age(m) > settled).map(|m| (m.incarnation.id, m.clone())).collect();
         let state =
-            (needy.keys().copied().collect(), members.len(), run.machines.summary().machines);
+            (needy.keys().copied().collect(), members.len(), local.machines.summary().machines);
         // Behind a split, a host's first choice is only the first on its side.
-        if needy.is_empty() || state == self.fruitless || !run.gossip().missing().is_empty() {
+        if needy.is_empty() || state == self.fruitless || !local.gossip().missing().is_empty() {
             return Vec::new();
         }
 
         // One that has made no commit since it came has nothing in the cache to lose.
-        let mut owned = run.machines.owned();
+        let mut owned = local.machines.owned();
         owned.sort_by_key(|(_, record, is_awake)| (*is_awake, record.position.index));
         let (mut moves, mut is_fruitless) = (Vec::new(), true);
         for (name, _, is_awake) in owned {
-            let Some(first) = run.willing(&name).next() else { continue };
-            let Some(taker) = needy.get_mut(&first.run.id) else { continue };
+            let Some(first) = local.willing(&name).next() else { continue };
+            let Some(taker) = needy.get_mut(&first.incarnation.id) else { continue };
             let has = f64::from(taker.summary.machines);
             let is_starved = has < share(taker) / 2.0 && age(taker) > SETTLE_LONG_FOR;
             is_fruitless = false;

@@ -16,8 +16,8 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::disks::{RootDisk, Spaces};
-use crate::PATIENCE;
-use crate::routing::Bounce;
+use crate::REQUEST_DEADLINE;
+use crate::routing::RouteError;
 
 /// How long a guest may wait for the bucket with next to no progress.
 const STARVED_AFTER: Duration = Duration::from_secs(3);
@@ -67,7 +67,7 @@ impl Credential {
 
 impl Admission {
     /// Whether the request may reach the machine that has these `settings`, and this `life`.
-    pub(super) fn check(self, settings: &Settings, life: Life) -> Result<(), Bounce> {
+    pub(super) fn check(self, settings: &Settings, life: Life) -> Result<(), RouteError> {
         match self.credential {
             _ if settings.is_public_on(self.port) => Ok(()),
             Credential::None => Err(Code::Unauthorized.because("this port needs a Roost-Token"))?,
@@ -135,18 +135,18 @@ impl Tenure {
     }
 }
 
-/// Holds a guest's own connections to the rule that its answers obey.
-pub(super) struct BackDoor(pub Arc<Tenure>, pub Arc<RootDisk>);
+/// Holds a guest's own connections to the rule that its answers execute.
+pub(super) struct EgressGate(pub Arc<Tenure>, pub Arc<RootDisk>);
 
 #[async_trait]
-impl Gate for BackDoor {
+impl Gate for EgressGate {
     async fn cleared(&self) -> bool {
         self.0.cleared(&self.1).await
     }
 }
 
 /// One guest, from its wake to its end.
-pub(super) struct Door {
+pub(super) struct RequestGate {
     pub guest: Arc<dyn Guest>,
     pub opened: Instant,
     /// Locked while the guest is being paused, captured or resumed.
@@ -169,7 +169,7 @@ struct Activity {
     last: Instant,
 }
 
-impl Door {
+impl RequestGate {
     pub fn open(
         guest: Arc<dyn Guest>,
         tenure: Arc<Tenure>,
@@ -191,20 +191,20 @@ impl Door {
         })
     }
 
-    /// Lets in a request that `waited` for the wake or not, unless the door has been shut.
+    /// Lets in a request that `waited` for the wake or not, unless the gate has been shut.
     pub fn enter(
         self: &Arc<Self>,
         admission: Admission,
         waited: Option<Duration>,
-    ) -> Option<Result<Pass, Bounce>> {
-        if let Err(bounce) = admission.check(&self.tenure.settings, self.tenure.life) {
-            return Some(Err(bounce));
+    ) -> Option<Result<Permit, RouteError>> {
+        if let Err(route_error) = admission.check(&self.tenure.settings, self.tenure.life) {
+            return Some(Err(route_error));
         }
         let mut activity = self.activity.lock();
         activity.is_open.then(|| {
             activity.passes += 1;
             let deadline = admission.deadline;
-            Ok(Pass { door: self.clone(), deadline, waited, lingers: AtomicBool::new(false) })
+            Ok(Permit { gate: self.clone(), deadline, waited, lingers: AtomicBool::new(false) })
         })
     }
 
@@ -218,7 +218,7 @@ impl Door {
         self.activity.lock().last = self.tenure.env.now();
     }
 
-    /// Shuts the door if nothing has happened for `timeout`, or else says when that could next be.
+    /// Shuts the gate if nothing has happened for `timeout`, or else says when that could next be.
     /// A guest that says that it is busy is asked again later.
     pub async fn shut_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
         let now = self.tenure.env.now();
@@ -236,7 +236,7 @@ impl Door {
         Ok(())
     }
 
-    /// Shuts the door, and gives the requests inside up to `grace` to finish.
+    /// Shuts the gate, and gives the requests inside up to `grace` to finish.
     pub async fn shut(&self, grace: Duration) {
         self.activity.lock().is_open = false;
         let quiet = async {
@@ -286,46 +286,46 @@ impl Activity {
 }
 
 /// One request's hold on a running guest. The machine stays awake until it is dropped.
-pub struct Pass {
-    door: Arc<Door>,
+pub struct Permit {
+    gate: Arc<RequestGate>,
     deadline: Instant,
     waited: Option<Duration>,
     lingers: AtomicBool,
 }
 
-impl Pass {
+impl Permit {
     /// The guest.
     pub fn guest(&self) -> &Arc<dyn Guest> {
-        &self.door.guest
+        &self.gate.guest
     }
 
     /// A value that lives as long as this guest, such as connections to it. Always the same type.
     pub fn attachment<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
-        let attachment = self.door.attachment.get_or_init(|| Arc::new(T::default()));
+        let attachment = self.gate.attachment.get_or_init(|| Arc::new(T::default()));
         attachment.clone().downcast().expect("a guest has one type of attachment")
     }
 
     /// The epoch that answers.
     pub fn epoch(&self) -> Epoch {
-        self.door.tenure.epoch
+        self.gate.tenure.epoch
     }
 
     /// What every command in the machine is given.
     pub fn environment(&self) -> &Pairs {
-        &self.door.tenure.profile.environment
+        &self.gate.tenure.profile.environment
     }
 
     /// The host that answers.
     pub fn host(&self) -> &HostName {
-        &self.door.tenure.lease.run().host
+        &self.gate.tenure.lease.incarnation().host
     }
 
     /// What the request waited for. Ask once the guest has answered: pages are fetched lazily.
     pub fn wake(&self) -> Wake {
-        match (self.waited, self.door.fetches_before) {
+        match (self.waited, self.gate.fetches_before) {
             (None, _) => Wake::None,
             (_, None) => Wake::Boot,
-            (_, Some(before)) if self.door.spaces.fetches() == before => Wake::Warm,
+            (_, Some(before)) if self.gate.spaces.fetches() == before => Wake::Warm,
             _ => Wake::Cold,
         }
     }
@@ -338,13 +338,13 @@ impl Pass {
     /// Says that this may never end by itself, as a WebSocket: a suspend will not wait for it.
     pub fn linger(&self) {
         if !self.lingers.swap(true, SeqCst) {
-            self.door.change_activity(|activity| activity.lingering += 1);
+            self.gate.change_activity(|activity| activity.lingering += 1);
         }
     }
 
     /// Whether bytes that the guest has *already* produced may leave the host now.
     fn is_clear(&self) -> bool {
-        self.door.tenure.is_clear(&self.door.spaces.disk)
+        self.gate.tenure.is_clear(&self.gate.spaces.disk)
     }
 
     /// Completes when the guest's answer is no longer worth waiting for.
@@ -353,7 +353,7 @@ impl Pass {
     /// answer that could not be released, or that waits for a bucket which is not keeping up.
     /// Nor may a request that `is_unread` by then be left for the guest to find later.
     pub async fn hopeless(&self, is_unread: impl Fn() -> bool) {
-        let env = &self.door.tenure.env;
+        let env = &self.gate.tenure.env;
         let unclear = async {
             env.sleep_until(self.deadline).await;
             // A look may catch an upload between two of the guest's reads.
@@ -385,7 +385,7 @@ impl Pass {
 
     /// Completes once the guest has spent too long waiting for the bucket, and got hardly anything.
     async fn starved(&self) {
-        let Door { tenure, spaces, .. } = &*self.door;
+        let RequestGate { tenure, spaces, .. } = &*self.gate;
         let (env, due) = (&tenure.env, self.deadline..self.deadline + DUE_FOR);
         let (mut since, mut was_fed) = (env.now(), false);
         let (mut fetches, mut commit) = (spaces.fetches(), spaces.awaited_volume_commit());
@@ -405,30 +405,30 @@ impl Pass {
         }
     }
 
-    /// Waits until [`Pass::is_clear`], through a short lapse of the lease or a late flush.
+    /// Waits until [`Permit::is_clear`], through a short lapse of the lease or a late flush.
     pub async fn cleared(&self) -> Result<()> {
-        let Door { tenure, spaces, .. } = &*self.door;
+        let RequestGate { tenure, spaces, .. } = &*self.gate;
         let env = &tenure.env;
         let wait = async {
             let moved = || Code::Interrupted.because("the machine has moved on meanwhile");
             tenure.cleared(&spaces.disk).await.then_some(()).ok_or_else(moved)
         };
         let now = env.now();
-        let deadline = if now < self.deadline { self.deadline } else { now + PATIENCE };
+        let deadline = if now < self.deadline { self.deadline } else { now + REQUEST_DEADLINE };
         let late = |_| Code::Interrupted.because("the machine's host cannot reach the bucket");
         env.timeout_at(deadline, wait).await.map_err(late)?
     }
 
     /// Completes when the guest is being stopped.
     pub async fn closed(&self) {
-        self.door.closed.cancelled().await;
+        self.gate.closed.cancelled().await;
     }
 }
 
-impl Drop for Pass {
+impl Drop for Permit {
     fn drop(&mut self) {
         let lingered = *self.lingers.get_mut();
-        self.door.change_activity(|activity| {
+        self.gate.change_activity(|activity| {
             activity.passes -= 1;
             activity.lingering -= u32::from(lingered);
         });

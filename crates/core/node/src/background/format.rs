@@ -5,19 +5,19 @@ use std::time::Duration;
 
 use roost_fence::fleet::Raise;
 
-use crate::this_run::ThisRun;
+use crate::local::LocalIncarnation;
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
 /// Ends once the fleet is at the newest format that this host reads, so it costs nothing between
 /// upgrades. One host tries to raise the format, and the others look whether it has.
-pub async fn raise(run: Arc<ThisRun>) {
-    let (fleet, formats) = (&run.host.parts.fleet, run.env.formats());
+pub async fn raise(local: Arc<LocalIncarnation>) {
+    let (fleet, formats) = (&local.host.parts.fleet, local.env.formats());
     let mut last_outcome = None;
     while formats.current() < formats.max() {
-        run.env.doze(run.env.jitter(CHECK_EVERY)).await;
-        let outcome = if run.gossip().is_first("format") {
-            let members = run.gossip().members().into_iter().map(|member| member.run.id);
+        local.env.sleep_coarsely(local.env.jitter(CHECK_EVERY)).await;
+        let outcome = if local.gossip().is_first("format") {
+            let members = local.gossip().members().into_iter().map(|member| member.incarnation.id);
             fleet.raise_format(&members.collect::<Vec<_>>()).await
         } else {
             fleet.follow_format().await.map(|()| Raise::Reached(formats.current()))

@@ -19,17 +19,17 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::FenceError;
-use roost_fence::lease::{Roll, Standing, TERM};
+use roost_fence::lease::{LeaseState, Roll, TERM};
 use roost_fence::watch::{Verdict, Watch};
 use roost_gossip::Status;
 use roost_store::Class;
-use roost_types::{Instant, Run, RunId};
+use roost_types::{Incarnation, IncarnationId, Instant};
 use tokio::sync::Notify;
 
 use crate::backlog::Backlog;
 use crate::calls::{Answer, Call};
+use crate::local::LocalIncarnation;
 use crate::routing::Route;
-use crate::this_run::ThisRun;
 
 /// After a mass failure, hosts hear of most endings by gossip rather than each watching for all.
 const MAX_WATCHES: usize = 64;
@@ -67,18 +67,18 @@ const LONGEST_HEARING: Duration = Duration::from_secs(8);
 const PINGS_PER_HEARING: u32 = 32;
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PINGS_AT_ONCE: usize = 256;
-/// The pauses between glances at the lease of a peer that has just stopped answering. A coroner needs
+/// The pauses between glances at the lease of a peer that has just stopped answering. A crash monitor needs
 /// one read and one write.
 const GLANCE_AFTER_MS: [u64; 6] = [60, 10, 20, 40, 80, 160];
 /// How soon a waiting request notices an ending that came by gossip.
 const GOSSIP_POLL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(crate) struct Lookout {
+pub(crate) struct FailureDetector {
     pub backlog: Backlog,
     /// The last listing of the leases.
     pub roll: Mutex<Arc<Roll>>,
-    concerns: Mutex<BTreeMap<RunId, Concern>>,
+    concerns: Mutex<BTreeMap<IncarnationId, Concern>>,
     watches: AtomicUsize,
     verdicts: Notify,
     census: tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>,
@@ -95,7 +95,7 @@ struct Concern {
 
 /// Who answered, out of those that hold an unrevoked lease.
 pub(crate) struct Census {
-    reached: BTreeSet<RunId>,
+    reached: BTreeSet<IncarnationId>,
     unrevoked: usize,
     /// When this host last found a majority after having lacked one.
     regained: Option<Instant>,
@@ -119,38 +119,40 @@ impl Census {
     }
 }
 
-impl ThisRun {
-    /// How many runs there may be, living or lately dead. When a whole fleet starts, gossip knows
+impl LocalIncarnation {
+    /// How many incarnations there may be, living or lately dead. When a whole fleet starts, gossip knows
     /// only a few of them, and each host would take a small fleet's share of the bucket.
     pub fn fleet_size(&self) -> usize {
-        match self.lookout.roll.lock().len() {
+        match self.failure_detector.roll.lock().len() {
             0 if !self.gossip().is_caught_up() => FLEET_UNSEEN,
             leases => leases.max(self.gossip().member_count()),
         }
     }
 
     /// Whether `peer` had a lease when they were last listed, and gossip has not heard of it.
-    pub fn is_unmet(&self, peer: RunId) -> bool {
-        self.gossip().member(peer).is_none() && self.lookout.roll.lock().contains_key(&peer)
+    pub fn is_unmet(&self, peer: IncarnationId) -> bool {
+        self.gossip().member(peer).is_none()
+            && self.failure_detector.roll.lock().contains_key(&peer)
     }
 
-    fn watchers_of(&self, peer: RunId) -> impl Iterator<Item = Run> {
+    fn watchers_of(&self, peer: IncarnationId) -> impl Iterator<Item = Incarnation> {
         let ranking = self.gossip().rank_top(&peer.to_string(), 8 * WATCHERS).into_iter();
-        let able = ranking.filter(move |it| it.status == Status::Alive && it.run.id != peer);
-        able.take(WATCHERS).map(|member| member.run)
+        let able =
+            ranking.filter(move |it| it.status == Status::Alive && it.incarnation.id != peer);
+        able.take(WATCHERS).map(|member| member.incarnation)
     }
 
-    pub fn is_watcher_of(&self, peer: RunId) -> bool {
+    pub fn is_watcher_of(&self, peer: IncarnationId) -> bool {
         peer != self.id() && self.gossip().is_among_first(&peer.to_string(), WATCHERS, peer)
     }
 
     /// Starts or prolongs a watch on the lease of `peer`.
-    pub fn suspect(self: &Arc<Self>, peer: RunId) {
+    pub fn suspect(self: &Arc<Self>, peer: IncarnationId) {
         if peer == self.id() || self.gossip().has_ended(peer) {
             return;
         }
         let watch_until = self.env.now() + WATCH_FOR;
-        let mut concerns = self.lookout.concerns.lock();
+        let mut concerns = self.failure_detector.concerns.lock();
         if let Some(concern) = concerns.get_mut(&peer) {
             concern.watch_until = concern.watch_until.max(watch_until);
         } else if concerns.len() < MAX_CONCERNS {
@@ -168,35 +170,36 @@ impl ThisRun {
     }
 
     /// Notes that a request could not be got to `peer`.
-    pub fn failed_to_reach(self: &Arc<Self>, peer: RunId) {
+    pub fn failed_to_reach(self: &Arc<Self>, peer: IncarnationId) {
         self.suspect(peer);
-        if let Some(concern) = self.lookout.concerns.lock().get_mut(&peer) {
+        if let Some(concern) = self.failure_detector.concerns.lock().get_mut(&peer) {
             concern.detour = None;
             if concern.unreachable_since.is_none() {
                 concern.unreachable_since = Some(self.env.now());
-                self.env.spawn(self.clone().expect_coroner(peer));
+                self.env.spawn(self.clone().expect_crash_monitor(peer));
             }
         }
     }
 
-    /// If `peer` has only crashed, its coroner is ending its lease just now. A watch looks too seldom.
-    async fn expect_coroner(self: Arc<Self>, peer: RunId) {
+    /// If `peer` has only crashed, its crash monitor is ending its lease just now. A watch looks too seldom.
+    async fn expect_crash_monitor(self: Arc<Self>, peer: IncarnationId) {
         for pause_ms in GLANCE_AFTER_MS {
             self.env.sleep(Duration::from_millis(pause_ms)).await;
             let is_unreachable = |concern: &Concern| concern.unreachable_since.is_some();
-            let is_awaited = self.lookout.concerns.lock().get(&peer).is_some_and(is_unreachable);
+            let is_awaited =
+                self.failure_detector.concerns.lock().get(&peer).is_some_and(is_unreachable);
             if !is_awaited || !self.glances.spend(self.env.now()) {
                 return;
             }
             if self.has_ended(peer, Class::Waiting).await == Ok(true) {
-                return self.lookout.verdicts.notify_waiters();
+                return self.failure_detector.verdicts.notify_waiters();
             }
         }
     }
 
     /// Notes that `peer` answered, by way of `via` if that is given.
-    pub fn reached(&self, peer: RunId, via: Option<SocketAddr>) {
-        if let Some(concern) = self.lookout.concerns.lock().get_mut(&peer) {
+    pub fn reached(&self, peer: IncarnationId, via: Option<SocketAddr>) {
+        if let Some(concern) = self.failure_detector.concerns.lock().get_mut(&peer) {
             concern.unreachable_since = None;
             if via.is_some() && concern.detour.is_none() {
                 concern.detour = via;
@@ -206,39 +209,39 @@ impl ThisRun {
     }
 
     /// What the watch on `peer` has seen, and the way round to it if one is in use.
-    pub fn concern(&self, peer: RunId) -> (Verdict, Option<SocketAddr>) {
-        let concerns = self.lookout.concerns.lock();
+    pub fn concern(&self, peer: IncarnationId) -> (Verdict, Option<SocketAddr>) {
+        let concerns = self.failure_detector.concerns.lock();
         concerns.get(&peer).map_or((Verdict::Unknown, None), |known| (known.verdict, known.detour))
     }
 
     /// Whether `peer` has missed a renewal. What is sent to it now would probably go unanswered.
-    pub fn is_silent(&self, peer: RunId) -> bool {
+    pub fn is_silent(&self, peer: IncarnationId) -> bool {
         self.concern(peer).0 == Verdict::Silent
     }
 
     /// Waits a moment, or until some watch has a new verdict.
     pub async fn await_verdict(&self) {
-        let _ = self.env.timeout(GOSSIP_POLL, self.lookout.verdicts.notified()).await;
+        let _ = self.env.timeout(GOSSIP_POLL, self.failure_detector.verdicts.notified()).await;
     }
 
     /// Whether the bucket shows that the lease of `peer` has ended. If so, the fleet is told.
-    pub async fn has_ended(&self, peer: RunId, class: Class) -> Result<bool, FenceError> {
+    pub async fn has_ended(&self, peer: IncarnationId, class: Class) -> Result<bool, FenceError> {
         let end = self.fence.lease_end(peer, class).await?;
-        Ok(end.inspect(|end| self.gossip().announce_ended(end.run())).is_some())
+        Ok(end.inspect(|end| self.gossip().announce_ended(end.incarnation())).is_some())
     }
 
-    /// Every run that may hold a lease: those in a fresh listing, and any that gossip knows of.
-    pub async fn lease_holders(&self) -> Result<BTreeSet<RunId>, FenceError> {
+    /// Every incarnation that may hold a lease: those in a fresh listing, and any that gossip knows of.
+    pub async fn lease_holders(&self) -> Result<BTreeSet<IncarnationId>, FenceError> {
         let listed = self.fence.leases(Class::Waiting).await?;
-        let heard = self.gossip().members().into_iter().map(|member| member.run.id);
+        let heard = self.gossip().members().into_iter().map(|member| member.incarnation.id);
         Ok(listed.into_iter().chain(heard).collect())
     }
 
-    async fn watch(self: Arc<Self>, peer: RunId) {
+    async fn watch(self: Arc<Self>, peer: IncarnationId) {
         if !self.await_turn_to_watch(peer).await {
             return;
         }
-        let glimpse = self.lookout.roll.lock().get(&peer).cloned();
+        let glimpse = self.failure_detector.roll.lock().get(&peer).cloned();
         let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer).after(glimpse);
         loop {
             let verdict = watch.step().await;
@@ -246,24 +249,24 @@ impl ThisRun {
                 self.gossip().announce_ended(peer);
             }
             let Some(is_cut_off) = self.weigh(peer, verdict) else { break };
-            self.lookout.verdicts.notify_waiters();
+            self.failure_detector.verdicts.notify_waiters();
             if is_cut_off && self.fleet_size() <= SMALL_FLEET {
                 self.judge(peer).await;
             } else if is_cut_off && !self.set_hearing(peer, true) {
                 // The watch goes on meanwhile, in case the peer dies.
-                let run = self.clone();
+                let local = self.clone();
                 self.env.spawn(async move {
-                    run.judge(peer).await;
-                    run.set_hearing(peer, false);
+                    local.judge(peer).await;
+                    local.set_hearing(peer, false);
                 });
             }
         }
-        self.lookout.watches.fetch_sub(1, Relaxed);
-        self.lookout.verdicts.notify_waiters();
+        self.failure_detector.watches.fetch_sub(1, Relaxed);
+        self.failure_detector.verdicts.notify_waiters();
     }
 
     /// Takes one of this host's watches. False if the concern passes first.
-    async fn await_turn_to_watch(self: &Arc<Self>, peer: RunId) -> bool {
+    async fn await_turn_to_watch(self: &Arc<Self>, peer: IncarnationId) -> bool {
         let stand_in_at = self.env.now() + STAND_IN_AFTER;
         let mut has_reported = false;
         loop {
@@ -277,7 +280,7 @@ impl ThisRun {
                 false => 0,
             };
             let one_more = |watches| (watches < limit).then_some(watches + 1);
-            if self.lookout.watches.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
+            if self.failure_detector.watches.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
                 return true;
             }
             has_reported = has_reported || self.report(peer);
@@ -289,26 +292,26 @@ impl ThisRun {
     }
 
     /// Has the watchers of `peer` begin, if the allowance lasts. Gossip would take seconds to tell them.
-    fn report(self: &Arc<Self>, peer: RunId) -> bool {
+    fn report(self: &Arc<Self>, peer: IncarnationId) -> bool {
         // The watchers of one that is unmet have seen the same listing.
         if self.is_unmet(peer) || !self.reports.spend(self.env.now()) {
             return false;
         }
         for watcher in self.watchers_of(peer).filter(|watcher| watcher.id != self.id()) {
-            let (run, deadline) = (self.clone(), self.env.now() + PING_TIMEOUT);
+            let (local, deadline) = (self.clone(), self.env.now() + PING_TIMEOUT);
             self.env.spawn(async move {
-                drop(run.call(Route::to(&watcher), Call::Watch(peer), deadline).await);
+                drop(local.call(Route::to(&watcher), Call::Watch(peer), deadline).await);
             });
         }
         true
     }
 
     /// Records a verdict. Returns whether `peer` is alive but cut off, or None to end the watch.
-    fn weigh(&self, peer: RunId, verdict: Verdict) -> Option<bool> {
+    fn weigh(&self, peer: IncarnationId, verdict: Verdict) -> Option<bool> {
         let now = self.env.now();
         let has_ended = self.gossip().has_ended(peer);
         let gossip_agrees = self.gossip().member(peer).is_none_or(|m| m.status != Status::Alive);
-        let mut concerns = self.lookout.concerns.lock();
+        let mut concerns = self.failure_detector.concerns.lock();
         let concern = concerns.get_mut(&peer)?;
         concern.verdict = verdict;
         let grace = if verdict == Verdict::Renewing { Duration::ZERO } else { 2 * TERM };
@@ -321,19 +324,22 @@ impl ThisRun {
     }
 
     /// Returns whether a hearing of `peer` was under way before.
-    fn set_hearing(&self, peer: RunId, has_hearing: bool) -> bool {
-        let mut concerns = self.lookout.concerns.lock();
+    fn set_hearing(&self, peer: IncarnationId, has_hearing: bool) -> bool {
+        let mut concerns = self.failure_detector.concerns.lock();
         concerns.get_mut(&peer).is_none_or(|it| std::mem::replace(&mut it.has_hearing, has_hearing))
     }
 
-    async fn judge(self: &Arc<Self>, peer: RunId) {
+    async fn judge(self: &Arc<Self>, peer: IncarnationId) {
         if let Err(error) = self.revoke_from_majority(peer).await {
             tracing::debug!(%peer, %error, "cannot revoke a host that is cut off");
         }
     }
 
     /// A census, if it shows a settled majority that lacks `peer`.
-    async fn majority_without(&self, peer: RunId) -> Result<Option<Arc<Census>>, FenceError> {
+    async fn majority_without(
+        &self,
+        peer: IncarnationId,
+    ) -> Result<Option<Arc<Census>>, FenceError> {
         let census = self.census().await?;
         let is_healing = census.regained.is_some_and(|at| self.env.now() - at < HEALING_TAKES);
         Ok((census.is_majority() && !is_healing && !census.reached.contains(&peer))
@@ -341,7 +347,7 @@ impl ThisRun {
     }
 
     /// Whether `peer` is not heard from, however late and by whatever way, for all of `length`.
-    async fn stays_unheard(self: &Arc<Self>, peer: &Run, length: Duration) -> bool {
+    async fn stays_unheard(self: &Arc<Self>, peer: &Incarnation, length: Duration) -> bool {
         let deadline = self.env.now() + length + PING_TIMEOUT;
         let is_heard = |number| async move {
             self.env.sleep(length * number / PINGS_PER_HEARING).await;
@@ -360,7 +366,7 @@ impl ThisRun {
         !pings.any(std::future::ready).await
     }
 
-    async fn revoke_from_majority(self: &Arc<Self>, peer: RunId) -> Result<(), FenceError> {
+    async fn revoke_from_majority(self: &Arc<Self>, peer: IncarnationId) -> Result<(), FenceError> {
         let Some(before) = self.majority_without(peer).await? else { return Ok(()) };
         let further_hosts = self.fleet_size().saturating_sub(SMALL_FLEET) as u32;
         if further_hosts > 0 {
@@ -389,7 +395,7 @@ impl ThisRun {
     /// Calls everyone that has a lease in the bucket. Gossip's view will not do: it lags, so just
     /// after a split both sides would believe that they had the majority.
     pub async fn census(&self) -> Result<Arc<Census>, FenceError> {
-        let mut last = self.lookout.census.lock().await;
+        let mut last = self.failure_detector.census.lock().await;
         if let Some((taken, census)) = &*last
             && self.env.now() - *taken < census.lasts()
         {
@@ -416,7 +422,7 @@ impl ThisRun {
     ///
     /// A member that is revoked counts as unreached until its lease has ended too. That can only
     /// delay a majority, never make one.
-    async fn roll_call(&self, peer: RunId) -> Result<Option<bool>, FenceError> {
+    async fn roll_call(&self, peer: IncarnationId) -> Result<Option<bool>, FenceError> {
         if peer == self.id() {
             return Ok(Some(true));
         }
@@ -425,22 +431,22 @@ impl ThisRun {
     }
 
     /// Who holds the lease of `peer`, unless it is known to be revoked.
-    pub async fn holder_of(&self, peer: RunId) -> Result<Option<Run>, FenceError> {
+    pub async fn holder_of(&self, peer: IncarnationId) -> Result<Option<Incarnation>, FenceError> {
         if self.gossip().has_ended(peer) {
             return Ok(None);
         }
         if let Some(member) = self.gossip().member(peer) {
-            return Ok(Some(member.run));
+            return Ok(Some(member.incarnation));
         }
         let lease = match self.fence.read_lease(peer, Class::Waiting).await {
             // It names nobody to call, so it has no vote. That does not end it.
             Err(error) if error.is_damage() => None,
             lease => lease?.map(|lease| lease.record),
         };
-        Ok(lease.filter(|lease| lease.standing == Standing::Held).map(|lease| lease.run))
+        Ok(lease.filter(|lease| lease.state == LeaseState::Held).map(|lease| lease.incarnation))
     }
 
-    async fn ping(&self, peer: &Run) -> bool {
+    async fn ping(&self, peer: &Incarnation) -> bool {
         let answer = self.call(Route::to(peer), Call::Ping, self.env.now() + PING_TIMEOUT).await;
         matches!(answer, Ok(Answer::Pong(true)))
     }
