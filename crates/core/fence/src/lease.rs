@@ -20,7 +20,7 @@ use crate::takeover::LeaseEnd;
 use crate::{Fence, FenceError};
 
 /// How long a lease must be seen unchanged before it counts as having run out.
-pub const TERM: Duration = Duration::from_millis(2500);
+pub const TERM: Duration = roost_types::tuning::LEASE_TERM;
 /// How long its holder relies on it: less, in case one clock is 2% fast and the other 2% slow.
 const HELD_FOR: Duration = Duration::from_millis(2400);
 /// How often it is renewed. Two renewals in a row can be lost with no harm done.

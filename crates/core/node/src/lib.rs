@@ -38,9 +38,7 @@ pub use images::ImageInfo;
 pub use machine::{Admission, Credential, Permit, Wake};
 pub use node::{Config, Node, Parts};
 pub use profiles::{Extras, Timeout};
+pub use roost_types::tuning::REQUEST_DEADLINE;
 pub use routing::{Route, RouteError, RoutedCall};
 pub use tokens::TokenInfo;
 pub use volumes::VolumeInfo;
-
-/// How long a request or call may take to start having effect. Clients are promised 10 s.
-pub const REQUEST_DEADLINE: std::time::Duration = std::time::Duration::from_secs(9);

@@ -12,6 +12,7 @@ mod row;
 mod runtime;
 mod settings;
 mod trace;
+pub mod tuning;
 
 pub use env::{Elapsed, Env, Instant, Runtime, Safeguard, Task};
 pub use error::{Code, Error, Result};

@@ -1,0 +1,25 @@
+//! The few durations that the others derive from. Each crate keeps its own in a module of this name.
+
+use std::time::Duration;
+
+/// How long a lease must be seen unchanged before another host may end it.
+pub const LEASE_TERM: Duration = Duration::from_millis(2500);
+/// Clients are promised that a request reaches its guest within this time of arriving, or never.
+pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
+/// How long a request or a call may take to begin having effect. The rest of the promised wait is slack.
+pub const REQUEST_DEADLINE: Duration = fraction(PROMISED_WAIT, 9, 10);
+/// Clients are promised that a saved root disk is never more than this much older than an answer.
+pub const PROMISED_DISK_AGE: Duration = Duration::from_secs(60);
+
+// A request that arrives as its machine's host dies must be able to wait out that host's lease.
+const _: () = assert!(is_shorter(fraction(LEASE_TERM, 2, 1), REQUEST_DEADLINE));
+
+/// `whole * numerator / denominator`, which `Duration`'s own operators cannot give in a constant.
+pub const fn fraction(whole: Duration, numerator: u64, denominator: u64) -> Duration {
+    Duration::from_nanos(whole.as_nanos() as u64 * numerator / denominator)
+}
+
+/// `one < other`, for assertions between constants.
+pub const fn is_shorter(one: Duration, other: Duration) -> bool {
+    one.as_nanos() < other.as_nanos()
+}
