@@ -23,7 +23,7 @@ Each with how it was found, and the test that now holds it.
 - **A stranger could lock a host by sitting on every connection.** One request for `/healthz` kept a place for over a minute, and a full host turned newcomers away. Found by reading, then reproduced. Near the limit, the oldest connection is now closed. `floods::strangers_cannot_lock_a_host_by_taking_every_connection`.
 - **Four swamped machines took all of a host's room for requests,** and every other machine there got 503. Found by reading, then reproduced. The last quarter is now kept for machines with fewer than 16 in hand. `floods::machines_that_are_swamped_do_not_starve_their_neighbour`.
 - **A guest could make its host look broken to the others.** With 98 headers, and Roost's own added, its answer was more than the next host would read, and that host took it for a failed forward. Found by reading, then reproduced. The owner now refuses such an answer and says why. `hostile_guests::a_head_that_no_other_host_could_read_is_blamed_on_the_guest`. The same reading suspected answers with two lengths; that guess was wrong, and its test passed at once.
-- **An even split of 400 hosts revoked most of them,** because watches, censuses and look-ups swamped the leases' server; and once that was cured, its healing revoked 13. Found on a real fleet: see [scale](scale.md). `a_large_fleet_that_is_split_in_two_reads_few_leases` and `an_even_split_that_heals_for_one_host_a_little_later_takes_nothing`, in `testing/sim`.
+- **An even split of 400 hosts revoked most of them,** because watches, censuses and look-ups swamped the leases' server; and once that was cured, its healing revoked 13. Found on a real fleet: see [scale](runs/running-400-hosts.md). `a_large_fleet_that_is_split_in_two_reads_few_leases` and `an_even_split_that_heals_for_one_host_a_little_later_takes_nothing`, in `testing/sim`.
 - **Our answer to clients that shut down their sending half had two faults of its own.** The end of what such a client sends is kept from hyper by a timer, and the first write dropped that timer. So a long answer was cut off after 8 kB. And a WebSocket's reader, which is another task, was never woken: if a client sent a message and hung up before the reply, its machine never slept again. Found by reading, then reproduced. Each write now moves the timer on. `odd_clients::a_long_answer_to_a_client_that_has_shut_down_its_sending_half_is_whole`, `streams::a_websocket_whose_client_hangs_up_on_its_last_message_lets_the_machine_sleep`.
 - **A client that shut down its sending half during an answer lost the rest,** after 285 kB of 32 MB. A connection now knows whether an answer is under way. What remains cannot be helped: such a client looks just like one that has gone, so it is given up when its guest has been silent for 2 s. `odd_clients::a_client_that_shuts_down_its_sending_half_during_the_answer_gets_all_of_it`.
 - **That cure made a guest hear 2 s late that a stream's client had hung up.** A command that ended meanwhile told its end to nobody, and could not be attached to again. Only an answer of a stated length is now finished for such a client. `linux::e2b::python_makes_lists_pauses_and_forks_sandboxes`.
@@ -38,7 +38,7 @@ Each with how it was found, and the test that now holds it.
 - **A request for a stopped probe waited without end, and was served 14 s late** when the probe went on. Found by the same client. At the deadline the host now asks the kernel whether the request is still unread, and if so hangs up and answers 502. `guests::a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_and_has_no_effect`.
 - **A request whose guest got no page could be refused after 12.1 s.** A guest counted as starved after 3 s, however late the request had reached it. So did a GET that was given up just before its deadline and sent again. Found once the test of that refusal was made to time it. A guest that has had next to no pages now gets only half a second across the deadline. In `testing/sim`, `a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds`.
 - **A request whose volume write the bucket would not take waited without end,** while the lease was still being renewed. Suspected when five requests got no answer in 30 s, with 400 hosts and a swamped bucket, and then reproduced. Waiting for a small commit now counts as being starved. So does a trickle of pages, at the deadline, if the bucket is swamped; that part has no test. In `testing/sim`, `a_request_whose_volume_cannot_be_committed_is_refused_within_ten_seconds`.
-- **A Linux machine's boot took 14 to 20 s among busy guests,** which is too late for a failover. They now give way; [linux-guests.md](linux-guests.md#booting) has the figures, and what is left. In `crates/vm/qemu`, `a_busy_process_gives_way_and_an_idle_one_does_not`.
+- **A Linux machine's boot took 14 to 20 s among busy guests,** which is too late for a failover. They now give way; [linux-guests.md](decisions/linux-guests.md#booting) has the figures, and what is left. In `crates/vm/qemu`, `a_busy_process_gives_way_and_an_idle_one_does_not`.
 
 ## Found by the simulator
 
@@ -76,7 +76,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A SIGTERM cost a request to another host's machine a 502.** Requests were going round by the host that left, and went on doing so until it exited. Seed 7104812. A way round now ends when its host has left. `no_request_goes_round_by_a_host_that_has_left`.
 - **A machine still dropped out of a list, with every host in reach.** A peer can have seen as much as this host, hold neither the row nor its successor, and so pass for proof that no successor is coming. Seeds 7130084 and 7146205. No peer can prove that. But a successor is gone for good only minutes later, so a host that has not been away now waits 15 s where it waited 3. In `crates/core/gossip`, `a_machine_stays_listed_while_its_next_row_is_some_seconds_late`.
 - **And a successor that was later than that left the same gap.** No wait is long enough. The row now stays in view until its successor comes or the bucket has answered, for ten minutes at most. A host that is just back from four minutes away still drops it. In `crates/core/gossip`, `a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_late`.
-- **Sleeps filled a host's memory while the bucket was slow.** Each machine's were bounded, but not the host's. Found by a heap profile: see [memory.md](memory.md). `guests::idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps`, in `testing/sim`.
+- **Sleeps filled a host's memory while the bucket was slow.** Each machine's were bounded, but not the host's. Found by a heap profile: see [memory.md](decisions/memory.md). `guests::idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps`, in `testing/sim`.
 - **A guest that had started could be dropped, and another resumed in its place.** One limit of 30 s covered both its start and the fetch of its disks. Seed 7142732, with a paused host. No request had reached it. But a Linux guest writes to its disk unasked, and the next would have had the old memory with the new disk. The same went for a start that failed after the guest had run. Now each has its own limit, and a failed start that wrote to a disk goes back to saved state. `a_guest_that_has_started_is_kept_however_long_its_disks_take`, `memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to`.
 - **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling`.
 - **A SIGTERM could cost a create or a fork a 502,** if the leaving host had the offer in hand. Seed 7405958, at 00fa7ac; one in 118,000. It now waits up to 5 s for machines that are arriving. `slow_bucket::a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand`.
@@ -85,50 +85,50 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **Requests that waited on a silent peer were refused one a second,** and so long after 10 s, because each sent its own ping in turn. Found by reading, after a run of 400 hosts. They now share one. In `crates/server/peer`, `a_silent_peer_is_sent_nothing_more_and_its_requests_end_together`.
 - **A client that shut down its sending half got no answer** from a machine's address, because it was taken to have gone. Found by an outside client. The end of its bytes is now kept from hyper for a while. `front_door::a_client_that_shuts_down_its_sending_half_is_answered`.
 - **The start of an overload shut new wakes out for seconds,** while the host worked off what had queued before it knew. That backlog is now refused. In `crates/core/node`, `the_backlog_from_the_start_of_an_overload_shuts_nobody_out`.
-- **The load generator could stall for seconds after a fault,** and so report refusals as later than they were. While a request was in doubt, each answer of that machine went through all its remembered writes. Found in the records of a run of 400 hosts; see [scale.md](scale.md). It is a matter of speed, so no test holds it. `a_late_refusal_is_put_down_to_where_the_time_went` holds what would now show it.
+- **The load generator could stall for seconds after a fault,** and so report refusals as later than they were. While a request was in doubt, each answer of that machine went through all its remembered writes. Found in the records of a run of 400 hosts; see [scale.md](runs/running-400-hosts.md). It is a matter of speed, so no test holds it. `a_late_refusal_is_put_down_to_where_the_time_went` holds what would now show it.
 - **A large fleet balanced as fast as it had hosts,** 300 machines a second where 40 were meant. Each host's share of the pace was rounded up to one. `a_large_fleet_balances_no_faster_than_a_small_one`.
-- **A fleet that lost all its caches at peak served next to nothing.** Reads timed out half done and began again. Found with 400 hosts; [mass-recovery.md](mass-recovery.md) tells it. In `crates/core/chunks`, the tests in `recovery`, and `a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues`.
+- **A fleet that lost all its caches at peak served next to nothing.** Reads timed out half done and began again. Found with 400 hosts; [mass-recovery.md](decisions/mass-recovery.md) tells it. In `crates/core/chunks`, the tests in `recovery`, and `a_host_reads_a_parent_once_however_many_of_its_forks_it_rescues`.
 - **Many large suspends at once never finished on a narrow bucket,** for the same reason. Found when a benchmark's own set-up failed. In `crates/core/chunks`, `large_writes_take_turns_and_none_times_out`.
 - **One machine's write made another's wake cold.** An overwritten chunk left the cache early, though other machines held the same bytes. That was 3% of all wakes with 400 hosts. In `crates/core/chunks`, `a_page_that_one_machine_overwrites_stays_for_another_that_has_the_same`.
 - **Service came back 3.19 s after a bucket outage.** The flush that had been held up was itself a minute old, and the next waited for the owner's next look, up to 4 s. Trial seed 4001932193. `a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back`.
 - **A cold guest that read a large memory in order got 3 MiB a second.** Each fetch left the next window half cached, the guest was given one page, and the read-ahead began again from nothing. Found by an outside client. The host now keeps count of the whole sweep. In `crates/vm/driver`, `memory::a_cold_sweep_is_fetched_in_few_reads`.
 - **An upload that had got 502 was written 26 s later, over a newer acknowledged write.** Its head had reached the guest, and a partition held the end of its body between the hosts, with the news that it had been given up behind that. Found by a trial, seed 563575555. Past the deadline the owner now asks whether the body is still wanted. What a guest's own socket already holds cannot be called back. `odd_clients::an_upload_that_has_failed_is_not_written_when_its_end_arrives_late`. Without the fix that test still passed 3 times of 12, probably when the news overtook the body inside the owner. So `crates/server/peer` has one in virtual time too, `a_piece_that_comes_after_the_deadline_is_read_only_on_the_askers_fresh_word`.
 - **Requests waited for 30 s with neither answer nor refusal,** after 400 hosts were wiped at peak. We infer that their guests were waiting for pages from the swamped bucket; a held read does the same on one host. At its deadline such a request now gets 502, unless pages are still coming. The large run was not repeated. `slow_bucket::a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again`.
-- **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](mass-recovery.md). In `crates/core/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.
+- **A bucket that was merely slow was taken for swamped,** and most cold wakes were refused. Found by a benchmark with reads of 400 ms; see [mass-recovery.md](decisions/mass-recovery.md). In `crates/core/store`, `a_bucket_that_was_always_slow_is_not_taken_for_swamped`.
 - **Root in a Linux guest could abort its host with a handful of packets,** in three ways, all panics in the TCP library: by filling the handshake's window, which was twice the buffer; by resetting a handshake and beginning another; and by a sequence number half-way round, after closing a full window. Found by reading the library, and by a throwaway fuzzer that played both ends of a handshake; the property tests played one, and seldom filled a window. The buffer now matches that window, and such packets no longer reach the library. The fuzzer then ran 1.7 million connections with no panic. In `crates/vm/qemu`, `a_guest_cannot_send_past_the_buffer_in_a_handshakes_window`, `a_handshake_that_was_reset_cannot_be_begun_again` and `a_segment_from_the_far_side_of_the_numbers_is_dropped`.
-- **A large fleet that restarted under load ended its own new leases.** Requests went round and round to the new runs at their owners' old addresses, each time reading the old lease, and every host took a small fleet's share of watches. Found with 400 hosts, and explained by the simulator; see [losing-many.md](losing-many.md). `a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls`.
+- **A large fleet that restarted under load ended its own new leases.** Requests went round and round to the new runs at their owners' old addresses, each time reading the old lease, and every host took a small fleet's share of watches. Found with 400 hosts, and explained by the simulator; see [losing-many.md](decisions/losing-many.md). `a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls`.
 - **In a large fleet, a lost host's term began up to 2 s late.** `one_request_at_any_host_starts_the_term_of_a_lost_one`.
-- **Idle connections used up the bucket server's descriptors,** when 400 hosts restarted on one computer. It then took no more, and leases could not be renewed; see [scale.md](scale.md). In `crates/server/bucket`, `connections_that_lie_idle_keep_nobody_out`, and in `crates/core/store`, `a_lease_is_renewed_though_the_other_calls_connections_hang`.
+- **Idle connections used up the bucket server's descriptors,** when 400 hosts restarted on one computer. It then took no more, and leases could not be renewed; see [scale.md](runs/running-400-hosts.md). In `crates/server/bucket`, `connections_that_lie_idle_keep_nobody_out`, and in `crates/core/store`, `a_lease_is_renewed_though_the_other_calls_connections_hang`.
 - **The load generator ran out of descriptors after a fault,** because it kept every connection that it had needed at the worst moment, and counted its own failures as refusals. Found in the records of a run of 400 hosts. It now closes its spares. No test holds this.
 - **Hosts that started while the bucket lost its answers left a lease for every attempt.** 40 hosts made 7,400 attempts in 70 s, and with three keys to a page could then not list them in time. Found by running the simulator's seeds with 18 to 40 hosts, one in 4,200. The first write is now read back. In `crates/core/fence`, `a_lease_that_was_created_with_no_clear_answer_is_not_followed_by_another`.
 - **The load generator judged 10,616 answers wrong in a run of 400 hosts,** when the network between it and the hosts was losing packets. It forgets a request 10 s after giving it up, but its kernel went on sending, and the request was served when it arrived. All 225 machines that the records name had had such a request. On one computer, dropping the packets to one of two healthy hosts for 45 s gave wrong verdicts in three runs of three, and none in three once the generator reset its connections. That shows the mechanism; it cannot clear each of the 10,616. In `crates/load`, `a_request_that_is_given_up_can_be_taken_back_from_the_kernel`.
-- **A large fleet that was short of CPU revoked 355 of its own healthy leases,** after an even split healed. Two missed pings were enough to count as cut off. Found with 400 real hosts, which were not run again; see [losing-many.md](losing-many.md). A peer now gets a hearing first. `hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases`.
-- **A deleted machine's token opened the next machine of that name,** and generated names came up again. Found by an outside client; see [strangers.md](strangers.md). `tokens::a_token_ends_with_its_machine_though_the_name_is_used_again`, `api::a_generated_name_ends_in_twelve_or_more_random_characters`.
+- **A large fleet that was short of CPU revoked 355 of its own healthy leases,** after an even split healed. Two missed pings were enough to count as cut off. Found with 400 real hosts, which were not run again; see [losing-many.md](decisions/losing-many.md). A peer now gets a hearing first. `hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases`.
+- **A deleted machine's token opened the next machine of that name,** and generated names came up again. Found by an outside client; see [strangers.md](decisions/strangers.md). `tokens::a_token_ends_with_its_machine_though_the_name_is_used_again`, `api::a_generated_name_ends_in_twelve_or_more_random_characters`.
 - **`public` opened every port,** those bound to the guest's 127.0.0.1 too. `addresses::public_opens_only_the_default_port_and_those_listed`.
 - **A guest could answer for the API's origin,** through `E2b-Sandbox-Id` on any path, or under the name `api`. `addresses::e2bs_headers_cannot_make_a_guest_answer_for_a_path_of_the_api`, `addresses::no_machine_can_be_named_api_and_that_address_reaches_the_api`.
 - **A guest was passed Roost's tokens** in `X-API-Key`, `Authorization`, cookies and any other header but `Roost-Token`. `hostile_guests::a_guest_is_passed_its_applications_credentials_and_none_of_roosts`.
 - **Idle connections with no token locked a host,** over HTTP/2, as WebSockets, and on the peer port. `floods::idle_http2_connections_with_no_token_cannot_lock_a_host` and the two tests after it.
-- **One host's wrong wall clock could delete sandboxes early and collect everyone's tokens.** Found by reading; see [clocks.md](clocks.md). `a_timeout_comes_on_time_whichever_hosts_clock_is_wrong`, `hosts_whose_clocks_jump_ahead_collect_no_token_before_its_time`.
-- **A deleted machine's environment stayed in the bucket for ever,** in its fence entries, in the entries that its forks read, and in the shard snapshots of a fleet that had shrunk. So did the list of machines in a revoked token. The simulator did not look inside objects, and now does. See [redaction.md](redaction.md). In `testing/sim`, `nothing_of_a_deleted_machine_stays_whatever_its_history` and the tests beside it.
+- **One host's wrong wall clock could delete sandboxes early and collect everyone's tokens.** Found by reading; see [clocks.md](decisions/clocks.md). `a_timeout_comes_on_time_whichever_hosts_clock_is_wrong`, `hosts_whose_clocks_jump_ahead_collect_no_token_before_its_time`.
+- **A deleted machine's environment stayed in the bucket for ever,** in its fence entries, in the entries that its forks read, and in the shard snapshots of a fleet that had shrunk. So did the list of machines in a revoked token. The simulator did not look inside objects, and now does. See [redaction.md](decisions/redaction.md). In `testing/sim`, `nothing_of_a_deleted_machine_stays_whatever_its_history` and the tests beside it.
 - **A sleep wrote every checkpoint's manifest again,** 250 kB with 256 of them. `a_sleep_writes_no_more_with_many_checkpoints_and_forks`.
 - **A count of references that was too low would have had a live pack deleted.** Found by reading; no such count has been seen. The pack is now kept, and reported. In `crates/core/chunks`, `a_wrong_count_of_references_never_lets_a_live_page_go`.
-- **One wrong listing gave a lasting split brain.** A host took a lease that a listing lacked for ended, gossiped that, and others took its holder's machines without reading the lease. The holder kept renewing and answering. A takeover, and the removal of a lease, now need a proof that only the host's own read or write of the lease can make ([takeover-proof.md](takeover-proof.md)). `rescue::a_listing_that_lacks_a_live_lease_costs_its_holder_nothing`, and `lease_hints` in `testing/sim`.
-- **A host with another cluster key joined the fleet's prefix and reported that it was healthy,** and so did one that could not read the fleet's formats. Nothing in the bucket said whose it was; see [fleet-record.md](fleet-record.md). E2e `fleet::a_host_with_another_cluster_key_says_so_and_exits_before_it_writes_anything`, `fleet::data_with_no_fleet_record_or_with_one_that_cannot_be_read_is_not_adopted`.
+- **One wrong listing gave a lasting split brain.** A host took a lease that a listing lacked for ended, gossiped that, and others took its holder's machines without reading the lease. The holder kept renewing and answering. A takeover, and the removal of a lease, now need a proof that only the host's own read or write of the lease can make ([takeover-proof.md](decisions/takeover-proof.md)). `rescue::a_listing_that_lacks_a_live_lease_costs_its_holder_nothing`, and `lease_hints` in `testing/sim`.
+- **A host with another cluster key joined the fleet's prefix and reported that it was healthy,** and so did one that could not read the fleet's formats. Nothing in the bucket said whose it was; see [fleet-record.md](decisions/fleet-record.md). E2e `fleet::a_host_with_another_cluster_key_says_so_and_exits_before_it_writes_anything`, `fleet::data_with_no_fleet_record_or_with_one_that_cannot_be_read_is_not_adopted`.
 - **A fleet that was started on a copy of a running fleet's prefix merged with it,** because the copied leases gave the original's addresses and the key was the same. The peers' keys now depend on the fleet's identity and prefix. E2e `fleet::a_fleet_on_a_copy_of_a_running_fleets_prefix_does_not_gossip_with_it`.
-- **A host that paused for 0.8 s in every 1.15 s refused everything after 9 s.** A stall counted as over only after three undisturbed beats, so each one inherited the start of the first. Requests are now dated by when their own socket was last known to be empty; see [deadlines.md](deadlines.md). `pauses::a_host_that_keeps_pausing_keeps_serving`.
+- **A host that paused for 0.8 s in every 1.15 s refused everything after 9 s.** A stall counted as over only after three undisturbed beats, so each one inherited the start of the first. Requests are now dated by when their own socket was last known to be empty; see [deadlines.md](decisions/deadlines.md). `pauses::a_host_that_keeps_pausing_keeps_serving`.
 - **A host in a minority said that no host had a free slot.** Routing gave that reason whenever it found no taker. It, and a create, now tell apart a minority, hosts out of reach, draining hosts, hosts that cannot run the image, and a full fleet. `placement::a_request_for_an_orphan_in_a_minority_is_told_the_cause` and its two neighbours.
-- **An answer that had begun stayed open for ever when its owner froze,** because the stopped host's kernel kept TCP alive. So did a quiet one whose owner had lost the bucket and its lease. And a broken answer to a client of HTTP/1.0 ended in an orderly close, which there means that it is complete. The checker saw none of this, since a message that got no echo was not recorded; it now checks `stream-ends`. See [deadlines.md](deadlines.md). `pauses::answers_that_have_begun_are_broken_off_when_their_owner_freezes_and_not_before`, `pauses::a_quiet_answer_is_broken_off_when_its_owner_has_lost_the_bucket_and_its_lease`.
-- **Memory pressure left a Linux machine running and unreachable,** through a suspend and in its forks, and a full `/dev/shm`, `/run` and `/dev` made its kernel panic. Nothing kept commands from the memory that the agent needs; see [guest-limits.md](guest-limits.md). The tests in `linux::exhaustion`.
+- **An answer that had begun stayed open for ever when its owner froze,** because the stopped host's kernel kept TCP alive. So did a quiet one whose owner had lost the bucket and its lease. And a broken answer to a client of HTTP/1.0 ended in an orderly close, which there means that it is complete. The checker saw none of this, since a message that got no echo was not recorded; it now checks `stream-ends`. See [deadlines.md](decisions/deadlines.md). `pauses::answers_that_have_begun_are_broken_off_when_their_owner_freezes_and_not_before`, `pauses::a_quiet_answer_is_broken_off_when_its_owner_has_lost_the_bucket_and_its_lease`.
+- **Memory pressure left a Linux machine running and unreachable,** through a suspend and in its forks, and a full `/dev/shm`, `/run` and `/dev` made its kernel panic. Nothing kept commands from the memory that the agent needs; see [guest-limits.md](decisions/guest-limits.md). The tests in `linux::exhaustion`.
 - **Any process in a Linux guest could read or write any file as root,** by a plain request to the agent, and could take the agent's port while it restarted. The agent now answers only the host, and init holds the port. The host also took replies to its calls from any UDP port of the guest; no test holds that. `only_the_host_reaches_the_agent_and_no_other_process_takes_its_port`.
-- **A host's crash made E2B's SDKs report that the sandbox was killed.** They ask `/health` when a call breaks, and a machine that had not been woken since its rescue answered as a paused one does; see [e2b.md](e2b.md#telling-a-crash-from-a-pause). `python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`, and the same for JavaScript.
+- **A host's crash made E2B's SDKs report that the sandbox was killed.** They ask `/health` when a call breaks, and a machine that had not been woken since its rescue answered as a paused one does; see [e2b.md](decisions/e2b.md#telling-a-crash-from-a-pause). `python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`, and the same for JavaScript.
 - **`scripts/test` failed where only root may open `/dev/fuse`,** because one test becomes another user. `scripts/needs.sh` now asks the system what it allows, and the summary names what was skipped and why.
 - **A reboot lost what a healthy Linux guest had written in its last seconds,** on the root disk and the volume, because those writes were still in the guest's cache. The guest now has 2 s to write them out. Found by the first test of a reboot on Linux, `what_a_healthy_guest_has_not_synced_is_kept_and_a_full_disk_boots`.
-- **A busy guest was killed as hung,** and its machine went back, if a checkpoint, fork, suspend, drain, SIGTERM or idle sleep found it at work for over 4 s. The simulator's oracle excused any loss by a guest that hung. A capture that is late is now abandoned; see [busy-guests.md](busy-guests.md). `a_busy_guest_keeps_its_state_through_every_kind_of_save` and `a_drain_and_a_sigterm_wait_for_a_busy_guest`.
+- **A busy guest was killed as hung,** and its machine went back, if a checkpoint, fork, suspend, drain, SIGTERM or idle sleep found it at work for over 4 s. The simulator's oracle excused any loss by a guest that hung. A capture that is late is now abandoned; see [busy-guests.md](decisions/busy-guests.md). `a_busy_guest_keeps_its_state_through_every_kind_of_save` and `a_drain_and_a_sigterm_wait_for_a_busy_guest`.
 - **A Linux guest that took 25 s to answer after a resume lost its saved memory,** and a flush answered 200 after 2 s whether or not the guest had written its cache out. Found by reading, beside the last bug. The guest is now kept, which no test holds, and the flush gets 503: `a_guest_that_cannot_pause_is_refused_every_save_and_carries_on_or_is_rebooted`.
 - **A suspend answered 200 after throwing the guest's state away,** when the guest hung or crashed meanwhile, and a guest's crash dropped root disk writes that its host still held. `a_suspend_that_its_guests_crash_cuts_short_fails_and_the_disk_is_kept`, and in the checker `a_root_disk_goes_back_with_a_host_but_not_with_a_guest_alone`.
 - **Status said `asleep` between a guest's crash and the next epoch, and for a running machine whose owner was out of reach.** The checker excused both, and a simulator scenario demanded the second. `a_machine_whose_guest_has_crashed_is_not_asleep_until_its_disk_is_in_the_bucket`, `a_running_machine_whose_owner_cannot_be_asked_is_not_said_to_be_asleep`, and in the checker `a_running_machine_whose_owner_is_cut_off_is_not_asleep`.
 - **Concurrent checkpoints of one machine could fill its host's memory, and a delete waited behind them all.** The queue of commits was bounded in entries, and each entry held a capture. `captures_wait_while_too_many_bytes_are_queued_for_the_bucket` and `a_flood_of_checkpoints_is_captured_a_few_times_and_a_delete_goes_first`.
-- **A copy of a live bucket passed `fsck`, and its volumes were served blank.** Only the seals outlived the copying, and a log that ends with the seal that attached it is a valid empty volume; see [damage.md](damage.md). e2e `damage::a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_blank`, `a_volume_that_is_older_than_its_machines_memory_is_not_served` and `a_machine_that_has_lost_a_pack_is_not_served_in_part`.
+- **A copy of a live bucket passed `fsck`, and its volumes were served blank.** Only the seals outlived the copying, and a log that ends with the seal that attached it is a valid empty volume; see [damage.md](decisions/damage.md). e2e `damage::a_copy_of_a_live_bucket_is_reported_and_its_volumes_are_never_read_as_blank`, `a_volume_that_is_older_than_its_machines_memory_is_not_served` and `a_machine_that_has_lost_a_pack_is_not_served_in_part`.
 - **`fsck` passed a mistyped prefix, a missing log and a junk lease.** It walked only the logs that it could list. e2e `damage::fsck_fails_on_a_prefix_that_holds_no_fleet` and `fsck_tells_a_missing_log_from_a_creation_that_was_cut_short`.
 - **Nothing with a truncated last entry could be deleted,** because a delete began by reading that entry. e2e `damage::a_machine_whose_last_entry_is_cut_short_can_be_deleted` and `a_volume_a_token_and_an_image_that_are_cut_short_can_be_deleted`.
 - **One junk lease kept every new host unhealthy, silently.** The first lease that could not be read ended the reading of the roster. An entry of no bytes did the same to the rebuilding of the replica, because a read of its end looked like an outage; and a host whose own lease was overwritten never renewed it or took another. e2e `damage::junk_is_reported_and_keeps_no_host_from_starting` and `a_host_whose_own_lease_is_overwritten_takes_another`.

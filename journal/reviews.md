@@ -9,7 +9,7 @@ reviewer who read the tests and the documents, and none of the hosts' code.
 | --- | --- | --- |
 | Four bounds in the chunks' cost tests were raised after measuring. | No document sets them, and the targets of the reference load were not touched. But the runs are seeded, and need no such margin: a cost could have grown by 11 to 27% unseen. | Just above the measure. Cold reads of a huge working set: 105 for 101 (was 128). Bytes written by one that jumps: 3.25 times for 3.14 (3.5). A volume's packs: 68 for 65 (79). A fork's growth: 3,328 KiB for 3,239 (3,584). Four bounds beside them were lowered too. |
 | The race test has 4 racers on SeaweedFS, and 32 on `roost bucket`. | Weaker than it need be. It took 11 s with 4, 22 s with 8 and 72 s with 32, and passed each time. | 8. The test is of another's server, which the rest of that stage shares. |
-| The start-up test has 3 racers, not 4. | Accepted. It is part of the host, and is held to catching each of three kinds of broken store. No small number is sure to catch a narrow race, and [its entry](bucket-budget.md) says so. | Unchanged. |
+| The start-up test has 3 racers, not 4. | Accepted. It is part of the host, and is held to catching each of three kinds of broken store. No small number is sure to catch a narrow race, and [its entry](decisions/bucket-budget.md) says so. | Unchanged. |
 | The test of spare guests waits until they are ready. | Right for what it checks, but it dropped a case: a spare that is killed half made. | A new test kills a host's children in the middle of wakes. It passed 60 times of 60. |
 | Schemathesis accepts 413 and 422 for a valid request. | Too wide. Each has a reason on one call, and was accepted on all 30. So were 401 and 403. | 422 only on creating a machine, 413 only on creating a token, and neither of the others. |
 | `MAX_LASTING_DOUBTS` lets the checker give up on a witness. | The bound is needed, and applies only when the faults are unknown. But such a trial still ended with "every promise held". | A trial that gave up on any machine fails. A test holds the bound to unknown faults. |
@@ -28,7 +28,7 @@ Most added cases, or followed a change of interface.
 | The test of a wipe during a wake overwrites 40 pages, not 8, and wipes one read's time later. | Accepted. It must lose more than one read brings back, and still demands exactly three reads. |
 | The test that a parent is read once gained a case, and its bound went from 500 pages to 700. | **Too loose:** 700 would pass a parent that was read twice. The cases measure 493 and 520, and now have 500 and 540. |
 | The generator's ledger skips its past when only a volume is in doubt. | As strict. Volumes never go back. |
-| Four trials wait until a new fleet has stopped moving machines. | The reviewer's own change, so one of the hosts' authors checked it and agreed. See [trials](trials.md). |
+| Four trials wait until a new fleet has stopped moving machines. | The reviewer's own change, so one of the hosts' authors checked it and agreed. See [trials](runs/trials.md). |
 
 A second reviewer, who had not read the hosts' code either, read the changes after 7df43b4.
 

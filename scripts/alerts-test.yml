@@ -1,5 +1,5 @@
-# Tests of docs/alerts.yml, for `promtool test rules`. A sample stands for a minute.
-rule_files: [../docs/alerts.yml]
+# Tests of docs/reference/alerts.yml, for `promtool test rules`. A sample stands for a minute.
+rule_files: [../docs/reference/alerts.yml]
 evaluation_interval: 1m
 
 tests:

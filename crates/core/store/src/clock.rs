@@ -2,7 +2,7 @@
 //!
 //! Timeouts and expiries are dates, which one host writes and another acts on. If each went by its
 //! own wall clock, one wrong clock could delete machines and tokens early. So a host believes its
-//! wall clock only as far as the `Date` on the bucket's answers allows. `journal/clocks.md` says why.
+//! wall clock only as far as the `Date` on the bucket's answers allows. `journal/decisions/clocks.md` says why.
 
 use std::time::Duration;
 

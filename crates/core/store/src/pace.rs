@@ -3,7 +3,7 @@
 //! The store refuses calls blindly, lease renewals among them. So a host's lease is safe only if
 //! all hosts together keep the store from having to refuse much at all. Each cuts its rate at a
 //! refusal, regains it gently at first, and then steeply, so that no back-off outlasts its cause.
-//! The figures behind the constants are in `journal/bucket-budget.md`.
+//! The figures behind the constants are in `journal/decisions/bucket-budget.md`.
 
 use std::time::Duration;
 

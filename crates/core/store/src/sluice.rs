@@ -3,7 +3,7 @@
 //! A bucket that is short of bandwidth refuses nothing: every transfer just gets slower, until none
 //! ends in time. So work goes in whole, by class and then in the order that it came, and only as much
 //! at once as ends within a target time. The rest queues here, where it costs nothing, or is refused
-//! at once if its turn would come too late. `journal/mass-recovery.md` has the figures behind this.
+//! at once if its turn would come too late. `journal/decisions/mass-recovery.md` has the figures behind this.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

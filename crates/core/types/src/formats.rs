@@ -1,6 +1,6 @@
 //! The fleet's format: one number for the encodings of everything that hosts store or exchange.
 //!
-//! `docs/formats.md` has the policy, and the steps that change an encoding.
+//! `docs/internals/formats.md` has the policy, and the steps that change an encoding.
 
 use std::fmt;
 use std::str::FromStr;

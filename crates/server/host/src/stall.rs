@@ -7,7 +7,7 @@
 //!
 //! A socket is known to be empty when a read finds nothing, and for as long after that as the
 //! runtime goes on polling without reporting it. [`PollClock`] says how far that polling has got.
-//! `journal/deadlines.md` has the alternatives.
+//! `journal/decisions/deadlines.md` has the alternatives.
 
 use std::future::poll_fn;
 use std::io;

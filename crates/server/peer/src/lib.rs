@@ -2,7 +2,7 @@
 //!
 //! Gossip travels in sealed datagrams. Calls and forwarded requests travel side by side on one kept
 //! TLS connection to each peer, each with a deadline on the receiver's own clock.
-//! `journal/peer-transport.md` and `journal/deadlines.md` say why.
+//! `journal/decisions/peer-transport.md` and `journal/decisions/deadlines.md` say why.
 //!
 //! | module | is |
 //! | --- | --- |

@@ -49,7 +49,7 @@ pub enum FleetError {
     #[error(
         "this prefix holds a fleet's data but no {KEY}. Either it is from before Roost 0.2.0, and \
          cannot be read, or {KEY} has been deleted. Use an empty prefix, or put {KEY} back as \
-         docs/formats.md describes"
+         docs/internals/formats.md describes"
     )]
     Unmarked,
     #[error(

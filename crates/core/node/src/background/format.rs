@@ -1,4 +1,4 @@
-//! Raises the fleet's format once every host can read the next one. See `docs/formats.md`.
+//! Raises the fleet's format once every host can read the next one. See `docs/internals/formats.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

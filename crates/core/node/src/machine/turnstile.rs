@@ -3,7 +3,7 @@
 //! A herd makes a long queue that then shrinks. It is served whole, and later wakes go ahead of it.
 //! A queue that does not shrink means more load than the host can serve. Then a wake that would have
 //! to wait long is refused at once, and so is the same share of the requests to busy machines, which
-//! would otherwise leave no time for any wake. `journal/overload.md` says why.
+//! would otherwise leave no time for any wake. `journal/decisions/overload.md` says why.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -6,7 +6,7 @@ use std::path::Path;
 use crate::harness::processes::{roost, signal};
 use crate::harness::*;
 
-const ALERTS: &str = include_str!("../../../../../docs/alerts.yml");
+const ALERTS: &str = include_str!("../../../../../docs/reference/alerts.yml");
 
 /// Each metric that the alerts name, and each `label="value"` that they select it by.
 fn selections() -> Vec<(&'static str, String)> {

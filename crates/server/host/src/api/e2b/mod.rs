@@ -82,7 +82,7 @@ async fn translate(mut request: Request, next: Next) -> Response {
 }
 
 fn unsupported(what: &str) -> Error {
-    Code::Unprocessable.because(format!("Roost does not support {what} (see docs/e2b.md)"))
+    Code::Unprocessable.because(format!("Roost does not support {what} (see docs/guide/e2b.md)"))
 }
 
 /// Refuses the first of the `options` that was asked for.

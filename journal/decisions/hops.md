@@ -4,7 +4,7 @@
 
 The targets are a median within 1.25× of two nginx hops, and 0.8× their throughput per core. The first
 version had about 1.35× and 0.35×. `scripts/against-nginx` measures them, and
-[docs/performance.md](../docs/performance.md) has the latest figures.
+[journal/runs/performance.md](../runs/performance.md) has the latest figures.
 
 The profile was flat. With both hosts on one thread each, half was the kernel, and the largest function
 outside it was `memmove`, at 3%. Two small things gave little. Requests per CPU second over nginx's, on a

@@ -18,4 +18,4 @@ All three runs of each, in ms. The waits are those of wakes. No answer was wrong
 | 10× | 1.46 | 4.64 | 9.17 | 12.73 | 10.41 |
 
 At 1× a run has only some 480 wakes, so five slow ones make its p99. Those near 28 ms look like the stall in
-[warm-wakes.md](warm-wakes.md#the-table-of-descriptors), though that was not proved for these runs. That page tells what was done next.
+[warm-wakes.md](../decisions/warm-wakes.md#the-table-of-descriptors), though that was not proved for these runs. That page tells what was done next.

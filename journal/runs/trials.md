@@ -61,7 +61,7 @@ safeguard taken out unless the table says so. Runs before 399f949 had no `roost 
 
 1. **Bugs in the trial.** Its rehearsal of namespaces always failed, so the first runs had no partitions and no full
    cache; they said so. Later, shrinking a cache failed in a user namespace.
-2. **A check was wrong,** and was corrected: see [checking-records.md](checking-records.md).
+2. **A check was wrong,** and was corrected: see [checking-records.md](../decisions/checking-records.md).
 3. **A host that was cut from the bucket called the fleet full:** 507, final, with thousands of slots free. Fixed in
    ea8e327, and not seen since.
 4. **A move undid a suspend.** The new host started the guest after a suspend had put it to sleep. Fixed in 494b249, and not
@@ -161,7 +161,7 @@ The last twelve were started by one of the hosts' authors, with the same checker
    The power cuts were not repeated on that build.
 9. **A bug in the checker.** With the faults unknown, a lost request stays in doubt for the whole run. The checker was killed
    on its 16 GiB machine, and a bound on such doubts cured it. Now it gives up on such a witness, and names it: 18 machines in this record.
-   With the faults written into the record, as [promises.md](../docs/promises.md) advises, it replayed them all, and that is the verdict above.
+   With the faults written into the record, as [promises.md](../../docs/promises.md) advises, it replayed them all, and that is the verdict above.
 10. **A miss,** on a nearly quiet machine. Other machines' warm wakes had a p99 of 2.06 ms before the stampede and 4.39 ms
     during it: 2.13 times, where twice is allowed. All 1,007 machines were served, in 8.1 s, and no survivor lost one. That makes two misses in three runs.
 
@@ -324,7 +324,7 @@ change only the trial. The runs of 1a29167 were built just before it landed, fro
 16. **Probably the same, but not shown.** Two ids were in use 5 s after the same fault, `kill-and-stop-children`. Ids next to both were given out
     during those 5 s, but no record names who had these two. With the exact check that fault came 23 times, and nothing lived on.
 17. **The trial was wrong.** One second into the even split, an owner handed a machine to a host on its own side, with its memory. No lease was lost in that split.
-    [reviews.md](reviews.md) has the verdict on the check that replaced it.
+    [reviews.md](../reviews.md) has the verdict on the check that replaced it.
 
 **The power cuts** were made as [before](#the-closing-check), with the same schedule in both runs. In 315 s of load a single host lost power five times, the bucket twice, and the
 bucket and all hosts together twice. One of the five fell silent to its peers, and one came in the middle of a split. One host was also cut off from the rest and from the bucket
@@ -332,13 +332,13 @@ for 14 s, and the hosts were split two against two for 14 and for 20 s. With the
 each widened by 0.1 s for the clocks, it replayed all, and those are the verdicts above. Each run has 129,000 observations of volumes, and `roost fsck` found 1,076 and 1,056 machines sound.
 The hosts' exits were not watched, so `host-survives` and `guests-die` were not put to the test there.
 
-**What this does not show.** These fleets have 4 to 8 hosts. With 400, `answer-in-time` and `failover` were [missed](../docs/scale.md), and those runs were not repeated on this build.
+**What this does not show.** These fleets have 4 to 8 hosts. With 400, `answer-in-time` and `failover` were [missed](scale.md), and those runs were not repeated on this build.
 The three `linux` runs were on a calmer machine than those of (12), and nothing was done about that miss.
 
 ## The last closing check
 
 By a fifth person, who had not read the hosts' code, and who made the list of promises afresh before comparing it. That added two
-promises to the checker and widened two: see [checking-records.md](checking-records.md). Release builds and fresh seeds, none run twice, up to seven
+promises to the checker and widened two: see [checking-records.md](../decisions/checking-records.md). Release builds and fresh seeds, none run twice, up to seven
 at once on the shared 32-core machine. 29a281d was meant to be the last change to the system. The run with 400 hosts led to two more, so the check was repeated on **2ff2365, the last.**
 
 | commit | scenario | seed | scale | requests | load | verdict |
@@ -414,7 +414,7 @@ power three times: once plainly, once while cut off so that it fell silent, and 
 The run of 45f1ca5 had 225 s, and one cut of the bucket fewer. With the faults unknown, the checker saw nothing broken but gave up on 13, 12 and 88 machines. With them written into the record, each widened by 0.1 s for the
 clocks, it replayed all, and those are the verdicts above. The last run has 584,159 observations of volumes, and `roost fsck` found its 1,385 machines sound. No host exited by itself in any of the three.
 
-**What this does not show.** The largest fleet here has 24 hosts, and a light load. What broke with 400 is in [scale.md](../docs/scale.md), and none of these trials met it. Only one run judged `no-false-takeover`, and it held: `--scenario busy-cpus --seconds 120 --scale 0.2`, seed 4027149817, on the same code.
+**What this does not show.** The largest fleet here has 24 hosts, and a light load. What broke with 400 is in [scale.md](scale.md), and none of these trials met it. Only one run judged `no-false-takeover`, and it held: `--scenario busy-cpus --seconds 120 --scale 0.2`, seed 4027149817, on the same code.
 
 ### Other clients than the trial's
 

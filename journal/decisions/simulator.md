@@ -49,7 +49,7 @@ caused it. That is more than clients are promised. It found the host that stayed
 ## Runs
 
 All on a shared 32-core machine, at optimisation level 2 without LTO, on up to 10 cores. Each line is after fixes for the
-one before. The bugs are in [bugs.md](bugs.md).
+one before. The bugs are in [bugs.md](../bugs.md).
 
 | seeds | failed | what |
 | --- | --- | --- |

@@ -5,7 +5,7 @@ The number that matters is the p99 wait of a request that wakes a machine. The t
 
 Waits are from a quiet virtual machine with 32 AMD EPYC cores, with the fleet's files in memory:
 `roost bench --load 10 --seconds 8 --scratch /dev/shm`. Profiles are from a shared 32-core Intel machine
-that was busy. The final figures are in [docs/performance.md](../docs/performance.md).
+that was busy. The final figures are in [journal/runs/performance.md](../runs/performance.md).
 
 ## Where the time went
 

@@ -42,7 +42,7 @@ A false rumour can no longer begin with a listing. If one began in some other wa
 hosts that believed it would refuse requests for its victim's machines until the victim restarted.
 
 Logs and pins still rest on listings. We considered listing twice, and decided against it: it is a guard with no
-bound on what it misses. [docs/store.md](../docs/store.md) states the rule instead, and the start-up test checks it.
+bound on what it misses. [docs/internals/store.md](../../docs/internals/store.md) states the rule instead, and the start-up test checks it.
 
 ## How it is held
 

@@ -8,7 +8,7 @@ herd, so a host with twice the load that it could serve took everything in and s
 `scripts/overload` confines one host and its guests to one core, and offers it more and more of the
 reference load with no retries. It can serve about 200 wakes a second with their other requests. These
 first runs were on a shared 32-core machine, so read them for their shape. The latest figures are in
-[docs/performance.md](../docs/performance.md).
+[journal/runs/performance.md](../runs/performance.md).
 
 | version | offered a second | served | refusals, p50 | running machines, p50 | peak memory |
 | --- | --- | --- | --- | --- | --- |

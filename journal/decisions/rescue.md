@@ -16,7 +16,7 @@ So there are three deaths, and `roost bench --kill 1 --death HOW` has each:
 | `silence` | the computer. It is played by SIGSTOP | nothing |
 
 The figures here are single runs of 8 hosts at 3× load, on a shared 32-core machine that was busy.
-[docs/performance.md](../docs/performance.md) has the final ones.
+[journal/runs/performance.md](../runs/performance.md) has the final ones.
 
 | the dead host's machines | p50 | p99 | 502s |
 | --- | --- | --- | --- |

@@ -5,7 +5,7 @@ wrong and none refused. A wake's p99 was 1.2 times that in fleets of 8 on the sa
 
 **It did not carry an even split of 60 s.** As that healed, healthy hosts revoked each other 355 times in 100 s. After that,
 **10,616 answers were judged wrong.** We reproduced such verdicts with a fault of the load generator's, but cannot clear each one. Losing every host at peak
-also broke promises. The revocations and the generator have both been fixed since, and **neither fix has run on 400 real hosts.** [The misses](#why-the-misses) are below, and [the journal](../journal/scale.md) has the earlier runs.
+also broke promises. The revocations and the generator have both been fixed since, and **neither fix has run on 400 real hosts.** [The misses](#why-the-misses) are below, and [the journal](running-400-hosts.md) has the earlier runs.
 
 ## The hardware
 
@@ -71,7 +71,7 @@ At the end all 18,000 volumes were read back.
   generators' packets had to be sent again. Ten seconds later the first host was revoked as cut off. The victims were on nearly every computer. We infer that overload looked like a split, since a
   ping has 1 s, and that each revocation added to the load. A revoked host's awake machines lose their unsaved memory, which is the 25,714.
   The three even splits before this one lost no lease. Two of those had a generator that dropped what it could not send at once, and the third lasted 30 s.
-  Since commit 2ff2365 a large fleet gives a peer a hearing before it revokes it, which holds in the simulator ([losing-many.md](../journal/losing-many.md)).
+  Since commit 2ff2365 a large fleet gives a peer a hearing before it revokes it, which holds in the simulator ([losing-many.md](../decisions/losing-many.md)).
   Its price there is that a 40/360 split is all revoked only after 19.4 s.
 - **The wrong answers.** All came after the even split, and the first 92 s after its healing. The judge allows that a request with no answer may take effect for 10 s after its client gave up. But the generator's
   kernel goes on sending a closed connection's bytes, so on a lossy network a request can arrive later than that, and be lawfully served. Its write then spoils the judge's later sums.
@@ -86,7 +86,7 @@ At the end all 18,000 volumes were read back.
   where the tunnels were losing packets, and of those 11,600 at live hosts had no answer in 30 s. Two shorter runs just before were better: 98% and 92% served, no lease lost, and no refusal held for 10 s.
 - **A request that enters at a host as it dies** may get neither an answer nor a reset. A reset is sent once, and a dead computer sends none. Each of the 100 was of this kind, and no other request went unserved
   when 40 were lost. No host can help this. **A client needs a timeout** or TCP keepalives, and should then treat the request as a 502: it may have had its effect. The generator waits for its whole 30 s, and so never retries these.
-- **Memory under faults** rose while requests were held and cold wakes were being read. With all lost, the median was 106 MB. [memory.md](../journal/memory.md) says what it is made of.
+- **Memory under faults** rose while requests were held and cold wakes were being read. With all lost, the median was 106 MB. [memory.md](../decisions/memory.md) says what it is made of.
 - **In a split,** a request that enters on the wrong side is held for 9 s and refused as retryable. That leaves 1 s for a busy computer or a lost packet, which was not enough.
 
 ## Against the size of the fleet
@@ -202,7 +202,7 @@ With all lost, 83% of the load was served, 48 healthy leases were lost, 4,365 re
 
 The steady load takes half of the cores, and a restart wanted all of them for 35 s. In a profile, 29% went on the 160,000 handshakes between hosts and up to 21% on filling 400 replicas.
 Hosts then stall, and their leases lapse. In a pair of runs on a slightly earlier build, 99.6% was served and 39 leases were lost; **without the niceness, 27% was served** and 11 were lost,
-because the bucket starved instead. [The journal](../journal/scale.md#400-hosts-on-32-cores) has those. We have not tried a larger computer.
+because the bucket starved instead. [The journal](running-400-hosts.md#400-hosts-on-32-cores) has those. We have not tried a larger computer.
 The first two sizes passed, and this runs only them:
 
     scripts/scale box --hosts 25 100 --machines-per-host 100

@@ -85,7 +85,7 @@ Bytes are before sealing. The first column is from:
 | memory a host | 39 MB | 9.9 MB | 2.9 MB | 3.9 MB |
 
 That memory is of the first table. A row now takes [a quarter as much](memory.md), and a lookup among 180,000 takes 0.4 µs. A newcomer copies 5.4 MB in 83 calls: 0.33 s of network time and
-0.6 s of processor time. [docs/scale.md](../docs/scale.md#1000-hosts-and-750000-machines) has 1,000 hosts with 750,000 machines.
+0.6 s of processor time. [journal/runs/scale.md](../runs/scale.md#1000-hosts-and-750000-machines) has 1,000 hosts with 750,000 machines.
 
 ## Misses, and wrong guesses
 

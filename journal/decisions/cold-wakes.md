@@ -3,7 +3,7 @@
 A cold wake is made of bucket round trips. Times here are often given in median bucket reads, about
 26 ms. *Quiet* means a 32-core machine that ran nothing else. *Busy* means a shared one with a load
 average of 50 to 100, which adds little to waits of this size while the load is light. The commands
-and the results are in [docs/performance.md](../docs/performance.md).
+and the results are in [journal/runs/performance.md](../runs/performance.md).
 
 The first version met the target on the reference load, at about 2 reads. It had three cliffs beside it.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A host may take 150 MB of its own, with the replica of 180,000 machines. In a fleet of 400 it took 117 MB at peak, 147 if it
-had 1,000 machines, and up to 232 after every host was wiped. [docs/scale.md](../docs/scale.md) has what it takes now.
+had 1,000 machines, and up to 232 after every host was wiped. [journal/runs/scale.md](../runs/scale.md) has what it takes now.
 
 All figures below were measured on a busy shared 32-core machine, once each unless they say otherwise. Memory is the resident
 set, of which 23 MB is the program's own file.

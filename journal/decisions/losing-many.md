@@ -2,7 +2,7 @@
 
 ## The problem
 
-400 real hosts carried their load, but not their faults ([scale.md](scale.md)). With 40 lost, a few requests took 10.5 s and we
+400 real hosts carried their load, but not their faults ([scale.md](../runs/running-400-hosts.md)). With 40 lost, a few requests took 10.5 s and we
 did not know why. When all were wiped at peak, the leases' server was swamped and 21 healthy leases ran out, and the machines were
 not all listed for 175 s. Such a run takes some fifty computers, and tells little of causes.
 
@@ -12,7 +12,7 @@ So we gave the simulator 400 whole hosts. It takes 2 to 7 minutes on one core:
 
 Its bucket never runs short, so it shows what the hosts *would* ask of one. All figures here are **simulated**, with 18,000 machines,
 one seed, and requests for the lost hosts' machines only. *Before* is `68cc300` and *after* is `130f202`.
-[docs/scale.md](../docs/scale.md) has what real hosts then did.
+[journal/runs/scale.md](../runs/scale.md) has what real hosts then did.
 
 | lost | requests a second | | before | after |
 | --- | --- | --- | --- | --- |

@@ -99,7 +99,7 @@ create reads earlier graves. Each needed a promise of its own, and none broke an
 the grave's fence gave no counterexample without it, because there a taker had always fenced the volume already.
 The owner has to delete the machine itself, with a write on its way.
 
-Reading the code in order to model it found more than the search did: see [bugs.md](bugs.md). Those
+Reading the code in order to model it found more than the search did: see [bugs.md](../bugs.md). Those
 bugs were all where the model does not look.
 
 ## Catching up with the code
@@ -124,7 +124,7 @@ A tombstone can now also be put in a log that has no entry yet, as in the code.
   ascending listing is the true last when its final page is read, so pages add nothing to finding a tail,
   and nor does beginning at a position that the log has reached.
   The sweep after a claim uses a fresh listing, where the code uses the one from before the claim.
-- **A store that breaks its rules,** except for listings of leases. [docs/store.md](../docs/store.md) has the rules.
+- **A store that breaks its rules,** except for listings of leases. [docs/internals/store.md](../../docs/internals/store.md) has the rules.
 - **Entries that name an earlier one for their checkpoints,** and the redaction of a tombstone itself.
 - **Most markers, side packs and leaks.** It shows that no needed pack goes. That every other one does, it
   shows only for a deleted machine's volume. The only markers are those of a volume's delete, and

@@ -5,7 +5,7 @@ earlier builds. Two fixes to leases came later, and [the main rows were taken ag
 
 Warm waits are given in *floors*: the median time, in the same run, to start a trivial process, copy 256 pages into it
 and get one reply. That was 1.3 to 2.2 ms. Cold waits are given in the run's median bucket reads, about 26 ms. A bucket
-write is about 51. [The journal](../journal/measuring.md) tells how all this is measured.
+write is about 51. [The journal](../decisions/measuring.md) tells how all this is measured.
 
 ## The targets
 
@@ -27,7 +27,7 @@ second, unless the row says otherwise. A list of figures has one for each run.
 | bucket reads that a warm wake waits for | `10x` | none | 0, 0, 0 | met |
 | bucket writes for each sleep | `10x` | 1.2 | 1.00, 1.00, 1.00 | met |
 | bytes written over bytes changed | `10x` | 2.5× | 1.11, 1.10, 1.10; after 10,000 wakes 2.11 † | met |
-| CPU for a wake, its sleep and nine requests | `10x` | 3 floors | **6.7, 6.3, 5.8** | **missed**: see [the profile](../journal/warm-wakes.md#cpu-missed) |
+| CPU for a wake, its sleep and nine requests | `10x` | 3 floors | **6.7, 6.3, 5.8** | **missed**: see [the profile](../decisions/warm-wakes.md#cpu-missed) |
 | a dead host's machines, p99 | `crash`, `family`, `silence` | 4 s | 0.39 to 3.26 s | met |
 | the others' wakes, p99 after over before | the same | 1.5× | 0.78 to 1.35 | met |
 | twice too much load: share of the best throughput | [below](#overload) | 80% | 92%, 90%, 85% | met |
@@ -36,7 +36,7 @@ second, unless the row says otherwise. A list of figures has one for each run.
 
 [wakes.tsv](wakes.tsv) has every run of `scripts/wakes` on this build, and `scripts/wakes --plot` draws it. The runs were short, with
 the fleet's files in memory: `ROOST_SCRATCH=/dev/shm`, `ROOST_WARM_UP_S=2`, and `ROOST_SECONDS` of 8 for `10x`,
-12 for a death, 4 for the herd and 6 for the rest. `scripts/touch-memory` came first: [it matters](../journal/overload.md#why-herds-varied).
+12 for a death, 4 for the herd and 6 for the rest. `scripts/touch-memory` came first: [it matters](../decisions/overload.md#why-herds-varied).
 
 ## The last build
 
@@ -67,14 +67,14 @@ the hypervisor kept the machine's cores waiting, in that run and, for this build
 | `baseline`, starved | 1.34, 1.51, 1.98 | 4.98, 5.43, 7.14 | 10.2, 20.6, 33.3 | 56, 56, 61 | 11.0, 11.6, 13.8 | 4, 14, 163 |
 | now, starved | 1.38, 1.90, 2.12 | 2.02, 2.51, **6.27** | 3.91, 7.43, **95.3** | 6, 14, 176 | 9.4, 11.5, 14.8 | 3, 164, 223 |
 
-The wait is less than half, and the CPU is 1 to 12% less. [The journal](../journal/warm-wakes.md) tells each step.
+The wait is less than half, and the CPU is 1 to 12% less. [The journal](../decisions/warm-wakes.md) tells each step.
 
 The starved runs were made first. That machine lost more and more of its cores as they went, so we made the others on a new one. Its last
 run **missed both targets**, and was worse than the `baseline` run before it.
 
-Machines differ by about as much as the [last step](../journal/warm-wakes.md#what-the-slowest-wakes-wait-for) gained. In turn on one machine, that took
+Machines differ by about as much as the [last step](../decisions/warm-wakes.md#what-the-slowest-wakes-wait-for) gained. In turn on one machine, that took
 p99 from 3.94, 3.98 and 4.08 † to 3.36, 3.64 and 3.43 †, for CPU of 8.4 to 9.1 †. The CPU above is higher. The allocator has changed
-[since](../journal/memory.md), and we have not told its share from the machine's.
+[since](../decisions/memory.md), and we have not told its share from the machine's.
 
 Likewise `cold-wiped-each-second`. The tail is a quarter shorter, for 10 to 19% more CPU:
 
@@ -94,7 +94,7 @@ xychart-beta
 ## A dead host
 
 `crash` kills the host's process, `family` its children too, and `silence` stands for a lost computer.
-[The journal](../journal/rescue.md) tells why they differ. Times are in ms.
+[The journal](../decisions/rescue.md) tells why they differ. Times are in ms.
 
 | row | its machines, p50 | p99 | others' wakes, p99 before → after | refusals |
 | --- | --- | --- | --- | --- |
@@ -120,7 +120,7 @@ One run each but for `herd`, and on one or two hosts but for `herd` and `cold`.
 
 Requests to running machines **wait behind a herd**: their p99 was 79, 80 and 92 ms. On the starved machine the herd's p99 was 345, 549 and
 598, and theirs 72, 91 and 127. In memory that a new virtual machine has never touched, a herd took up to 795 ms †, which probably explains
-an earlier 1,125 †: see [the journal](../journal/overload.md#why-herds-varied). `4-gib` was cut off on this build before it gave a figure.
+an earlier 1,125 †: see [the journal](../decisions/overload.md#why-herds-varied). `4-gib` was cut off on this build before it gave a figure.
 
 The cold variations are all † of `876dec5`, with two or three fleets side by side.
 
@@ -134,15 +134,15 @@ The cold variations are all † of `876dec5`, with two or three fleets side by s
 | `cold-jumps-64-mib` | half the set jumps within 64 MiB | **8.1** | **10.5** | 18 |
 
 Bold figures are beyond 4 and 10 reads. Pages chosen at random cannot be fetched ahead, so a miss must come first and then all
-64 MiB: see [the journal](../journal/cold-wakes.md#cliff-1-a-working-set-that-jumps). `cold` takes over a minute. Four
+64 MiB: see [the journal](../decisions/cold-wakes.md#cliff-1-a-working-set-that-jumps). `cold` takes over a minute. Four
 runs of it, one of them of `baseline`, and one of `cold-jumps-4-mib`, were cut off before they gave a figure.
-[Mass recovery](../journal/mass-recovery.md) has the rows in which the bucket is too narrow for the wakes.
+[Mass recovery](../decisions/mass-recovery.md) has the rows in which the bucket is too narrow for the wakes.
 
 ## Volume writes
 
 With `volume-on-every-machine` the p50 was 1.19 bucket writes †. With the reference share, a run depends on whether its
 busiest machine has a volume. Of the 24 runs of 8 hosts with that share, six were **over 1.3**: 1.33 and 1.46 with a
-death, 1.40 and 1.48 with the herd, and 1.46 and 1.48 with wipes. [The journal](../journal/volume-writes.md) tells why.
+death, 1.40 and 1.48 with the herd, and 1.46 and 1.48 with wipes. [The journal](../decisions/volume-writes.md) tells why.
 
 ## The load that one host holds
 
@@ -154,7 +154,7 @@ One host with 1,000 machines and two serving threads. The aim is a p99 under 25 
 | `one-host-120x` | 900 | 2.45, 2.12, 2.43 | 15.3, 8.3, 10.9 |
 | `one-host-140x` | 1,050 | 4.46 | **30.7** |
 
-So a host **holds 120×**. That is near its knee: [an earlier run](../journal/warm-wakes.md#the-load-that-one-host-holds) there had a p99 of 685 ms †.
+So a host **holds 120×**. That is near its knee: [an earlier run](../decisions/warm-wakes.md#the-load-that-one-host-holds) there had a p99 of 685 ms †.
 
 ## Through two hosts
 
@@ -176,7 +176,7 @@ xychart-beta
 
 The margin is thin: one run in three of `876dec5` had 1.31 †, and nothing since was aimed at it.
 And this machine is slow to wake a core, which hides some of our cost. On one where nginx's p50 was 40 µs, ours was 1.36 to 2.08 †
-times that, and the throughput 0.71 to 0.85 †. [The journal](../journal/hops.md) has the profile, and what in the comparison is unequal.
+times that, and the throughput 0.71 to 0.85 †. [The journal](../decisions/hops.md) has the profile, and what in the comparison is unequal.
 
 ## Overload
 
@@ -202,4 +202,4 @@ xychart-beta
 
 At 4,200, about twice what the host can serve, it kept 92%, 90% and 85% of its best, and at 5,100 it kept 91%, 87% and 80%. One run in three
 of `876dec5` kept only 75% †. Refusals had a p99 under 5 ms. A refusal is not free, which
-is why throughput sags: see [the journal](../journal/overload.md#what-to-refuse).
+is why throughput sags: see [the journal](../decisions/overload.md#what-to-refuse).

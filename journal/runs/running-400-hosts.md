@@ -1,6 +1,6 @@
 # Running 400 hosts
 
-[docs/scale.md](../docs/scale.md) has the results. This is how we got there. All figures are measured on small virtual
+[journal/runs/scale.md](scale.md) has the results. This is how we got there. All figures are measured on small virtual
 machines, at 30,000 requests a second, once each, unless they say otherwise. The first runs had 87 of them, and the later ones 53 or 57.
 
 ## What we expected, and what broke
@@ -58,7 +58,7 @@ for each host, though hashing gives some hosts four of the 256 shards and others
 
 Now a host stops reading everything when it sees more than 16 hosts, the pace is for each shard, and the
 leases are listed less often when there are many. With no load, all were then listed in 79 s. Saving each shard's rows
-in the bucket made that 16 s: see [losing-many.md](losing-many.md).
+in the bucket made that 16 s: see [losing-many.md](../decisions/losing-many.md).
 
 ## One bucket server is not enough
 
@@ -75,7 +75,7 @@ failing 20 s after the healing. That does not stop 400 hosts from swamping one s
 
 The last three had a generator that queues what it cannot send, which is harder on the fleet. The two before the last were short, and made to find causes.
 
-| | e472b86 | [6bb210e](../docs/scale/400-hosts-6bb210e.json), [00fa7ac](../docs/scale/400-hosts-00fa7ac.json) | [08308ed](../docs/scale/400-hosts-08308ed.json) | [2c2bfa0](../docs/scale/400-hosts-2c2bfa0.json) | last, 29a281d |
+| | e472b86 | [6bb210e](scale/400-hosts-6bb210e.json), [00fa7ac](scale/400-hosts-00fa7ac.json) | [08308ed](scale/400-hosts-08308ed.json) | [2c2bfa0](scale/400-hosts-2c2bfa0.json) | last, 29a281d |
 | --- | --- | --- | --- | --- | --- |
 | computers of hosts, bucket servers | 50, 29 | 30, 18 | 30, 18 | 30, 18 | 30, 18 |
 | wake p99 at 400 hosts, ms | 66 | 7.6, 6.4 | 17 | | 22.5 |
@@ -92,8 +92,8 @@ The last three had a generator that queues what it cannot send, which is harder 
 | answers judged wrong | | 0 | 0 | 0 | 10,616 |
 
 The virtual machines were never the same ones. A host took 0.055 cores for the steady load in one run and 0.079 in the next, 40 minutes later.
-So the waits say little about the code. The recovery and the cold wakes are told in [cold-wakes.md](cold-wakes.md) and [losing-many.md](losing-many.md), and the
-lines between hosts in [peer-transport.md](peer-transport.md).
+So the waits say little about the code. The recovery and the cold wakes are told in [cold-wakes.md](../decisions/cold-wakes.md) and [losing-many.md](../decisions/losing-many.md), and the
+lines between hosts in [peer-transport.md](../decisions/peer-transport.md).
 
 At first we compared 400 hosts with 8 on other computers, and so measured the computers: 24 hosts had 46 ms and 100 had 22. Now the same
 400 processes are run as 50 fleets of 8, with the same load. The size of the fleet then makes no difference that shows.
@@ -121,7 +121,7 @@ for each attempt its host, its times, and the refusal's words and id. The report
 - With 40 hosts lost, all 30 and then all 100 unanswered requests had entered at a host that was being killed. With a shorter timeout the generator would
   have retried them. We left it, and report them apart.
 - We suspected the hosts' listen queues. In the restart that we looked at, the kernels counted no overflow. Slow connecting went with SYNs that had to be sent again.
-- Five requests at live hosts had no answer in 30 s. They were for two machines with volumes, on hosts that were stuck behind a swamped server. That led to a fix in [bugs.md](bugs.md).
+- Five requests at live hosts had no answer in 30 s. They were for two machines with volumes, on hosts that were stuck behind a swamped server. That led to a fix in [bugs.md](../bugs.md).
 - Three of the 17 data servers were at their tunnels' limit for 40 s, while others were a third busy. 99% of the starts that failed for a swamped server named those three. We think they held several of the 16 parents.
 
 The generator itself had two faults. It kept every connection that it had once needed, and so ran out of descriptors. We take that to be why it could not connect for a minute after an earlier restart.
@@ -134,7 +134,7 @@ That second change made splits far harder. Half of all requests are held for 9 s
 They are let loose just as 80,000 lines are being dialled. A split of 30 s had already shown the strain: the computers were at 100% for 3 s, and 195 refusals left a host after 10 to 14.7 s.
 No lease was lost, and we took it for no more than slowness. That was the mistake: we changed nothing, and did not try 60 s before the last run.
 
-In that run the first revocation came 10 s after the healing, and 355 were made in 100 s. [docs/scale.md](../docs/scale.md#why-the-misses) has what the records say of that, and of the answers that
+In that run the first revocation came 10 s after the healing, and 355 were made in 100 s. [journal/runs/scale.md](scale.md#why-the-misses) has what the records say of that, and of the answers that
 were then judged wrong. It also spoiled the next phases, among them the loss of a full host. Each fault should have had a fleet that was known to be calm. There was no budget to run it again.
 
 The generator assumed that a request it had given up could not arrive 10 s later, but its own kernel went on sending it. It now resets a connection that it gives up.
@@ -182,7 +182,7 @@ Each idle connection to the bucket kept a buffer of up to 128 KiB, and there cou
 had a connection of its own to a peer.
 
 Reads are now bounded at 32 MiB, a buffer at 32 KiB and idle connections at about 128 in all, and a peer has one line. That took 429 MB to 232,
-which is still a miss. [memory.md](memory.md) goes on from there.
+which is still a miss. [memory.md](../decisions/memory.md) goes on from there.
 
 ## Whether to balance, and when
 
@@ -201,7 +201,7 @@ should take 8 minutes, not 76 s. Digests agree soon after a split because nothin
 ## A thousand replicas
 
 At 220 bytes a row they needed 164 GB, so at first we ran two parts: 1,000 hosts with 150,000 machines, which took 43 minutes, and 10 hosts with 750,000.
-We thought of sharing rows between the simulated replicas, but that would not be the code that ships. [Making the real rows smaller](memory.md) let it all fit in 45 GB.
+We thought of sharing rows between the simulated replicas, but that would not be the code that ships. [Making the real rows smaller](../decisions/memory.md) let it all fit in 45 GB.
 
 That left 750 million rows to merge. Hosts now run in lanes, each with its own virtual clock, on several threads, and the lanes meet every 10 ms. So a hop's time can be off by
 that much, and a seed no longer replays exactly. No phase was shortened. As a check we repeated 100 hosts with 45,000 machines: 6.9 kB/s at peak where one thread gave 7.0, and agreement after
@@ -211,8 +211,8 @@ The two parts had foretold the peak and the splits well: 12.6 kB/s for 12.3, and
 
 ## What is still wrong
 
-[docs/scale.md](../docs/scale.md#why-the-misses) has the misses and what is known of their causes. The worst is that an overloaded fleet
-took its own healthy hosts for cut off. [A hearing](losing-many.md) is meant to cure that, and has not been run on 400 real hosts with a split.
+[journal/runs/scale.md](scale.md#why-the-misses) has the misses and what is known of their causes. The worst is that an overloaded fleet
+took its own healthy hosts for cut off. [A hearing](../decisions/losing-many.md) is meant to cure that, and has not been run on 400 real hosts with a split.
 
 ## Wrong guesses
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With 400 hosts, 40 killed at once gave a p99 of 33 s. A wipe of all of them at peak served 4% of the load,
-and over half of the bytes that the bucket sent were for reads that had timed out ([scale.md](scale.md)).
+and over half of the bytes that the bucket sent were for reads that had timed out ([scale.md](../runs/running-400-hosts.md)).
 
 [The budget](bucket-budget.md) answers `SlowDown`. But a bucket that is short of *bandwidth* refuses nothing.
 Every transfer gets slower, all pass their time limit together, and each begins again from its first byte.

@@ -8,7 +8,7 @@ a machine its memory and its unflushed disk at any checkpoint, fork, suspend, dr
 suspend answered 200 all the same.
 
 The limit had been patched twice before, for a guest that waits for the bucket and for one that is copied slowly
-([bugs.md](bugs.md)). The cause was that a host cannot tell a hung guest from a slow one.
+([bugs.md](../bugs.md)). The cause was that a host cannot tell a hung guest from a slow one.
 
 A second problem had the same root. The actor did one thing at a time, in order, and the queue of commits was
 bounded only in entries. Concurrent checkpoints of one 256 MiB guest took a host to 9.5 GiB in 28 s, and a delete

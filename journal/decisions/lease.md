@@ -33,7 +33,7 @@ goes by gossip, so that most hosts never read the lease at all.
 Watching costs bucket reads, and 400 hosts reacting to one death is the kind of herd that we fear.
 A host watches a lease if it has a request waiting for that peer, or if it is one of the first three
 in that peer's ranking and gossip has doubts. It watches at most 64 at a time.
-That was still a herd at 400 hosts, so in a large fleet only about 16 of those with a request watch ([scale](scale.md)), and the rest report to
+That was still a herd at 400 hosts, so in a large fleet only about 16 of those with a request watch ([scale](../runs/running-400-hosts.md)), and the rest report to
 those three ([losing many hosts](losing-many.md)).
 
 Once a peer has missed a renewal, requests for it are held rather than sent. One that has been sent
