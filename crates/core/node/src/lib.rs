@@ -10,35 +10,26 @@
 //! | `api`, `console`, `create`, `damaged`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
 //! | `background` | what nobody is waiting for: rescue, balance, collection |
 
-mod allowance;
 mod api;
 mod background;
-mod backlog;
 mod calls;
-mod console;
-mod create;
-mod damaged;
-mod failure_detector;
-mod images;
+mod liveness;
 mod local;
 mod machine;
-mod names;
 mod node;
-mod placement;
-mod profiles;
+mod rate_limit;
 mod recent;
 mod routing;
-mod tokens;
-mod volumes;
+mod tuning;
 
-pub use allowance::RateLimit;
+pub use api::images::ImageInfo;
+pub use api::profiles::{Extras, Timeout};
+pub use api::tokens::TokenInfo;
+pub use api::volumes::VolumeInfo;
 pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
 pub use background::Unsaved;
-pub use images::ImageInfo;
 pub use machine::{Admission, Credential, Permit, Wake};
 pub use node::{Config, Node, Parts};
-pub use profiles::{Extras, Timeout};
+pub use rate_limit::RateLimit;
 pub use roost_types::tuning::REQUEST_DEADLINE;
 pub use routing::{Route, RouteError, RoutedCall};
-pub use tokens::TokenInfo;
-pub use volumes::VolumeInfo;

@@ -10,12 +10,12 @@ use roost_types::{
     Code, Drivers, Env, IncarnationId, Instant, LogName, Name, Position, Result, Row, Value,
 };
 
-use crate::allowance::RateLimit;
+use crate::api::placement::Survey;
 use crate::calls::Repeats;
-use crate::failure_detector::FailureDetector;
+use crate::liveness::failure_detector::FailureDetector;
 use crate::machine::Machines;
 use crate::node::Host;
-use crate::placement::Survey;
+use crate::rate_limit::RateLimit;
 use crate::routing::RouteError;
 
 const LOOKUPS_PER_S: u32 = 100;

@@ -20,11 +20,11 @@ use roost_types::{
 };
 
 use crate::api::Hints;
-use crate::images::KnownImages;
+use crate::api::images::KnownImages;
+use crate::api::tokens::TokenLookups;
 use crate::local::LocalIncarnation;
 use crate::machine::{Admission, Permit};
 use crate::routing::{LAST_ANSWERS, RouteError};
-use crate::tokens::TokenLookups;
 use crate::{background, calls};
 
 /// How long a new row usually takes to get to every host.

@@ -184,7 +184,7 @@ impl<'a> Audit<'a> {
     async fn collect_tokens(&self) {
         let (local, now_unix_ms) = (self.local, self.local.host.parts.bucket.unix_time_ms());
         let is_spent = |row: &Row| {
-            crate::tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms)
+            crate::api::tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms)
         };
         let pace = Pace::new(local, FLEET_COLLECTIONS_PER_S, LEAST_COLLECTIONS_PER_S);
         // If this fails, the next audit finds the row again.

@@ -387,6 +387,8 @@ pub(super) fn answer_repeated_create(
             let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };
             Ok(context.notice.report(&context.name, record, created))
         }
-        _ => Err(RouteError::Failed(crate::create::name_taken(&LogName::machine(&context.name)))),
+        _ => Err(RouteError::Failed(crate::api::create::name_taken(&LogName::machine(
+            &context.name,
+        )))),
     }
 }

@@ -24,7 +24,7 @@ use roost_types::{
 
 use super::view::View;
 use super::{Route, RouteError};
-use crate::backlog::Held;
+use crate::liveness::backlog::Held;
 
 /// How often one call may ask the bucket where its machine is.
 pub(super) const LOOK_UP_EVERY: Duration = Duration::from_secs(1);

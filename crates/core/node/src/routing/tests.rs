@@ -15,7 +15,7 @@ use super::router::{AWAIT_SLOT_FOR, Action, Event, Hop, LOOK_UP_EVERY, Router, S
 use super::view::{FailureDetector, View};
 use super::{Route, RouteError};
 use crate::REQUEST_DEADLINE;
-use crate::backlog::{Backlog, Held};
+use crate::liveness::backlog::{Backlog, Held};
 
 const ME: u64 = 1;
 const OWNER: u64 = 2;

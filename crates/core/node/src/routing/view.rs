@@ -8,7 +8,7 @@ use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status};
 use roost_types::{Incarnation, IncarnationId, Instant, LogName, Name, Result, Row};
 
-use crate::backlog::Held;
+use crate::liveness::backlog::Held;
 use crate::local::LocalIncarnation;
 
 /// This host, its replica and its budgets for lookups.

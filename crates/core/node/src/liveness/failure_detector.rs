@@ -26,8 +26,8 @@ use roost_store::Class;
 use roost_types::{Incarnation, IncarnationId, Instant};
 use tokio::sync::Notify;
 
-use crate::backlog::Backlog;
 use crate::calls::{Answer, Call};
+use crate::liveness::backlog::Backlog;
 use crate::local::LocalIncarnation;
 use crate::routing::Route;
 

@@ -6,8 +6,9 @@ use roost_fence::record::{Receipt, RequestId};
 use roost_types::{Code, Epoch, Error, Instant, Life, LogName, Name, Profile, Result, Settings};
 use serde::Serialize;
 
+use super::names;
 use crate::machine::{Command, Create, Detail, Forked};
-use crate::{Extras, MachineInfo, MachineState, Node, REQUEST_DEADLINE, Target, names};
+use crate::{Extras, MachineInfo, MachineState, Node, REQUEST_DEADLINE, Target};
 
 /// The least time that a fork is given once its parent has been saved.
 const PLACE_WITHIN: Duration = Duration::from_millis(800);

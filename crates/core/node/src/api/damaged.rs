@@ -103,7 +103,7 @@ impl LocalIncarnation {
     /// fence still refuses the holder's writes.
     async fn check_unattached(&self, volume: &LogName, remains: &Remains) -> Result<()> {
         let gossip = self.gossip().clone();
-        let mut holders = self.env.offload(move || crate::volumes::holders(&gossip)).await;
+        let mut holders = self.env.offload(move || crate::api::volumes::holders(&gossip)).await;
         let mut holder = holders.remove(&volume.name);
         if let Some(last) = remains.readable.as_ref().and_then(|it| it.volume()?.holder.as_ref()) {
             let machine = LogName::machine(&last.machine);

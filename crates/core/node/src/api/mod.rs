@@ -1,5 +1,15 @@
 //! The API's calls on machines and hosts, as any host carries them out.
 
+mod console;
+pub(crate) mod create;
+mod damaged;
+pub(crate) mod images;
+mod names;
+pub(crate) mod placement;
+pub(crate) mod profiles;
+pub(crate) mod tokens;
+pub(crate) mod volumes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

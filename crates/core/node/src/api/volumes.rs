@@ -14,7 +14,7 @@ use roost_fence::record::{Birth, Holder, Machine, Record, RequestId, State, Tomb
 use roost_store::Class;
 use roost_types::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 
-use crate::create::name_taken;
+use crate::api::create::name_taken;
 use crate::local::LocalIncarnation;
 use crate::routing::{RouteError, not_found};
 use crate::{Node, REQUEST_DEADLINE};

@@ -1,0 +1,1 @@
+//! Tunables of the API's calls.

@@ -1,0 +1,1 @@
+//! Tunables of a machine's life on its owner.

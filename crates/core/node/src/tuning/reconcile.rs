@@ -1,0 +1,1 @@
+//! Tunables of the replica's reconciliation with the bucket.

@@ -1,0 +1,1 @@
+//! Tunables of routing, and of calls between hosts.
