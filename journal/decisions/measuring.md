@@ -1,8 +1,8 @@
 # Measuring: the load, the floor and their traps
 
 The number that matters is the p99 wait of a request that wakes a machine. It is about 3 ms, so a
-careless tool can add a third to it, or hide a stall altogether. `roost bench` is the tool. It lives
-in `crates/load`, which depends on none of the system's crates.
+careless tool can add a third to it, or hide a stall altogether. `roost-test bench` is the tool. It lives
+in `testing/harness`, which depends on none of the host's crates ([test-harness.md](test-harness.md)).
 
 All figures here were measured on a shared 32-core machine, mostly while compilers ran beside it.
 They explain choices. They are not results.

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use roost_harness::{bench, soak, trial};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The generator allocates on many threads, and its delays would count as the fleet's.
 #[global_allocator]
@@ -21,6 +22,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    grow_descriptor_table();
     let outcome = match Command::parse() {
         Command::Bench(args) => bench::run(*args),
         Command::Trial(args) => trial::run(*args),
@@ -33,4 +35,14 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// While a fleet is held up, an open loop has thousands of connections waiting. Growing the table
+/// once there are threads would stall the generator for tens of milliseconds, and spoil the waits.
+fn grow_descriptor_table() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If either fails, the table grows on demand.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let highest = maximum.unwrap_or(u64::MAX).min(16_384).saturating_sub(1);
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));
 }

@@ -67,7 +67,7 @@ impl Reading {
         });
         let (at, computer_cpu_s) = (Instant::now(), computer_cpu_s());
         let (metrics, bucket_stats, usage) =
-            tokio::join!(join_all(target.clients.iter().map(metrics)), stats, usage);
+            tokio::join!(join_all(target.balancer.clients().iter().map(metrics)), stats, usage);
         let (hosts, bucket, generator) = usage.unwrap_or_default();
         Self { at, metrics, bucket_stats, hosts, bucket, generator, computer_cpu_s }
     }

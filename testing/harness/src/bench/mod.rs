@@ -22,7 +22,6 @@ use std::{env, fs};
 
 use anyhow::{Context, bail, ensure};
 use roost_client::{Method, Request};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, sleep_until};
@@ -47,7 +46,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(path) = &args.timeline {
         return block_on(timeline::run(&args, path));
     }
-    grow_descriptor_table();
     let (mut record, trouble) = if args.merge.is_empty() {
         block_on(interruptible(&args))?
     } else {
@@ -73,16 +71,6 @@ fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<
     let outcome = runtime.block_on(work);
     runtime.shutdown_background();
     outcome
-}
-
-/// To grow it once there are threads would stall the generator for tens of milliseconds, which a
-/// herd's waits would then include.
-fn grow_descriptor_table() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // If either fails, the table grows on demand.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let highest = maximum.unwrap_or(u64::MAX).min(16_384).saturating_sub(1);
-    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));
 }
 
 fn merge(args: &Args) -> anyhow::Result<Record> {

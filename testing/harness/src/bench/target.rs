@@ -20,7 +20,6 @@ use crate::generator::{Balancer, HostState};
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Target {
-    pub clients: Vec<Client>,
     pub balancer: Balancer,
     pub bucket: Option<Bucket>,
     own: Option<(Fleet, TempDir)>,
@@ -46,8 +45,7 @@ impl Target {
         let clients: Vec<_> =
             fleet.clients().iter().map(|client| client.with_domain(&args.domain)).collect();
         let bucket = fleet.bucket_client().map(|client| Bucket { client, credential });
-        let target =
-            Self { balancer: Balancer::new(&clients), clients, bucket, own: Some((fleet, dir)) };
+        let target = Self { balancer: Balancer::new(&clients), bucket, own: Some((fleet, dir)) };
         target.settle(&[]).await?;
         Ok(target)
     }
@@ -64,7 +62,7 @@ impl Target {
         let credential = credential(key("AWS_ACCESS_KEY_ID"), key("AWS_SECRET_ACCESS_KEY"));
         let bucket =
             args.bucket_address.map(|addr| Bucket { client: Client::new(addr), credential });
-        Ok(Self { balancer: Balancer::new(&clients), clients, bucket, own: None })
+        Ok(Self { balancer: Balancer::new(&clients), bucket, own: None })
     }
 
     pub fn fleet(&self) -> Option<&Fleet> {
@@ -80,7 +78,7 @@ impl Target {
     /// Kills hosts, and takes them out of the balancer. Gives their names.
     pub async fn kill(&self, count: usize, death: Death) -> BTreeSet<String> {
         let Some(fleet) = self.fleet() else { return BTreeSet::new() };
-        let doomed = self.clients.len() - count..self.clients.len();
+        let doomed = self.balancer.count() - count..self.balancer.count();
         let take_out = || doomed.clone().for_each(|host| self.balancer.set(host, HostState::Down));
         match death {
             Death::Crash => drop(join_all(doomed.clone().map(|host| fleet.kill(host))).await),
@@ -125,17 +123,18 @@ impl Target {
     }
 
     async fn is_settled(&self, machines: &[String]) -> Option<bool> {
-        let views = try_join_all(self.clients.iter().map(Client::hosts)).await.ok()?;
+        let views = try_join_all(self.balancer.clients().iter().map(Client::hosts)).await.ok()?;
         let alive = views
             .iter()
             .map(|view| view.hosts.iter().filter(|host| host.status == "alive").count());
-        let replicas = try_join_all(self.clients.iter().map(Client::replica)).await.ok()?;
-        if alive.min()? < self.clients.len()
+        let replicas =
+            try_join_all(self.balancer.clients().iter().map(Client::replica)).await.ok()?;
+        if alive.min()? < self.balancer.count()
             || replicas.iter().any(|replica| *replica != replicas[0])
         {
             return Some(false);
         }
-        let listed = self.clients[0].machines().await.ok()?;
+        let listed = self.balancer.clients()[0].machines().await.ok()?;
         let owned: BTreeSet<_> = listed
             .iter()
             .filter(|machine| machine.state != "orphaned")

@@ -12,7 +12,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::checker::Promise;
 use crate::history::{History, Recorder};
@@ -79,9 +78,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // An image is made of packages from the network, which the trial's namespaces do not have.
     let is_sealed = args.addresses.is_empty() && args.scenario != Scenario::Linux;
     let namespaces = if is_sealed { Namespaces::enter()? } else { None };
-    // While the fleet is held up, an open-loop load has thousands of connections waiting.
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
 
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let fresh = || std::env::temp_dir().join(format!("roost-trial-{seed}-{}", std::process::id()));

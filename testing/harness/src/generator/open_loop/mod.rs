@@ -22,7 +22,6 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_client::Client;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use tokio_util::sync::CancellationToken;
 
 use super::Balancer;
@@ -117,8 +116,6 @@ impl Load {
         if let Some(problem) = load.problem() {
             bail!("an impossible load: {problem}");
         }
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let (parents, machines, creation) = Setup::new(&load, &balancer, &progress).make().await?;
         let name =
             |entry: Client| async move { Some((entry.addr(), entry.hosts().await.ok()?.own)) };
