@@ -1,14 +1,71 @@
 # The journal
 
-One file for each decision: the problem, the options with their numbers, and what we got wrong.
+The journal keeps every design decision and every run, failed ones too. It tells how Roost came to
+be as it is, and [the documents](../README.md#documents) tell how it is now.
 
-| | |
+**Entries keep their original words, so old ones use earlier names** for concepts, files, tests and
+commands. [The table below](#earlier-names) translates them.
+
+[bugs.md](bugs.md) lists every bug that was found, with the test that now holds it.
+[reviews.md](reviews.md) has the reviews of changed tests and of the documents, and says how each
+review was made.
+
+## Decisions
+
+Each entry gives the problem, the options with their numbers, and what we got wrong.
+
+| Subject | Entries |
 | --- | --- |
 | who owns a machine | [the fence](decisions/fence.md), [a head or a log](decisions/fence-head-or-log.md), [the lease](decisions/lease.md), [what a takeover rests on](decisions/takeover-proof.md), [rescue](decisions/rescue.md), [losing many hosts](decisions/losing-many.md), [deadlines](decisions/deadlines.md), [routing](decisions/routing.md) |
 | what hosts tell each other | [membership](decisions/membership.md), [replication](decisions/replication.md), [the peer transport](decisions/peer-transport.md) |
 | what is stored | [the chunk layout](decisions/chunk-layout.md), [the cache](decisions/cache.md), [collection and forks](decisions/collection.md), [erasing a deleted machine](decisions/redaction.md), [compression](decisions/compression.md), [damage](decisions/damage.md) |
 | the bucket | [a host's budget](decisions/bucket-budget.md), [mass recovery](decisions/mass-recovery.md), [volume writes](decisions/volume-writes.md), [the local server](decisions/bucket-server.md) |
 | guests | [paging](decisions/paging.md), [starting guests](decisions/starting-guests.md), [busy guests](decisions/busy-guests.md), [Linux guests](decisions/linux-guests.md), [limits inside a guest](decisions/guest-limits.md), [E2B](decisions/e2b.md) |
-| speed | [measuring](decisions/measuring.md), [the baseline](runs/baseline.md), [warm wakes](decisions/warm-wakes.md), [cold wakes](decisions/cold-wakes.md), [hops](decisions/hops.md), [overload](decisions/overload.md), [scale](runs/running-400-hosts.md) |
-| checking | [the model](decisions/model.md), [the simulator](decisions/simulator.md), [end-to-end tests](decisions/end-to-end-tests.md), [checking records](decisions/checking-records.md), [the test harness](decisions/test-harness.md), [trials](runs/trials.md), [reviews](reviews.md), [every bug found](bugs.md) |
+| speed | [measuring](decisions/measuring.md), [warm wakes](decisions/warm-wakes.md), [cold wakes](decisions/cold-wakes.md), [hops](decisions/hops.md), [overload](decisions/overload.md) |
+| checking | [the model](decisions/model.md), [the simulator](decisions/simulator.md), [end-to-end tests](decisions/end-to-end-tests.md), [checking records](decisions/checking-records.md), [the test harness](decisions/test-harness.md) |
 | running it | [the fleet record and formats](decisions/fleet-record.md), [tokens](decisions/tokens.md), [dates and clocks](decisions/clocks.md), [keeping strangers out](decisions/strangers.md), [watching a fleet](decisions/watching.md), [a host's memory](decisions/memory.md) |
+
+## Runs
+
+| Entry | What it records |
+| --- | --- |
+| [Recorded benchmarks](runs/benchmarks/README.md) | The data from which the page of benchmarks is made. |
+| [The baseline](runs/baseline.md) | The first version that ran the reference load, `ea8e327`. Data files and plots label it "baseline". |
+| [Performance](runs/performance.md) | Wakes, failovers and overload with test guests, over several builds. |
+| [Linux guests](runs/linux.md) | Wakes of a small Linux machine, against QEMU alone. |
+| [Scale](runs/scale.md) | A run of 400 hosts with its misses, the S3 bill, and how to repeat it. |
+| [Running 400 hosts](runs/running-400-hosts.md) | The runs before that one, and what broke in each. |
+| [Trials](runs/trials.md) | Every fault trial, with its seed and its verdict. |
+| [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
+
+## Earlier names
+
+| Old entries say | The project now says |
+| --- | --- |
+| run (of a host) | incarnation |
+| seal | fence entry |
+| grave, bury | tombstone, and the garbage collection of a deleted machine |
+| marker | intent record |
+| register | shard snapshot |
+| strays, bin, collection | garbage, delete queue, garbage collection |
+| scribe | log writer |
+| desk, mail, order, obey | actor context, message, command, execute |
+| door, pass, back door | request gate, permit, egress gate |
+| errand, courier, bounce | routed call, routed command, routing error |
+| lookout, concern | failure detector, suspicion |
+| coroner | crash monitor |
+| roll, roster | lease listing, membership |
+| pulse | load report |
+| audit | anti-entropy between replicas, or the reconciler that reads the bucket's index |
+| chore | background task |
+| sluice | concurrency limit |
+| turnstile | admission control |
+| allowance, pace | rate limit |
+| gleaning, landing, atlas | prefetch |
+| understudy, spare, nursery | warm pool |
+| line, link | peer connection, guest connection |
+| ticket, parcel, receipt | request head, body, response head |
+| patience, nap, doze | deadline, timeout, interval |
+| the crates model, modelcheck, wire and guest | `crates/core/types`, `testing/model`, `crates/server/peer` and `crates/vm/driver` |
+| roost bench, roost soak, roost trial | `roost-test bench`, `roost-test soak`, `roost-test trial` |
+| the feature sabotage | the feature `test-hooks` |

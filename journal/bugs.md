@@ -81,7 +81,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling`.
 - **A SIGTERM could cost a create or a fork a 502,** if the leaving host had the offer in hand. Seed 7405958, at 00fa7ac; one in 118,000. It now waits up to 5 s for machines that are arriving. `slow_bucket::a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand`.
 - **`Roost-Wake` said `none` for a request that had woken a Linux machine** whose server was not listening yet, because the next try knew nothing of the first. Found by following the README. `linux::trouble::a_request_that_woke_a_guest_says_so_even_if_its_server_listens_only_later`.
-- **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `baseline` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.
+- **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `ea8e327` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.
 - **Requests that waited on a silent peer were refused one a second,** and so long after 10 s, because each sent its own ping in turn. Found by reading, after a run of 400 hosts. They now share one. In `crates/server/peer`, `a_silent_peer_is_sent_nothing_more_and_its_requests_end_together`.
 - **A client that shut down its sending half got no answer** from a machine's address, because it was taken to have gone. Found by an outside client. The end of its bytes is now kept from hyper for a while. `front_door::a_client_that_shuts_down_its_sending_half_is_answered`.
 - **The start of an overload shut new wakes out for seconds,** while the host worked off what had queued before it knew. That backlog is now refused. In `crates/core/node`, `the_backlog_from_the_start_of_an_overload_shuts_nobody_out`.

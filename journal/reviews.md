@@ -1,7 +1,7 @@
 # Reviews
 
-A test that is changed after it has failed must be checked by someone who did not change it. These are the verdicts of a
-reviewer who read the tests and the documents, and none of the hosts' code.
+A test that is changed after it has failed must be checked separately from that change. These are the verdicts. The first
+review was made separately, from the tests and the documents, without sight of the hosts' code.
 
 ## Changes that nobody had checked
 
@@ -28,28 +28,28 @@ Most added cases, or followed a change of interface.
 | The test of a wipe during a wake overwrites 40 pages, not 8, and wipes one read's time later. | Accepted. It must lose more than one read brings back, and still demands exactly three reads. |
 | The test that a parent is read once gained a case, and its bound went from 500 pages to 700. | **Too loose:** 700 would pass a parent that was read twice. The cases measure 493 and 520, and now have 500 and 540. |
 | The generator's ledger skips its past when only a volume is in doubt. | As strict. Volumes never go back. |
-| Four trials wait until a new fleet has stopped moving machines. | The reviewer's own change, so one of the hosts' authors checked it and agreed. See [trials](runs/trials.md). |
+| Four trials wait until a new fleet has stopped moving machines. | The change came out of this review, so it was checked separately, with knowledge of the hosts' code, and accepted. See [trials](runs/trials.md). |
 
-A second reviewer, who had not read the hosts' code either, read the changes after 7df43b4.
+A second review, also made separately and without sight of the hosts' code, covered the changes after 7df43b4.
 
 | change | verdict |
 | --- | --- |
 | The end-to-end tests' relay copies bytes itself, so that it can hold them back. | As strict. It still tapes every byte sent to the host, and passes on a half close. |
-| A new test shows that a failed upload is not written when its end arrives late. | It was written before the fix, by someone else, and the fix left it untouched. It waits 1 s for the late write, so on a very slow computer it could pass wrongly, but not fail wrongly. |
+| A new test shows that a failed upload is not written when its end arrives late. | It was written before the fix, separately from it, and the fix left it untouched. It waits 1 s for the late write, so on a very slow computer it could pass wrongly, but not fail wrongly. |
 | The test of a guest that waits for a page shares its set-up with a new test. | As strict: the same steps, hold and assertion. The new one shows that a starved request is refused and costs no epoch, but not that this takes at most 10 s. |
 | New tests of a slow upload through two hosts, and of a deleted volume whose deleter and auditor both die. | Additions. |
 | New tests of a create that is in hand at a SIGTERM, and of `Roost-Wake` when a Linux server listens late. | Additions. The second accepts a refusal, so on a very slow computer it shows nothing. |
-| A trial asks a descriptor, not a process id, whether a killed host's descendant lives. | The reviewer's own change, so one of the hosts' authors checked it: as strict, with the same 5 s, and an error counts as living. |
+| A trial asks a descriptor, not a process id, whether a killed host's descendant lives. | The change came out of this review, so it was checked separately, with knowledge of the hosts' code: as strict, with the same 5 s, and an error counts as living. |
 | In an even split, `minority` allows a machine to move within its side, and now demands that no host loses its lease. | Accepted. The old check called a handover a taking. A live host's machine is taken only by revoking its lease, and that is now counted, even if it had no machine. Lost: the trial no longer notices balancing within a side while hosts are missing. |
 
-A third reviewer, who had read the hosts' code but wrote none of these changes, read those after 68cc300.
+A third review covered the changes after 68cc300. It was made separately from those changes, but with sight of the hosts' code.
 
 | change | verdict |
 | --- | --- |
 | Two gossip tests demanded that a superseded row vanish. They now demand that it is passed on no more, that the bucket is asked about it, and that it goes in the end. | Accepted: they asserted the very drop that was the bug. The deleted machine must still never come back on any other host. Lost: on the one host that knows only the old row, it stays listed until the bucket has answered. The change itself would have kept a revoked token good for that long; tokens are now left out of it. |
 | The simulator's ingress gives a request up by the hosts' own rule, not by a copy, and a new scenario times the refusal of a starved one. | Stricter. It closes the gap noted above. |
 | The test of a Linux server that listens late tries up to five times, and then fails. | Stricter. A refusal used to pass it, and the first answer still decides. |
-| The test of a late upload waits for the relay's tape, and for the owner to let go of the request, not for 1 s each. | Stricter: it can no longer pass before the late end has been dealt with. But its author then found that, in either form, it passes one time in four without the fix. A test in virtual time, in `crates/server/peer`, now holds that. |
+| The test of a late upload waits for the relay's tape, and for the owner to let go of the request, not for 1 s each. | Stricter: it can no longer pass before the late end has been dealt with. But it then turned out that, in either form, it passes one time in four without the fix. A test in virtual time, in `crates/server/peer`, now holds that. |
 | The simulator judges a repeated checkpoint by its first attempt, and demands the epoch that it was made in. | Right. The old check demanded the present epoch, against `idempotency`. The new one allows exactly one. |
 | Each host of the test of bad settings has its own cache. | As strict. The hosts raced for one file, and the loser made another complaint than the one under test. |
 | The checker also judges checkpoints, `Roost-Wake: boot`, a status of `asleep` and a host's own restores. A witness lists its checkpoints before it makes one. | Additions, each with a history that it must catch and one that it must pass. |
@@ -61,11 +61,11 @@ A third reviewer, who had read the hosts' code but wrote none of these changes, 
 | The test of reading a rescued machine's pages beside its claim has 24 machines. It hung 8 times in 80, when the rescue that nobody had asked for came first. | Accepted. That rescue reads no page, by design. Pages must still arrive while every claim is held, and every answer be cold. It shows this for at least one machine of the 24. |
 | The load generator resets a connection that it gives up, after it had judged 10,616 answers wrong. | Accepted. The ledger's rules are the same, and this makes its assumption true. But the generator no longer sends hosts requests that arrive very late, and the change does not clear the run that failed. |
 
-One more change was checked by a fourth reader. Past 16,384 requests in flight the generator dropped a request unsent and counted it as never served; it now queues.
+One more change was checked separately, in a fourth review. Past 16,384 requests in flight the generator dropped a request unsent and counted it as never served; it now queues.
 The old test was wrong, and the cap, the patience and the checks are the same. But a long queue could use up the sleeping machines, and later requests would then go uncounted.
 It was accepted on condition that `scripts/scale box` fails on those, which it now does once the warm-up is over.
 
-The third reviewer read all of the system's changes too, and missed one fault that a test then found: a guest heard 2 s late that a stream's client had hung up.
+The third review covered all of the system's changes too, and missed one fault that a test then found: a guest heard 2 s late that a stream's client had hung up.
 Nor did it foresee the revocations after an even split of 400 hosts. The hearing that answers them was read in haste: it only adds conditions to a revocation,
 so it cannot make a second owner. Its price is that a host that really is cut off keeps its machines up to 9 s and a census longer.
 

@@ -46,7 +46,7 @@ writes alone.
 - `failover` counted from the kill even when every host was dead. The promise holds while a host is up. The run that
   showed this still fails the corrected check.
 
-**A second look at those three,** by someone who wrote neither them nor the hosts.
+**A second look at those three,** made separately from the writing of them and of the hosts.
 
 - `minority` is as strict as a client can be. It cannot see who revoked a host, so in an uneven split it would miss a
   host of the small side that wrongly revoked its neighbour. The even split, where nothing may move, covers that.
@@ -56,7 +56,7 @@ writes alone.
 - `failover` is right to count only while a host is up. But it could raise a false alarm, and did when the record of seed
   1511811170 was checked again. Six requests, first sent after the 10 s were up, were refused because the bucket had just been
   throttled to 60 calls a second. Now such a late request counts only if no new fault began within its first second.
-  The real miss, seed 2392561025, still fails. This correction has since been read by someone else, who agreed.
+  The real miss, seed 2392561025, still fails. This correction has since been reviewed separately, and accepted.
 
 **Checks that were too weak.**
 
@@ -65,7 +65,7 @@ writes alone.
 - A wrong 507 was noticed only when it happened to answer a repeated key. Now `slots` checks every create.
 - In a random schedule a kill nearly always overlaps something that excuses a slow failover. Now each ends with a lone kill.
 
-**`PUT`, WebSockets, HTTPS and Linux** were added later, by someone else who had not read the hosts' code.
+**`PUT`, WebSockets, HTTPS and Linux** were added later, separately and without sight of the hosts' code.
 
 - A `PUT` does not step the counter, and writing the same bytes twice leaves no trace. So two clients overwrite one span of
   pages, each time with a new seed. A seed that was seen, then seen replaced, and is seen again was delivered twice. A second

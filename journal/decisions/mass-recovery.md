@@ -79,7 +79,7 @@ eightfold, with how slow the host's lease writes, or its reads of leases and log
 
 | | cold wake, p50 | p99 | refusals | never served |
 | --- | --- | --- | --- | --- |
-| `baseline`, which has no sluice | 0.55 s | 1.8 s | | |
+| `ea8e327`, which has no sluice | 0.55 s | 1.8 s | | |
 | fixed targets | 12.4 s | 34.5 s | 5,499 | 108 |
 | **stretched** | 0.55 s | 1.5 s | 0 | 0 |
 

@@ -7,8 +7,8 @@ in the same objects: collection frees the positions that the fence depends on. O
 found only by chance ([fence.md](fence.md)). A simulator samples orders of events, and some of these
 races need twenty calls in one order. We wanted every order, for small fleets.
 
-`testing/model` is one model, on stateright. It was written from the code, by someone who had not
-written the code. A step is one call to the bucket, and a host can stop between any two.
+`testing/model` is one model, on stateright. It was written from the code, but separately
+from it. A step is one call to the bucket, and a host can stop between any two.
 
     cargo test -p roost-model -- --nocapture     # counts, and every counterexample
 

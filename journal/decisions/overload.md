@@ -12,7 +12,7 @@ first runs were on a shared 32-core machine, so read them for their shape. The l
 
 | version | offered a second | served | refusals, p50 | running machines, p50 | peak memory |
 | --- | --- | --- | --- | --- | --- |
-| `baseline` | 6,000 | 1,871 | 9.5 s | never served | 471 MiB |
+| `ea8e327` | 6,000 | 1,871 | 9.5 s | never served | 471 MiB |
 | 16 starts at once | 3,000 | 2,799 | 104 ms | 192 ms | 119 MiB |
 | | 6,000 | 4,388 | 146 ms | 573 ms | 385 MiB |
 | 2 starts for each core | 1,500 | 1,504 | none | 1.3 ms | 96 MiB |

@@ -103,7 +103,7 @@ acknowledged early 94. Tests in `testing/sim/tests/sim/itself.rs` demand that ea
     and nor can a long log be listed 3 entries at a time. More than 32 calls waiting on a name (a birth counts as 6), or a
     listing of over 16 pages, now excuses a retryable error, and nothing else (seeds 1552, 1911, 5751 and 7110). This one
     is less strict than it was.
-- Someone else then held those three against the documents. The first two are as strict as before: an epoch's commits never
+- A separate review then held those three against the documents. The first two are as strict as before: an epoch's commits never
   go back, so any one that holds the state will do, and the wait for open calls is bounded. The third is lawful for a 502 or a
   503, which clients may always get. But it excuses more than is said above, and more than the documents allow. Like every
   trouble it also excuses a 507, which is final, and true only with no free slot. And it is not tied to a name, so one busy machine

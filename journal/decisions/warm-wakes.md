@@ -66,7 +66,7 @@ and gave 2.31 and 5.10. Six threads for the working set gave 2.00 and 3.43: the 
 
 ## Guests on demand, or ahead of need
 
-On demand is the tag `baseline`, and still `--spare-guests 0`, since a herd has to fall back on it. The guess had been
+On demand is `ea8e327`, and still `--spare-guests 0`, since a herd has to fall back on it. The guess had been
 that spares would save 0.2 ms at most ([starting-guests.md](starting-guests.md)). They save 0.55 at the median. Part of
 that is because the fork no longer hides behind a slow read. A spare also serves one request to itself, on
 memory of its own, so that its code and heap are faulted in before anyone waits. It still runs one machine, once.

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is `ea8e327`: the first version that ran the reference load, before any work on speed.
+The baseline is the commit `ea8e327`: the first version that ran the reference load, before any work on speed.
 
 It was measured on a quiet virtual machine with 32 AMD EPYC cores, by the load generator of `0011290`:
 

@@ -1,5 +1,7 @@
 # Performance
 
+*This page was once the project's page of figures, and is kept as it was. [The benchmarks](../../docs/benchmarks.md) have the latest figures.*
+
 These figures are of `29a281d`, on virtual machines with 32 AMD EPYC cores that ran nothing else. Those marked † are of
 earlier builds. Two fixes to leases came later, and [the main rows were taken again](#the-last-build). Every answer was checked. None was wrong, and no living host lost its lease.
 
@@ -62,15 +64,15 @@ the hypervisor kept the machine's cores waiting, in that run and, for this build
 
 | | floor | p50 | p99 | slowest | CPU for each wake | withheld |
 | --- | --- | --- | --- | --- | --- | --- |
-| `baseline` | 1.59, 1.53, 1.81 | 4.46, 4.53, 5.29 | 8.69, 9.07, 11.84 | 47, 49, 55 | 10.1, 10.0, 11.3 | 1, 1, 11 |
+| `ea8e327` | 1.59, 1.53, 1.81 | 4.46, 4.53, 5.29 | 8.69, 9.07, 11.84 | 47, 49, 55 | 10.1, 10.0, 11.3 | 1, 1, 11 |
 | now | 1.37, 1.57, 1.73 | 1.97, 2.13, 2.13 | 3.65, 4.12, 3.90 | 9, 7, 7 | 9.1, 9.9, 10.0 | 3, 8, 13 |
-| `baseline`, starved | 1.34, 1.51, 1.98 | 4.98, 5.43, 7.14 | 10.2, 20.6, 33.3 | 56, 56, 61 | 11.0, 11.6, 13.8 | 4, 14, 163 |
+| `ea8e327`, starved | 1.34, 1.51, 1.98 | 4.98, 5.43, 7.14 | 10.2, 20.6, 33.3 | 56, 56, 61 | 11.0, 11.6, 13.8 | 4, 14, 163 |
 | now, starved | 1.38, 1.90, 2.12 | 2.02, 2.51, **6.27** | 3.91, 7.43, **95.3** | 6, 14, 176 | 9.4, 11.5, 14.8 | 3, 164, 223 |
 
 The wait is less than half, and the CPU is 1 to 12% less. [The journal](../decisions/warm-wakes.md) tells each step.
 
 The starved runs were made first. That machine lost more and more of its cores as they went, so we made the others on a new one. Its last
-run **missed both targets**, and was worse than the `baseline` run before it.
+run **missed both targets**, and was worse than the `ea8e327` run before it.
 
 Machines differ by about as much as the [last step](../decisions/warm-wakes.md#what-the-slowest-wakes-wait-for) gained. In turn on one machine, that took
 p99 from 3.94, 3.98 and 4.08 † to 3.36, 3.64 and 3.43 †, for CPU of 8.4 to 9.1 †. The CPU above is higher. The allocator has changed
@@ -80,7 +82,7 @@ Likewise `cold-wiped-each-second`. The tail is a quarter shorter, for 10 to 19% 
 
 | | a read | p50 | p99 | slowest | CPU for each wake |
 | --- | --- | --- | --- | --- | --- |
-| `baseline` | 27.1, 26.9, 26.3 | 52, 51, 52 | 186, 172, 206 | 543, 594, 595 | 16.3, 14.8, 15.3 |
+| `ea8e327` | 27.1, 26.9, 26.3 | 52, 51, 52 | 186, 172, 206 | 543, 594, 595 | 16.3, 14.8, 15.3 |
 | now | 27.4, 27.1, 26.0 | 48, 47, 46 | 129, 151, 134 | 221, 210, 201 | 19.4, 17.7, 16.8 |
 
 ```mermaid
@@ -101,7 +103,7 @@ xychart-beta
 | `crash` | 110, 125, 118 | 412, 401, 388 | 3.74 → 4.06, 3.99 → 4.79, 3.52 → 4.00 | 40, 65, 45 |
 | `silence` | 1,911, 1,987, 1,224 | 3,264, 3,264, 2,632 | 3.71 → 4.26, 3.63 → 4.90, 3.47 → 4.29 | 19, 26, 9 |
 | `family` | 1,548, 1,627, 1,489 | 2,727, 2,352, 2,648 | 6.90 → 5.36, 4.12 → 4.55, 9.70 → 10.96 | 38, 53, 35 |
-| `family`, `baseline`, in turn with that | 1,547, 1,467, 1,439 | 3,210, 3,114, 3,165 | 10.4 → 403, 9.7 → 176, 9.6 → 153 | 64, 41, 38 |
+| `family`, `ea8e327`, in turn with that | 1,547, 1,467, 1,439 | 3,210, 3,114, 3,165 | 10.4 → 403, 9.7 → 176, 9.6 → 153 | 64, 41, 38 |
 
 Every refused request was served when it was sent again. The hypervisor withheld 42, 11 and 91 CPU-seconds from this build's runs of `family`.
 
@@ -135,7 +137,7 @@ The cold variations are all † of `876dec5`, with two or three fleets side by s
 
 Bold figures are beyond 4 and 10 reads. Pages chosen at random cannot be fetched ahead, so a miss must come first and then all
 64 MiB: see [the journal](../decisions/cold-wakes.md#cliff-1-a-working-set-that-jumps). `cold` takes over a minute. Four
-runs of it, one of them of `baseline`, and one of `cold-jumps-4-mib`, were cut off before they gave a figure.
+runs of it, one of them of `ea8e327`, and one of `cold-jumps-4-mib`, were cut off before they gave a figure.
 [Mass recovery](../decisions/mass-recovery.md) has the rows in which the bucket is too narrow for the wakes.
 
 ## Volume writes
@@ -160,7 +162,7 @@ So a host **holds 120×**. That is near its knee: [an earlier run](../decisions/
 
 `scripts/against-nginx 2` times a request to a running machine, in turn with two nginx hops.
 
-| | Roost | nginx | ratio | ratio of `baseline` † |
+| | Roost | nginx | ratio | ratio of `ea8e327` † |
 | --- | --- | --- | --- | --- |
 | p50, µs | 261, 253, 238 | 233, 228, 197 | 1.12, 1.11, 1.21 | 1.20, 1.34, 1.34 |
 | thousands of requests a CPU second | 20.5, 20.1, 23.4 | 19.9, 17.3, 22.5 | 1.03, 1.16, 1.04 | 0.63, 0.63, 0.46 |
@@ -190,7 +192,7 @@ ran for 5 s, all at once, each with a `CORE` of its own.
 | 2,550 | 1,747, 2,297, 1,870 | 174, 224, 186 | 0.9, 0.7, 0.9 | 103, 108, 106 |
 | 4,200 | 1,615, 2,069, 1,681 | 164, 209, 171 | 0.9, 0.8, 0.9 | 106, 106, 104 |
 | 5,100 | 1,583, 1,998, 1,599 | 144, 194, 151 | 1.0, 0.8, 1.0 | 103, 107, 110 |
-| 6,000, `baseline` † | 2,500, 233, 1,063 | | 9,192; none; none | 392, 330, 333 |
+| 6,000, `ea8e327` † | 2,500, 233, 1,063 | | 9,192; none; none | 392, 330, 333 |
 
 ```mermaid
 xychart-beta

@@ -1,5 +1,7 @@
 # Scale
 
+*This page was once the project's page on scale, and is kept as it was. [The benchmarks](../../docs/benchmarks.md) have the latest figures.*
+
 400 real hosts with 180,000 machines served 30,000 requests a second for five minutes, 3,000 of them wakes, with none
 wrong and none refused. A wake's p99 was 1.2 times that in fleets of 8 on the same computers. The fleet also carried the loss of 40 hosts.
 

@@ -1,6 +1,6 @@
 # Trials
 
-Every run of `roost trial` by the author of its checker, who had not read the hosts' code. Failed runs are here too. No
+Every run of `roost trial` that was made along with its checker, separately and without sight of the hosts' code. Failed runs are here too. No
 seed was run twice. All ran on a shared 32-core machine whose load average was between 15 and over 100, often several at
 once. They are release builds, except those of `scripts/trials`. From 1317c1c on, the build had the `sabotage` feature, with no
 safeguard taken out unless the table says so. Runs before 399f949 had no `roost fsck`.
@@ -104,7 +104,7 @@ No run of a whole build lost an acknowledged write, gave wrong bytes, or was ans
 
 ## The closing check
 
-By a second person, who had read neither the hosts' code nor the list of promises before making one afresh. Release builds,
+This check was made separately, without sight of the hosts' code, and from a list of promises that was made afresh. Release builds,
 with fresh seeds; three that failed were run again after the fix. Up to five ran at once on the shared 32-core machine, at a load average of 6 to 120. These
 runs also have a client that makes, tries and revokes machine tokens. The first three tried that client out, before it was committed.
 
@@ -154,7 +154,7 @@ runs also have a client that makes, tries and revokes machine tokens. The first 
 | e36c1c5 | mixed | 3878474431 | 0.2 | 84,172 | held |
 | e36c1c5 | mixed | 833785102 | 0.2 | 87,496 | held |
 
-The last twelve were started by one of the hosts' authors, with the same checker. e36c1c5 is the last change to the system.
+The last twelve were not part of the separate check, but had the same checker. e36c1c5 is the last change to the system.
 
 8. **A request without a token got 503 instead of 401 again,** in four runs. The host was starting, or had stalled and not
    caught up; the fix of (5) covered neither. No guest answered such a request. Fixed in bdb3c8a, and not seen in the 22 runs since.
@@ -174,7 +174,7 @@ did not restart, so this is gentler than pulling a plug.
 
 ## With PUTs, WebSockets, HTTPS and Linux
 
-By a third person, who had not read the hosts' code either, while others were changing it. Release builds at scale 0.2, each with a
+This check too was made separately, without sight of the hosts' code, while that code was being changed. Release builds at scale 0.2, each with a
 fresh seed, and none run twice. *Load* is the shared 32-core machine's load average, at the start or the end, whichever was higher.
 Builds before 07e5af7 have the old clients and faults.
 
@@ -266,14 +266,14 @@ rest of its body. The client got 502. TCP brought the rest 26 s late, and the gu
 throughout, so the missing safeguard played no part; an end-to-end test shows the same on a whole build. None of the runs in the table met it, and a trial with `--expect`
 passes whatever else is broken, so it was found only by reading the verdict.
 
-One `stampede` was run by one of the hosts' authors, on 12281ec and a quiet machine; its seed was not kept. It was **a miss**: other machines' warm wakes went from
+One `stampede` was run outside this check, on 12281ec and a quiet machine; its seed was not kept. It was **a miss**: other machines' warm wakes went from
 a p99 of 3.1 ms to 8.9 ms, where twice is allowed. All 1,010 machines were served.
 
 ## The closing check, again
 
-By a fourth person, who had not read the hosts' code, and who made the list of promises afresh before comparing it. Release builds and fresh
+This check was made separately, without sight of the hosts' code. The list of promises was made afresh, and then compared. Release builds and fresh
 seeds, none run twice, up to eight at once on the shared 32-core machine. **b151e4b is the last change to the hosts;** cd9ee55 and 1a29167
-change only the trial. The runs of 1a29167 were built just before it landed, from the same sources. The run of `scripts/trials` was by one of the hosts' authors.
+change only the trial. The runs of 1a29167 were built just before it landed, from the same sources. The run of `scripts/trials` was not part of the separate check.
 
 | commit | scenario | seed | scale | requests | load | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -337,7 +337,7 @@ The three `linux` runs were on a calmer machine than those of (12), and nothing 
 
 ## The last closing check
 
-By a fifth person, who had not read the hosts' code, and who made the list of promises afresh before comparing it. That added two
+This check was made separately, without sight of the hosts' code. The list of promises was made afresh, and then compared. That added two
 promises to the checker and widened two: see [checking-records.md](../decisions/checking-records.md). Release builds and fresh seeds, none run twice, up to seven
 at once on the shared 32-core machine. 29a281d was meant to be the last change to the system. The run with 400 hosts led to two more, so the check was repeated on **2ff2365, the last.**
 
