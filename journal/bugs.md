@@ -136,3 +136,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A host deleted whatever was called `chunks` in its cache's folder,** another host's cache included. `roost dev` emptied a file called `lock`, and `roost bucket` would not start beside a file called `7.segment`. e2e `cache::a_host_leaves_alone_the_files_that_it_did_not_make` and `dev::dev_overwrites_no_file_that_was_in_its_folder`; `two_hosts_that_are_given_one_directory_both_stay_warm`; `a_file_that_only_resembles_a_segment_is_left_alone`.
 - **A dead host's lease could be ended 0.8 s late,** when a renewal that was on its way landed just after a watcher's first look. Found when other changes shifted the simulator's schedule for `one_request_at_any_host_starts_the_term_of_a_lost_one`. A watch now looks again after 100 ms.
 - **Balancing moved a sleeping machine in the middle of a stampede,** so its next request waited 679 ms for a takeover behind the rescues. It held off while a host was missing, but not once that host's lease had ended. Found when other changes shifted the schedules of `a_stampede_costs_no_lease_and_holds_up_no_warm_wake`. Nothing now moves while the number of orphans is changing.
+- **Any one token could lock a host, even a deleted sandbox's.** A connection that had shown a genuine token, if only in a refused call, was never evicted, and a sandbox's token stays genuine for ever. Once such connections had all the room, every new one was turned away, the operator's too. Now whoever holds the most connections loses one. e2e `floods::idle_http2_connections_with_one_token_cannot_lock_a_host`; `whoever_holds_the_most_connections_loses_its_oldest`.

@@ -90,11 +90,11 @@ groups:
           description: Its requests are held each time. A longer pause would cost it its machines.
 
       - alert: RoostHostIsOverloaded
-        expr: rate(roost_wakes_refused_total[5m]) > 0 or rate(roost_connections_refused_total[5m]) > 0
+        expr: rate(roost_wakes_refused_total[5m]) > 0 or rate(roost_connections_evicted_total[5m]) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is refusing wakes or connections."
+          summary: "{{ $labels.instance }} is refusing wakes or evicting connections."
           description: Add hosts, or raise idle timeouts.
 
       - alert: RoostGuestsAreBeingLost

@@ -29,7 +29,7 @@ impl fmt::Display for Epoch {
 
 /// Tells apart the machines that have had one name. It is the first epoch of one of them, so a
 /// later machine has a higher one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Life(pub Epoch);
 
 impl Life {

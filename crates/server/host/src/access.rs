@@ -23,7 +23,7 @@ const ID_BYTES: usize = 16;
 const STRANGER_POLL: std::time::Duration = std::time::Duration::from_millis(16);
 
 /// What a request's token is good for.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Caller {
     /// It has none, or not a good one.
     Stranger,

@@ -1,14 +1,19 @@
-//! The bound on the descriptors that clients' connections may take.
+//! The limit on clients' open connections, which keeps them from using up the host's descriptors.
 //!
 //! A connection counts for as long as its socket is open: in a TLS handshake, as a WebSocket, and
-//! while it lingers. Asking one to finish is not enough, because its client can put that off. So when
-//! there is no room, the oldest connection that has never shown a good token is closed at once.
+//! while it lingers. Asking one to finish is not enough, because its client can put that off. So at
+//! the limit, whoever holds the most connections has its oldest closed at once. A connection belongs
+//! to the first genuine token that it shows, and all that have shown none count as one holder.
+//!
+//! A token earns no more than that, because it may be hostile, or belong to a deleted sandbox.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Weak};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
@@ -21,77 +26,119 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::access::Caller;
 use crate::body::Body;
 
+/// Ranking takes a pass over all connections, so one ranking serves until this fraction of the
+/// limit has been admitted.
+const RANKINGS_PER_TURNOVER: usize = 16;
+
+/// A keyed hash of a [`Caller`], which tells whose a connection is.
+type Holder = u64;
+/// The holder of every connection that has shown no genuine token.
+const ANONYMOUS: Holder = 0;
+
 /// Every open connection of a listener.
 pub struct Connections {
-    most: usize,
+    limit: usize,
     room: Arc<Semaphore>,
-    /// Those that may be closed to make room, the oldest first, among some that no longer may.
-    anonymous: VecDeque<Weak<Connection>>,
+    /// The open connections, oldest first, among some that have closed.
+    all: Vec<Weak<Connection>>,
+    /// The next connections to evict, the first of them last, each with its holder when ranked.
+    victims: Vec<(Weak<Connection>, Holder)>,
 }
 
 /// A client's socket, which can be closed under the tasks that use it.
 pub struct Connection {
     socket: Mutex<Option<(TcpStream, OwnedSemaphorePermit)>>,
-    has_shown_token: AtomicBool,
+    holder: AtomicU64,
     /// A WebSocket is read by one task and written by another. Both must hear of a close.
     reader: AtomicWaker,
     writer: AtomicWaker,
 }
 
 impl Connections {
-    pub fn new(most: usize) -> Self {
-        Self { most, room: Arc::new(Semaphore::new(most)), anonymous: VecDeque::new() }
+    pub fn new(limit: usize) -> Self {
+        assert!(limit > 0, "no eviction could make room");
+        Self { limit, room: Arc::new(Semaphore::new(limit)), all: Vec::new(), victims: Vec::new() }
     }
 
     /// How many sockets are open.
     pub fn count(&self) -> usize {
-        self.most - self.room.available_permits()
+        self.limit - self.room.available_permits()
     }
 
-    /// Takes a new socket in, unless the holders of tokens have all the room.
-    pub fn admit(&mut self, stream: TcpStream) -> Option<Arc<Connection>> {
+    /// Takes a new socket in, and evicts another if there is no room.
+    pub fn admit(&mut self, stream: TcpStream) -> Arc<Connection> {
+        // Every admission uses up a victim, even if there is room, so that no ranking grows stale.
+        let mut victim = self.victims.pop();
         let permit = loop {
             if let Ok(permit) = self.room.clone().try_acquire_owned() {
                 break permit;
             }
-            if let Some(oldest) = if_anonymous(&self.anonymous.pop_front()?) {
-                metrics::counter!("roost_connections_evicted_total").increment(1);
-                oldest.close();
+            match victim.take().or_else(|| self.victims.pop()) {
+                Some((connection, holder)) => evict(&connection, holder),
+                None => self.rank_victims(),
             }
         };
-        if self.anonymous.len() > 2 * self.count() {
-            self.anonymous.retain(|connection| if_anonymous(connection).is_some());
+        if self.all.len() > 2 * self.count() {
+            self.all.retain(|connection| connection.strong_count() > 0);
         }
         let connection = Arc::new(Connection {
             socket: Mutex::new(Some((stream, permit))),
-            has_shown_token: AtomicBool::new(false),
+            holder: AtomicU64::new(ANONYMOUS),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
         });
-        self.anonymous.push_back(Arc::downgrade(&connection));
-        Some(connection)
+        self.all.push(Arc::downgrade(&connection));
+        connection
+    }
+
+    /// Finds the connections that would go if the largest holder lost its oldest, again and again.
+    /// Those are the ones whose holders have the most connections that are younger.
+    fn rank_victims(&mut self) {
+        self.all.retain(|weak| weak.upgrade().is_some_and(|it| it.socket.lock().is_some()));
+        let mut held = HashMap::<Holder, usize>::new();
+        let mut ranked = Vec::with_capacity(self.all.len());
+        for (age, weak) in self.all.iter().rev().enumerate() {
+            let Some(connection) = weak.upgrade() else { continue };
+            let holder = connection.holder.load(Relaxed);
+            let count = held.entry(holder).or_default();
+            *count += 1;
+            ranked.push(((*count, age), weak, holder));
+        }
+        ranked.sort_unstable_by_key(|(rank, ..)| Reverse(*rank));
+        ranked.truncate(self.limit.div_ceil(RANKINGS_PER_TURNOVER));
+        self.victims =
+            ranked.iter().rev().map(|&(_, weak, holder)| (weak.clone(), holder)).collect();
     }
 }
 
-/// The connection, if it is still in use and has never shown a good token.
-pub fn if_anonymous(connection: &Weak<Connection>) -> Option<Arc<Connection>> {
-    connection.upgrade().filter(|connection| !connection.has_shown_token.load(Relaxed))
+/// Closes `connection`, unless it has shown a token since it was ranked among those of `holder`.
+fn evict(connection: &Weak<Connection>, holder: Holder) {
+    if let Some(connection) = connection.upgrade().filter(|it| it.holder.load(Relaxed) == holder) {
+        metrics::counter!("roost_connections_evicted_total").increment(1);
+        connection.close();
+    }
 }
 
 impl Connection {
-    /// Lets whoever judges a request's token [`Connection::note`] that, if it would be news.
+    /// Whether it has yet to show a genuine token.
+    pub fn is_anonymous(&self) -> bool {
+        self.holder.load(Relaxed) == ANONYMOUS
+    }
+
+    /// Lets whoever checks a request's token call [`Connection::note`], while that would be news.
     pub fn attach(self: &Arc<Self>, request: &mut Extensions) {
-        if !self.has_shown_token.load(Relaxed) {
+        if self.is_anonymous() {
             request.insert(Arc::downgrade(self));
         }
     }
 
-    /// Notes who has sent a request. A good token keeps its connection from being closed for room.
+    /// Counts the connection of `request` among those of `caller`, if it was anonymous.
     pub fn note(request: &Extensions, caller: &Caller) {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         if *caller != Caller::Stranger
             && let Some(connection) = request.get::<Weak<Self>>().and_then(Weak::upgrade)
         {
-            connection.has_shown_token.store(true, Relaxed);
+            connection.holder.store(HASHER.hash_one(caller), Relaxed);
         }
     }
 
@@ -144,5 +191,54 @@ impl Connection {
             waiter.register(cx.waker());
         }
         polled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_types::{Epoch, Life};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    fn sandbox(name: &str) -> Caller {
+        Caller::Sandbox(name.parse().unwrap(), Life(Epoch(1)))
+    }
+
+    #[tokio::test]
+    async fn whoever_holds_the_most_connections_loses_its_oldest() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut connections = Connections::new(48);
+        let mut open = async |caller: Caller, count: usize| {
+            let mut opened = Vec::new();
+            for _ in 0..count {
+                let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+                drop(listener.accept().await.unwrap());
+                let (connection, mut request) = (connections.admit(stream), Extensions::new());
+                connection.attach(&mut request);
+                Connection::note(&request, &caller);
+                opened.push(connection);
+            }
+            opened
+        };
+        let closed = |held: &[Arc<Connection>]| {
+            let is_closed = |connection: &Arc<Connection>| connection.socket.lock().is_none();
+            assert!(held.is_sorted_by_key(|connection| !is_closed(connection)));
+            held.partition_point(is_closed)
+        };
+        let operator = open(Caller::Operator, 4).await;
+        let (neighbour, strangers) =
+            (open(sandbox("pup"), 4).await, open(Caller::Stranger, 4).await);
+        let deleted = open(sandbox("vole"), 100).await;
+        assert_eq!(
+            [&operator, &neighbour, &strangers, &deleted].map(|it| closed(it)),
+            [0, 0, 0, 64]
+        );
+
+        let flood = open(Caller::Stranger, 100).await;
+        assert_eq!([&operator, &neighbour].map(|it| closed(it)), [0, 0]);
+        // The two share the 40 that are left, give or take what is admitted between two rankings.
+        assert!((100 - closed(&deleted)).abs_diff(20) <= 48 / RANKINGS_PER_TURNOVER);
+        assert_eq!(closed(&deleted) + closed(&flood), 160);
     }
 }

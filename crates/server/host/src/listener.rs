@@ -19,7 +19,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-use crate::connections::{Connection, Connections, if_anonymous};
+use crate::connections::{Connection, Connections};
 use crate::front::Front;
 use crate::ingress::MAX_HEAD_BYTES;
 use crate::linger::Lingering;
@@ -54,10 +54,7 @@ pub async fn serve(
         if connections.count() >= max_connections / 8 * 7 {
             line.dismiss_oldest();
         }
-        let Some(connection) = connections.admit(stream) else {
-            metrics::counter!("roost_connections_refused_total").increment(1);
-            continue;
-        };
+        let connection = connections.admit(stream);
         let tab = UNREAD.open_tab();
         let (stream, http) =
             (Lingering::new(connection.clone(), age.clone(), tab.clone()), http.clone());
@@ -119,7 +116,8 @@ impl Line {
     fn dismiss_oldest(&mut self) {
         while self.0.pop_front_if(|place| place.dismissed.is_cancelled()).is_some() {}
         let has_had_its_turn = |place: &mut Place| {
-            place.joined.elapsed() >= FIRST_REQUEST || if_anonymous(&place.connection).is_none()
+            place.joined.elapsed() >= FIRST_REQUEST
+                || !place.connection.upgrade().is_some_and(|it| it.is_anonymous())
         };
         if let Some(oldest) = self.0.pop_front_if(has_had_its_turn) {
             metrics::counter!("roost_connections_dismissed_total").increment(1);

@@ -11,7 +11,7 @@ const WAIT: &str = "roost_request_wait_seconds";
 const WAKES: [Wake; 4] = [Wake::None, Wake::Warm, Wake::Cold, Wake::Boot];
 const RARE_EVENTS: [&str; 9] = [
     "roost_captures_abandoned_total",
-    "roost_connections_refused_total",
+    "roost_connections_evicted_total",
     "roost_host_stalls_total",
     "roost_lease_lapses_total",
     "roost_leases_ended_total",

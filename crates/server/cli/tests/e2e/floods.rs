@@ -185,6 +185,22 @@ async fn idle_http2_connections_with_no_token_cannot_lock_a_host() {
     squat(&lab, &client, client.addr(), &[&preface[..], get_root].concat()).await;
 }
 
+/// Each connection shows a genuine token once, in a call that is refused, and then says no more.
+#[tokio::test]
+async fn idle_http2_connections_with_one_token_cannot_lock_a_host() {
+    let (lab, client) = cramped_host().await;
+    let bearer = format!("Bearer {}", client.create_token(&["vole"], 3600).await.unwrap().token);
+    // In HPACK: `GET /v1/hosts`, and an `Authorization` whose length takes two bytes.
+    let fields = b"\x82\x86\x04\x09/v1/hosts\x01\x01x\x0f\x08\x7f";
+    let head = [&fields[..], &[i8::try_from(bearer.len() - 127).unwrap() as u8], bearer.as_bytes()];
+    let head = head.concat();
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let frame = [&(head.len() as u32).to_be_bytes()[1..], b"\x01\x05\0\0\0\x01", &head].concat();
+    squat(&lab, &client, client.addr(), &[&preface[..], &frame].concat()).await;
+    let refused = client.metrics().await.unwrap().sum("roost_errors_total", "forbidden");
+    assert!(refused.unwrap() > 500.0, "the token was not recognised");
+}
+
 #[tokio::test]
 async fn idle_websockets_to_a_public_machine_cannot_lock_a_host() {
     let (lab, client) = cramped_host().await;
