@@ -12,7 +12,7 @@ use roost_fence::Fence;
 use roost_fence::FenceError;
 use roost_fence::fleet::{FleetError, FleetMember};
 use roost_node::{Config, Node, Parts};
-use roost_peer::{Handler, Keys, Message, PeerSockets, Wire};
+use roost_peer::{Handler, Keys, Message, PeerClient, PeerSockets};
 use roost_qemu::Policy;
 use roost_store::{Bucket, ConditionsError};
 use roost_types::{Env, Instant, Service, SystemRuntime};
@@ -121,7 +121,7 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
     };
     let keys = secrets.keys.for_fleet(fleet.fleet_id(), &roost_store::prefix_of(&args.bucket)?);
     let port = sockets.with_keys(env.clone(), &keys)?;
-    let network = port.wire();
+    let network = port.peer_client();
     let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };
     let starts_at_once = (2 * cores()).min(MAX_STARTS_AT_ONCE);
     let config =
@@ -131,8 +131,15 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
         () = signals.next() => return Ok(()),
     };
-    let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), port.wire(), tokens));
-    env.spawn(tend(env.clone(), node.clone(), port.wire(), ingress.clone(), policy, metrics));
+    let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), port.peer_client(), tokens));
+    env.spawn(maintain(
+        env.clone(),
+        node.clone(),
+        port.peer_client(),
+        ingress.clone(),
+        policy,
+        metrics,
+    ));
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
     front.ingress.get_or_init(|| ingress);
     api.open(node.clone());
@@ -209,10 +216,10 @@ fn with_advice(error: FleetError) -> anyhow::Error {
     }
 }
 
-async fn tend(
+async fn maintain(
     env: Env,
     node: Node,
-    wire: Arc<Wire>,
+    peer_client: Arc<PeerClient>,
     ingress: Arc<Ingress>,
     policy: Arc<Policy>,
     metrics: PrometheusHandle,
@@ -220,7 +227,7 @@ async fn tend(
     let held = metrics::gauge!("roost_requests_held");
     loop {
         let peers = node.peers();
-        wire.tend(&peers);
+        peer_client.maintain(&peers);
         policy.set_peers(&peers);
         held.set(ingress.held() as f64);
         // Without this, samples would pile up for as long as nobody reads `/metrics`.

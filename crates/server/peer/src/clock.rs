@@ -1,11 +1,10 @@
-//! What one host knows of another's steady clock.
+//! What one host knows of another's monotonic clock.
 
 use std::time::Duration;
 
 use roost_types::Instant;
 
-/// A peer's clock is taken to lose at most one part in this many against ours.
-const DRIFT_PARTS: u32 = 100;
+use crate::tuning::DRIFT_PARTS;
 
 /// A lower bound on a peer's clock. It belongs to one connection, which no reboot outlives.
 ///
@@ -18,29 +17,31 @@ pub struct PeerClock {
 }
 
 impl PeerClock {
-    /// The bound given by a `reading` of theirs that was in hand at our time `received`.
+    /// The bound given by a `reading` of the peer's clock, which had arrived by local time
+    /// `received`.
     pub fn new(reading: Instant, received: Instant) -> Self {
         Self { reading, received }
     }
 
-    /// Takes in another reading, unless it was so long under way that it says less than is known.
+    /// Takes in another reading, unless it was so delayed that it gives a lower bound than is
+    /// known.
     pub fn observe(&mut self, reading: Instant, received: Instant) {
         if reading > self.translate(received) {
             *self = Self::new(reading, received);
         }
     }
 
-    /// A time that the peer's clock will have reached once ours reads `ours`.
+    /// A time that the peer's clock will have reached once the local clock reads `ours`.
     pub fn translate(&self, ours: Instant) -> Instant {
         if ours < self.received {
             let span = self.received - ours;
             return self.reading - span - span / DRIFT_PARTS;
         }
-        self.reading + (ours - self.received) - self.allowance(ours)
+        self.reading + (ours - self.received) - self.drift_margin(ours)
     }
 
     /// How much of a deadline at `ours` is given up to drift.
-    pub fn allowance(&self, ours: Instant) -> Duration {
+    pub fn drift_margin(&self, ours: Instant) -> Duration {
         (ours - self.received) / DRIFT_PARTS
     }
 }

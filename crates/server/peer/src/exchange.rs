@@ -1,4 +1,4 @@
-//! One question and its answer, from either end. It is over when the answer is.
+//! One request and its response, seen from either end. An exchange ends when its response does.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -10,47 +10,45 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::Task;
 
+use crate::connection::{Connection, ExchangeState, Role, State, cost};
 use crate::frame::{Envelope, Frame, Id, Opening};
-use crate::line::{Line, Role, Slot, State, WINDOW_BYTES, cost};
-use crate::{Broken, Content, Flow, MAX_WHOLE_BYTES, Message, Piece};
+use crate::tuning::{MAX_OUTBOX_BYTES, MAX_PIECE_BYTES, WINDOW_BYTES};
+use crate::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece};
 
-/// Small enough for other exchanges to get a word in between.
-const MAX_PIECE_BYTES: usize = 64 << 10;
-/// A line that has this much waiting to be written takes no more questions.
-const MAX_OUTBOX_BYTES: usize = 32 << 20;
-
-/// A way to an exchange's slot.
+/// Finds an exchange's [`ExchangeState`] in its connection.
 #[derive(Clone)]
 struct Handle {
-    line: Arc<Line>,
+    connection: Arc<Connection>,
     id: Id,
 }
 
-/// One end of an exchange. Dropping it before the answer is complete tells the other end.
+/// One end of an exchange. Dropping it before the response is complete tells the other end.
 pub struct Exchange {
     handle: Handle,
-    /// The batch in which the question is written.
+    /// The batch in which the request is written.
     batch: u64,
-    has_flow: bool,
+    has_stream: bool,
     is_complete: bool,
     upload: Option<Task>,
 }
 
 impl Handle {
-    /// Polls for what `look` finds in the slot, until the exchange is broken.
+    /// Polls until `look` finds something in the exchange's state, or the exchange is broken.
     fn poll<T>(
         &self,
         role: Role,
         context: &Context<'_>,
-        look: impl FnOnce(&mut Slot) -> Option<T>,
+        look: impl FnOnce(&mut ExchangeState) -> Option<T>,
     ) -> Poll<Result<T, Broken>> {
-        let mut state = self.line.state.lock();
-        let Some(slot) = state.exchanges.get_mut(&self.id) else { return Poll::Ready(Err(Broken)) };
-        match look(slot) {
+        let mut state = self.connection.state.lock();
+        let Some(exchange) = state.exchanges.get_mut(&self.id) else {
+            return Poll::Ready(Err(Broken));
+        };
+        match look(exchange) {
             Some(found) => Poll::Ready(Ok(found)),
-            None if slot.is_broken => Poll::Ready(Err(Broken)),
+            None if exchange.is_broken => Poll::Ready(Err(Broken)),
             None => {
-                let waker = &mut slot.wakers[role as usize];
+                let waker = &mut exchange.wakers[role as usize];
                 if !waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
                     *waker = Some(context.waker().clone());
                 }
@@ -59,16 +57,18 @@ impl Handle {
         }
     }
 
-    /// Sends `flow`. It is polled only when there is room, so what it gives is sent at once.
-    async fn pour(&self, mut flow: Flow) -> Result<(), Broken> {
+    /// Sends a stream. It is polled only when the window has room, so each piece is sent at once.
+    async fn send_stream(&self, mut pieces: ContentStream) -> Result<(), Broken> {
         let mut rest = Bytes::new();
         loop {
-            let has_room = |slot: &mut Slot| (slot.credit > 0 && !slot.is_broken).then_some(());
+            let has_room = |exchange: &mut ExchangeState| {
+                (exchange.credit > 0 && !exchange.is_broken).then_some(())
+            };
             poll_fn(|context| self.poll(Role::Writer, context, has_room)).await?;
             let piece =
-                if rest.is_empty() { flow.try_next().await? } else { Some(Piece::Data(rest)) };
+                if rest.is_empty() { pieces.try_next().await? } else { Some(Piece::Data(rest)) };
             let Some(mut piece) = piece else {
-                self.line.state.lock().send(&Frame::End(self.id));
+                self.connection.state.lock().send(&Frame::End(self.id));
                 return Ok(());
             };
             rest = match &mut piece {
@@ -76,189 +76,205 @@ impl Handle {
                 Piece::Trailers(bytes) if bytes.len() > MAX_WHOLE_BYTES => return Err(Broken),
                 Piece::Trailers(_) => Bytes::new(),
             };
-            let mut state = self.line.state.lock();
+            let mut state = self.connection.state.lock();
             state.exchanges.get_mut(&self.id).ok_or(Broken)?.credit -= cost(&piece) as i64;
             state.send(&Frame::Piece(self.id, piece));
         }
     }
 
     fn reset(&self, state: &mut State) {
-        if let Some(slot) = state.exchanges.get_mut(&self.id).filter(|slot| !slot.is_broken) {
-            slot.break_off();
+        if let Some(exchange) =
+            state.exchanges.get_mut(&self.id).filter(|exchange| !exchange.is_broken)
+        {
+            exchange.break_off();
             state.send(&Frame::Reset(self.id));
         }
     }
 }
 
-/// What goes in the first frame, and what follows it. None if that frame would be too long.
-fn open(message: Message) -> Option<(Opening, Option<Flow>)> {
-    let (whole, flow) = match message.content {
+/// Splits a message into its first frame and the stream that follows, if any. Returns None if the
+/// head is too long for a frame.
+fn split_opening(message: Message) -> Option<(Opening, Option<ContentStream>)> {
+    let (whole, pieces) = match message.content {
         Content::Whole(bytes) if bytes.len() <= MAX_WHOLE_BYTES => (Some(bytes), None),
-        content => (None, Some(content.into_flow())),
+        content => (None, Some(content.into_stream())),
     };
-    (message.head.len() <= MAX_WHOLE_BYTES).then_some((Opening { head: message.head, whole }, flow))
+    (message.head.len() <= MAX_WHOLE_BYTES)
+        .then_some((Opening { head: message.head, whole }, pieces))
 }
 
 impl Exchange {
-    fn new(line: Arc<Line>, id: Id, batch: u64) -> Self {
+    fn new(connection: Arc<Connection>, id: Id, batch: u64) -> Self {
         Self {
-            handle: Handle { line, id },
+            handle: Handle { connection, id },
             batch,
-            has_flow: false,
+            has_stream: false,
             is_complete: false,
             upload: None,
         }
     }
 
-    /// Sends a question, on a line that this host has dialled.
-    pub fn ask(line: &Arc<Line>, envelope: Envelope, question: Message) -> Result<Self, CallError> {
-        let (opening, flow) = open(question).ok_or(NotDelivered)?;
-        let mut state = line.state.lock();
+    /// Sends a request, on a connection that this host has dialled.
+    pub fn start(
+        connection: &Arc<Connection>,
+        envelope: Envelope,
+        request: Message,
+    ) -> Result<Self, CallError> {
+        let (opening, pieces) = split_opening(request).ok_or(NotDelivered)?;
+        let mut state = connection.state.lock();
         let is_open = !state.is_retired && state.outbox.len() < MAX_OUTBOX_BYTES;
         let deadline =
             state.clock.filter(|_| is_open).ok_or(NotDelivered)?.translate(envelope.deadline);
         let id = state.next_id;
         state.next_id += 1;
-        state.exchanges.insert(id, Slot::default());
-        state.owed_since.get_or_insert_with(|| line.env.now());
-        state.send(&Frame::Ask(id, Envelope { deadline, ..envelope }, opening));
-        let mut exchange = Self::new(line.clone(), id, state.batches);
+        state.exchanges.insert(id, ExchangeState::default());
+        state.silent_since.get_or_insert_with(|| connection.env.now());
+        state.send(&Frame::Request(id, Envelope { deadline, ..envelope }, opening));
+        let mut exchange = Self::new(connection.clone(), id, state.batches);
         drop(state);
-        if let Some(flow) = flow {
-            exchange.note_flow();
+        if let Some(pieces) = pieces {
+            exchange.count_stream();
             let handle = exchange.handle.clone();
-            exchange.upload = Some(line.env.spawn_owned(async move {
-                if handle.pour(flow).await.is_err() {
-                    handle.reset(&mut handle.line.state.lock());
+            exchange.upload = Some(connection.env.spawn_owned(async move {
+                if handle.send_stream(pieces).await.is_err() {
+                    handle.reset(&mut handle.connection.state.lock());
                 }
             }));
         }
         Ok(exchange)
     }
 
-    /// Waits for the beginning of the answer, for as long as the line lasts.
-    pub async fn answer(mut self) -> Result<Message, CallError> {
-        let take = |slot: &mut Slot| slot.answer.take();
-        let Ok(answer) = poll_fn(|context| self.handle.poll(Role::Reader, context, take)).await
+    /// Waits for the beginning of the response, for as long as the connection lasts.
+    pub async fn response(mut self) -> Result<Message, CallError> {
+        let take = |exchange: &mut ExchangeState| exchange.response.take();
+        let Ok(response) = poll_fn(|context| self.handle.poll(Role::Reader, context, take)).await
         else {
-            let state = self.handle.line.state.lock();
+            let state = self.handle.connection.state.lock();
             let was_never_written = state.has_ended && state.batches == self.batch;
             return Err(if was_never_written { NotDelivered } else { Unanswered });
         };
-        self.is_complete = !matches!(answer, Ok(Opening { whole: None, .. }));
-        let Opening { head, whole } = answer?;
+        self.is_complete = !matches!(response, Ok(Opening { whole: None, .. }));
+        let Opening { head, whole } = response?;
         let content = whole.map(Content::Whole).unwrap_or_else(|| {
-            self.note_flow();
-            Content::Flow(
-                Inflow { handle: self.handle.clone(), owed: 0, asker: Some(self) }.boxed(),
+            self.count_stream();
+            Content::Stream(
+                IncomingStream {
+                    handle: self.handle.clone(),
+                    unreported_credit: 0,
+                    requester: Some(self),
+                }
+                .boxed(),
             )
         });
         Ok(Message { head, content })
     }
 
-    /// Takes up the question `id`, which began with `opening`.
-    pub fn take_up(line: Arc<Line>, id: Id, opening: Opening) -> (Self, Message) {
-        let exchange = Self::new(line, id, 0);
+    /// Begins the receiving end of request `id`, whose first frame held `opening`.
+    pub fn accept(connection: Arc<Connection>, id: Id, opening: Opening) -> (Self, Message) {
+        let exchange = Self::new(connection, id, 0);
         let content = opening.whole.map(Content::Whole).unwrap_or_else(|| {
             // The sender starts with no credit, so it keeps the body until this is first read.
             let handle = exchange.handle.clone();
-            Content::Flow(Inflow { handle, owed: WINDOW_BYTES, asker: None }.boxed())
+            Content::Stream(
+                IncomingStream { handle, unreported_credit: WINDOW_BYTES, requester: None }.boxed(),
+            )
         });
         (exchange, Message { head: opening.head, content })
     }
 
-    /// Completes if the asker gives up, or the line ends.
+    /// Completes if the requester gives up, or the connection ends.
     pub async fn broken(&self) {
         let _ = poll_fn(|context| self.handle.poll(Role::Watcher, context, |_| None::<()>)).await;
     }
 
-    /// Sends all of an answer.
-    pub async fn reply(mut self, answer: Result<Message, CallError>) {
-        let Handle { line, id } = &self.handle;
-        let (opening, flow) = match answer.and_then(|answer| open(answer).ok_or(Unanswered)) {
-            Ok((opening, flow)) => (Ok(opening), flow),
-            Err(error) => (Err(error), None),
-        };
+    /// Sends all of a response.
+    pub async fn respond(mut self, response: Result<Message, CallError>) {
+        let Handle { connection, id } = &self.handle;
+        let (opening, pieces) =
+            match response.and_then(|response| split_opening(response).ok_or(Unanswered)) {
+                Ok((opening, pieces)) => (Ok(opening), pieces),
+                Err(error) => (Err(error), None),
+            };
         {
-            let mut state = line.state.lock();
-            state.send(&Frame::Answer(*id, line.env.now(), opening));
-            if let Some(slot) = state.exchanges.get_mut(id) {
-                slot.wanted_until = None;
-                slot.wake(Role::Reader);
+            let mut state = connection.state.lock();
+            state.send(&Frame::Response(*id, connection.env.now(), opening));
+            if let Some(exchange) = state.exchanges.get_mut(id) {
+                exchange.wanted_until = None;
+                exchange.wake(Role::Reader);
             }
         }
-        self.is_complete = match flow {
+        self.is_complete = match pieces {
             None => true,
-            Some(flow) => tokio::select! {
+            Some(pieces) => tokio::select! {
                 biased;
                 () = self.broken() => false,
-                poured = self.handle.pour(flow) => poured.is_ok(),
+                sent = self.handle.send_stream(pieces) => sent.is_ok(),
             },
         };
     }
 
-    fn note_flow(&mut self) {
-        if !std::mem::replace(&mut self.has_flow, true) {
-            self.handle.line.state.lock().flows += 1;
-            self.handle.line.new_flow.notify_one();
+    fn count_stream(&mut self) {
+        if !std::mem::replace(&mut self.has_stream, true) {
+            self.handle.connection.state.lock().streams += 1;
+            self.handle.connection.new_stream.notify_one();
         }
     }
 }
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        let mut state = self.handle.line.state.lock();
+        let mut state = self.handle.connection.state.lock();
         if !self.is_complete {
             self.handle.reset(&mut state);
         }
-        state.flows -= usize::from(self.has_flow);
-        let slot = state.exchanges.remove(&self.handle.id);
+        state.streams -= usize::from(self.has_stream);
+        let exchange = state.exchanges.remove(&self.handle.id);
         if state.is_retired {
             state.wake_writer();
         }
-        // The question's body may still have a reader, which must not wait for ever.
-        slot.into_iter().for_each(|mut slot| slot.wake(Role::Reader));
+        // The request's body may still have a reader, which must not wait for ever.
+        exchange.into_iter().for_each(|mut exchange| exchange.wake(Role::Reader));
     }
 }
 
 /// The pieces that the other end sends.
-struct Inflow {
+struct IncomingStream {
     handle: Handle,
-    /// Room that the other end has not been told of.
-    owed: u32,
-    /// The exchange lasts for as long as its answer is being read.
-    asker: Option<Exchange>,
+    /// Room in the window that the sender has not yet been told of.
+    unreported_credit: u32,
+    /// The exchange lasts for as long as its response is being read.
+    requester: Option<Exchange>,
 }
 
-impl Stream for Inflow {
+impl Stream for IncomingStream {
     type Item = Result<Piece, Broken>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        if self.owed >= WINDOW_BYTES / 2 {
-            let credit = Frame::Credit(self.handle.id, std::mem::take(&mut self.owed));
-            self.handle.line.state.lock().send(&credit);
+        if self.unreported_credit >= WINDOW_BYTES / 2 {
+            let credit = Frame::Credit(self.handle.id, std::mem::take(&mut self.unreported_credit));
+            self.handle.connection.state.lock().send(&credit);
         }
-        let (mut is_last, mut must_ask, now) = (false, false, self.handle.line.env.now());
-        let next = self.handle.poll(Role::Reader, context, |slot| {
-            let has_more = !slot.pieces.is_empty() || slot.has_all_pieces;
-            if has_more && slot.wanted_until.is_some_and(|until| until <= now) {
-                must_ask = slot.doubted_at.is_none();
-                slot.doubted_at.get_or_insert(now);
+        let (mut is_last, mut must_ask, now) = (false, false, self.handle.connection.env.now());
+        let next = self.handle.poll(Role::Reader, context, |exchange| {
+            let has_more = !exchange.pieces.is_empty() || exchange.has_all_pieces;
+            if has_more && exchange.wanted_until.is_some_and(|until| until <= now) {
+                must_ask = exchange.queried_at.is_none();
+                exchange.queried_at.get_or_insert(now);
                 return None;
             }
-            let piece = slot.pieces.pop_front();
-            slot.queued_bytes -= piece.as_ref().map_or(0, cost);
-            is_last = slot.has_all_pieces;
-            (piece.is_some() || slot.has_all_pieces).then_some(piece)
+            let piece = exchange.pieces.pop_front();
+            exchange.queued_bytes -= piece.as_ref().map_or(0, cost);
+            is_last = exchange.has_all_pieces;
+            (piece.is_some() || exchange.has_all_pieces).then_some(piece)
         });
         if must_ask {
-            self.handle.line.state.lock().send(&Frame::StillWanted(self.handle.id));
+            self.handle.connection.state.lock().send(&Frame::StillWanted(self.handle.id));
         }
         if let Poll::Ready(Ok(Some(piece))) = &next {
-            self.owed += cost(piece) as u32;
+            self.unreported_credit += cost(piece) as u32;
         }
-        if let Some(asker) = &mut self.asker {
-            asker.is_complete |= is_last;
+        if let Some(requester) = &mut self.requester {
+            requester.is_complete |= is_last;
         }
         next.map(Result::transpose)
     }

@@ -1,4 +1,5 @@
-//! What is written on a connection: after the greeting, frames, each a length and then postcard.
+//! What is written on a connection. After the greeting come frames, each a length and then
+//! postcard.
 
 use std::net::SocketAddr;
 
@@ -17,7 +18,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 /// Numbers the exchanges on one connection. Only the host that dialled begins any.
 pub type Id = u64;
 
-/// Why a question was sent.
+/// Why a request was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// A client's request for a machine's address.
@@ -26,29 +27,31 @@ pub enum Purpose {
     Call(Service),
 }
 
-/// Goes with a question.
+/// The purpose, deadline and route of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
     pub purpose: Purpose,
-    /// On the clock of the host that holds the envelope; under way, on the receiver's.
+    /// The deadline is on the clock of the host that holds the envelope. In a frame, it is on the
+    /// receiver's.
     pub deadline: Instant,
-    /// The receiver is only to pass the question on, to this host.
+    /// If set, the receiver only relays the request to this host.
     pub onward: Option<SocketAddr>,
 }
 
-/// The beginning of a message.
+/// What the first frame of a message holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Opening {
     pub head: Bytes,
-    /// Without this, pieces follow.
+    /// The whole body, or None if it follows in pieces.
     pub whole: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Frame {
-    Ask(Id, Envelope, Opening),
-    /// With the sender's clock. An error says that the question had expired, or could not be passed on.
-    Answer(Id, Instant, Result<Opening, CallError>),
+    Request(Id, Envelope, Opening),
+    /// Begins a response, and gives the sender's time. An error says that the request had expired,
+    /// or could not be relayed.
+    Response(Id, Instant, Result<Opening, CallError>),
     Piece(Id, Piece),
     /// There are no more pieces.
     End(Id),
@@ -57,15 +60,16 @@ pub enum Frame {
     /// The sender has given the exchange up.
     Reset(Id),
     Ping,
-    /// With the sender's clock.
+    /// Answers a ping with the sender's time.
     Pong(Instant),
-    /// A question's body has outlasted its deadline. Is the asker still waiting?
+    /// Asks whether the requester is still waiting, when a request's body has outlasted its
+    /// deadline.
     StillWanted(Id),
-    /// It is.
+    /// Confirms that the requester is still waiting.
     Wanted(Id),
 }
 
-/// Bytes that are no frame, or a frame that has no business here. The connection must end.
+/// Bytes that are not a frame, or a frame that the protocol forbids here. The connection must end.
 #[derive(Debug, PartialEq, thiserror::Error)]
 #[error("the peer broke the protocol")]
 pub struct Malformed;
@@ -109,9 +113,9 @@ pub mod tests {
                 let onward = flag.then(|| ([10, 0, 0, 1], number as u16).into());
                 let envelope = Envelope { purpose: Purpose::Forward, deadline: time, onward };
                 match kind {
-                    0 => Frame::Ask(id, envelope, opening),
-                    1 => Frame::Answer(id, time, Ok(opening)),
-                    2 => Frame::Answer(id, time, Err(CallError::NotDelivered)),
+                    0 => Frame::Request(id, envelope, opening),
+                    1 => Frame::Response(id, time, Ok(opening)),
+                    2 => Frame::Response(id, time, Err(CallError::NotDelivered)),
                     3 => Frame::Piece(id, Piece::Data(bytes)),
                     4 => Frame::Piece(id, Piece::Trailers(bytes)),
                     5 => Frame::End(id),

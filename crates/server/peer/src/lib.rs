@@ -1,31 +1,40 @@
 //! The network between hosts. Whatever it delivers came from a holder of the cluster key.
 //!
-//! Gossip travels in sealed datagrams. Calls and forwarded requests travel side by side on one kept
-//! TLS connection to each peer, each with a deadline on the receiver's own clock.
+//! Gossip travels in encrypted datagrams. Calls and forwarded requests are multiplexed on one
+//! persistent TLS connection to each peer, and each has a deadline on the receiver's own clock.
 //! `journal/decisions/peer-transport.md` and `journal/decisions/deadlines.md` say why.
 //!
-//! | module | is |
+//! | module | holds |
 //! | --- | --- |
-//! | `frame` | what is written on a connection |
-//! | `line` | one connection, and the state of the exchanges on it |
-//! | `exchange` | one question and its answer, whole or streamed |
-//! | `peer` | which line to use, and when to make another |
 //! | `client`, `server` | the two ends, as a host sees them |
+//! | `peer` | the choice of a connection to one peer, and of when to dial another |
+//! | `exchange` | one request and its response, whole or streamed |
+//! | `connection` | one peer connection, and the state of the exchanges on it |
+//! | `frame`, `message` | what is written on a connection |
+//! | `datagram` | encryption of gossip, and protection against its replay |
+//! | `clock` | the translation of a deadline to a peer's clock |
+//! | `keys`, `socket` | TLS identities and TCP options |
 
 mod client;
 mod clock;
+mod connection;
+mod datagram;
 mod exchange;
 mod frame;
 mod keys;
-mod line;
 mod message;
 mod peer;
-mod seal;
 mod server;
 pub mod socket;
+mod tuning;
 
-pub use client::Wire;
+pub use client::PeerClient;
 pub use keys::{KeyError, Keys};
-pub use line::WINDOW_BYTES;
-pub use message::{Broken, Content, Flow, MAX_WHOLE_BYTES, Message, Parcel, Piece};
+pub use message::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece, RequestBody};
 pub use server::{Handler, PeerPort, PeerSockets};
+pub use tuning::WINDOW_BYTES;
+
+/// Counts something that arrived on the peer port and was thrown away.
+fn count_dropped(kind: &'static str) {
+    metrics::counter!("roost_peer_dropped_total", "kind" => kind).increment(1);
+}

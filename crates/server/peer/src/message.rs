@@ -1,4 +1,4 @@
-//! What hosts send each other. The wire does not look inside.
+//! The messages that hosts send each other. This crate does not look inside them.
 
 use std::sync::Arc;
 
@@ -8,38 +8,40 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// The most that a head or trailers may hold. A larger body than this travels as a [`Flow`].
+/// The most that a head or trailers may hold. A larger body than this travels as a
+/// [`ContentStream`].
 pub const MAX_WHOLE_BYTES: usize = 128 << 10;
 
-/// A question or an answer.
+/// A request or a response.
 pub struct Message {
-    /// What comes first.
+    /// The request head or the response head.
     pub head: Bytes,
-    /// The rest.
+    /// The body.
     pub content: Content,
 }
 
-/// The body of a [`Message`].
+/// The body of a [`Message`], which RFC 9110 calls its content.
 pub enum Content {
-    /// It is all there.
+    /// A body that is in memory.
     Whole(Bytes),
-    /// It comes at the pace at which it is read. A question's is not sent at all until then.
-    Flow(Flow),
+    /// A body that arrives as fast as it is read. A request's is not sent at all until its receiver
+    /// first reads it.
+    Stream(ContentStream),
 }
 
-/// A body that comes piece by piece.
-pub type Flow = BoxStream<'static, Result<Piece, Broken>>;
+/// A body that arrives piece by piece.
+pub type ContentStream = BoxStream<'static, Result<Piece, Broken>>;
 
-/// A part of a [`Flow`].
+/// A part of a [`ContentStream`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Piece {
-    /// Some of its bytes.
+    /// Some of the body's bytes.
     Data(Bytes),
-    /// What follows them all.
+    /// The HTTP trailers, which follow the last of the data.
     Trailers(Bytes),
 }
 
-/// A [`Flow`] was cut off before its end.
+/// A [`ContentStream`] was cut off before its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the body ended early")]
 pub struct Broken;
@@ -52,22 +54,22 @@ impl Message {
 }
 
 impl Content {
-    /// The same bytes, piece by piece.
-    pub fn into_flow(self) -> Flow {
+    /// The body as a stream, whether or not it is one already.
+    pub fn into_stream(self) -> ContentStream {
         match self {
             Self::Whole(bytes) => stream::iter([Ok(Piece::Data(bytes))]).boxed(),
-            Self::Flow(flow) => flow,
+            Self::Stream(pieces) => pieces,
         }
     }
 
-    /// All its bytes, unless they are more than `max_bytes`.
+    /// Reads the whole body, and fails if it is longer than `max_bytes`.
     pub async fn collect(self, max_bytes: usize) -> Result<Bytes, Broken> {
-        let mut flow = match self {
+        let mut pieces = match self {
             Self::Whole(bytes) => return Ok(bytes),
-            Self::Flow(flow) => flow,
+            Self::Stream(pieces) => pieces,
         };
         let mut all = Vec::new();
-        while let Some(Piece::Data(bytes)) = flow.try_next().await? {
+        while let Some(Piece::Data(bytes)) = pieces.try_next().await? {
             if all.len() + bytes.len() > max_bytes {
                 return Err(Broken);
             }
@@ -77,40 +79,41 @@ impl Content {
     }
 }
 
-/// A question's body, which can be offered to one receiver after another until one begins to read it.
-pub enum Parcel {
-    /// It can be sent any number of times.
-    Kept(Bytes),
-    /// The first receiver to read it takes it for good.
-    Unread(Arc<Mutex<Option<Flow>>>),
+/// A request's body, which can be offered to one receiver after another until one begins to read
+/// it.
+pub enum RequestBody {
+    /// A body in memory, which can be sent any number of times.
+    Buffered(Bytes),
+    /// A stream, which the first receiver to read it takes for good.
+    Streaming(Arc<Mutex<Option<ContentStream>>>),
 }
 
-impl From<Content> for Parcel {
+impl From<Content> for RequestBody {
     fn from(content: Content) -> Self {
         match content {
-            Content::Whole(bytes) => Self::Kept(bytes),
-            Content::Flow(flow) => Self::Unread(Arc::new(Mutex::new(Some(flow)))),
+            Content::Whole(bytes) => Self::Buffered(bytes),
+            Content::Stream(pieces) => Self::Streaming(Arc::new(Mutex::new(Some(pieces)))),
         }
     }
 }
 
-impl Parcel {
-    /// Whether all of it is still here to be sent.
+impl RequestBody {
+    /// Whether all of the body is still here to be sent.
     pub fn is_intact(&self) -> bool {
         match self {
-            Self::Kept(_) => true,
-            Self::Unread(flow) => flow.lock().is_some(),
+            Self::Buffered(_) => true,
+            Self::Streaming(pieces) => pieces.lock().is_some(),
         }
     }
 
-    /// The body, for one attempt. A flow leaves the parcel only when it is first polled.
+    /// The body for one attempt to send it. A stream is taken only when it is first polled.
     pub fn offer(&self) -> Content {
         match self {
-            Self::Kept(bytes) => Content::Whole(bytes.clone()),
-            Self::Unread(flow) => {
-                let flow = flow.clone();
-                let claim = async move { flow.lock().take().ok_or(Broken) };
-                Content::Flow(stream::once(claim).try_flatten().boxed())
+            Self::Buffered(bytes) => Content::Whole(bytes.clone()),
+            Self::Streaming(pieces) => {
+                let pieces = pieces.clone();
+                let claim = async move { pieces.lock().take().ok_or(Broken) };
+                Content::Stream(stream::once(claim).try_flatten().boxed())
             }
         }
     }

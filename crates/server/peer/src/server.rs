@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use roost_types::CallError::{self, NotDelivered};
@@ -15,30 +14,21 @@ use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::client::{MAX_CALL_BYTES, count_dropped};
+use crate::connection::{Connection, IncomingRequest};
 use crate::exchange::Exchange;
 use crate::frame::{Envelope, PROTOCOL_VERSION, Purpose};
-use crate::line::{Line, Question};
-use crate::{Content, Keys, Message, Wire, socket};
-
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Past this many the oldest handshake is dropped, so that silent strangers cannot lock peers out.
-const MAX_HANDSHAKES: u64 = 1024;
-/// Anyone can begin a handshake, so together they may take only one in this many of the descriptors.
-const DESCRIPTORS_PER_HANDSHAKE: u64 = 8;
-const MAX_CONNECTIONS: usize = 32_768;
-const MAX_CALLS: usize = 8192;
-const MAX_RELAYS: usize = 8192;
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// How many free TCP ports are tried in search of one whose UDP twin is free too.
-const MAX_BIND_ATTEMPTS: usize = 16;
+use crate::tuning::{
+    ACCEPTED_HANDSHAKE_TIMEOUT, DESCRIPTORS_PER_HANDSHAKE, MAX_BIND_ATTEMPTS, MAX_CALL_BYTES,
+    MAX_CONCURRENT_CALLS, MAX_CONNECTIONS, MAX_HANDSHAKES, RECEIVE_BUFFER_BYTES,
+};
+use crate::{Content, Keys, Message, PeerClient, count_dropped, socket};
 
 /// What a host does with whatever its peers send. Deadlines are on its own clock, and not yet past.
 pub trait Handler: Send + Sync + 'static {
     /// A datagram has arrived.
     fn on_datagram(&self, datagram: &[u8]);
 
-    /// Answers a call. The future is run to its end, even if the caller goes away.
+    /// Responses a call. The future is run to its end, even if the caller goes away.
     fn on_call(
         &self,
         service: Service,
@@ -46,7 +36,7 @@ pub trait Handler: Send + Sync + 'static {
         deadline: Instant,
     ) -> impl Future<Output = Bytes> + Send;
 
-    /// Answers a client's request. The future is dropped if the client goes away.
+    /// Responses a client's request. The future is dropped if the client goes away.
     fn on_forward(
         &self,
         request: Message,
@@ -56,7 +46,7 @@ pub trait Handler: Send + Sync + 'static {
 
 /// A host's peer port, TCP and UDP.
 pub struct PeerPort {
-    wire: Arc<Wire>,
+    peer_client: Arc<PeerClient>,
     address: SocketAddr,
     tls: TlsAcceptor,
     tcp: TcpListener,
@@ -86,12 +76,12 @@ impl PeerSockets {
         self.address
     }
 
-    /// The port, which speaks only to holders of `keys`.
+    /// Makes the port, which speaks only to holders of `keys`.
     pub fn with_keys(self, env: Env, keys: &Keys) -> io::Result<PeerPort> {
         let Self { address, tcp, udp } = self;
-        let wire = Arc::new(Wire::new(env, keys, udp.try_clone()?, address));
+        let peer_client = Arc::new(PeerClient::new(env, keys, udp.try_clone()?, address));
         let tls = keys.server_config().into();
-        Ok(PeerPort { wire, address, tls, tcp, udp: UdpSocket::from_std(udp)? })
+        Ok(PeerPort { peer_client, address, tls, tcp, udp: UdpSocket::from_std(udp)? })
     }
 }
 
@@ -111,9 +101,9 @@ impl PeerPort {
         self.address
     }
 
-    /// The way out.
-    pub fn wire(&self) -> Arc<Wire> {
-        self.wire.clone()
+    /// The client that sends from this port.
+    pub fn peer_client(&self) -> Arc<PeerClient> {
+        self.peer_client.clone()
     }
 
     /// Hands what arrives to `handler`, for ever.
@@ -122,12 +112,12 @@ impl PeerPort {
             metrics::counter!("roost_peer_dropped_total", "kind" => kind).increment(0);
         }
         let server = Arc::new(Server {
-            wire: self.wire,
+            peer_client: self.peer_client,
             tls: self.tls,
             handler,
             connections: Semaphore::new(MAX_CONNECTIONS),
-            calls: Semaphore::new(MAX_CALLS),
-            relays: Semaphore::new(MAX_RELAYS),
+            calls: Semaphore::new(MAX_CONCURRENT_CALLS),
+            relays: Semaphore::new(MAX_CONCURRENT_CALLS),
         });
         tokio::join!(server.receive_datagrams(self.udp), server.accept_connections(self.tcp));
     }
@@ -140,7 +130,7 @@ fn bind_both(address: SocketAddr) -> io::Result<(TcpListener, std::net::UdpSocke
 }
 
 struct Server<H> {
-    wire: Arc<Wire>,
+    peer_client: Arc<PeerClient>,
     tls: TlsAcceptor,
     handler: Arc<H>,
     connections: Semaphore,
@@ -153,7 +143,7 @@ impl<H: Handler> Server<H> {
         let mut buffer = [0; 1500];
         loop {
             if let Ok(length) = socket.recv(&mut buffer).await
-                && let Some(payload) = self.wire.open(&buffer[..length])
+                && let Some(payload) = self.peer_client.decrypt(&buffer[..length])
             {
                 self.handler.on_datagram(&payload);
             }
@@ -189,62 +179,62 @@ impl<H: Handler> Server<H> {
         evicted: oneshot::Receiver<()>,
         handshake: OwnedSemaphorePermit,
     ) {
-        let Ok(_place) = self.connections.try_acquire() else { return count_dropped("overload") };
-        let greeted = tokio::select! {
-            greeted = Box::pin(self.greet(stream)) => greeted.ok(),
-            () = tokio::time::sleep(HANDSHAKE_TIMEOUT) => None,
+        let Ok(_permit) = self.connections.try_acquire() else { return count_dropped("overload") };
+        let established = tokio::select! {
+            established = Box::pin(self.accept_tls(stream)) => established.ok(),
+            () = tokio::time::sleep(ACCEPTED_HANDSHAKE_TIMEOUT) => None,
             _ = evicted => None,
         };
         drop(handshake);
-        let Some(stream) = greeted else { return count_dropped("handshake") };
-        let line = Line::new(self.wire.env.clone(), None);
-        let take_up = |Question { id, envelope, opening }| {
-            let (exchange, question) = Exchange::take_up(line.clone(), id, opening);
+        let Some(stream) = established else { return count_dropped("handshake") };
+        let connection = Connection::new(self.peer_client.env.clone(), None);
+        let accept = |IncomingRequest { id, envelope, opening }| {
+            let (exchange, request) = Exchange::accept(connection.clone(), id, opening);
             let server = self.clone();
-            // Each kind has a task of its own size.
+            // Each kind of request is spawned apart, so that its task is no larger than it needs.
             match envelope {
                 Envelope { onward: Some(to), .. } => {
-                    tokio::spawn(server.pass_on(exchange, to, envelope, question))
+                    tokio::spawn(server.relay(exchange, to, envelope, request))
                 }
                 Envelope { purpose: Purpose::Call(service), deadline, .. } => {
                     tokio::spawn(async move {
-                        exchange.reply(server.call(service, question, deadline).await).await;
+                        exchange.respond(server.call(service, request, deadline).await).await;
                     })
                 }
                 Envelope { deadline, .. } => {
-                    tokio::spawn(server.visit(exchange, question, deadline))
+                    tokio::spawn(server.forward(exchange, request, deadline))
                 }
             };
         };
-        line.run(stream, None, take_up).await;
+        connection.run(stream, None, accept).await;
     }
 
-    async fn greet(&self, stream: TcpStream) -> io::Result<Box<TlsStream<TcpStream>>> {
+    async fn accept_tls(&self, stream: TcpStream) -> io::Result<Box<TlsStream<TcpStream>>> {
         let mut stream = Box::new(self.tls.accept(stream).await?);
-        let clock = self.wire.env.now().as_nanos().to_le_bytes();
+        let clock = self.peer_client.env.now().as_nanos().to_le_bytes();
         stream.write_all(&[&[PROTOCOL_VERSION][..], &clock].concat()).await?;
         stream.flush().await?;
         Ok(stream)
     }
 
     fn check(&self, deadline: Instant) -> Result<(), CallError> {
-        if self.wire.env.now() < deadline {
+        if self.peer_client.env.now() < deadline {
             return Ok(());
         }
         count_dropped("expired");
         Err(NotDelivered)
     }
 
-    async fn visit(self: Arc<Self>, exchange: Exchange, request: Message, deadline: Instant) {
-        let answer = tokio::select! {
+    async fn forward(self: Arc<Self>, exchange: Exchange, request: Message, deadline: Instant) {
+        let response = tokio::select! {
             biased;
             () = exchange.broken() => return,
-            answer = async {
+            response = async {
                 self.check(deadline)?;
                 Ok(self.handler.on_forward(request, deadline).await)
-            } => answer,
+            } => response,
         };
-        exchange.reply(answer).await;
+        exchange.respond(response).await;
     }
 
     async fn call(
@@ -253,30 +243,30 @@ impl<H: Handler> Server<H> {
         request: Message,
         deadline: Instant,
     ) -> Result<Message, CallError> {
-        let _place = self.calls.try_acquire().map_err(|_| NotDelivered)?;
+        let _permit = self.calls.try_acquire().map_err(|_| NotDelivered)?;
         let request = request.content.collect(MAX_CALL_BYTES).await.map_err(|_| NotDelivered)?;
         self.check(deadline)?;
-        let answer = self.handler.on_call(service, request, deadline).await;
-        Ok(Message { head: Bytes::new(), content: Content::Whole(answer) })
+        let response = self.handler.on_call(service, request, deadline).await;
+        Ok(Message { head: Bytes::new(), content: Content::Whole(response) })
     }
 
-    async fn pass_on(
+    async fn relay(
         self: Arc<Self>,
         exchange: Exchange,
         to: SocketAddr,
         envelope: Envelope,
-        question: Message,
+        request: Message,
     ) {
         metrics::counter!("roost_peer_relayed_total").increment(1);
-        let Ok(_place) = self.relays.try_acquire() else {
-            return exchange.reply(Err(NotDelivered)).await;
+        let Ok(_permit) = self.relays.try_acquire() else {
+            return exchange.respond(Err(NotDelivered)).await;
         };
-        let (envelope, parcel) = (Envelope { onward: None, ..envelope }, question.content.into());
-        let answer = tokio::select! {
+        let (envelope, body) = (Envelope { onward: None, ..envelope }, request.content.into());
+        let response = tokio::select! {
             biased;
             () = exchange.broken() => return,
-            answer = self.wire.exchange(to, envelope, &question.head, &parcel) => answer,
+            response = self.peer_client.exchange(to, envelope, &request.head, &body) => response,
         };
-        exchange.reply(answer).await;
+        exchange.respond(response).await;
     }
 }

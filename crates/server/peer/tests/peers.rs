@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use roost_peer::{Content, Handler, Keys, Message, Parcel, PeerPort, Piece, Wire};
+use roost_peer::{Content, Handler, Keys, Message, PeerClient, PeerPort, Piece, RequestBody};
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Env, Instant, Network, Runtime, Service, SystemRuntime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -49,7 +49,8 @@ impl Runtime for Older {
 struct Echo {
     datagrams: mpsc::UnboundedSender<Vec<u8>>,
     calls: Mutex<Vec<(Bytes, Instant)>>,
-    /// Counts the bytes of endless answers. Each of those, and each request that hangs, has a clone.
+    /// Counts the bytes of endless answers. Each of those, and each request that hangs, has a
+    /// clone.
     poured: Arc<AtomicUsize>,
 }
 
@@ -77,7 +78,7 @@ impl Handler for Echo {
                     poured.fetch_add(4096, SeqCst);
                     Ok(Piece::Data(Bytes::from_static(&[0; 4096])))
                 });
-                Message { content: Content::Flow(endless.boxed()), ..request }
+                Message { content: Content::Stream(endless.boxed()), ..request }
             }
             _ => request,
         }
@@ -88,7 +89,7 @@ impl Handler for Echo {
 struct Host {
     env: Env,
     address: SocketAddr,
-    wire: Arc<Wire>,
+    peer_client: Arc<PeerClient>,
     echo: Arc<Echo>,
     datagrams: mpsc::UnboundedReceiver<Vec<u8>>,
     runtime: Option<tokio::runtime::Runtime>,
@@ -106,14 +107,14 @@ impl Host {
         let (sender, datagrams) = mpsc::unbounded_channel();
         let echo =
             Arc::new(Echo { datagrams: sender, calls: Mutex::default(), poured: Arc::default() });
-        let (address, wire) = (port.address(), port.wire());
+        let (address, peer_client) = (port.address(), port.peer_client());
         runtime.spawn(port.serve(echo.clone()));
         drop(entered);
-        Self { env, address, wire, echo, datagrams, runtime: Some(runtime) }
+        Self { env, address, peer_client, echo, datagrams, runtime: Some(runtime) }
     }
 
     async fn call(&self, to: SocketAddr, text: &'static str) -> Result<Bytes, CallError> {
-        self.wire.call(to, Service::Node, text.into(), self.env.now() + AMPLE).await
+        self.peer_client.call(to, Service::Node, text.into(), self.env.now() + AMPLE).await
     }
 
     /// Forwards a request with no body.
@@ -123,8 +124,8 @@ impl Host {
         head: &'static str,
         within: Duration,
     ) -> Result<Message, CallError> {
-        let (head, parcel) = (head.into(), Parcel::Kept(Bytes::new()));
-        self.wire.forward(to, None, &head, &parcel, self.env.now() + within).await
+        let (head, body) = (head.into(), RequestBody::Buffered(Bytes::new()));
+        self.peer_client.forward(to, None, &head, &body, self.env.now() + within).await
     }
 
     async fn crash(mut self) {
@@ -154,7 +155,8 @@ async fn delay_line(to: SocketAddr) -> (SocketAddr, Arc<RwLock<()>>) {
             while let Ok(length @ 1..) = from_near.read(&mut buffer).await {
                 drop(held.read().await);
                 to_far.write_all(&buffer[..length]).await.unwrap();
-                // The sender's giving up stays behind, or the receiver might not look at the request.
+                // The sender's giving up stays behind, or the receiver might not look at the
+                // request.
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         });
@@ -177,7 +179,7 @@ async fn datagrams_and_calls_get_through_after_junk() {
     stranger.write_all(b"GET / HTTP/1.1\r\nroost-purpose: node\r\n\r\n").await.unwrap();
     let mut silent = TcpStream::connect(b.address).await.unwrap();
 
-    a.wire.send(b.address, "news".into());
+    a.peer_client.send(b.address, "news".into());
     assert_eq!(b.datagrams.recv().await.unwrap(), b"news");
     assert_eq!(a.call(b.address, "hello").await.unwrap(), "hello");
     assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
@@ -220,8 +222,8 @@ async fn a_deadline_arrives_on_the_receivers_clock_and_no_later() {
     let [a, relay, b] = &hosts;
     for via in [None, Some(relay.address)] {
         let deadline = a.env.now() + AMPLE;
-        let parcel = Parcel::Kept(Bytes::new());
-        a.wire.forward(b.address, via, &Bytes::new(), &parcel, deadline).await.unwrap();
+        let body = RequestBody::Buffered(Bytes::new());
+        a.peer_client.forward(b.address, via, &Bytes::new(), &body, deadline).await.unwrap();
         let exact = deadline - Duration::from_secs(3 * 86_400);
         let (_, given) = b.echo.calls.lock().pop().unwrap();
         assert!(given <= exact && given > exact - AMPLE / 10, "{given:?} for {exact:?}");
@@ -236,7 +238,10 @@ async fn a_call_held_up_past_its_deadline_is_never_acted_on() {
     a.call(address, "in time").await.unwrap();
     let closed = valve.write().await;
     let deadline = a.env.now() + Duration::from_millis(500);
-    assert_eq!(a.wire.call(address, Service::Node, "late".into(), deadline).await, Err(Unanswered));
+    assert_eq!(
+        a.peer_client.call(address, Service::Node, "late".into(), deadline).await,
+        Err(Unanswered)
+    );
     drop(closed);
     // This can only arrive behind the late one, on the one connection that the delay line takes.
     while a.call(address, "afterwards").await.is_err() {}
@@ -257,18 +262,18 @@ async fn a_streamed_body_that_is_declined_can_go_elsewhere() {
     let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
     let large = Bytes::from_iter((0..3_000_000u32).map(|number| number as u8));
     for via in [None, Some(relay.address)] {
-        let parcel = Parcel::from(Content::Flow(Content::Whole(large.clone()).into_flow()));
+        let body = RequestBody::from(Content::Stream(Content::Whole(large.clone()).into_stream()));
         let deadline = a.env.now() + AMPLE;
         let forward = async |head: &'static str| {
-            a.wire.forward(b.address, via, &head.into(), &parcel, deadline).await.unwrap()
+            a.peer_client.forward(b.address, via, &head.into(), &body, deadline).await.unwrap()
         };
         assert_eq!(forward("decline").await.head, "declined");
-        assert!(parcel.is_intact());
+        assert!(body.is_intact());
 
         assert!(forward("echo").await.content.collect(usize::MAX).await.unwrap() == large);
-        assert!(!parcel.is_intact());
+        assert!(!body.is_intact());
     }
-    let echoed = a.wire.call(b.address, Service::Gossip, large.clone(), a.env.now() + AMPLE);
+    let echoed = a.peer_client.call(b.address, Service::Gossip, large.clone(), a.env.now() + AMPLE);
     assert!(echoed.await.unwrap() == large);
 }
 
@@ -276,10 +281,10 @@ async fn a_streamed_body_that_is_declined_can_go_elsewhere() {
 async fn a_conversation_passes_through_a_relay_and_a_crash_is_not_taken_for_its_end() {
     let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
     let (say, said) = futures::channel::mpsc::unbounded();
-    let (head, parcel) = (Bytes::new(), Content::Flow(said.boxed()).into());
+    let (head, body) = (Bytes::new(), Content::Stream(said.boxed()).into());
     let answer =
-        a.wire.forward(b.address, Some(relay.address), &head, &parcel, a.env.now() + AMPLE);
-    let mut heard = answer.await.unwrap().content.into_flow();
+        a.peer_client.forward(b.address, Some(relay.address), &head, &body, a.env.now() + AMPLE);
+    let mut heard = answer.await.unwrap().content.into_stream();
     for piece in [Piece::Data("one".into()), Piece::Trailers("two".into())] {
         say.unbounded_send(Ok(piece.clone())).unwrap();
         assert_eq!(heard.try_next().await, Ok(Some(piece)));
@@ -296,9 +301,9 @@ async fn an_answer_is_broken_off_when_its_sender_or_its_relay_falls_silent_and_n
         (delay_line(b.address).await, delay_line(relay.address).await);
     let (also_silent_b, other_b_valve) = delay_line(b.address).await;
     let begin = async |to, via| {
-        let (head, parcel) = (Bytes::new(), Content::Flow(stream::pending().boxed()).into());
-        let answer = a.wire.forward(to, via, &head, &parcel, a.env.now() + AMPLE).await;
-        answer.unwrap().content.into_flow()
+        let (head, body) = (Bytes::new(), Content::Stream(stream::pending().boxed()).into());
+        let answer = a.peer_client.forward(to, via, &head, &body, a.env.now() + AMPLE).await;
+        answer.unwrap().content.into_stream()
     };
     let mut quiet = begin(b.address, Some(relay.address)).await;
     let doomed = [
@@ -321,7 +326,7 @@ async fn an_answer_that_nobody_reads_is_held_back_and_holds_up_no_other() {
         a.call(b.address, "meanwhile").await.unwrap();
     }
     assert!(b.echo.poured.load(SeqCst) <= 256 << 10);
-    assert_eq!(unread.content.into_flow().take(1000).count().await, 1000);
+    assert_eq!(unread.content.into_stream().take(1000).count().await, 1000);
     until(|| Arc::strong_count(&b.echo.poured) == 1).await;
 }
 
@@ -359,7 +364,7 @@ async fn a_call_does_not_fail_for_an_attempt_that_began_before_it() {
     // The first connection is swallowed, as in a partition. Later ones get through.
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    a.wire.tend(&[address]);
+    a.peer_client.maintain(&[address]);
     let _swallowed = listener.accept().await.unwrap();
     tokio::spawn(async move {
         let mut near = listener.accept().await.unwrap().0;

@@ -50,7 +50,7 @@ async fn a_call_without_the_cluster_key_does_nothing() {
         let keys = keys.for_fleet(fleet, &prefix);
         let own = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
         let deadline = env.now() + Duration::from_secs(9);
-        own.wire().call(port, Service::Node, drain.clone().into(), deadline).await.is_ok()
+        own.peer_client().call(port, Service::Node, drain.clone().into(), deadline).await.is_ok()
     };
     assert!(!drain_with(&"a guess ".repeat(4)).await);
     let length = drain.len();

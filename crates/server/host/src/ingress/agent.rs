@@ -119,10 +119,10 @@ impl Interruptions {
             }
         })?;
         self.0.lock().remove(machine);
-        if let Content::Flow(flow) = answer.content {
+        if let Content::Stream(flow) = answer.content {
             let (this, env, machine) = (self.clone(), env.clone(), machine.clone());
             let flow = flow.inspect_err(move |_| this.note(&machine, env.now()));
-            answer.content = Content::Flow(flow.boxed());
+            answer.content = Content::Stream(flow.boxed());
         }
         Ok(answer)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use roost_peer::Flow;
+use roost_peer::ContentStream;
 use roost_types::{Code, Name, Result};
 
 const MAX_IN_ALL: usize = 16_384;
@@ -58,7 +58,7 @@ impl Holds {
 
 impl Hold {
     /// Keeps the place until `flow` is dropped.
-    pub fn for_the_length_of(self, flow: Flow) -> Flow {
+    pub fn for_the_length_of(self, flow: ContentStream) -> ContentStream {
         let held = flow.map(move |piece| {
             let _hold = &self;
             piece

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use roost_driver::Stream;
-use roost_peer::{Broken, Content, Flow, Piece};
+use roost_peer::{Broken, Content, ContentStream, Piece};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -65,7 +65,7 @@ impl Link {
         let is_for_head = head.starts_with(b"HEAD ");
         let (body, mut flow) = match content {
             Content::Whole(body) => (body, None),
-            Content::Flow(flow) => (Bytes::new(), Some(flow)),
+            Content::Stream(flow) => (Bytes::new(), Some(flow)),
         };
         let tunnel = flow.take_if(|_| framing == Framing::Tunnel);
         let mut unsent = head.chain(body);
@@ -209,7 +209,7 @@ impl Socket {
         self,
         unsent: impl Buf,
         framing: Framing,
-        flow: Option<Flow>,
+        flow: Option<ContentStream>,
     ) -> Result<bool, Broken> {
         match (self.write(unsent).await, flow, framing) {
             (true, Some(flow), Framing::Length(length)) => self.write_exactly(flow, length).await,
@@ -219,7 +219,7 @@ impl Socket {
     }
 
     /// Whatever the flow holds, the guest gets no byte more than the head has promised it.
-    async fn write_exactly(&self, mut flow: Flow, mut left: u64) -> Result<bool, Broken> {
+    async fn write_exactly(&self, mut flow: ContentStream, mut left: u64) -> Result<bool, Broken> {
         while left > 0 {
             let Some(Piece::Data(bytes)) = flow.try_next().await? else { return Err(Broken) };
             left = left.checked_sub(bytes.len() as u64).ok_or(Broken)?;
@@ -230,7 +230,7 @@ impl Socket {
         Ok(true)
     }
 
-    async fn write_chunks(&self, mut flow: Flow) -> Result<bool, Broken> {
+    async fn write_chunks(&self, mut flow: ContentStream) -> Result<bool, Broken> {
         let trailers = loop {
             match flow.try_next().await? {
                 // An empty chunk would be the last.
@@ -248,7 +248,7 @@ impl Socket {
         Ok(self.write(Buf::chain(&b"0\r\n"[..], trailers)).await)
     }
 
-    async fn tunnel(self, mut flow: Flow) -> Result<bool, Broken> {
+    async fn tunnel(self, mut flow: ContentStream) -> Result<bool, Broken> {
         while let Some(Piece::Data(bytes)) = flow.try_next().await?
             && self.write(bytes).await
         {}
@@ -276,7 +276,7 @@ mod tests {
 
     fn flow(pieces: &[&'static str]) -> Content {
         let pieces: Vec<_> = pieces.iter().map(|text| Ok(Piece::Data((*text).into()))).collect();
-        Content::Flow(stream::iter(pieces).boxed())
+        Content::Stream(stream::iter(pieces).boxed())
     }
 
     async fn send(link: &mut Link, framing: Framing, content: Content) -> Result<Head, Failure> {

@@ -24,7 +24,7 @@ use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 use roost_node::{Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target};
-use roost_peer::{Broken, Content, Flow, Message, Parcel, Wire};
+use roost_peer::{Broken, Content, ContentStream, Message, PeerClient, RequestBody};
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 use tokio::sync::Semaphore;
@@ -49,7 +49,7 @@ const MAX_FORWARDED_BYTES: usize = 128 << 20;
 pub struct Ingress {
     env: Env,
     node: Node,
-    wire: Arc<Wire>,
+    peer_client: Arc<PeerClient>,
     tokens: Arc<Tokens>,
     holds: Holds,
     interruptions: agent::Interruptions,
@@ -59,10 +59,10 @@ pub struct Ingress {
 
 impl Ingress {
     /// The ingress of the host that `node` decides for.
-    pub fn new(env: Env, node: Node, wire: Arc<Wire>, tokens: Arc<Tokens>) -> Self {
+    pub fn new(env: Env, node: Node, peer_client: Arc<PeerClient>, tokens: Arc<Tokens>) -> Self {
         let (holds, forwarded_bytes) = (Holds::default(), Semaphore::new(MAX_FORWARDED_BYTES));
         let (interruptions, waits) = (agent::Interruptions::default(), Waits::register());
-        Self { env, node, wire, tokens, holds, interruptions, forwarded_bytes, waits }
+        Self { env, node, peer_client, tokens, holds, interruptions, forwarded_bytes, waits }
     }
 
     /// What decides for this host.
@@ -96,7 +96,8 @@ impl Ingress {
         request: Request<Incoming>,
         arrived: Instant,
     ) -> Result<Response<Body>> {
-        let (deadline, (mut request, body)) = (arrived + REQUEST_DEADLINE, request.into_parts());
+        let (deadline, (mut request, incoming)) =
+            (arrived + REQUEST_DEADLINE, request.into_parts());
         let credential = self.authorize(machine, port, &request, deadline).await?;
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
@@ -106,14 +107,14 @@ impl Ingress {
             let target = Target { life: credential.life(), ..machine.into() };
             return Box::pin(agent::health(env, node, interruptions, target, deadline)).await;
         }
-        let (head, framing) = headers::write_request(&request, upload::length(&body))?;
+        let (head, framing) = headers::write_request(&request, upload::length(&incoming))?;
         if self.env.now() >= deadline {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
         }
         let late = |_| Code::Unavailable.because("the request's body did not arrive in time");
         let received = self
             .env
-            .timeout_at(deadline, upload::receive(body, &self.tokens))
+            .timeout_at(deadline, upload::receive(incoming, &self.tokens))
             .await
             .map_err(late)?;
         let (mut content, _room) = received.map_err(|broken| Code::BadRequest.because(broken))?;
@@ -129,7 +130,7 @@ impl Ingress {
         let mut journey = Journey {
             ingress: self,
             ticket: Ticket { id, machine: machine.clone(), port, credential, head, framing },
-            parcel: content.into(),
+            body: content.into(),
             is_safe,
             deadline,
         };
@@ -191,8 +192,8 @@ impl Ingress {
             RouteError::Failed(Code::Overloaded.because("the machine's host has too much in hand"))
         })?;
         let mut answer = visit(&self.env, &self.node, ticket, &content.into(), deadline).await?;
-        if let Content::Flow(flow) = answer.content {
-            answer.content = Content::Flow(hold.for_the_length_of(flow));
+        if let Content::Stream(flow) = answer.content {
+            answer.content = Content::Stream(hold.for_the_length_of(flow));
         }
         Ok(answer)
     }
@@ -202,7 +203,7 @@ impl Ingress {
 struct Journey<'a> {
     ingress: &'a Ingress,
     ticket: Ticket,
-    parcel: Parcel,
+    body: RequestBody,
     /// Whether it is a GET or a HEAD.
     is_safe: bool,
     deadline: Instant,
@@ -212,8 +213,8 @@ impl Journey<'_> {
     /// Breaks `answer` off if the lease of `owner` ends while more of it is awaited. An owner that
     /// has lost the bucket cannot read that for itself, and would keep a quiet stream open.
     fn within_lease(&self, mut answer: Answer, owner: IncarnationId) -> Answer {
-        let Content::Flow(flow) = answer.content else { return answer };
-        let next = move |(mut flow, node): (Flow, Node)| async move {
+        let Content::Stream(flow) = answer.content else { return answer };
+        let next = move |(mut flow, node): (ContentStream, Node)| async move {
             let piece = tokio::select! {
                 biased;
                 piece = flow.try_next() => piece?,
@@ -222,7 +223,7 @@ impl Journey<'_> {
             Ok(piece.map(|piece| (piece, (flow, node))))
         };
         answer.content =
-            Content::Flow(stream::try_unfold((flow, self.ingress.node.clone()), next).boxed());
+            Content::Stream(stream::try_unfold((flow, self.ingress.node.clone()), next).boxed());
         answer
     }
 
@@ -231,7 +232,7 @@ impl Journey<'_> {
         tracing::debug!(request = %self.ticket.id, ?route_error, "bounced");
         match route_error {
             RouteError::Unanswered | RouteError::Failed(_) => route_error,
-            _ if self.parcel.is_intact() => route_error,
+            _ if self.body.is_intact() => route_error,
             _ => RouteError::Failed(
                 Code::Unavailable.because("the machine moved; send the body again"),
             ),
@@ -244,15 +245,15 @@ impl RoutedCall for Journey<'_> {
 
     async fn here(&mut self) -> Result<Answer, RouteError> {
         let Ingress { env, node, .. } = self.ingress;
-        let outcome = visit(env, node, &self.ticket, &self.parcel, self.deadline).await;
+        let outcome = visit(env, node, &self.ticket, &self.body, self.deadline).await;
         let outcome = outcome.map(|answer| self.within_lease(answer, node.incarnation_id()));
         outcome.map_err(|route_error| self.judge(route_error))
     }
 
     async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
-        let (wire, head) = (&self.ingress.wire, Bytes::from(self.ticket.encode()));
+        let (peer_client, head) = (&self.ingress.peer_client, Bytes::from(self.ticket.encode()));
         let outcome =
-            wire.forward(route.owner, route.via, &head, &self.parcel, self.deadline).await;
+            peer_client.forward(route.owner, route.via, &head, &self.body, self.deadline).await;
         let outcome = outcome.map_err(|error| match error {
             CallError::NotDelivered => RouteError::Unreachable,
             CallError::Unanswered => RouteError::Unanswered,
@@ -263,6 +264,6 @@ impl RoutedCall for Journey<'_> {
     }
 
     fn may_repeat(&self) -> bool {
-        self.is_safe && self.parcel.is_intact()
+        self.is_safe && self.body.is_intact()
     }
 }

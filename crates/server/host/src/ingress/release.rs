@@ -40,7 +40,7 @@ pub fn release(
             Body::default()
         }
         (Content::Whole(bytes), _) => whole(bytes),
-        (Content::Flow(flow), _) => {
+        (Content::Stream(flow), _) => {
             boxed(StreamBody::new(hold.for_the_length_of(flow).map(|piece| frame(piece?))))
         }
     };
@@ -57,7 +57,7 @@ fn frame(piece: Piece) -> Result<Frame<Bytes>, Broken> {
 }
 
 async fn tunnel(content: Content, upgrade: Upgrade) -> io::Result<()> {
-    let (mut flow, mut client) = (content.into_flow(), upgrade.complete().await?);
+    let (mut flow, mut client) = (content.into_stream(), upgrade.complete().await?);
     let tab = UNREAD.open_tab();
     while let Ok(Some(Piece::Data(bytes))) = flow.try_next().await {
         let _charge = tab.charge(bytes.len() + BEHIND_BYTES);

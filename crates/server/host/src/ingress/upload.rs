@@ -10,7 +10,7 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
-use roost_peer::{Broken, Content, Flow, MAX_WHOLE_BYTES, Piece};
+use roost_peer::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Piece};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio_util::io::ReaderStream;
@@ -49,7 +49,7 @@ where
         .filter(|length| *length <= MAX_WHOLE_BYTES as u64)
         .and_then(|length| KEPT_BYTES.try_acquire_many(length as u32).ok());
     if room.is_none() {
-        return Ok((Content::Flow(flow(body, tokens.clone())), None));
+        return Ok((Content::Stream(flow(body, tokens.clone())), None));
     }
     let whole = body.collect().await.map_err(|_| Broken)?.to_bytes();
     let whole = if whole.len() <= COPIED_BYTES { Bytes::copy_from_slice(&whole) } else { whole };
@@ -57,7 +57,10 @@ where
 }
 
 /// A body that has none of Roost's headers or tokens in its trailers, and that cannot stall for ever.
-fn flow(body: impl Body<Data = Bytes> + Send + Unpin + 'static, tokens: Arc<Tokens>) -> Flow {
+fn flow(
+    body: impl Body<Data = Bytes> + Send + Unpin + 'static,
+    tokens: Arc<Tokens>,
+) -> ContentStream {
     let next = |(mut body, tokens): (_, Arc<Tokens>)| async move {
         let frame = tokio::time::timeout(MAX_SILENCE, BodyExt::frame(&mut body)).await;
         let Some(frame) = frame.map_err(|_| Broken)? else { return Ok(None) };
@@ -89,7 +92,7 @@ impl Upgrade {
             bytes.map_ok(Piece::Data).map_err(|_| Broken)
         };
         let flow = promised.map_ok(read).map_err(|_| Broken).try_flatten_stream();
-        (Self { connection, reader }, Content::Flow(flow.boxed()))
+        (Self { connection, reader }, Content::Stream(flow.boxed()))
     }
 
     /// Waits until the client has been told, and gives the way to it.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_node::{Admission, Node, Permit, RouteError, Wake};
-use roost_peer::{Broken, Content, Parcel, Piece};
+use roost_peer::{Broken, Content, Piece, RequestBody};
 use roost_types::{Code, Env, Instant, Task};
 use tokio::sync::Semaphore;
 
@@ -77,7 +77,7 @@ pub async fn visit(
     env: &Env,
     node: &Node,
     ticket: &Ticket,
-    parcel: &Parcel,
+    body: &RequestBody,
     deadline: Instant,
 ) -> Result<Answer, RouteError> {
     let admission = Admission { deadline, port: ticket.port, credential: ticket.credential };
@@ -85,12 +85,12 @@ pub async fn visit(
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), pass.wake_time(), None);
     let mut pause = KNOCK_AFTER;
     let (mut link, head) = loop {
-        let why = match ask(env, &pass, ticket, parcel, deadline).await? {
+        let why = match ask(env, &pass, ticket, body, deadline).await? {
             Ok(asked) => break asked,
             Err(NotListening(why)) => why,
         };
         // Only this loop tries again, since only here is it known what the request has waited for.
-        if env.now() + 2 * pause >= deadline || !parcel.is_intact() {
+        if env.now() + 2 * pause >= deadline || !body.is_intact() {
             let why = format!("the guest takes no connection: {why}");
             return Err(RouteError::Failed(Code::Unavailable.because(why)));
         }
@@ -124,7 +124,7 @@ pub async fn visit(
         }
         None => {
             let outflow = Outflow { env: env.clone(), pass, port: ticket.port, link: Some(link) };
-            Content::Flow(stream::try_unfold(outflow, Outflow::next).boxed())
+            Content::Stream(stream::try_unfold(outflow, Outflow::next).boxed())
         }
     };
     Ok(Answer { receipt, content })
@@ -138,7 +138,7 @@ async fn ask(
     env: &Env,
     pass: &Permit,
     ticket: &Ticket,
-    parcel: &Parcel,
+    body: &RequestBody,
     deadline: Instant,
 ) -> Result<Result<(Link, Head), NotListening>, RouteError> {
     let links = pass.attachment::<Links>();
@@ -165,7 +165,7 @@ async fn ask(
         }
         let is_unread = link.is_unread();
         let answered = async {
-            let head = link.send(head, ticket.framing, parcel.offer(), within).await?;
+            let head = link.send(head, ticket.framing, body.offer(), within).await?;
             pass.cleared().await.map(|()| head).map_err(|_| Failure::Unanswered)
         };
         let outcome = tokio::select! {

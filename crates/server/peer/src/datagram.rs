@@ -1,13 +1,13 @@
-//! Sealed datagrams. This module does no I/O.
+//! Authenticated encryption of datagrams, with protection against replay. This module does no I/O.
 //!
 //! ```text
-//! version: 1 | sender's session: 8 | counter: 8 | encrypted (label, payload) | tag: 16
+//! version: 1 | sender's session: 8 | counter: 8 | encrypted (addressing, payload) | tag: 16
 //! ```
 //!
 //! A session is a random number that a process picks when it starts. It selects the key, and the
-//! counter is the nonce. The label names the *receiver's* session, so a recorded datagram is no
-//! good at another host or after a restart, and within a session each counter is taken once. A
-//! sender that has the receiver's session wrong is told the right one, and sends again.
+//! counter is the nonce. The addressing names the *receiver's* session, so a recorded datagram is
+//! refused at another host or after a restart, and within a session each counter is accepted once.
+//! A sender that names the wrong session is told the right one, and sends again.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -16,17 +16,13 @@ use bytes::Bytes;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
+use crate::tuning::{MAX_SESSIONS, REORDER_WINDOW, RESEND_WINDOW};
+
 const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 17;
-/// How many later datagrams of one sender may overtake one that is still accepted.
-const REORDER_WINDOW: usize = 32;
-/// How many datagrams to each peer are kept, in case it turns out to have a new session.
-const KEPT_PER_PEER: usize = 4;
-/// The bound on remembered peers, and on remembered sessions.
-const MAX_REMEMBERED: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
-struct Label {
+struct Addressing {
     from: SocketAddr,
     to: SocketAddr,
     receiver_session: [u8; 8],
@@ -34,16 +30,16 @@ struct Label {
     corrects: Option<u64>,
 }
 
-/// What came of opening a datagram.
+/// What a received datagram turned out to be.
 #[derive(Debug, PartialEq)]
-pub enum Opened {
-    /// It is authentic and new.
+pub enum Received {
+    /// The payload of a datagram that is authentic and new.
     Payload(Bytes),
-    /// It was about sessions, and this goes out in return.
+    /// The datagram named a wrong session or corrected one, and this must be sent in return.
     Reply(SocketAddr, Vec<u8>),
-    /// It is authentic, but was seen before or meant for another.
+    /// The datagram is authentic, but was seen before or meant for another host.
     Replay,
-    /// It was not sealed under a key of this fleet.
+    /// The datagram was not encrypted under a key of this fleet.
     Junk,
 }
 
@@ -54,7 +50,7 @@ struct Peer {
 }
 
 /// One process's end of the datagram protocol.
-pub struct Sealer {
+pub struct DatagramCipher {
     secrets: Vec<[u8; 32]>,
     address: SocketAddr,
     session: [u8; 8],
@@ -64,66 +60,69 @@ pub struct Sealer {
     taken: HashMap<[u8; 8], Vec<u64>>,
 }
 
-impl Sealer {
-    /// Seals with the first of `secrets`, for the host that others know by `address`.
+impl DatagramCipher {
+    /// Encrypts with the first of `secrets`, for the host that others know by `address`.
     pub fn new(secrets: Vec<[u8; 32]>, address: SocketAddr) -> Self {
         let (peers, taken) = Default::default();
         Self { secrets, address, session: rand::random(), counter: 0, peers, taken }
     }
 
     /// The datagram that carries `payload` to `to`.
-    pub fn seal(&mut self, to: SocketAddr, payload: Bytes) -> Vec<u8> {
-        if self.peers.len() > MAX_REMEMBERED {
+    pub fn encrypt(&mut self, to: SocketAddr, payload: Bytes) -> Vec<u8> {
+        if self.peers.len() > MAX_SESSIONS {
             self.peers.clear();
         }
         let receiver_session = self.peers.entry(to).or_default().session;
-        let label = Label { from: self.address, to, receiver_session, corrects: None };
-        let datagram = self.encrypt(&label, &payload);
+        let addressing = Addressing { from: self.address, to, receiver_session, corrects: None };
+        let datagram = self.encode(&addressing, &payload);
         let sent = &mut self.peers.entry(to).or_default().sent;
-        if sent.len() == KEPT_PER_PEER {
+        if sent.len() == RESEND_WINDOW {
             sent.pop_front();
         }
         sent.push_back((self.counter, payload));
         datagram
     }
 
-    /// Opens whatever arrived on the peer port.
-    pub fn open(&mut self, datagram: &[u8]) -> Opened {
-        let Some((session, counter, label, payload)) = self.decrypt(datagram) else {
-            return Opened::Junk;
+    /// Checks and decrypts whatever arrived on the peer port.
+    pub fn decrypt(&mut self, datagram: &[u8]) -> Received {
+        let Some((session, counter, addressing, payload)) = self.decode(datagram) else {
+            return Received::Junk;
         };
-        if (label.to.ip(), label.to.port()) != (self.address.ip(), self.address.port()) {
-            return Opened::Replay;
+        if (addressing.to.ip(), addressing.to.port()) != (self.address.ip(), self.address.port()) {
+            return Received::Replay;
         }
-        if self.taken.len() > MAX_REMEMBERED {
+        if self.taken.len() > MAX_SESSIONS {
             // Forgetting is safe only with a new session, which voids all that was ever sent here.
             *self = Self::new(self.secrets.clone(), self.address);
         }
-        if label.receiver_session != self.session {
-            if label.corrects.is_some() {
-                return Opened::Replay;
+        if addressing.receiver_session != self.session {
+            if addressing.corrects.is_some() {
+                return Received::Replay;
             }
-            let (from, to) = (self.address, label.from);
-            let label = Label { from, to, receiver_session: session, corrects: Some(counter) };
-            return Opened::Reply(to, self.encrypt(&label, &[]));
+            let (from, to) = (self.address, addressing.from);
+            let addressing =
+                Addressing { from, to, receiver_session: session, corrects: Some(counter) };
+            return Received::Reply(to, self.encode(&addressing, &[]));
         }
         if !take_once(self.taken.entry(session).or_default(), counter) {
-            return Opened::Replay;
+            return Received::Replay;
         }
-        let peer = self.peers.entry(label.from).or_default();
+        let peer = self.peers.entry(addressing.from).or_default();
         peer.session = session;
-        let Some(corrected) = label.corrects else { return Opened::Payload(payload) };
+        let Some(corrected) = addressing.corrects else { return Received::Payload(payload) };
         let place = peer.sent.iter().position(|(counter, _)| *counter == corrected);
         match place.and_then(|place| peer.sent.remove(place)) {
-            Some((_, payload)) => Opened::Reply(label.from, self.seal(label.from, payload)),
-            None => Opened::Replay,
+            Some((_, payload)) => {
+                Received::Reply(addressing.from, self.encrypt(addressing.from, payload))
+            }
+            None => Received::Replay,
         }
     }
 
-    fn encrypt(&mut self, label: &Label, payload: &[u8]) -> Vec<u8> {
+    fn encode(&mut self, addressing: &Addressing, payload: &[u8]) -> Vec<u8> {
         self.counter += 1;
         let header = [&[VERSION][..], &self.session, &self.counter.to_le_bytes()].concat();
-        let mut body = postcard::to_stdvec(label).expect("encoding into memory cannot fail");
+        let mut body = postcard::to_stdvec(addressing).expect("encoding into memory cannot fail");
         body.extend_from_slice(payload);
         session_key(&self.secrets[0], self.session)
             .seal_in_place_append_tag(nonce(self.counter), Aad::from(&header), &mut body)
@@ -131,7 +130,7 @@ impl Sealer {
         [header, body].concat()
     }
 
-    fn decrypt(&self, datagram: &[u8]) -> Option<([u8; 8], u64, Label, Bytes)> {
+    fn decode(&self, datagram: &[u8]) -> Option<([u8; 8], u64, Addressing, Bytes)> {
         let (header, body) = datagram.split_first_chunk::<HEADER_BYTES>()?;
         let (session, counter) = header.strip_prefix(&[VERSION])?.split_first_chunk()?;
         let counter = u64::from_le_bytes(counter.try_into().ok()?);
@@ -139,8 +138,8 @@ impl Sealer {
             let mut body = body.to_vec();
             let key = session_key(secret, *session);
             let plain = key.open_in_place(nonce(counter), Aad::from(header), &mut body).ok()?;
-            let (label, payload) = postcard::take_from_bytes(plain).ok()?;
-            Some((*session, counter, label, Bytes::copy_from_slice(payload)))
+            let (addressing, payload) = postcard::take_from_bytes(plain).ok()?;
+            Some((*session, counter, addressing, Bytes::copy_from_slice(payload)))
         })
     }
 }
@@ -176,41 +175,43 @@ mod tests {
 
     use super::*;
 
-    const NEWS: Bytes = Bytes::from_static(b"some news");
+    const PAYLOAD: Bytes = Bytes::from_static(b"some news");
 
-    fn host(port: u16, secrets: &[u8]) -> Sealer {
+    fn host(port: u16, secrets: &[u8]) -> DatagramCipher {
         let secrets = secrets.iter().map(|byte| [*byte; 32]).collect();
-        Sealer::new(secrets, ([127, 0, 0, 1], port).into())
+        DatagramCipher::new(secrets, ([127, 0, 0, 1], port).into())
     }
 
-    /// Plays the exchange out, and returns the datagram that delivered the news.
-    fn deliver(from: &mut Sealer, to: &mut Sealer) -> Option<Vec<u8>> {
-        let mut datagram = from.seal(to.address, NEWS);
-        let mut opened = to.open(&datagram);
-        if let Opened::Reply(_, correction) = opened {
-            let Opened::Reply(_, again) = from.open(&correction) else { return None };
-            opened = to.open(&again);
+    /// Plays the exchange out, and returns the datagram that delivered the payload.
+    fn deliver(from: &mut DatagramCipher, to: &mut DatagramCipher) -> Option<Vec<u8>> {
+        let mut datagram = from.encrypt(to.address, PAYLOAD);
+        let mut received = to.decrypt(&datagram);
+        if let Received::Reply(_, correction) = received {
+            let Received::Reply(_, again) = from.decrypt(&correction) else { return None };
+            received = to.decrypt(&again);
             datagram = again;
         }
-        (opened == Opened::Payload(NEWS)).then_some(datagram)
+        (received == Received::Payload(PAYLOAD)).then_some(datagram)
     }
 
     #[test]
     fn a_recording_is_no_good_again_elsewhere_or_after_a_restart() {
         let (mut a, mut b) = (host(1, &[7]), host(2, &[7]));
         let recorded = deliver(&mut a, &mut b).unwrap();
-        assert!(!recorded.windows(NEWS.len()).any(|window| window == NEWS));
-        assert_eq!(b.open(&recorded), Opened::Replay);
-        assert_eq!(host(3, &[7]).open(&recorded), Opened::Replay);
-        assert_eq!(a.open(&recorded), Opened::Replay);
+        assert!(!recorded.windows(PAYLOAD.len()).any(|window| window == PAYLOAD));
+        assert_eq!(b.decrypt(&recorded), Received::Replay);
+        assert_eq!(host(3, &[7]).decrypt(&recorded), Received::Replay);
+        assert_eq!(a.decrypt(&recorded), Received::Replay);
         for _ in 0..2 * REORDER_WINDOW {
             deliver(&mut a, &mut b).unwrap();
         }
-        assert_eq!(b.open(&recorded), Opened::Replay);
+        assert_eq!(b.decrypt(&recorded), Received::Replay);
 
         let mut restarted = host(2, &[7]);
-        let Opened::Reply(_, correction) = restarted.open(&recorded) else { panic!("accepted") };
-        assert_eq!(a.open(&correction), Opened::Replay);
+        let Received::Reply(_, correction) = restarted.decrypt(&recorded) else {
+            panic!("accepted")
+        };
+        assert_eq!(a.decrypt(&correction), Received::Replay);
         deliver(&mut a, &mut restarted).unwrap();
     }
 
@@ -218,9 +219,11 @@ mod tests {
     fn datagrams_may_overtake_each_other() {
         let (mut a, mut b) = (host(1, &[7]), host(2, &[7]));
         deliver(&mut a, &mut b).unwrap();
-        let sent: Vec<_> = (0..REORDER_WINDOW).map(|_| a.seal(b.address, NEWS)).collect();
-        assert!(sent.iter().rev().all(|datagram| b.open(datagram) == Opened::Payload(NEWS)));
-        assert!(sent.iter().all(|datagram| b.open(datagram) == Opened::Replay));
+        let sent: Vec<_> = (0..REORDER_WINDOW).map(|_| a.encrypt(b.address, PAYLOAD)).collect();
+        assert!(
+            sent.iter().rev().all(|datagram| b.decrypt(datagram) == Received::Payload(PAYLOAD))
+        );
+        assert!(sent.iter().all(|datagram| b.decrypt(datagram) == Received::Replay));
     }
 
     #[test]
@@ -237,7 +240,10 @@ mod tests {
     fn the_largest_datagram_fits_an_ipv6_packet() {
         let address: SocketAddr = "[2001:db8::1]:65535".parse().unwrap();
         let payload = vec![0; roost_types::MAX_DATAGRAM_BYTES].into();
-        assert!(Sealer::new(vec![[0; 32]], address).seal(address, payload).len() <= 1500 - 48);
+        assert!(
+            DatagramCipher::new(vec![[0; 32]], address).encrypt(address, payload).len()
+                <= 1500 - 48
+        );
     }
 
     proptest! {
@@ -245,12 +251,12 @@ mod tests {
         fn junk_and_mutations_are_refused(junk: Vec<u8>, place: usize, flip in 1..=255u8) {
             let (mut a, mut b) = (host(1, &[7]), host(2, &[7]));
             deliver(&mut a, &mut b).unwrap();
-            prop_assert_eq!(b.open(&junk), Opened::Junk);
-            let mut datagram = a.seal(b.address, NEWS);
+            prop_assert_eq!(b.decrypt(&junk), Received::Junk);
+            let mut datagram = a.encrypt(b.address, PAYLOAD);
             let place = place % datagram.len();
-            prop_assert_eq!(b.open(&datagram[..place]), Opened::Junk);
+            prop_assert_eq!(b.decrypt(&datagram[..place]), Received::Junk);
             datagram[place] ^= flip;
-            prop_assert_eq!(b.open(&datagram), Opened::Junk);
+            prop_assert_eq!(b.decrypt(&datagram), Received::Junk);
         }
     }
 
@@ -260,7 +266,8 @@ mod tests {
         roost_fixtures::check_bytes("sealed-datagram", |_| {
             let keys = crate::Keys::new(&"key ".repeat(8), &[]).unwrap().for_fleet("id", "prefix/");
             let secrets = keys.datagram_secrets;
-            Sealer { secrets, session: [1; 8], ..host(1, &[]) }.seal(host(2, &[]).address, NEWS)
+            DatagramCipher { secrets, session: [1; 8], ..host(1, &[]) }
+                .encrypt(host(2, &[]).address, PAYLOAD)
         });
     }
 }
