@@ -8,7 +8,7 @@
 //! | here | models |
 //! | --- | --- |
 //! | `record`, `bucket` | `roost_fence::{record, log, collect}` |
-//! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::crash_monitor` |
+//! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::process::crash_monitor` |
 //! | `host::arrival` | `roost_node::{machine::arrival, volumes}`, `roost_fence::{index, fork}` |
 //! | `host::owner` | `roost_node::machine::{owner, log_writer, disks}` |
 //! | `host::collect` | `roost_node::background::{shares, audit}` |

@@ -1,4 +1,4 @@
-//! The body of any answer that a host gives a client.
+//! The body of any response that a host gives a client.
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, combinators::UnsyncBoxBody};
@@ -8,7 +8,7 @@ pub type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 pub type Body = UnsyncBoxBody<Bytes, BoxError>;
 
-/// A body that is all there.
+/// A body that is in memory.
 pub fn whole(bytes: impl Into<Bytes>) -> Body {
     boxed(Full::new(bytes.into()))
 }

@@ -1,37 +1,32 @@
 //! `roost host`: the real world around a [`roost_node::Node`].
 //!
+//! Each module uses only those that are below it in this table.
+//!
 //! | module | does |
 //! | --- | --- |
-//! | `process` | starts everything in order, and stops it in order |
-//! | `listener`, `tls`, `front` | take clients' connections, and sort their requests |
-//! | `ingress` | carries requests to guests, and their answers back |
-//! | `crash_monitor` | outlives a crash, to end the lease at once |
-//! | `doctor` | says beforehand whether all that would work on this computer |
-//! | `fleet` | shows the fleet record, and replaces a lost cluster key |
-//! | `api` | everything else that a client can ask, in Roost's API or in E2B's |
+//! | `commands` | `roost doctor` and `roost fleet`, which run without a host |
+//! | `process` | reads the flags, starts everything in order, and stops it in order |
+//! | `listener` | accepts clients' connections, and gives each request to `api` or `ingress` |
+//! | `api` | serves Roost's API, E2B's API and the dashboard |
+//! | `ingress` | carries requests to guests, and their responses back |
+//! | `connection` | limits clients' connections and their buffers, and dates their requests |
+//! | `auth` | makes and checks tokens |
+//! | `metrics`, `error`, `body` | Prometheus metrics, and the shapes of responses |
+//! | `tuning` | holds the timeouts and limits |
 
-mod access;
 mod api;
-mod args;
+mod auth;
 mod body;
-mod connections;
-mod crash_monitor;
-pub mod doctor;
-mod drivers;
-pub mod fleet;
-mod front;
+mod commands;
+mod connection;
+mod error;
 mod ingress;
-mod linger;
 mod listener;
-mod logbook;
-mod meters;
+mod metrics;
 mod process;
-mod refusal;
-mod stall;
-mod stir;
-mod tls;
-mod unread;
+mod tuning;
 
-pub use args::Args;
-pub use crash_monitor::main_if_crash_monitor;
+pub use commands::{doctor, fleet};
+pub use process::args::Args;
+pub use process::crash_monitor::main_if_crash_monitor;
 pub use process::run;

@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Api;
 use super::extract::{IdempotencyKey, IfEpoch, InPath, Input, MachineCall, Named, Reply};
 use super::machines::{Machine, at_epoch};
-use crate::refusal::ErrorBody;
+use crate::error::ErrorBody;
 
 /// A machine's memory and root disk at one moment.
 #[derive(Serialize, ToSchema)]

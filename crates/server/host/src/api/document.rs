@@ -8,7 +8,7 @@ use roost_types::Settings;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use crate::refusal::ErrorBody;
+use crate::error::ErrorBody;
 
 /// What each of Roost's own errors means for the caller.
 const ERRORS: [(&str, &str); 3] = [

@@ -16,10 +16,9 @@ use serde_json::{Map, Value};
 use utoipa::IntoParams;
 
 use super::Api;
-use crate::access::Caller;
-use crate::connections::Connection;
-use crate::front::{Arrival, starting};
-use crate::refusal::refusal;
+use crate::auth::Caller;
+use crate::connection::Connection;
+use crate::error::{error_response, starting};
 
 const MAX_BODY_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 255;
@@ -40,7 +39,7 @@ impl From<Error> for Refused {
 
 impl IntoResponse for Refused {
     fn into_response(self) -> Response {
-        let mut response = refusal(&self.0);
+        let mut response = error_response(&self.0);
         if self.0.code == Code::Unauthorized {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
@@ -52,15 +51,18 @@ fn bad(why: impl std::fmt::Display) -> Refused {
     Code::BadRequest.because(why).into()
 }
 
+/// When a call counts as having arrived. The listener puts this in the call's extensions.
+#[derive(Clone, Copy)]
+pub struct ArrivedAt(pub Instant);
+
 fn deadline(api: &Api, extensions: &Extensions) -> Instant {
-    extensions.get::<Arrival>().map_or_else(|| api.env.now(), |arrival| arrival.0)
-        + REQUEST_DEADLINE
+    extensions.get::<ArrivedAt>().map_or_else(|| api.env.now(), |at| at.0) + REQUEST_DEADLINE
 }
 
-/// A call that cannot have lain in the kernel, through a stall, until its client gave up.
-pub struct Timely;
+/// Refuses a call that may have waited in the kernel, through a stall, until its client gave up.
+pub struct WithinDeadline;
 
-impl FromRequestParts<Arc<Api>> for Timely {
+impl FromRequestParts<Arc<Api>> for WithinDeadline {
     type Rejection = Refused;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
@@ -73,7 +75,8 @@ impl FromRequestParts<Arc<Api>> for Timely {
     }
 }
 
-/// A call by the operator. This and [`MachineCall`] are the only ways for a handler to get at the node.
+/// A call by the operator. This and [`MachineCall`] are the only ways for a handler to get at the
+/// node.
 pub struct Call {
     pub node: Node,
 }
@@ -95,12 +98,12 @@ async fn admit(
 ) -> Reply<(Node, Caller)> {
     let (node, deadline) = (api.node.get(), deadline(api, &parts.extensions));
     let caller = api.tokens.identify(bearer(&parts.headers), node, deadline).await?;
-    Connection::note(&parts.extensions, &caller);
+    Connection::attribute(&parts.extensions, &caller);
     if !may(&caller) {
         return Err(caller.refused(BEARER_HEADER).into());
     }
     if !parts.method.is_safe() {
-        Timely::from_request_parts(parts, api).await?;
+        WithinDeadline::from_request_parts(parts, api).await?;
     }
     Ok((node.ok_or_else(starting)?.clone(), caller))
 }
@@ -192,7 +195,7 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for InPath<
 #[derive(IntoParams)]
 #[into_params(names("Idempotency-Key"), parameter_in = Header)]
 pub struct IdempotencyKey(
-    /// A repeat with the same key, on any host, gets the first answer while what it made exists.
+    /// A repeat with the same key, on any host, gets the first response while what it made exists.
     #[param(nullable = false, min_length = 1, max_length = 255)]
     pub Option<String>,
 );

@@ -14,9 +14,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{Call, InPath, Reply, Timely};
-use crate::front::starting;
-use crate::refusal::ErrorBody;
+use super::extract::{Call, InPath, Reply, WithinDeadline};
+use crate::error::{ErrorBody, starting};
 
 /// The hosts that this one knows of.
 #[derive(Serialize, ToSchema)]
@@ -115,7 +114,7 @@ pub async fn replica(call: Call) -> Json<Replica> {
     responses(
         (status = 200, description = "It holds a lease, and has caught up", body = String),
         (status = 503, description = "It is starting, stopping, stalled or cut off from the bucket", body = ErrorBody)))]
-pub async fn health(State(api): State<Arc<Api>>, _: Timely) -> Reply<&'static str> {
+pub async fn health(State(api): State<Arc<Api>>, _: WithinDeadline) -> Reply<&'static str> {
     let node = api.node.get().ok_or_else(starting)?;
     let why_not = if api.is_leaving.load(Relaxed) {
         "this host is stopping"
@@ -131,7 +130,7 @@ pub async fn health(State(api): State<Arc<Api>>, _: Timely) -> Reply<&'static st
 #[utoipa::path(get, path = "/metrics", tag = "host",
     responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
-    crate::meters::read_process();
+    crate::metrics::read_process();
     let is_ready = !api.is_leaving.load(Relaxed) && api.node.get().is_some_and(Node::is_ready);
     metrics::gauge!("roost_ready").set(u8::from(is_ready));
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], api.metrics.render())

@@ -16,7 +16,7 @@ use super::Api;
 use super::extract::{
     Call, IdempotencyKey, IfEpoch, Input, MachineCall, Named, Page, Reply, Search,
 };
-use crate::refusal::ErrorBody;
+use crate::error::ErrorBody;
 
 /// What to make a machine with.
 #[derive(Deserialize, ToSchema)]
@@ -131,7 +131,7 @@ pub struct Machines {
     next: Option<String>,
 }
 
-/// Marks an answer with the epoch that its call acted on.
+/// Marks a response with the epoch that its call acted on.
 pub fn at_epoch(epoch: Epoch, answer: impl IntoResponse) -> Response {
     ([("roost-epoch", epoch.0)], answer).into_response()
 }
@@ -163,7 +163,7 @@ impl Api {
         }
     }
 
-    /// The answer of a call that gives a machine.
+    /// The response of a call that gives a machine.
     pub(super) fn present(&self, status: StatusCode, machine: MachineInfo) -> Response {
         at_epoch(machine.epoch, (status, Json(self.describe(machine))))
     }

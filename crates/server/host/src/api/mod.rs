@@ -22,8 +22,9 @@ use roost_node::Node;
 use roost_types::{Code, Env};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::access::Tokens;
-use crate::refusal::{refusal, refusal_as};
+pub use self::extract::ArrivedAt;
+use crate::auth::Tokens;
+use crate::error::{error_response, error_response_as};
 
 /// What the handlers share.
 pub struct Api {
@@ -79,7 +80,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(document::serve))
 }
 
-/// Answers whatever is not for a machine's address.
+/// Serves whatever is not for a machine's address.
 pub fn router(api: Arc<Api>) -> Router {
     Router::from(routes())
         .merge(dashboard::routes())
@@ -90,10 +91,10 @@ pub fn router(api: Arc<Api>) -> Router {
 }
 
 async fn no_path() -> impl IntoResponse {
-    refusal(&Code::NotFound.because("there is no such path; /openapi.json lists them"))
+    error_response(&Code::NotFound.because("there is no such path; /openapi.json lists them"))
 }
 
 async fn no_method(method: Method) -> impl IntoResponse {
     let message = format!("this path does not take {method}");
-    refusal_as(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", &message, false)
+    error_response_as(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", &message, false)
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::extract::{Call, IdempotencyKey, InPath, Input, Named, Page, Reply};
-use crate::refusal::ErrorBody;
+use crate::error::ErrorBody;
 
 /// What to make a volume with.
 #[derive(Deserialize, ToSchema)]

@@ -1,10 +1,9 @@
 //! Requests for the agent in a Linux guest. They travel like any other; this is what differs.
 //!
-//! The host never reads what an agent answers, so a hostile one is no more than a hostile guest.
+//! The host never reads an agent's responses, so a hostile one is no more than a hostile guest.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use base64::Engine;
 use bytes::Bytes;
@@ -19,24 +18,19 @@ use roost_node::{MachineInfo, MachineState, Node, Target};
 use roost_peer::Content;
 use roost_types::{Code, Env, Instant, Name, Pairs, Result, Settings};
 
+use super::forward::{GuestResponse, RequestHead};
 use super::headers::TOKEN;
-use super::ticket::{Answer, Ticket};
 use crate::body::{Body, whole};
-use crate::refusal::{Reason, refusal_for_e2b};
+use crate::error::{Reason, add_e2b_error_fields};
+use crate::tuning::{HEALTH_POLL_INTERVAL, INTERRUPTION_TTL, MAX_IN_FLIGHT};
 
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
-/// A client may look at a background command only some time after its stream broke. This is the SDKs'
-/// default timeout for a command.
-const INTERRUPTION_COUNTS_FOR: Duration = Duration::from_secs(60);
-/// Past this many, the older half is forgotten.
-const MAX_INTERRUPTIONS: usize = 16_384;
-/// The pause between two looks at a machine that is being rescued.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 /// The machine whose agent E2B's SDKs name in headers, when all sandboxes share the API's URL.
 ///
 /// Only the agent's own paths are taken, and the API has no use for those. So no header can make a
-/// guest answer for a page or a call of the API, which a cache in front might then give to others.
+/// guest response for a page or a call of the API, which a cache in front might then give to
+/// others.
 pub fn sandbox_addressed<B>(request: &Request<B>) -> Option<Result<Name>> {
     let (headers, path) = (request.headers(), request.uri().path());
     let machine = headers.get("e2b-sandbox-id").filter(|_| is_agents(path))?;
@@ -59,9 +53,9 @@ fn is_agents(path: &str) -> bool {
     }
 }
 
-/// Makes an agent's answer safe to give at the API's origin, where the dashboard keeps the operator's
-/// token. Root in the guest can replace the agent. So only the headers that describe the body pass,
-/// no browser may run that body, and no cache may keep it.
+/// Makes an agent's response safe to give at the API's origin, where the dashboard keeps the
+/// operator's token. Root in the guest can replace the agent. So only the headers that describe the
+/// body pass, no browser may run that body, and no cache may keep it.
 pub fn confine(headers: &mut HeaderMap) {
     let passes = |name: &HeaderName| {
         let name = name.as_str();
@@ -95,8 +89,8 @@ pub fn adopt_token(headers: &mut HeaderMap) {
     }
 }
 
-/// Whether E2B would call this sandbox running. In E2B a sandbox runs until it is paused or its timeout
-/// comes, so one that is only waiting to be woken after a crash or a move counts too.
+/// Whether E2B would call this sandbox running. In E2B a sandbox runs until it is paused or its
+/// timeout comes, so one that is only waiting to be woken after a crash or a move counts too.
 pub fn counts_as_running(env: &Env, machine: &MachineInfo) -> bool {
     let timeout_unix_ms = machine.profile.as_ref().and_then(|profile| profile.timeout_unix_ms);
     let has_time_left = timeout_unix_ms.is_some_and(|at| at > env.unix_time_ms());
@@ -105,46 +99,52 @@ pub fn counts_as_running(env: &Env, machine: &MachineInfo) -> bool {
 
 /// The machines whose last call on the agent through this host was cut off, and when.
 ///
-/// No wake is written to the bucket, so a machine's next owner cannot tell whether it was running when
-/// the last one crashed. For a machine with no timeout, the call that was cut off is the only evidence.
+/// No wake is written to the bucket, so a machine's next owner cannot tell whether it was running
+/// when the last one crashed. For a machine with no timeout, the call that was cut off is the only
+/// evidence.
 #[derive(Clone, Default)]
 pub struct Interruptions(Arc<Mutex<HashMap<Name, Instant>>>);
 
 impl Interruptions {
-    /// Notes how a call on the agent of `machine` ends, now or in the course of its answer.
-    pub fn watch(&self, env: &Env, machine: &Name, outcome: Result<Answer>) -> Result<Answer> {
-        let mut answer = outcome.inspect_err(|error| {
+    /// Notes how a call on the agent of `machine` ends, now or in the course of its response.
+    pub fn watch(
+        &self,
+        env: &Env,
+        machine: &Name,
+        outcome: Result<GuestResponse>,
+    ) -> Result<GuestResponse> {
+        let mut response = outcome.inspect_err(|error| {
             if error.code.is_retryable() {
                 self.note(machine, env.now());
             }
         })?;
         self.0.lock().remove(machine);
-        if let Content::Stream(flow) = answer.content {
+        if let Content::Stream(pieces) = response.content {
             let (this, env, machine) = (self.clone(), env.clone(), machine.clone());
-            let flow = flow.inspect_err(move |_| this.note(&machine, env.now()));
-            answer.content = Content::Stream(flow.boxed());
+            let pieces = pieces.inspect_err(move |_| this.note(&machine, env.now()));
+            response.content = Content::Stream(pieces.boxed());
         }
-        Ok(answer)
+        Ok(response)
     }
 
     fn note(&self, machine: &Name, now: Instant) {
         let mut noted = self.0.lock();
-        if noted.len() >= MAX_INTERRUPTIONS {
+        if noted.len() >= MAX_IN_FLIGHT {
             let mut times: Vec<_> = noted.values().copied().collect();
-            let median = *times.select_nth_unstable(MAX_INTERRUPTIONS / 2).1;
+            let median = *times.select_nth_unstable(MAX_IN_FLIGHT / 2).1;
             noted.retain(|_, at| *at > median);
         }
         noted.insert(machine.clone(), now);
     }
 
     fn is_recent(&self, machine: &Name, now: Instant) -> bool {
-        self.0.lock().get(machine).is_some_and(|at| now < *at + INTERRUPTION_COUNTS_FOR)
+        self.0.lock().get(machine).is_some_and(|at| now < *at + INTERRUPTION_TTL)
     }
 }
 
-/// Answers `/health` in the agent's place. The SDKs ask it whenever a call breaks, as one does at a
-/// pause, so it must not wake the machine. They take any 502 to mean that the sandbox was killed, so
-/// that is said only of one that is known to be paused or deleted.
+/// Responds to `/health` in the agent's place. The SDKs call it whenever a call breaks, as one does
+/// at a pause, so it must not wake the machine. They take any 502 to mean that the sandbox was
+/// killed, so a 502 is given only for one that is known to be paused or deleted.
 pub async fn health(
     env: &Env,
     node: &Node,
@@ -166,7 +166,7 @@ pub async fn health(
             if machine.state == MachineState::Asleep {
                 return Err(Code::NotFound.because(format!("machine {name} is asleep")));
             }
-            env.sleep(ASK_AGAIN_AFTER).await;
+            env.sleep(HEALTH_POLL_INTERVAL).await;
         }
     };
     let late = |_| Code::Unavailable.because(format!("machine {name} has no host that answers"));
@@ -177,7 +177,10 @@ pub async fn health(
 }
 
 /// A request's head. One that starts a command is given its machine's environment.
-pub fn with_environment(Ticket { port, head, .. }: &Ticket, environment: &Pairs) -> Bytes {
+pub fn with_environment(
+    RequestHead { port, bytes: head, .. }: &RequestHead,
+    environment: &Pairs,
+) -> Bytes {
     if *port != PORT || !head.starts_with(b"POST /process.Process/Start") {
         return head.clone();
     }
@@ -195,5 +198,5 @@ pub fn reword(mut response: Response<Body>) -> Response<Body> {
         *message = format!("a running sandbox was not found: {message}");
         *response.status_mut() = StatusCode::BAD_GATEWAY;
     }
-    refusal_for_e2b(response, whole)
+    add_e2b_error_fields(response, whole)
 }

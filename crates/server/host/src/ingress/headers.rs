@@ -9,8 +9,9 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version};
 use roost_types::{Code, Name, Result};
 
-use super::http1::{MAX_HEAD_BYTES, MAX_HEADERS, Parsed, header_room, items_of};
-use super::ticket::Framing;
+use super::forward::Framing;
+use super::http1::{Parsed, header_room, items_of};
+use crate::tuning::{MAX_HEAD_BYTES, MAX_HEADERS};
 
 pub const TOKEN: HeaderName = HeaderName::from_static("roost-token");
 pub const OWNER: HeaderName = HeaderName::from_static("roost-host");
@@ -18,7 +19,7 @@ pub const EPOCH: HeaderName = HeaderName::from_static("roost-epoch");
 pub const WAKE: HeaderName = HeaderName::from_static("roost-wake");
 pub const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
-/// How many headers hosts add to an answer.
+/// How many headers hosts add to a response.
 const OWN_HEADERS: usize = 6;
 
 /// The machine whose address `request` is for, if it is for one.
@@ -40,7 +41,7 @@ pub fn machine_addressed<B>(request: &Request<B>, domain: &str) -> Option<Name> 
 ///
 /// hyper has checked that no part holds a line's end, nor the first line's parts a space. Only
 /// this function says how the body is framed, so a request cannot be read in two ways.
-pub fn write_request(request: &Parts, length: Option<u64>) -> Result<(Bytes, Framing)> {
+pub fn write_request_head(request: &Parts, length: Option<u64>) -> Result<(Bytes, Framing)> {
     let Parts { method, uri, version, headers, .. } = request;
     if method == Method::CONNECT {
         return Err(Code::BadRequest.because("a machine's address is not a proxy"));
@@ -98,7 +99,7 @@ impl Lines {
         }
     }
 
-    /// Adds those that a client may send its guest, and says how many they were.
+    /// Adds the headers that a client may send its guest, and returns how many they were.
     fn add_all(&mut self, headers: &HeaderMap, is_http2: bool) -> usize {
         let private = private(items(headers, CONNECTION));
         let mut count = 0;
@@ -125,8 +126,8 @@ impl Lines {
     }
 }
 
-/// What a client is to see of the head of its guest's answer.
-pub fn read_answer(bytes: &Bytes) -> Option<(StatusCode, HeaderMap)> {
+/// What a client is to see of the head of its guest's response.
+pub fn read_response_head(bytes: &Bytes) -> Option<(StatusCode, HeaderMap)> {
     let mut room = header_room();
     let head = Parsed::from(bytes, &mut room).ok()??;
     let status = StatusCode::from_u16(head.status).ok()?;
@@ -142,7 +143,7 @@ pub fn read_answer(bytes: &Bytes) -> Option<(StatusCode, HeaderMap)> {
     Some((status, headers))
 }
 
-/// The same for its trailers.
+/// What a client is to see of the trailers of its guest's response.
 pub fn read_trailers(bytes: &Bytes) -> Option<HeaderMap> {
     match httparse::parse_headers(bytes, &mut [httparse::EMPTY_HEADER; MAX_HEADERS]) {
         Ok(httparse::Status::Complete((_, headers))) => read_all(bytes, headers, &[]),
@@ -165,7 +166,8 @@ fn read_all(
     Some(map)
 }
 
-/// False for what only Roost may say, what frames a body, and what concerns only one connection.
+/// Whether a header may pass between a client and a guest. Roost's own may not, nor those that
+/// frame a body, nor hop-by-hop headers.
 fn may_cross(name: &HeaderName) -> bool {
     let text = name.as_str();
     !(text.starts_with("roost-")
@@ -174,7 +176,7 @@ fn may_cross(name: &HeaderName) -> bool {
         || matches!(*name, PROXY_AUTHENTICATE | PROXY_AUTHORIZATION))
 }
 
-/// The headers that the items of `Connection` keep to that connection.
+/// The hop-by-hop headers that the items of `Connection` name.
 fn private<'a>(items: impl Iterator<Item = &'a [u8]>) -> Vec<HeaderName> {
     items.filter_map(|item| HeaderName::from_bytes(item).ok()).filter(may_cross).collect()
 }
@@ -207,7 +209,7 @@ mod tests {
     }
 
     fn prepared(request: Request<()>) -> Vec<String> {
-        let (head, _) = write_request(&request.into_parts().0, Some(0)).unwrap();
+        let (head, _) = write_request_head(&request.into_parts().0, Some(0)).unwrap();
         let text = str::from_utf8(&head).unwrap().strip_suffix("\r\n\r\n").unwrap();
         let mut lines: Vec<_> = text.split("\r\n").map(String::from).collect();
         lines.sort();
@@ -282,7 +284,7 @@ mod tests {
             let headers: Vec<_> = headers.iter().map(|(name, value)| (&**name, &**value)).collect();
             let request = request("/", &headers);
             machine_addressed(&request, "localhost");
-            if let Ok((head, _)) = write_request(&request.into_parts().0, length) {
+            if let Ok((head, _)) = write_request_head(&request.into_parts().0, length) {
                 let mut room = [httparse::EMPTY_HEADER; 16];
                 let mut read = httparse::Request::new(&mut room);
                 prop_assert_eq!(read.parse(&head), Ok(httparse::Status::Complete(head.len())));
@@ -296,11 +298,11 @@ mod tests {
         #[test]
         fn a_guests_junk_never_leaves_a_roost_header(headers in junk_headers(), junk: Vec<u8>) {
             let lines: String = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
-            let head = read_answer(&format!("HTTP/1.1 200 OK\r\n{lines}\r\n").into()).map(|it| it.1);
+            let head = read_response_head(&format!("HTTP/1.1 200 OK\r\n{lines}\r\n").into()).map(|it| it.1);
             for read in [head, read_trailers(&format!("{lines}\r\n").into())].iter().flatten() {
                 prop_assert!(read.keys().all(|name| !name.as_str().starts_with("roost-")));
             }
-            drop((read_answer(&junk.clone().into()), read_trailers(&junk.into())));
+            drop((read_response_head(&junk.clone().into()), read_trailers(&junk.into())));
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Finds where a guest's answer ends (RFC 9112, section 6). No I/O, and no trust in the guest.
+//! Finds where a guest's response ends (RFC 9112, section 6). It does no I/O, and does not trust
+//! the guest.
 
 use std::mem::MaybeUninit;
 
@@ -6,14 +7,11 @@ use bytes::{Buf, Bytes, BytesMut};
 use httparse::{Header, Status};
 use roost_peer::Piece;
 
-/// What hyper reads by default, less the few that hosts add.
-pub const MAX_HEADERS: usize = 90;
-pub const MAX_HEAD_BYTES: usize = 64 << 10;
-const MAX_CHUNK_LINE_BYTES: usize = 4 << 10;
+use crate::tuning::{MAX_CHUNK_LINE_BYTES, MAX_HEAD_BYTES, MAX_HEADERS};
 
-/// Why an answer cannot be read.
+/// Why a response cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unreadable {
+pub enum InvalidResponse {
     #[error("a guest's answer may have {MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes in all")]
     TooLarge,
     #[error("the guest's answer is not HTTP/1.1")]
@@ -39,23 +37,26 @@ pub struct Parsed<'a> {
 }
 
 impl<'a> Parsed<'a> {
-    /// None if there is more of it to come.
+    /// Parses the head at the front of `input`. Returns None if more of it is to come.
     pub fn from(
         input: &'a [u8],
         room: &'a mut [MaybeUninit<Header<'a>>],
-    ) -> Result<Option<Self>, Unreadable> {
+    ) -> Result<Option<Self>, InvalidResponse> {
         let (mut head, config) =
             (httparse::Response::new(&mut []), httparse::ParserConfig::default());
         let allowed = &input[..input.len().min(MAX_HEAD_BYTES)];
         match config.parse_response_with_uninit_headers(&mut head, allowed, room) {
             Ok(Status::Complete(bytes)) => {
-                let status = head.code.filter(|code| *code >= 100).ok_or(Unreadable::Malformed)?;
+                let status =
+                    head.code.filter(|code| *code >= 100).ok_or(InvalidResponse::Malformed)?;
                 let is_http_10 = head.version == Some(0);
                 Ok(Some(Self { bytes, status, headers: head.headers, is_http_10 }))
             }
             Ok(Status::Partial) if input.len() < MAX_HEAD_BYTES => Ok(None),
-            Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => Err(Unreadable::TooLarge),
-            Err(_) => Err(Unreadable::Malformed),
+            Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => {
+                Err(InvalidResponse::TooLarge)
+            }
+            Err(_) => Err(InvalidResponse::Malformed),
         }
     }
 
@@ -70,7 +71,7 @@ impl<'a> Parsed<'a> {
     }
 
     /// The length that the head gives its body. A `Transfer-Encoding` overrides any.
-    pub fn length(&self) -> Result<Option<u64>, Unreadable> {
+    pub fn length(&self) -> Result<Option<u64>, InvalidResponse> {
         let mut lengths = self.items("content-length").map(|item| {
             let digits = str::from_utf8(item).ok().filter(|_| !item.starts_with(b"+"));
             digits?.parse::<u64>().ok().filter(|length| *length <= i64::MAX as u64)
@@ -78,24 +79,24 @@ impl<'a> Parsed<'a> {
         match lengths.next() {
             Some(_) if self.items("transfer-encoding").next().is_some() => Ok(None),
             Some(first @ Some(_)) if lengths.all(|other| other == first) => Ok(first),
-            Some(_) => Err(Unreadable::Malformed),
+            Some(_) => Err(InvalidResponse::Malformed),
             None => Ok(None),
         }
     }
 
-    fn body(&self, is_for_head: bool) -> Result<Rest, Unreadable> {
+    fn body(&self, is_for_head: bool) -> Result<Rest, InvalidResponse> {
         let length = self.length()?;
         Ok(match self.items("transfer-encoding").last() {
             _ if self.status == 101 => Rest::UntilClose,
             _ if is_for_head || matches!(self.status, 204 | 304) => Rest::Bytes(0),
-            Some(_) if self.is_http_10 => return Err(Unreadable::Malformed),
+            Some(_) if self.is_http_10 => return Err(InvalidResponse::Malformed),
             Some(last) if last.eq_ignore_ascii_case(b"chunked") => Rest::ChunkLine,
             _ => length.map_or(Rest::UntilClose, Rest::Bytes),
         })
     }
 }
 
-/// The head of an answer, and what it says of the connection.
+/// The head of a response, and what it says of the connection.
 #[derive(Debug, PartialEq)]
 pub struct Head {
     pub bytes: Bytes,
@@ -108,7 +109,7 @@ pub struct Head {
 
 impl Head {
     /// Takes the final head from the front of `input`, with any interim ones before it.
-    pub fn take(input: &mut BytesMut, is_for_head: bool) -> Result<Option<Self>, Unreadable> {
+    pub fn take(input: &mut BytesMut, is_for_head: bool) -> Result<Option<Self>, InvalidResponse> {
         loop {
             let mut room = header_room();
             let Some(head) = Parsed::from(input, &mut room)? else { return Ok(None) };
@@ -146,7 +147,7 @@ impl Rest {
     pub const NOTHING: Self = Self::Bytes(0);
 
     /// Takes the next piece from the front of `input`, if there is one.
-    pub fn take(&mut self, input: &mut BytesMut) -> Result<Option<Piece>, Unreadable> {
+    pub fn take(&mut self, input: &mut BytesMut) -> Result<Option<Piece>, InvalidResponse> {
         while !input.is_empty() {
             let most = match self {
                 Self::Bytes(0) => break,
@@ -167,8 +168,9 @@ impl Rest {
         Ok(None)
     }
 
-    /// False if the line is not all there.
-    fn skip_line(&mut self, input: &mut BytesMut) -> Result<bool, Unreadable> {
+    /// Consumes a chunk's size line or its final line break. Returns false if the line is
+    /// incomplete.
+    fn skip_line(&mut self, input: &mut BytesMut) -> Result<bool, InvalidResponse> {
         let (bytes, next) = match (*self, &input[..]) {
             (Self::Chunk(_), b"\r") => return Ok(false),
             (Self::Chunk(_), [b'\r', b'\n', ..]) => (2, Self::ChunkLine),
@@ -177,23 +179,23 @@ impl Rest {
                     Ok(Status::Complete((bytes, 0))) => (bytes, Self::Trailers),
                     Ok(Status::Complete((bytes, size))) => (bytes, Self::Chunk(size)),
                     Ok(Status::Partial) if input.len() < MAX_CHUNK_LINE_BYTES => return Ok(false),
-                    _ => return Err(Unreadable::Malformed),
+                    _ => return Err(InvalidResponse::Malformed),
                 }
             }
-            _ => return Err(Unreadable::Malformed),
+            _ => return Err(InvalidResponse::Malformed),
         };
         input.advance(bytes);
         *self = next;
         Ok(true)
     }
 
-    fn take_trailers(&mut self, input: &mut BytesMut) -> Result<Option<Piece>, Unreadable> {
+    fn take_trailers(&mut self, input: &mut BytesMut) -> Result<Option<Piece>, InvalidResponse> {
         let allowed = &input[..input.len().min(MAX_HEAD_BYTES)];
         let (bytes, has_any) =
             match httparse::parse_headers(allowed, &mut [httparse::EMPTY_HEADER; MAX_HEADERS]) {
                 Ok(Status::Complete((bytes, headers))) => (bytes, !headers.is_empty()),
                 Ok(Status::Partial) if input.len() < MAX_HEAD_BYTES => return Ok(None),
-                _ => return Err(Unreadable::Malformed),
+                _ => return Err(InvalidResponse::Malformed),
             };
         *self = Self::NOTHING;
         let trailers = input.split_to(bytes).freeze();
@@ -215,8 +217,8 @@ mod tests {
         2;x=y\r\nab\r\nA\r\n0\r\n\r\ncdefg\r\n0\r\nSum: 1\r\n\r\n\
         HTTP/1.0 200 OK\r\n\r\nHTTP/1.1 200 OK\r\n\r\n";
 
-    /// Each answer's body and trailers, as one text.
-    fn read_all(bytes: &[u8], at_once: usize) -> Result<Vec<String>, Unreadable> {
+    /// Each response's body and trailers, as one text.
+    fn read_all(bytes: &[u8], at_once: usize) -> Result<Vec<String>, InvalidResponse> {
         let (mut input, mut rest, mut bodies) = (BytesMut::new(), Rest::NOTHING, Vec::new());
         for arrived in bytes.chunks(at_once) {
             input.extend_from_slice(arrived);

@@ -1,20 +1,21 @@
-//! Requests for machines' addresses. This is the hot path: hyper reads what clients send, and from
-//! there to the guest and back a request is bytes that are looked at as little as is safe.
+//! Requests for machines' addresses. This is the hot path. hyper parses what a client sends, and
+//! from there to the guest and back, messages are bytes that are parsed as little as is safe.
 //!
 //! ```text
-//! client ─► Ingress::enter ─► Node::dispatch ─► here ───────────────────────► visit ─► guest
-//!                                            └► there ─► Ingress::receive ─┘
+//! client ─► serve_client ─► Node::dispatch ─► this host owns it ──────────► call_guest ─► guest
+//!                                          └► a peer owns it ─► serve_peer ─┘
 //! ```
 
 pub mod agent;
+mod forward;
+mod guest_connection;
 mod headers;
-mod holds;
 mod http1;
-mod link;
-mod release;
-mod ticket;
-mod upload;
-mod visit;
+mod in_flight;
+mod owner;
+mod pool;
+mod request_body;
+mod response;
 
 use std::sync::Arc;
 
@@ -29,66 +30,51 @@ use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 use tokio::sync::Semaphore;
 
+use self::forward::{Framing, GuestResponse, RequestHead};
 pub use self::headers::{TOKEN, machine_addressed};
-use self::holds::Holds;
-pub use self::http1::MAX_HEAD_BYTES;
-use self::release::release;
-use self::ticket::{Answer, Framing, Ticket};
-use self::upload::Upgrade;
-use self::visit::visit;
-use crate::access::{Tokens, is_public};
-use crate::body::{Body, whole};
-use crate::connections::Connection;
-use crate::meters::Waits;
-use crate::refusal::refusal;
+use self::in_flight::InFlight;
+use self::owner::call_guest;
+use self::request_body::Upgrade;
+use self::response::to_client;
+use crate::auth::{Tokens, is_public};
+use crate::body::Body;
+use crate::connection::Connection;
+use crate::metrics::WaitHistograms;
+use crate::tuning::MAX_FORWARDED_BYTES;
 
-/// Room for the requests that other hosts have sent whole, until their guests have them.
-const MAX_FORWARDED_BYTES: usize = 128 << 20;
-
-/// Takes requests to guests, on this host or another, and brings their answers back.
+/// Takes requests to guests, on this host or another, and brings their responses back.
 pub struct Ingress {
     env: Env,
     node: Node,
     peer_client: Arc<PeerClient>,
     tokens: Arc<Tokens>,
-    holds: Holds,
+    in_flight: InFlight,
     interruptions: agent::Interruptions,
     forwarded_bytes: Semaphore,
-    waits: Waits,
+    waits: WaitHistograms,
 }
 
 impl Ingress {
-    /// The ingress of the host that `node` decides for.
+    /// Makes the ingress of the host whose decisions `node` makes.
     pub fn new(env: Env, node: Node, peer_client: Arc<PeerClient>, tokens: Arc<Tokens>) -> Self {
-        let (holds, forwarded_bytes) = (Holds::default(), Semaphore::new(MAX_FORWARDED_BYTES));
-        let (interruptions, waits) = (agent::Interruptions::default(), Waits::register());
-        Self { env, node, peer_client, tokens, holds, interruptions, forwarded_bytes, waits }
+        let (in_flight, forwarded_bytes) =
+            (InFlight::default(), Semaphore::new(MAX_FORWARDED_BYTES));
+        let (interruptions, waits) = (agent::Interruptions::default(), WaitHistograms::register());
+        Self { env, node, peer_client, tokens, in_flight, interruptions, forwarded_bytes, waits }
     }
 
-    /// What decides for this host.
+    /// The node that makes this host's decisions.
     pub fn node(&self) -> &Node {
         &self.node
     }
 
-    /// How many requests are in hand.
-    pub fn held(&self) -> usize {
-        self.holds.count()
+    /// How many requests are in flight.
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.count()
     }
 
-    /// Answers a client's request for a `port` of `machine`, or for its default one.
-    pub async fn enter(
-        &self,
-        id: TraceId,
-        machine: &Name,
-        port: Option<u16>,
-        request: Request<Incoming>,
-        arrived: Instant,
-    ) -> Response<Body> {
-        let outcome = self.carry(id, machine, port, request, arrived).await;
-        outcome.unwrap_or_else(|error| refusal(&error).map(whole))
-    }
-
-    async fn carry(
+    /// Serves a client's request for a `port` of `machine`, or for its default port.
+    pub async fn serve_client(
         &self,
         id: TraceId,
         machine: &Name,
@@ -101,20 +87,21 @@ impl Ingress {
         let credential = self.authorize(machine, port, &request, deadline).await?;
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
-        let hold = self.holds.take(machine)?;
+        let guard = self.in_flight.acquire(machine)?;
         if port == agent::PORT && request.uri.path() == "/health" {
             let Self { env, node, interruptions, .. } = self;
             let target = Target { life: credential.life(), ..machine.into() };
             return Box::pin(agent::health(env, node, interruptions, target, deadline)).await;
         }
-        let (head, framing) = headers::write_request(&request, upload::length(&incoming))?;
+        let (bytes, framing) =
+            headers::write_request_head(&request, request_body::length(&incoming))?;
         if self.env.now() >= deadline {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
         }
         let late = |_| Code::Unavailable.because("the request's body did not arrive in time");
         let received = self
             .env
-            .timeout_at(deadline, upload::receive(incoming, &self.tokens))
+            .timeout_at(deadline, request_body::receive(incoming, &self.tokens))
             .await
             .map_err(late)?;
         let (mut content, _room) = received.map_err(|broken| Code::BadRequest.because(broken))?;
@@ -125,27 +112,29 @@ impl Ingress {
                 upgrade
             });
         let is_safe = matches!(request.method, Method::GET | Method::HEAD);
-        // Its headers keep the 8 KiB buffer that they were read into, and it may be held for long.
+        // The parsed headers keep the 8 KiB buffer that they were read into, and the request may
+        // wait long.
         drop(request);
-        let mut journey = Journey {
+        let mut routed = RoutedRequest {
             ingress: self,
-            ticket: Ticket { id, machine: machine.clone(), port, credential, head, framing },
+            head: RequestHead { id, machine: machine.clone(), port, credential, bytes, framing },
             body: content.into(),
             is_safe,
             deadline,
         };
-        let mut outcome = self.node.dispatch(machine, deadline, &mut journey).await;
+        let mut outcome = self.node.dispatch(machine, deadline, &mut routed).await;
         if port == agent::PORT {
             outcome = self.interruptions.watch(&self.env, machine, outcome);
         }
-        let answer = outcome?;
+        let response = outcome?;
         let waited = self.env.now() - arrived;
-        self.waits.record(answer.receipt.wake, waited);
-        release(answer, waited, hold, upgrade)
+        self.waits.record(response.head.wake, waited);
+        to_client(response, waited, guard, upgrade)
     }
 
-    /// What the request has to show the machine's owner, if it is worth sending there. A stranger is
-    /// judged by the replica alone, so no name that it asks for can cost a call on the bucket.
+    /// The credential to present to the machine's owner, if the request is worth sending there. A
+    /// request without a token is judged by the replica alone, so no name that it asks for can cost
+    /// a call on the bucket.
     async fn authorize(
         &self,
         machine: &Name,
@@ -155,7 +144,7 @@ impl Ingress {
     ) -> Result<Credential> {
         let token = request.headers.get(TOKEN).map(HeaderValue::as_bytes);
         let caller = self.tokens.identify(token, Some(&self.node), deadline).await?;
-        Connection::note(&request.extensions, &caller);
+        Connection::attribute(&request.extensions, &caller);
         let credential = caller.at_address(machine);
         if credential != Credential::None {
             Ok(credential)
@@ -168,68 +157,70 @@ impl Ingress {
         }
     }
 
-    /// Answers a request that another host has forwarded, taking this one for the owner.
-    pub async fn receive(&self, request: Message, deadline: Instant) -> Message {
-        let Ok(ticket) = Ticket::decode(&request.head) else {
+    /// Serves a request that a peer has forwarded because it takes this host for the owner.
+    pub async fn serve_peer(&self, message: Message, deadline: Instant) -> Message {
+        let Ok(head) = RequestHead::decode(&message.head) else {
             let error = Code::Unavailable.because("the hosts run versions that do not fit");
-            return ticket::pack(Err(RouteError::Failed(error)));
+            return forward::pack(Err(RouteError::Failed(error)));
         };
-        let outcome = self.visit_for_peer(&ticket, request.content, deadline).await;
-        ticket::pack(outcome.inspect_err(|route_error| {
-            tracing::debug!(request = %ticket.id, machine = %ticket.machine, ?route_error, "bounced");
+        let outcome = self.call_guest_for_peer(&head, message.content, deadline).await;
+        forward::pack(outcome.inspect_err(|route_error| {
+            tracing::debug!(request = %head.id, machine = %head.machine, ?route_error, "routing failed");
         }))
     }
 
-    async fn visit_for_peer(
+    async fn call_guest_for_peer(
         &self,
-        ticket: &Ticket,
+        head: &RequestHead,
         content: Content,
         deadline: Instant,
-    ) -> Result<Answer, RouteError> {
-        let hold = self.holds.take(&ticket.machine).map_err(RouteError::Failed)?;
+    ) -> Result<GuestResponse, RouteError> {
+        let guard = self.in_flight.acquire(&head.machine).map_err(RouteError::Failed)?;
         let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
         let _room = self.forwarded_bytes.try_acquire_many(bytes as u32).map_err(|_| {
             RouteError::Failed(Code::Overloaded.because("the machine's host has too much in hand"))
         })?;
-        let mut answer = visit(&self.env, &self.node, ticket, &content.into(), deadline).await?;
-        if let Content::Stream(flow) = answer.content {
-            answer.content = Content::Stream(hold.for_the_length_of(flow));
+        let mut response =
+            call_guest(&self.env, &self.node, head, &content.into(), deadline).await?;
+        if let Content::Stream(pieces) = response.content {
+            response.content = Content::Stream(guard.attach_to(pieces));
         }
-        Ok(answer)
+        Ok(response)
     }
 }
 
 /// One request, as the node sends it to one supposed owner after another.
-struct Journey<'a> {
+struct RoutedRequest<'a> {
     ingress: &'a Ingress,
-    ticket: Ticket,
+    head: RequestHead,
     body: RequestBody,
     /// Whether it is a GET or a HEAD.
     is_safe: bool,
     deadline: Instant,
 }
 
-impl Journey<'_> {
-    /// Breaks `answer` off if the lease of `owner` ends while more of it is awaited. An owner that
+impl RoutedRequest<'_> {
+    /// Aborts `response` if the lease of `owner` ends while more of it is awaited. An owner that
     /// has lost the bucket cannot read that for itself, and would keep a quiet stream open.
-    fn within_lease(&self, mut answer: Answer, owner: IncarnationId) -> Answer {
-        let Content::Stream(flow) = answer.content else { return answer };
-        let next = move |(mut flow, node): (ContentStream, Node)| async move {
+    fn within_lease(&self, mut response: GuestResponse, owner: IncarnationId) -> GuestResponse {
+        let Content::Stream(pieces) = response.content else { return response };
+        let next = move |(mut pieces, node): (ContentStream, Node)| async move {
             let piece = tokio::select! {
                 biased;
-                piece = flow.try_next() => piece?,
+                piece = pieces.try_next() => piece?,
                 () = node.lease_ended(owner) => return Err(Broken),
             };
-            Ok(piece.map(|piece| (piece, (flow, node))))
+            Ok(piece.map(|piece| (piece, (pieces, node))))
         };
-        answer.content =
-            Content::Stream(stream::try_unfold((flow, self.ingress.node.clone()), next).boxed());
-        answer
+        response.content =
+            Content::Stream(stream::try_unfold((pieces, self.ingress.node.clone()), next).boxed());
+        response
     }
 
-    /// A bounce that had no effect is final too, if part of a streamed body went with it.
-    fn judge(&self, route_error: RouteError) -> RouteError {
-        tracing::debug!(request = %self.ticket.id, ?route_error, "bounced");
+    /// Makes an error final if part of a streamed body has been consumed, since then the request
+    /// cannot be sent elsewhere.
+    fn classify(&self, route_error: RouteError) -> RouteError {
+        tracing::debug!(request = %self.head.id, ?route_error, "routing failed");
         match route_error {
             RouteError::Unanswered | RouteError::Failed(_) => route_error,
             _ if self.body.is_intact() => route_error,
@@ -240,27 +231,27 @@ impl Journey<'_> {
     }
 }
 
-impl RoutedCall for Journey<'_> {
-    type Output = Answer;
+impl RoutedCall for RoutedRequest<'_> {
+    type Output = GuestResponse;
 
-    async fn here(&mut self) -> Result<Answer, RouteError> {
+    async fn here(&mut self) -> Result<GuestResponse, RouteError> {
         let Ingress { env, node, .. } = self.ingress;
-        let outcome = visit(env, node, &self.ticket, &self.body, self.deadline).await;
-        let outcome = outcome.map(|answer| self.within_lease(answer, node.incarnation_id()));
-        outcome.map_err(|route_error| self.judge(route_error))
+        let outcome = call_guest(env, node, &self.head, &self.body, self.deadline).await;
+        let outcome = outcome.map(|response| self.within_lease(response, node.incarnation_id()));
+        outcome.map_err(|route_error| self.classify(route_error))
     }
 
-    async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
-        let (peer_client, head) = (&self.ingress.peer_client, Bytes::from(self.ticket.encode()));
+    async fn there(&mut self, route: Route) -> Result<GuestResponse, RouteError> {
+        let (peer_client, encoded) = (&self.ingress.peer_client, Bytes::from(self.head.encode()));
         let outcome =
-            peer_client.forward(route.owner, route.via, &head, &self.body, self.deadline).await;
+            peer_client.forward(route.owner, route.via, &encoded, &self.body, self.deadline).await;
         let outcome = outcome.map_err(|error| match error {
             CallError::NotDelivered => RouteError::Unreachable,
             CallError::Unanswered => RouteError::Unanswered,
         });
         let outcome =
-            outcome.and_then(ticket::unpack).map_err(|route_error| self.judge(route_error));
-        outcome.map(|answer| self.within_lease(answer, route.incarnation))
+            outcome.and_then(forward::unpack).map_err(|route_error| self.classify(route_error));
+        outcome.map(|response| self.within_lease(response, route.incarnation))
     }
 
     fn may_repeat(&self) -> bool {

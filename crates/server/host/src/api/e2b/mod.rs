@@ -20,7 +20,7 @@ use roost_types::{Code, Error, Profile, Result};
 
 use super::Api;
 use super::extract::{Call, Reply};
-use crate::refusal::refusal_for_e2b;
+use crate::error::add_e2b_error_fields;
 
 pub fn routes() -> Router<Arc<Api>> {
     let mut router = Router::new();
@@ -74,7 +74,7 @@ async fn translate(mut request: Request, next: Next) -> Response {
         && ["/sandboxes", "/fork", "/snapshots"]
             .iter()
             .any(|end| request.uri().path().ends_with(end));
-    let mut response = refusal_for_e2b(next.run(request).await, Into::into);
+    let mut response = add_e2b_error_fields(next.run(request).await, Into::into);
     if would_make_another && response.status() == StatusCode::BAD_GATEWAY {
         response.headers_mut().insert("should-retry", HeaderValue::from_static("false"));
     }

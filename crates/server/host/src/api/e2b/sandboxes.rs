@@ -17,8 +17,8 @@ use serde_json::{Value, json};
 use super::{profile_of, refuse_any, snapshots, unsupported};
 use crate::api::Api;
 use crate::api::extract::{Call, IdempotencyKey, Input, MachineCall, Reply, bearer};
+use crate::error::error_response_as;
 use crate::ingress::agent::counts_as_running;
-use crate::refusal::refusal_as;
 
 /// The SDKs choose their features by this version of E2B's own agent.
 const ENVD_VERSION: &str = "0.6.4";
@@ -178,7 +178,8 @@ impl Api {
     }
 
     pub(super) fn state_name(&self, machine: &MachineInfo) -> &'static str {
-        // E2B has no word for a state that is not known, and `paused` would say that it has been saved.
+        // E2B has no word for a state that is not known, and `paused` would say that it has been
+        // saved.
         let is_unknown = machine.state == MachineState::Unknown;
         if is_unknown || counts_as_running(&self.env, machine) { "running" } else { "paused" }
     }
@@ -280,7 +281,7 @@ pub async fn pause(
     call.node.suspend(call.target()).await?;
     Ok(match machine.state {
         MachineState::Asleep if !was_running => {
-            refusal_as(StatusCode::CONFLICT, "paused", "it is paused already", false)
+            error_response_as(StatusCode::CONFLICT, "paused", "it is paused already", false)
                 .into_response()
         }
         _ => StatusCode::NO_CONTENT.into_response(),

@@ -16,12 +16,10 @@ use serde_json::Value;
 use super::{profile_of, refuse_any, snapshots};
 use crate::api::Api;
 use crate::api::extract::{Call, Reply};
+use crate::tuning::{MAX_SEARCH_CANDIDATES, SEARCH_CONCURRENCY};
 
 /// E2B's own limit, and its default.
 const MAX_PAGE: usize = 100;
-/// A page may be short, or even empty, if this many machines were asked in vain.
-const MAX_ASKED: usize = 1000;
-const ASKED_AT_ONCE: usize = 32;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -73,12 +71,13 @@ impl Search {
         show: impl Fn(&MachineInfo, &Profile) -> Option<Value>,
     ) -> Result<Response> {
         let limit = self.limit.unwrap_or(MAX_PAGE).clamp(1, MAX_PAGE);
-        let names = node.candidates(wanted, self.next_token.as_ref(), MAX_ASKED + 1);
+        let names = node.candidates(wanted, self.next_token.as_ref(), MAX_SEARCH_CANDIDATES + 1);
         let ask = |name: Name| async move { node.machine((&name).into()).await };
-        let mut answers = stream::iter(names.clone()).map(ask).buffered(ASKED_AT_ONCE.min(limit));
+        let mut answers =
+            stream::iter(names.clone()).map(ask).buffered(SEARCH_CONCURRENCY.min(limit));
         let deadline = api.env.now() + REQUEST_DEADLINE;
         let (mut found, mut asked) = (Vec::new(), 0);
-        while found.len() < limit && asked < MAX_ASKED {
+        while found.len() < limit && asked < MAX_SEARCH_CANDIDATES {
             match api.env.timeout_at(deadline, answers.next()).await {
                 Ok(Some(Ok(machine))) => found.extend(show(&machine, profile_of(&machine)?)),
                 Ok(Some(Err(error))) if error.code == Code::NotFound => {}

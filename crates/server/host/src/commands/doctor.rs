@@ -16,15 +16,9 @@ use roost_qemu::{Accel, Policy, QemuDriver};
 use roost_store::{Bucket, Class, Condition, ConditionsError, Part, StoreError};
 use roost_types::{Env, SystemRuntime};
 
-use crate::args::{Secrets, check_advertised, cluster_keys, resolve, secret};
-use crate::process::raise_descriptor_limit;
-
-/// Half are for clients' connections, and a running guest takes several.
-const ENOUGH_DESCRIPTORS: u64 = 16_384;
-const BUCKET_PATIENCE: Duration = Duration::from_secs(15);
-const TIMED_WRITES: usize = 5;
-/// A lease is renewed with one write, and lapses if a few of them in a row are late.
-const SLOW_WRITE: Duration = Duration::from_millis(300);
+use crate::process::args::{Secrets, check_advertised, cluster_keys, resolve, secret};
+use crate::process::descriptors::{max_client_connections, raise_descriptor_limit};
+use crate::tuning::{BUCKET_STARTUP_TIMEOUT, EXPECTED_DESCRIPTORS, SLOW_WRITE, TIMED_WRITES};
 
 /// The flags of `roost doctor`: those of `roost host`, so one environment serves both.
 #[derive(Debug, clap::Args)]
@@ -160,9 +154,12 @@ fn qemu() -> Finding {
 
 fn descriptors() -> Finding {
     match raise_descriptor_limit() {
-        limit @ ENOUGH_DESCRIPTORS.. => Fine.because(format!("a host may have {limit}")),
+        limit @ EXPECTED_DESCRIPTORS.. => Fine.because(format!("a host may have {limit}")),
         limit => Weak
-            .because(format!("a host may have only {limit}, and so {} clients", limit / 2))
+            .because(format!(
+                "a host may have only {limit}, and so {} clients",
+                max_client_connections(limit)
+            ))
             .fix("set LimitNOFILE=262144 in its systemd unit, or raise `ulimit -Hn`"),
     }
 }
@@ -175,7 +172,7 @@ fn client_port(address: SocketAddr) -> Finding {
 }
 
 fn certificate(chain: PathBuf, key: PathBuf) -> Finding {
-    match crate::tls::acceptor(&Env::new(SystemRuntime::current()), chain, key) {
+    match crate::listener::tls::acceptor(&Env::new(SystemRuntime::current()), chain, key) {
         Ok(_) => Fine.because("the certificate and its key can be read, and fit"),
         Err(error) => Broken
             .because(error)
@@ -264,14 +261,14 @@ async fn bucket(url: &str, endpoint: Option<&str>) -> Finding {
         let timed = time_writes(&bucket, &key).await;
         timed.map_err(|error| Broken.because(ConditionsError::Unavailable(error)))
     };
-    match env.timeout(BUCKET_PATIENCE, examined).await {
+    match env.timeout(BUCKET_STARTUP_TIMEOUT, examined).await {
         Ok(Ok(write)) if write > SLOW_WRITE => Weak
             .because(format!("a write takes {write:.0?}, so leases may lapse"))
             .fix("use a bucket in the hosts' own region"),
         Ok(Ok(write)) => Fine.because(format!("conditional writes work, and take {write:.0?}")),
         Ok(Err(finding)) => finding,
         Err(_) => Broken
-            .because(format!("it did not answer in {BUCKET_PATIENCE:?}"))
+            .because(format!("it did not answer in {BUCKET_STARTUP_TIMEOUT:?}"))
             .fix("check --bucket-endpoint, the credentials, and the firewall between"),
     }
 }

@@ -3,47 +3,56 @@
 //! Peers cannot tell a dead host from a slow one, so they wait out a term. This computer's kernel
 //! can tell. Nothing rests on the crash monitor: if it dies too, or fails, the term is waited out.
 
+use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
 
 use anyhow::Context;
 use roost_fence::Fence;
+use roost_node::Node;
 use roost_store::Bucket;
 use roost_types::{Env, IncarnationId, SystemRuntime};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
 
-const NAME: &str = "roost-monitor";
-/// How long it outlives its host at most. Any later, and it would save the peers little.
-const PATIENCE: Duration = Duration::from_secs(1);
+use crate::tuning::{CRASH_MONITOR_TIMEOUT, MAINTENANCE_INTERVAL};
 
-/// The host's handle on its crash monitor. Dropping it dismisses the crash monitor.
+const NAME: &str = "roost-monitor";
+
+/// The host's handle on its crash monitor, which is killed when this is dropped.
 pub struct CrashMonitor {
     /// The bucket and, if there is one, its endpoint.
     bucket: Vec<String>,
-    on_duty: Option<(IncarnationId, Child)>,
+    running: Option<(IncarnationId, Child)>,
 }
 
 impl CrashMonitor {
     pub fn new(bucket: &str, endpoint: Option<&str>) -> Self {
         let bucket = std::iter::once(bucket).chain(endpoint).map(Into::into).collect();
-        Self { bucket, on_duty: None }
+        Self { bucket, running: None }
     }
 
-    /// Sees to it that a crash monitor is waiting to end the lease of `incarnation`.
-    pub fn appoint(&mut self, incarnation: IncarnationId) {
-        if let Some((ward, child)) = &mut self.on_duty
-            && *ward == incarnation
+    /// Keeps a crash monitor running for each incarnation of `node` in turn.
+    pub async fn keep_running(&mut self, env: &Env, node: &Node) -> Infallible {
+        loop {
+            self.ensure_running(node.incarnation_id());
+            env.sleep_coarsely(MAINTENANCE_INTERVAL).await;
+        }
+    }
+
+    /// Makes sure that a crash monitor is waiting to end the lease of `incarnation`.
+    fn ensure_running(&mut self, incarnation: IncarnationId) {
+        if let Some((watched, child)) = &mut self.running
+            && *watched == incarnation
             && matches!(child.try_wait(), Ok(None))
         {
             return;
         }
-        self.dismiss();
+        self.stop();
         match self.spawn(incarnation) {
-            Ok(child) => self.on_duty = Some((incarnation, child)),
+            Ok(child) => self.running = Some((incarnation, child)),
             Err(error) => tracing::warn!(%error, "cannot start the crash monitor"),
         }
     }
@@ -66,8 +75,8 @@ impl CrashMonitor {
             .spawn()
     }
 
-    fn dismiss(&mut self) {
-        if let Some((_, mut child)) = self.on_duty.take() {
+    fn stop(&mut self) {
+        if let Some((_, mut child)) = self.running.take() {
             drop(child.kill().and_then(|()| child.wait()));
         }
     }
@@ -75,28 +84,29 @@ impl CrashMonitor {
 
 impl Drop for CrashMonitor {
     fn drop(&mut self) {
-        self.dismiss();
+        self.stop();
     }
 }
 
-/// If this process was started as a crash monitor, is one and exits.
+/// If this process was started as a crash monitor, runs as one and exits.
 pub fn main_if_crash_monitor() {
     let mut arguments = std::env::args_os();
     if arguments.next().is_some_and(|name| name == NAME) {
-        let outcome = attend(arguments.filter_map(|argument| argument.into_string().ok()));
+        let outcome = monitor(arguments.filter_map(|argument| argument.into_string().ok()));
         std::process::exit(outcome.is_err().into());
     }
 }
 
-fn attend(mut arguments: impl Iterator<Item = String>) -> anyhow::Result<()> {
-    let incarnation: IncarnationId = arguments.next().context("no run")?.parse()?;
+fn monitor(mut arguments: impl Iterator<Item = String>) -> anyhow::Result<()> {
+    let incarnation: IncarnationId = arguments.next().context("no incarnation")?.parse()?;
     let (bucket, endpoint) = (arguments.next().context("no bucket")?, arguments.next());
     await_death(io::stdin())?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let env = Env::new(SystemRuntime::current());
         let backend = roost_store::connect(&env, &bucket, endpoint.as_deref())?;
         let fence = Fence::new(env.clone(), Bucket::new(env, backend));
-        Ok(tokio::time::timeout(PATIENCE, fence.end_lease_of_dead(incarnation)).await??)
+        Ok(tokio::time::timeout(CRASH_MONITOR_TIMEOUT, fence.end_lease_of_dead(incarnation))
+            .await??)
     })
 }
 

@@ -1,8 +1,8 @@
 //! Keeps Roost's tokens from guests.
 //!
-//! A client that has one token for the API often sends it with everything, under whatever header its
-//! library likes. An application in the guest has credentials of its own, under the same headers. So
-//! a header is dropped for what it holds, and not for its name.
+//! A client that has one token for the API often sends it with everything, under whatever header
+//! its library likes. An application in the guest has credentials of its own, under the same
+//! headers. So a header is dropped for what it holds, and not for its name.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use constant_time_eq::constant_time_eq;
@@ -41,8 +41,9 @@ impl Tokens {
         self.is_a_word_of(value) || login.is_some_and(|login| self.is_a_word_of(&login))
     }
 
-    /// Only whole words count, so that a short operator's token does not match by chance. That token
-    /// may itself hold separators, so it is compared with all that follows the start of a word.
+    /// Only whole words count, so that a short operator's token does not match by chance. That
+    /// token may itself hold separators, so it is compared with all that follows the start of a
+    /// word.
     fn is_a_word_of(&self, text: &[u8]) -> bool {
         let mut rest = text;
         for word in text.split(is_separator) {
@@ -50,7 +51,7 @@ impl Tokens {
                 after.first().is_none_or(is_separator)
                     && constant_time_eq(start, &self.operators_text)
             };
-            // Its tag is not asked for: a token outlives the cluster key that tagged it.
+            // The tag is not checked, because a token outlives the cluster key that tagged it.
             if rest.split_at_checked(self.operators_text.len()).is_some_and(is_operators)
                 || word.starts_with(PREFIX.as_bytes()) && self.read(word).is_some()
             {

@@ -2,7 +2,7 @@
 
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderValue, Response, StatusCode};
-use roost_types::Error;
+use roost_types::{Code, Error};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -23,7 +23,7 @@ struct Details<'a> {
     retryable: bool,
 }
 
-/// What is wrong. It rides on the answer, for whoever has to word that in another way.
+/// What is wrong. It is in the response's extensions, for the request log and for E2B's wording.
 #[derive(Clone)]
 pub struct Reason {
     pub code: &'static str,
@@ -31,14 +31,19 @@ pub struct Reason {
     pub retryable: bool,
 }
 
-/// The answer that tells a client of `error`.
-pub fn refusal(error: &Error) -> Response<String> {
-    let status = StatusCode::from_u16(error.code.status()).expect("every code has a valid status");
-    refusal_as(status, error.code.as_str(), &error.message, error.code.is_retryable())
+/// The error of a host that cannot serve a request yet, because it has no lease.
+pub fn starting() -> Error {
+    Code::Unavailable.because("this host is starting")
 }
 
-/// The same, for an error that only HTTP has.
-pub fn refusal_as(
+/// The response that tells a client of `error`.
+pub fn error_response(error: &Error) -> Response<String> {
+    let status = StatusCode::from_u16(error.code.status()).expect("every code has a valid status");
+    error_response_as(status, error.code.as_str(), &error.message, error.code.is_retryable())
+}
+
+/// The response for an error that has no [`Code`], because only HTTP has it.
+pub fn error_response_as(
     status: StatusCode,
     code: &'static str,
     message: &str,
@@ -53,8 +58,9 @@ pub fn refusal_as(
     headers.insert("roost-error", HeaderValue::from_static(code));
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     if retryable {
-        // A 502 tells of a guest or a host that has just failed. The next try is held until it can be
-        // served, so a pause would only add to the wait. A 503 tells of a shortage, which a pause relieves.
+        // A 502 tells of a guest or a host that has just failed. The next try is held until it can
+        // be served, so a pause would only add to the wait. A 503 tells of a shortage, which a
+        // pause relieves.
         let pause_s = u16::from(status != StatusCode::BAD_GATEWAY);
         headers.insert(RETRY_AFTER, pause_s.into());
     }
@@ -62,7 +68,7 @@ pub fn refusal_as(
 }
 
 /// If `response` is one of Roost's own errors, adds the two fields that E2B's SDKs look for.
-pub fn refusal_for_e2b<B>(mut response: Response<B>, body: fn(String) -> B) -> Response<B> {
+pub fn add_e2b_error_fields<B>(mut response: Response<B>, body: fn(String) -> B) -> Response<B> {
     if let Some(Reason { code, message, retryable }) = response.extensions_mut().remove() {
         let (status, error) = (response.status(), Details { code, message: &message, retryable });
         let json = serde_json::json!({"code": status.as_u16(), "message": message, "error": error});

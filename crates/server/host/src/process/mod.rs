@@ -1,50 +1,37 @@
 //! The host process, from its flags to its exit.
 
+pub mod args;
+pub mod crash_monitor;
+pub mod descriptors;
+mod drivers;
+mod join;
+
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
-use roost_fence::Fence;
-use roost_fence::FenceError;
-use roost_fence::fleet::{FleetError, FleetMember};
 use roost_node::{Config, Node, Parts};
-use roost_peer::{Handler, Keys, Message, PeerClient, PeerSockets};
+use roost_peer::{Handler, Message, PeerClient, PeerSockets};
 use roost_qemu::Policy;
-use roost_store::{Bucket, ConditionsError};
+use roost_store::Bucket;
 use roost_types::{Env, Instant, Service, SystemRuntime};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::api::Api;
-use crate::args::{Args, Secrets, check_advertised};
-use crate::crash_monitor::CrashMonitor;
-use crate::drivers::{HostDrivers, outbound_policy};
-use crate::front::Front;
+use self::args::{Args, Secrets, check_advertised};
+use self::crash_monitor::CrashMonitor;
+use self::descriptors::{grow_descriptor_table, max_client_connections, raise_descriptor_limit};
+use self::drivers::{HostDrivers, outbound_policy};
+use self::join::join;
+use crate::api::{self, Api};
+use crate::connection::PollClock;
 use crate::ingress::Ingress;
-use crate::logbook::Logbook;
-use crate::stall::PollClock;
-use crate::{api, listener, meters};
-
-/// Handing work to another thread costs more than most requests do, so more would be slower.
-const DEFAULT_THREADS: usize = 2;
-/// More would only take turns on the threads that serve requests, and hold those up.
-const MAX_STARTS_AT_ONCE: usize = 4;
-/// Room for a thousand running guests and their clients. It costs the kernel 128 KiB.
-const DESCRIPTOR_TABLE: u64 = 16_384;
-const MAX_CLIENT_CONNECTIONS: u64 = 32_768;
-/// How long a bucket that is only just starting is waited for.
-const BUCKET_PATIENCE: Duration = Duration::from_secs(15);
-const BUCKET_RETRY: Duration = Duration::from_millis(200);
-const TENDING: Duration = Duration::from_secs(1);
-/// How long a host that has left the fleet goes on answering its peers, so that none of their
-/// requests crosses with its exit. It is time for the news to reach them.
-const FAREWELL: Duration = Duration::from_millis(500);
+use crate::listener::{self, Dispatcher, RequestLog};
+use crate::tuning::{DEFAULT_THREADS, EXIT_GRACE, MAINTENANCE_INTERVAL, MAX_STARTS_AT_ONCE};
 
 /// Runs a host until SIGTERM or SIGINT.
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -85,12 +72,11 @@ fn cores() -> usize {
 
 async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()> {
     let mut signals = Signals::catch()?;
-    // Each may need one more to reach its guest. The rest are for peers, guests and the bucket.
-    let max_connections = MAX_CLIENT_CONNECTIONS.min(raise_descriptor_limit() / 8 * 3) as usize;
-    let metrics = meters::install()?;
+    let limit = max_client_connections(raise_descriptor_limit());
+    let metrics = crate::metrics::install()?;
     let env = Env::new(SystemRuntime::current().with_aside(aside)).with_max_format(args.max_format);
     let files = args.tls_cert.clone().zip(args.tls_key.clone());
-    let tls = files.map(|(chain, key)| crate::tls::acceptor(&env, chain, key)).transpose()?;
+    let tls = files.map(|(chain, key)| listener::tls::acceptor(&env, chain, key)).transpose()?;
     let poll_clock = PollClock::start(&env)?;
     let clients = roost_peer::socket::listen(args.listen)
         .with_context(|| format!("cannot listen on {} (--listen)", args.listen))?;
@@ -102,17 +88,17 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
 
     let tokens = Arc::new(secrets.tokens);
     let api = Arc::new(Api::new(env.clone(), args.domain.clone(), tokens.clone(), metrics.clone()));
-    let front = Arc::new(Front {
+    let dispatcher = Arc::new(Dispatcher {
         env: env.clone(),
         domain: args.domain,
         poll_clock,
-        logbook: Logbook::new(env.clone()),
+        request_log: RequestLog::new(env.clone()),
         api: api::router(api.clone()),
         ingress: OnceLock::new(),
     });
     let stop = CancellationToken::new();
     let serving =
-        tokio::spawn(listener::serve(clients, tls, front.clone(), max_connections, stop.clone()));
+        tokio::spawn(listener::serve(clients, tls, dispatcher.clone(), limit, stop.clone()));
 
     let unusable = || format!("cannot use {}", args.bucket);
     let fleet = tokio::select! {
@@ -131,35 +117,27 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
         () = signals.next() => return Ok(()),
     };
-    let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), port.peer_client(), tokens));
-    env.spawn(maintain(
-        env.clone(),
-        node.clone(),
-        port.peer_client(),
-        ingress.clone(),
-        policy,
-        metrics,
-    ));
+    let peer_client = port.peer_client();
+    let ingress = Arc::new(Ingress::new(env.clone(), node.clone(), peer_client.clone(), tokens));
+    env.spawn(maintain(env.clone(), peer_client, ingress.clone(), policy, metrics));
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
-    front.ingress.get_or_init(|| ingress);
+    dispatcher.ingress.get_or_init(|| ingress);
     api.open(node.clone());
 
     let mut crash_monitor = CrashMonitor::new(&args.bucket, args.bucket_endpoint.as_deref());
-    loop {
-        crash_monitor.appoint(node.incarnation_id());
-        tokio::select! {
-            () = env.sleep_coarsely(TENDING) => {}
-            // It has lost its lease and may not take another, so it has nothing to hand over.
-            refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
-            () = signals.next() => break,
-        }
+    tokio::select! {
+        biased;
+        never = crash_monitor.keep_running(&env, &node) => match never {},
+        // The host has lost its lease and may not take another, so it has nothing to hand over.
+        refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
+        () = signals.next() => {}
     }
-    // Further signals are ignored. A terminal and a supervisor may well send one each, and to
-    // obey the second would lose the memory of every machine that had not yet been saved.
+    // Further signals are ignored. A terminal and a supervisor may well send one each, and exiting
+    // at the second would lose the memory of every machine that had not yet been saved.
     tracing::info!("handing over every machine");
     api.leave();
     let outcome = node.shut_down().await;
-    env.sleep(FAREWELL).await;
+    env.sleep(EXIT_GRACE).await;
     stop.cancel();
     serving.await?;
     tracing::info!("stopped");
@@ -180,45 +158,8 @@ async fn assemble(
     Ok((bucket, chunks, driver))
 }
 
-/// Joins the fleet, waiting for a bucket that is only just starting.
-async fn join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
-    let give_up = env.now() + BUCKET_PATIENCE;
-    let mut has_warned = false;
-    loop {
-        let error = match try_join(env, bucket, keys).await {
-            Ok(fleet) => return Ok(fleet),
-            Err(error) => error,
-        };
-        let is_away = matches!(error.downcast_ref(), Some(ConditionsError::Unavailable(_)));
-        if !is_away || env.now() >= give_up {
-            return Err(error);
-        }
-        if !std::mem::replace(&mut has_warned, true) {
-            tracing::warn!(%error, "waiting for the bucket");
-        }
-        env.sleep(env.jitter(BUCKET_RETRY)).await;
-    }
-}
-
-/// Writes nothing to another fleet's prefix, and leaves nothing in a store that fails its test.
-async fn try_join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
-    let fence = Fence::new(env.clone(), bucket.clone());
-    fence.check_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?;
-    bucket.test_conditions().await?;
-    fence.join_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)
-}
-
-/// Gives a failed call to the bucket the message that says which settings to check.
-fn with_advice(error: FleetError) -> anyhow::Error {
-    match error {
-        FleetError::Fence(FenceError::Store(error)) => ConditionsError::Unavailable(error).into(),
-        error => error.into(),
-    }
-}
-
 async fn maintain(
     env: Env,
-    node: Node,
     peer_client: Arc<PeerClient>,
     ingress: Arc<Ingress>,
     policy: Arc<Policy>,
@@ -226,31 +167,14 @@ async fn maintain(
 ) {
     let held = metrics::gauge!("roost_requests_held");
     loop {
-        let peers = node.peers();
+        let peers = ingress.node().peers();
         peer_client.maintain(&peers);
         policy.set_peers(&peers);
-        held.set(ingress.held() as f64);
+        held.set(ingress.in_flight() as f64);
         // Without this, samples would pile up for as long as nobody reads `/metrics`.
         metrics.run_upkeep();
-        env.sleep_coarsely(TENDING).await;
+        env.sleep_coarsely(MAINTENANCE_INTERVAL).await;
     }
-}
-
-/// The kernel doubles a process's table of descriptors when it is full. Once there are threads, that
-/// stalls each one that opens anything for some 20 ms, and just when a herd arrives.
-fn grow_descriptor_table() {
-    let highest = DESCRIPTOR_TABLE.min(raise_descriptor_limit()).saturating_sub(1);
-    // If this fails, the table grows on demand.
-    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));
-}
-
-/// Raises the limit on open files as far as is allowed, and returns it.
-pub fn raise_descriptor_limit() -> u64 {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 struct Signals {
@@ -272,7 +196,7 @@ impl Signals {
     }
 }
 
-/// Where what arrives on the peer port goes.
+/// Gives what arrives on the peer port to the node or to the ingress.
 struct Peers {
     node: Node,
     ingress: Arc<Ingress>,
@@ -288,6 +212,6 @@ impl Handler for Peers {
     }
 
     async fn on_forward(&self, request: Message, deadline: Instant) -> Message {
-        self.ingress.receive(request, deadline).await
+        self.ingress.serve_peer(request, deadline).await
     }
 }

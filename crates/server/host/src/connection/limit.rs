@@ -2,8 +2,9 @@
 //!
 //! A connection counts for as long as its socket is open: in a TLS handshake, as a WebSocket, and
 //! while it lingers. Asking one to finish is not enough, because its client can put that off. So at
-//! the limit, whoever holds the most connections has its oldest closed at once. A connection belongs
-//! to the first genuine token that it shows, and all that have shown none count as one holder.
+//! the limit, whoever holds the most connections has its oldest closed at once. A connection
+//! belongs to the first genuine token that it shows, and all that have shown none count as one
+//! holder.
 //!
 //! A token earns no more than that, because it may be hostile, or belong to a deleted sandbox.
 
@@ -23,12 +24,9 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::access::Caller;
+use crate::auth::Caller;
 use crate::body::Body;
-
-/// Ranking takes a pass over all connections, so one ranking serves until this fraction of the
-/// limit has been admitted.
-const RANKINGS_PER_TURNOVER: usize = 16;
+use crate::tuning::RANKINGS_PER_TURNOVER;
 
 /// A keyed hash of a [`Caller`], which tells whose a connection is.
 type Holder = u64;
@@ -125,7 +123,8 @@ impl Connection {
         self.holder.load(Relaxed) == ANONYMOUS
     }
 
-    /// Lets whoever checks a request's token call [`Connection::note`], while that would be news.
+    /// Lets whoever checks a request's token call [`Connection::attribute`], while that would be
+    /// news.
     pub fn attach(self: &Arc<Self>, request: &mut Extensions) {
         if self.is_anonymous() {
             request.insert(Arc::downgrade(self));
@@ -133,7 +132,7 @@ impl Connection {
     }
 
     /// Counts the connection of `request` among those of `caller`, if it was anonymous.
-    pub fn note(request: &Extensions, caller: &Caller) {
+    pub fn attribute(request: &Extensions, caller: &Caller) {
         static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         if *caller != Caller::Stranger
             && let Some(connection) = request.get::<Weak<Self>>().and_then(Weak::upgrade)
@@ -142,8 +141,8 @@ impl Connection {
         }
     }
 
-    /// Makes the connection end in a reset if `body` breaks off. This is for a client of HTTP/1.0, to
-    /// which an orderly close says that the answer is complete.
+    /// Makes the connection end in a reset if `body` breaks off. This is for a client of HTTP/1.0,
+    /// to which an orderly close says that the response is complete.
     pub fn reset_if_broken(self: Arc<Self>, body: Body) -> Body {
         let reset = move |error| {
             self.socket.lock().iter().for_each(|(stream, _)| drop(stream.set_zero_linger()));
@@ -216,7 +215,7 @@ mod tests {
                 drop(listener.accept().await.unwrap());
                 let (connection, mut request) = (connections.admit(stream), Extensions::new());
                 connection.attach(&mut request);
-                Connection::note(&request, &caller);
+                Connection::attribute(&request, &caller);
                 opened.push(connection);
             }
             opened

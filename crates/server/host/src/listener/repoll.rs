@@ -12,20 +12,19 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures::task::AtomicWaker;
 
-/// A future that wakes itself more often than this in a row does mean to yield.
-const MAX_POLLS: usize = 3;
+use crate::tuning::MAX_REPOLLS;
 
 const IDLE: u8 = 0;
 const POLLING: u8 = 1;
 const WOKEN_WHILE_POLLING: u8 = 2;
 
 #[derive(Default)]
-struct Alarm {
+struct WakeFilter {
     state: AtomicU8,
     task: AtomicWaker,
 }
 
-impl Wake for Alarm {
+impl Wake for WakeFilter {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
@@ -38,15 +37,15 @@ impl Wake for Alarm {
 }
 
 /// Runs `future`. If it is woken while it is being polled, it is polled again on the spot.
-pub async fn unstirred<F: Future>(future: F) -> F::Output {
-    let (mut future, alarm) = (pin!(future), Arc::new(Alarm::default()));
-    let waker = Waker::from(alarm.clone());
+pub async fn repoll_on_self_wake<F: Future>(future: F) -> F::Output {
+    let (mut future, filter) = (pin!(future), Arc::new(WakeFilter::default()));
+    let waker = Waker::from(filter.clone());
     poll_fn(|context| {
-        alarm.task.register(context.waker());
-        for _ in 0..MAX_POLLS {
-            alarm.state.store(POLLING, SeqCst);
+        filter.task.register(context.waker());
+        for _ in 0..MAX_REPOLLS {
+            filter.state.store(POLLING, SeqCst);
             let outcome = future.as_mut().poll(&mut Context::from_waker(&waker));
-            if alarm.state.swap(IDLE, SeqCst) == POLLING || outcome.is_ready() {
+            if filter.state.swap(IDLE, SeqCst) == POLLING || outcome.is_ready() {
                 return outcome;
             }
         }
@@ -73,9 +72,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_few_wakes_cost_no_turn_and_many_are_not_lost() {
-        assert!(unstirred(waking_itself(MAX_POLLS - 1)).now_or_never().is_some());
-        assert!(unstirred(waking_itself(MAX_POLLS)).now_or_never().is_none());
-        unstirred(waking_itself(100)).await;
-        unstirred(tokio::task::spawn_blocking(|| ())).await.unwrap();
+        assert!(repoll_on_self_wake(waking_itself(MAX_REPOLLS - 1)).now_or_never().is_some());
+        assert!(repoll_on_self_wake(waking_itself(MAX_REPOLLS)).now_or_never().is_none());
+        repoll_on_self_wake(waking_itself(100)).await;
+        repoll_on_self_wake(tokio::task::spawn_blocking(|| ())).await.unwrap();
     }
 }

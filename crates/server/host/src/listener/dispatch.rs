@@ -1,4 +1,4 @@
-//! The first look at a client's request: is it for a machine, or for the API?
+//! Gives each request to the ingress if it is for a machine's address, and otherwise to the API.
 
 use std::sync::{Arc, OnceLock};
 
@@ -8,43 +8,40 @@ use http::{HeaderValue, Request, Response, Version};
 use http_body::Body as _;
 use hyper::body::Incoming;
 use roost_node::REQUEST_DEADLINE;
-use roost_types::{Code, Env, Error, Instant, TraceId};
+use roost_types::{Code, Env, Instant, TraceId};
 use tower_service::Service;
 
-use crate::access::{Caller, is_public};
+use super::request_log::{RequestLog, Subject};
+use crate::api::ArrivedAt;
+use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, whole};
+use crate::connection::PollClock;
+use crate::error::{Reason, error_response, starting};
 use crate::ingress::{Ingress, TOKEN, agent, machine_addressed};
-use crate::logbook::{Logbook, Subject};
-use crate::refusal::{Reason, refusal};
-use crate::stall::PollClock;
 
-/// When a request counts as having arrived.
-#[derive(Clone, Copy)]
-pub struct Arrival(pub Instant);
-
-/// What is behind `--listen`. It answers from the start, before the host has a lease.
-pub struct Front {
+/// The service behind `--listen`. It responds from the start, before the host has a lease.
+pub struct Dispatcher {
     pub env: Env,
     pub domain: String,
     pub poll_clock: Arc<PollClock>,
-    pub logbook: Logbook,
+    pub request_log: RequestLog,
     pub api: Router,
     pub ingress: OnceLock<Arc<Ingress>>,
 }
 
-impl Front {
-    /// Answers any request.
-    pub async fn answer(&self, request: Request<Incoming>, arrived: Instant) -> Response<Body> {
-        let may_dawdle = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
-        let mut response = self.sort(request, arrived).await;
+impl Dispatcher {
+    /// Responds to any request.
+    pub async fn respond(&self, request: Request<Incoming>, arrived: Instant) -> Response<Body> {
+        let has_http1_body = request.version() < Version::HTTP_2 && !request.body().is_end_stream();
+        let mut response = self.dispatch(request, arrived).await;
         if response.extensions().get::<Reason>().is_some() {
-            // So that a client can tell a slow refusal from a slow network.
+            // This header lets a client tell a slow refusal from a slow network.
             let total = format!("total;dur={}", (self.env.now() - arrived).as_millis());
             let total = total.try_into().expect("digits are fit for a header");
             response.headers_mut().insert("server-timing", total);
         }
         // hyper would wait for the rest of a body that is not coming, and keep the connection.
-        if may_dawdle
+        if has_http1_body
             && response.status().is_server_error()
             && self.env.now() >= arrived + REQUEST_DEADLINE
         {
@@ -53,7 +50,7 @@ impl Front {
         response
     }
 
-    async fn sort(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
+    async fn dispatch(&self, mut request: Request<Incoming>, arrived: Instant) -> Response<Body> {
         let id = TraceId(self.env.random());
         let address = machine_addressed(&request, &self.domain);
         let is_at_apis_origin = address.is_none();
@@ -64,7 +61,7 @@ impl Front {
             },
             None => match agent::sandbox_addressed(&request) {
                 Some(Ok(machine)) => (agent::PORT, machine),
-                Some(Err(error)) => return agent::reword(refusal(&error).map(whole)),
+                Some(Err(error)) => return agent::reword(error_response(&error).map(whole)),
                 None => return self.call_api(id, request, arrived).await,
             },
         };
@@ -76,16 +73,17 @@ impl Front {
         let is_refused = node().is_none()
             && !request.headers().contains_key(TOKEN)
             && !is_public(&self.env, node, &machine, port, arrived + REQUEST_DEADLINE).await;
-        let mut response = match self.ingress.get() {
-            _ if is_refused => refusal(&Caller::Stranger.refused("Roost-Token")).map(whole),
-            Some(ingress) => ingress.enter(id, &machine, port, request, arrived).await,
-            None => refusal(&starting()).map(whole),
+        let outcome = match self.ingress.get() {
+            _ if is_refused => Err(Caller::Stranger.refused("Roost-Token")),
+            Some(ingress) => ingress.serve_client(id, &machine, port, request, arrived).await,
+            None => Err(starting()),
         };
+        let mut response = outcome.unwrap_or_else(|error| error_response(&error).map(whole));
         if is_at_apis_origin {
             agent::confine(response.headers_mut());
         }
         let subject = Subject::Machine(machine.as_str());
-        self.logbook.note(id, subject, &mut response, self.env.now() - arrived);
+        self.request_log.record(id, subject, &mut response, self.env.now() - arrived);
         if is_e2b { agent::reword(response) } else { response }
     }
 
@@ -95,20 +93,15 @@ impl Front {
         mut request: Request<Incoming>,
         arrived: Instant,
     ) -> Response<Body> {
-        request.extensions_mut().insert(Arrival(arrived));
+        request.extensions_mut().insert(ArrivedAt(arrived));
         let (method, uri) = (request.method().clone(), request.uri().clone());
-        // A task of its own, so that a client that hangs up cannot stop a call halfway.
+        // The call has a task of its own, so that a client that hangs up cannot stop it halfway.
         let mut response = match tokio::spawn(id.follow(self.api.clone().call(request))).await {
             Ok(Ok(response)) => response.map(boxed),
-            Err(error) => refusal(&Code::Interrupted.because(error)).map(whole),
+            Err(error) => error_response(&Code::Interrupted.because(error)).map(whole),
         };
         let subject = Subject::Call(&method, uri.path());
-        self.logbook.note(id, subject, &mut response, self.env.now() - arrived);
+        self.request_log.record(id, subject, &mut response, self.env.now() - arrived);
         response
     }
-}
-
-/// The answer of a host that cannot give another yet.
-pub fn starting() -> Error {
-    Code::Unavailable.because("this host is starting")
 }

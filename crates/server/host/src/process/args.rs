@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use roost_peer::Keys;
 use roost_types::{FleetFormat, HostName, Name};
 
-use crate::access::Tokens;
+use crate::auth::Tokens;
 
 /// A sandbox's token follows from the operator's, so its holder can test guesses at leisure.
 const ADVISED_TOKEN_BYTES: usize = 24;

@@ -41,7 +41,8 @@ pub fn install() -> anyhow::Result<PrometheusHandle> {
     Ok(handle)
 }
 
-/// Shows the rare events that alerts watch for before the first of them, which `increase` would miss.
+/// Shows the rare events that alerts watch for before the first of them, which `increase` would
+/// miss.
 fn start_at_zero() {
     let zero = |name: &'static str, labels: &[(&'static str, &'static str)]| {
         metrics::counter!(name, labels).increment(0);
@@ -74,15 +75,15 @@ pub fn read_process() {
 }
 
 /// How long answered requests waited, by what they waited for.
-pub struct Waits([Histogram; WAKES.len()]);
+pub struct WaitHistograms([Histogram; WAKES.len()]);
 
-impl Waits {
+impl WaitHistograms {
     /// Names the histograms, so that they show before the first request.
     pub fn register() -> Self {
         Self(WAKES.map(|wake| metrics::histogram!(WAIT, "wake" => wake.as_str())))
     }
 
-    /// Notes an answer.
+    /// Notes a response.
     pub fn record(&self, wake: Wake, waited: Duration) {
         self.0[wake as usize].record(waited);
     }

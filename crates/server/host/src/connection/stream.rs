@@ -1,9 +1,11 @@
-//! Closing a client's connection without losing the answer.
+//! A client's byte stream, with a lingering close and support for a half-close.
 //!
-//! A socket that is closed with bytes unread is reset. A client that is still sending a body which
-//! has been refused would then see a broken pipe, and never the reason.
+//! A socket that is closed with bytes unread is reset. A client that is still sending a refused
+//! body would then see a broken pipe, and never the reason. So input is discarded for a while
+//! first.
 //!
-//! And a client that has shut down its sending half, as `nc` does, looks like one that has gone.
+//! A client that has shut down its sending half, as `nc` does, looks to hyper like one that has
+//! gone. So the end of its input is reported late, while it may be waiting for a response.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
@@ -19,67 +21,74 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep};
 
-use crate::connections::Connection;
-use crate::stall::SocketAge;
-use crate::unread::Tab;
+use super::buffers::BufferAccount;
+use super::limit::Connection;
+use super::socket_age::SocketAge;
+use crate::tuning::{CLIENT_STALL_TIMEOUT, HALF_CLOSE_TIMEOUT, LINGER_TIMEOUT, MAX_LINGERING};
 
-/// How long a client has to finish sending, and to hang up.
-const LINGER: Duration = Duration::from_secs(5);
-/// How long a client that has said all is taken to be waiting for its answer, or for more of it.
-const HALF_CLOSED: Duration = Duration::from_secs(2);
-/// The same while it has no room for more.
-const NOT_READING: Duration = Duration::from_secs(60);
-/// Past this many at once, connections are closed outright.
-static LINGERING: Semaphore = Semaphore::const_new(256);
+/// Limits how many connections linger at once.
+static LINGERING: Semaphore = Semaphore::const_new(MAX_LINGERING);
 
 /// A connection that, once dropped, goes on discarding what its client sends for a while.
-pub struct Lingering {
+pub struct ClientStream {
     connection: Arc<Connection>,
     age: Arc<SocketAge>,
-    tab: Arc<Tab>,
+    account: Arc<BufferAccount>,
     /// Whether the client was the last to say something.
-    is_owed_answer: bool,
+    awaits_response: bool,
     /// Whether the last write found no room.
     is_backed_up: bool,
     /// When the end of what the client sends is to be reported.
     half_closed: Option<Pin<Box<Sleep>>>,
 }
 
-impl Lingering {
-    pub fn new(connection: Arc<Connection>, age: Arc<SocketAge>, tab: Arc<Tab>) -> Self {
-        Self { connection, age, tab, is_owed_answer: false, is_backed_up: false, half_closed: None }
+impl ClientStream {
+    pub fn new(
+        connection: Arc<Connection>,
+        age: Arc<SocketAge>,
+        account: Arc<BufferAccount>,
+    ) -> Self {
+        Self {
+            connection,
+            age,
+            account,
+            awaits_response: false,
+            is_backed_up: false,
+            half_closed: None,
+        }
     }
 
-    /// Each write puts the end off, so that a long answer is not cut short. The timer is moved and
-    /// never dropped: it alone wakes a WebSocket's reader, which is another task than its writer.
+    /// Each write postpones the end of input, so that a long response is not cut short. The timer
+    /// is reset and never dropped, because it alone wakes a WebSocket's reader, which is another
+    /// task than its writer.
     fn write_with<T>(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
         write: impl FnOnce(Pin<&mut TcpStream>, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        self.is_owed_answer = false;
+        self.awaits_response = false;
         let written = self.connection.poll_write(cx, write);
         self.is_backed_up = written.is_pending();
-        let patience = self.patience();
+        let half_close_timeout = self.half_close_timeout();
         if let Some(timer) = &mut self.half_closed {
-            timer.as_mut().reset(Instant::now() + patience);
+            timer.as_mut().reset(Instant::now() + half_close_timeout);
         }
         written
     }
 
-    fn patience(&self) -> Duration {
-        if self.is_backed_up { NOT_READING } else { HALF_CLOSED }
+    fn half_close_timeout(&self) -> Duration {
+        if self.is_backed_up { CLIENT_STALL_TIMEOUT } else { HALF_CLOSE_TIMEOUT }
     }
 }
 
-impl Drop for Lingering {
+impl Drop for ClientStream {
     fn drop(&mut self) {
         let (Ok(permit), Ok(runtime)) = (LINGERING.try_acquire(), Handle::try_current()) else {
             return;
         };
         let connection = self.connection.clone();
         runtime.spawn(async move {
-            drop((tokio::time::timeout(LINGER, discard(&connection)).await, permit));
+            drop((tokio::time::timeout(LINGER_TIMEOUT, discard(&connection)).await, permit));
         });
     }
 }
@@ -99,7 +108,7 @@ async fn discard(connection: &Connection) -> io::Result<()> {
     .await
 }
 
-impl AsyncRead for Lingering {
+impl AsyncRead for ClientStream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
@@ -112,17 +121,18 @@ impl AsyncRead for Lingering {
             buffer
         )))?;
         if buffer.filled().len() > before {
-            self.is_owed_answer = true;
-        } else if self.is_owed_answer || self.half_closed.is_some() || self.tab.is_answering() {
-            let patience = self.patience();
-            let wait = || Box::pin(tokio::time::sleep(patience));
+            self.awaits_response = true;
+        } else if self.awaits_response || self.half_closed.is_some() || self.account.is_responding()
+        {
+            let half_close_timeout = self.half_close_timeout();
+            let wait = || Box::pin(tokio::time::sleep(half_close_timeout));
             ready!(self.half_closed.get_or_insert_with(wait).as_mut().poll(cx));
         }
         Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for Lingering {
+impl AsyncWrite for ClientStream {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.write_with(cx, |stream, cx| stream.poll_write(cx, bytes))
     }

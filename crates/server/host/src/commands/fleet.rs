@@ -7,7 +7,7 @@ use roost_fence::lease::LeaseState;
 use roost_store::{Bucket, Class};
 use roost_types::{Env, FleetFormat, SystemRuntime};
 
-use crate::args::cluster_keys;
+use crate::process::args::cluster_keys;
 
 /// The commands of `roost fleet`. They go to the bucket, and need no host.
 #[derive(Debug, clap::Subcommand)]
@@ -16,7 +16,8 @@ pub enum Command {
     Show(Location),
     /// Make ROOST_CLUSTER_KEY the key of a fleet whose hosts have all stopped
     ///
-    /// The old key is not needed. To change the key of a running fleet, rotate it as SECURITY.md says.
+    /// The old key is not needed. To change the key of a running fleet, rotate it as SECURITY.md
+    /// says.
     SetKey(Location),
 }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -16,17 +15,13 @@ use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio_util::io::ReaderStream;
 
 use super::headers::write_trailers;
-use crate::access::Tokens;
+use crate::auth::Tokens;
+use crate::tuning::{
+    CLIENT_STALL_TIMEOUT, MAX_BUFFERED_BODY_BYTES, MAX_COPIED_BODY_BYTES, TUNNEL_READ_BYTES,
+};
 
-/// A client that sends nothing for this long in the middle of a body is taken to have gone. Until
-/// then it keeps its machine awake.
-const MAX_SILENCE: Duration = Duration::from_secs(60);
-const TUNNEL_READ_BYTES: usize = 16 << 10;
-/// A body this short is copied, or it would keep all 8 KiB of the buffer that it was read into.
-const COPIED_BYTES: usize = 4 << 10;
-
-/// Room for all the bodies that this process keeps. When it runs out, small bodies stream too.
-static KEPT_BYTES: Semaphore = Semaphore::const_new(32 << 20);
+/// The room that is left for buffered bodies. When it runs out, small bodies are streamed too.
+static BUFFERED_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BODY_BYTES);
 
 /// A body's length, if that is known before it is read.
 pub fn length(body: &impl Body) -> Option<u64> {
@@ -47,22 +42,24 @@ where
     }
     let room = length(&body)
         .filter(|length| *length <= MAX_WHOLE_BYTES as u64)
-        .and_then(|length| KEPT_BYTES.try_acquire_many(length as u32).ok());
+        .and_then(|length| BUFFERED_BYTES.try_acquire_many(length as u32).ok());
     if room.is_none() {
-        return Ok((Content::Stream(flow(body, tokens.clone())), None));
+        return Ok((Content::Stream(stream_of(body, tokens.clone())), None));
     }
     let whole = body.collect().await.map_err(|_| Broken)?.to_bytes();
-    let whole = if whole.len() <= COPIED_BYTES { Bytes::copy_from_slice(&whole) } else { whole };
+    let whole =
+        if whole.len() <= MAX_COPIED_BODY_BYTES { Bytes::copy_from_slice(&whole) } else { whole };
     Ok((Content::Whole(whole), room))
 }
 
-/// A body that has none of Roost's headers or tokens in its trailers, and that cannot stall for ever.
-fn flow(
+/// A body that has none of Roost's headers or tokens in its trailers, and that cannot stall for
+/// ever.
+fn stream_of(
     body: impl Body<Data = Bytes> + Send + Unpin + 'static,
     tokens: Arc<Tokens>,
 ) -> ContentStream {
     let next = |(mut body, tokens): (_, Arc<Tokens>)| async move {
-        let frame = tokio::time::timeout(MAX_SILENCE, BodyExt::frame(&mut body)).await;
+        let frame = tokio::time::timeout(CLIENT_STALL_TIMEOUT, BodyExt::frame(&mut body)).await;
         let Some(frame) = frame.map_err(|_| Broken)? else { return Ok(None) };
         let piece = match frame.map_err(|_| Broken)?.into_data() {
             Ok(bytes) => Piece::Data(bytes),
@@ -84,18 +81,19 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    /// With what the client will send from then on.
+    /// Returns the upgrade, and a body that will hold what the client sends after it.
     pub fn new(connection: OnUpgrade) -> (Self, Content) {
         let (reader, promised) = oneshot::channel();
         let read = |reader| {
             let bytes = ReaderStream::with_capacity(reader, TUNNEL_READ_BYTES);
             bytes.map_ok(Piece::Data).map_err(|_| Broken)
         };
-        let flow = promised.map_ok(read).map_err(|_| Broken).try_flatten_stream();
-        (Self { connection, reader }, Content::Stream(flow.boxed()))
+        let pieces = promised.map_ok(read).map_err(|_| Broken).try_flatten_stream();
+        (Self { connection, reader }, Content::Stream(pieces.boxed()))
     }
 
-    /// Waits until the client has been told, and gives the way to it.
+    /// Waits until the client has been sent the 101, and returns the writing half of its
+    /// connection.
     pub async fn complete(self) -> io::Result<WriteHalf<TokioIo<Upgraded>>> {
         let connection = self.connection.await.map_err(io::Error::other)?;
         let (reader, writer) = tokio::io::split(TokioIo::new(connection));
@@ -114,11 +112,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_body_may_be_slow_but_may_not_stop() {
         let slow = stream::iter(0..3).then(|_| async {
-            tokio::time::sleep(MAX_SILENCE * 3 / 4).await;
+            tokio::time::sleep(CLIENT_STALL_TIMEOUT * 3 / 4).await;
             Ok::<_, Broken>(Frame::data(Bytes::from("more")))
         });
         let tokens = Arc::new(Tokens::new("op", "key", &[]));
-        let mut upload = flow(StreamBody::new(slow.chain(stream::pending()).boxed()), tokens);
+        let mut upload = stream_of(StreamBody::new(slow.chain(stream::pending()).boxed()), tokens);
         for _ in 0..3 {
             upload.try_next().await.unwrap().unwrap();
         }

@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::RwLock;
@@ -15,8 +14,7 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
 
-/// Reading the files again follows links and renames, as watching them would not.
-const REREAD_EVERY: Duration = Duration::from_secs(2);
+use crate::tuning::CERTIFICATE_RELOAD_INTERVAL;
 
 /// The certificate that new connections are shown.
 #[derive(Debug)]
@@ -59,12 +57,13 @@ fn read(chain_file: &Path, key_file: &Path) -> anyhow::Result<Arc<CertifiedKey>>
     Ok(certified.with_context(|| format!("{key_name} is not the key of {chain_name}"))?.into())
 }
 
-/// The two files cannot be replaced at one stroke, so a pair that does not fit is passed over.
+/// Reloads the certificate. The two files cannot be replaced atomically, so a pair that does not
+/// match is ignored.
 async fn keep_current(env: Env, certificate: Arc<Certificate>) {
     let is_unusable = metrics::gauge!("roost_tls_files_unusable");
     let mut has_warned = false;
     loop {
-        env.sleep(REREAD_EVERY).await;
+        env.sleep(CERTIFICATE_RELOAD_INTERVAL).await;
         let files = certificate.clone();
         let found = env.offload(move || read(&files.chain_file, &files.key_file)).await;
         is_unusable.set(u8::from(found.is_err()));

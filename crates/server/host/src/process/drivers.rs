@@ -7,7 +7,7 @@ use roost_driver::{Driver, Guest, GuestError, Launch, ProbeDriver};
 use roost_qemu::{Policy, QemuDriver};
 use roost_types::Drivers;
 
-use crate::args::Args;
+use super::args::Args;
 
 /// Gives each machine to the driver for its image.
 pub struct HostDrivers {

@@ -1,13 +1,14 @@
-//! Who is asking. Every token, on an address or on the API, is judged here.
+//! Authentication. Every token, at a machine's address or on the API, is checked here.
 //!
 //! A token that Roost makes is `e2b_` and the hex of `claims ++ tag`, which is the shape that E2B's
 //! tools expect of a key. The claims name each machine together with its [`Life`]. This host only
 //! reads that; the machine's owner compares it, so a token ends with its machine.
 //!
-//! A machine token's id is its hash, so no claim can be changed, and it is good because the fleet has
-//! that id on record. Its tag, made with the cluster key, only tells a token that gossip has yet to
-//! bring from junk that is not worth a look in the bucket. A sandbox's access token is on no record,
-//! and is good by its tag, which is made with the operator's token. `journal/decisions/tokens.md` says why.
+//! A machine token's id is its hash, so no claim can be changed, and it is good because the fleet
+//! has that id on record. Its tag, made with the cluster key, only tells a token that gossip has
+//! yet to bring from junk that is not worth a look in the bucket. A sandbox's access token is on no
+//! record, and is good by its tag, which is made with the operator's token. `journal/decisions/tokens.md`
+//! says why.
 
 mod redact;
 
@@ -16,27 +17,28 @@ use roost_types::codec::Format;
 use roost_types::{Code, Env, Epoch, Error, Instant, Life, Name, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::tuning::REPLICA_POLL_INTERVAL;
+
 const PREFIX: &str = "e2b_";
 /// About 180 machines with the longest names, and 450 with generated ones.
 const MAX_TOKEN_BYTES: usize = 24 << 10;
 const ID_BYTES: usize = 16;
-const STRANGER_POLL: std::time::Duration = std::time::Duration::from_millis(16);
 
 /// What a request's token is good for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Caller {
-    /// It has none, or not a good one.
+    /// The request has no token, or not a valid one.
     Stranger,
-    /// This machine's addresses. To anything else it is a stranger.
+    /// An E2B access token, good at this machine's addresses. Anywhere else it counts as no token.
     Sandbox(Name, Life),
-    /// These machines' addresses, and the calls on them.
+    /// A machine token, good at these machines' addresses and for API calls on them.
     Tenant(Vec<(Name, Life)>),
-    /// Everything.
+    /// The operator's token, which is good for everything.
     Operator,
 }
 
 impl Caller {
-    /// What it has to show at the addresses of `machine`.
+    /// The caller's credential at the addresses of `machine`.
     pub fn at_address(&self, machine: &Name) -> Credential {
         match self {
             Self::Sandbox(name, life) if name == machine => Credential::For(*life),
@@ -44,7 +46,7 @@ impl Caller {
         }
     }
 
-    /// What it has to show for a call on `machine`.
+    /// The caller's credential for an API call on `machine`.
     pub fn for_calls(&self, machine: &Name) -> Credential {
         match self {
             Self::Stranger | Self::Sandbox(..) => Credential::None,
@@ -54,7 +56,7 @@ impl Caller {
         }
     }
 
-    /// The answer to what it may not do. `header` is where a token belongs.
+    /// The error for a request that the caller may not make. `header` is where a token belongs.
     pub fn refused(&self, header: &str) -> Error {
         match self {
             Self::Stranger | Self::Sandbox(..) => {
@@ -76,8 +78,8 @@ impl Format for Claims {
     const VERSION: u8 = 2;
 }
 
-/// What reads as one of Roost's tokens. Nothing in it is believed yet.
-struct Shown {
+/// A token that has the form of Roost's, and whose claims have not been verified.
+struct UnverifiedToken {
     claims: Claims,
     has_our_tag: bool,
 }
@@ -85,9 +87,9 @@ struct Shown {
 /// The tokens that this host accepts.
 pub struct Tokens {
     operator: blake3::Hash,
-    /// Only so that it can be kept from guests.
+    /// The operator's token is kept in the clear only so that it can be removed from headers.
     operators_text: Box<[u8]>,
-    /// One for each cluster key. New tokens are tagged with the first.
+    /// There is one key for each cluster key. New tokens are tagged with the first.
     tag_keys: Vec<[u8; 32]>,
 }
 
@@ -100,7 +102,8 @@ impl Tokens {
         Self { operator: blake3::hash(operator.as_bytes()), operators_text, tag_keys }
     }
 
-    /// Whose `token` is. Without a `node`, as in a host that is starting, it may be too soon to say.
+    /// Finds out whose `token` is. A host that is starting has no `node`, and cannot check a
+    /// machine token.
     pub async fn identify(
         &self,
         token: Option<&[u8]>,
@@ -112,17 +115,17 @@ impl Tokens {
             return Ok(Caller::Operator);
         }
         match self.read(token) {
-            Some(Shown { claims: Claims::Sandbox(name, life), has_our_tag: true }) => {
+            Some(UnverifiedToken { claims: Claims::Sandbox(name, life), has_our_tag: true }) => {
                 Ok(Caller::Sandbox(name, life))
             }
-            Some(Shown {
+            Some(UnverifiedToken {
                 claims: Claims::Machines { expires_unix_ms, machines, .. },
                 has_our_tag,
             }) => {
-                let node = node.ok_or_else(crate::front::starting)?;
-                let stands = node.unix_time_ms() < expires_unix_ms
+                let node = node.ok_or_else(crate::error::starting)?;
+                let is_valid = node.unix_time_ms() < expires_unix_ms
                     && node.token_stands(&id_of(token), has_our_tag, deadline).await?;
-                Ok(if stands { Caller::Tenant(machines) } else { Caller::Stranger })
+                Ok(if is_valid { Caller::Tenant(machines) } else { Caller::Stranger })
             }
             _ => Ok(Caller::Stranger),
         }
@@ -153,7 +156,8 @@ impl Tokens {
         Ok((TokenInfo { id: id_of(token.as_bytes()), expires_unix_ms }, token))
     }
 
-    /// What the holder of `token` is given to work in `machine` with: never more than it has.
+    /// The token that the holder of `token` is given for working in `machine`. It never grants more
+    /// than `token` does.
     pub fn for_sandbox(&self, machine: &Name, life: Life, token: &[u8]) -> String {
         if self.is_operators(token) {
             self.write(&Claims::Sandbox(machine.clone(), life))
@@ -176,7 +180,7 @@ impl Tokens {
         format!("{PREFIX}{}{tag}", hex::encode(bytes))
     }
 
-    fn read(&self, token: &[u8]) -> Option<Shown> {
+    fn read(&self, token: &[u8]) -> Option<UnverifiedToken> {
         let digits = token.strip_prefix(PREFIX.as_bytes())?;
         // A token has one spelling, or each of the others would be a new id with a good tag.
         if token.len() > MAX_TOKEN_BYTES || digits.iter().any(u8::is_ascii_uppercase) {
@@ -187,7 +191,7 @@ impl Tokens {
         let claims = Claims::decode(encoded).ok()?;
         let has_our_tag =
             self.keys_for(&claims).iter().any(|key| blake3::keyed_hash(key, encoded) == *tag);
-        Some(Shown { claims, has_our_tag })
+        Some(UnverifiedToken { claims, has_our_tag })
     }
 }
 
@@ -195,8 +199,8 @@ fn id_of(token: &[u8]) -> Name {
     blake3::hash(token).to_hex()[..2 * ID_BYTES].parse().expect("hex digits make a DNS label")
 }
 
-/// Whether a stranger may be let through to a `port` of `machine`. Its request is held until this
-/// host can tell, which a host that has no `node` yet cannot; at `deadline` the answer is no.
+/// Whether a request without a token may reach a `port` of `machine`. This waits until the host has
+/// a `node` whose replica can tell, and returns false at `deadline`.
 pub async fn is_public<'a>(
     env: &Env,
     node: impl Fn() -> Option<&'a Node>,
@@ -207,7 +211,7 @@ pub async fn is_public<'a>(
     let mut doubt = None;
     loop {
         match node().and_then(|node| node.is_public(machine, port, &mut doubt)) {
-            None if env.now() < deadline => env.sleep(STRANGER_POLL).await,
+            None if env.now() < deadline => env.sleep(REPLICA_POLL_INTERVAL).await,
             answer => return answer == Some(true),
         }
     }
@@ -227,8 +231,8 @@ mod tests {
     fn a_token_keeps_its_id_through_a_rotation_and_loses_only_its_tag() {
         let (info, token) = minted(&Tokens::new("op", "old", &[]));
         for (also, seems_ours) in [(&["old"][..], true), (&[], false)] {
-            let shown = Tokens::new("op", "new", also).read(token.as_bytes()).unwrap();
-            assert_eq!((&id_of(token.as_bytes()), shown.has_our_tag), (&info.id, seems_ours));
+            let parsed = Tokens::new("op", "new", also).read(token.as_bytes()).unwrap();
+            assert_eq!((&id_of(token.as_bytes()), parsed.has_our_tag), (&info.id, seems_ours));
         }
     }
 
@@ -252,7 +256,8 @@ mod tests {
     }
 
     proptest! {
-        /// A second spelling of a revoked token would be a new id that is worth a look in the bucket.
+        /// A second spelling of a revoked token would be a new id that is worth a look in the
+        /// bucket.
         #[test]
         fn a_changed_token_has_neither_the_id_nor_the_tag(
             place: prop::sample::Index,
@@ -263,17 +268,17 @@ mod tests {
             let (info, token) = minted(&tokens);
             let (mut changed, place) = (token.clone(), place.index(token.len() + 1));
             changed.replace_range(place..token.len().min(place + cut), &junk);
-            if let Some(shown) = tokens.read(changed.as_bytes()) {
+            if let Some(parsed) = tokens.read(changed.as_bytes()) {
                 prop_assert_eq!(id_of(changed.as_bytes()) == info.id, changed == token);
-                prop_assert_eq!(shown.has_our_tag, changed == token);
+                prop_assert_eq!(parsed.has_our_tag, changed == token);
             }
         }
 
         #[test]
         fn junk_never_seems_ours(junk: Vec<u8>) {
             let token = format!("{PREFIX}{}", hex::encode([&[Claims::VERSION], &junk[..]].concat()));
-            let shown = Tokens::new("op", "key", &[]).read(token.as_bytes());
-            prop_assert!(!shown.is_some_and(|shown| shown.has_our_tag));
+            let parsed = Tokens::new("op", "key", &[]).read(token.as_bytes());
+            prop_assert!(!parsed.is_some_and(|parsed| parsed.has_our_tag));
         }
     }
 

@@ -7,13 +7,10 @@ use roost_node::RateLimit;
 use roost_types::{Env, TraceId};
 use tracing::Level;
 
-use crate::refusal::Reason;
+use crate::error::Reason;
+use crate::tuning::{INFO_LINE_BURST, INFO_LINES_PER_S, SLOW_WAKE};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("roost-request-id");
-/// A flood of failures must not become a flood of lines, for which requests would wait.
-const TROUBLES_PER_S: u32 = 10;
-const TROUBLE_BURST: u32 = 100;
-const SLOW_WAKE: Duration = Duration::from_secs(1);
 
 /// What a request was for. Nothing else of it is logged: a guest's paths may hold secrets.
 #[derive(Clone, Copy)]
@@ -22,19 +19,26 @@ pub enum Subject<'a> {
     Call(&'a http::Method, &'a str),
 }
 
-/// Logs trouble as `info`, since nobody can turn on `debug` after the fact, and the rest as `debug`.
-pub struct Logbook {
+/// Logs failed and slow requests at `info`, since nobody can turn on `debug` after the fact, and
+/// all others at `debug`.
+pub struct RequestLog {
     env: Env,
-    troubles: RateLimit,
+    info_lines: RateLimit,
 }
 
-impl Logbook {
+impl RequestLog {
     pub fn new(env: Env) -> Self {
-        Self { env, troubles: RateLimit::new(TROUBLES_PER_S, TROUBLE_BURST) }
+        Self { env, info_lines: RateLimit::new(INFO_LINES_PER_S, INFO_LINE_BURST) }
     }
 
-    /// Logs the answer to a request, and marks it with the request's id.
-    pub fn note<B>(&self, id: TraceId, subject: Subject, answer: &mut Response<B>, took: Duration) {
+    /// Logs the response to a request, and marks it with the request's id.
+    pub fn record<B>(
+        &self,
+        id: TraceId,
+        subject: Subject,
+        answer: &mut Response<B>,
+        took: Duration,
+    ) {
         let value = id.to_string().try_into().expect("hex digits are fit for a header");
         answer.headers_mut().insert(REQUEST_ID, value);
 
@@ -48,7 +52,7 @@ impl Logbook {
             Some(_) => answer.status().is_server_error() && path != Some("/healthz"),
             None => took > SLOW_WAKE && header("roost-wake").is_some_and(|wake| wake != "none"),
         };
-        // A level must be a constant.
+        // This is a macro because `tracing` needs the level to be a constant.
         macro_rules! write_at {
             ($level:expr) => {
                 tracing::event!(
@@ -66,7 +70,7 @@ impl Logbook {
                 )
             };
         }
-        if is_trouble && self.troubles.spend(self.env.now()) {
+        if is_trouble && self.info_lines.spend(self.env.now()) {
             write_at!(Level::INFO);
         } else {
             write_at!(Level::DEBUG);

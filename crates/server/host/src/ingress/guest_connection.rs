@@ -1,4 +1,5 @@
-//! One kept HTTP/1.1 connection to a guest. It has no task: the request that has it drives it.
+//! One persistent HTTP/1.1 connection to a guest. It has no task of its own, and is driven by the
+//! request that is using it.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
@@ -15,46 +16,42 @@ use roost_peer::{Broken, Content, ContentStream, Piece};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::http1::{Head, Rest, Unreadable};
-use super::ticket::Framing;
+use super::forward::Framing;
+use super::http1::{Head, InvalidResponse, Rest};
+use crate::tuning::{BODY_READ_BYTES, HALF_CLOSE_TIMEOUT, HEAD_READ_BYTES};
 
-const HEAD_READ_BYTES: usize = 8 << 10;
-const BODY_READ_BYTES: usize = 64 << 10;
-/// How long a guest may go on sending on a WebSocket that its client has closed.
-const LAST_WORDS: Duration = Duration::from_secs(2);
-
-/// Why there is no answer.
+/// Why there is no response.
 pub enum Failure {
     /// Not one byte was written.
     NotDelivered,
     Unanswered,
-    Unreadable(Unreadable),
+    InvalidResponse(InvalidResponse),
 }
 
-pub struct Link {
+pub struct GuestConnection {
     socket: Socket,
     input: BytesMut,
-    /// What is still to come of the answer in hand.
+    /// What is still to come of the current response.
     rest: Rest,
     may_keep: bool,
-    /// Writes what could not be written at once, since a guest may answer before it has read all.
-    /// It says whether the guest took everything.
+    /// The task that writes what could not be written at once, since a guest may respond before it
+    /// has read everything. It returns whether the guest took all of it.
     upload: Option<AbortOnDropHandle<Result<bool, Broken>>>,
 }
 
-impl Link {
+impl GuestConnection {
     pub fn new(stream: Stream) -> Self {
         let socket = Socket(Arc::new(Mutex::new(stream)));
         Self { socket, input: BytesMut::new(), rest: Rest::NOTHING, may_keep: true, upload: None }
     }
 
-    /// Tells, whenever it is called, whether the guest has yet to read any of the request in hand.
+    /// Returns a function that tells whether the guest has yet to read any of the current request.
     pub fn is_unread(&self) -> impl Fn() -> bool + use<> {
         let socket = self.socket.clone();
         move || socket.0.lock().is_unread()
     }
 
-    /// Writes a request, to reach the guest `within` that time, and reads the head of its answer.
+    /// Writes a request, to reach the guest `within` that time, and reads the head of its response.
     pub async fn send(
         &mut self,
         head: Bytes,
@@ -63,30 +60,30 @@ impl Link {
         within: Duration,
     ) -> Result<Head, Failure> {
         let is_for_head = head.starts_with(b"HEAD ");
-        let (body, mut flow) = match content {
+        let (body, mut pieces) = match content {
             Content::Whole(body) => (body, None),
-            Content::Stream(flow) => (Bytes::new(), Some(flow)),
+            Content::Stream(pieces) => (Bytes::new(), Some(pieces)),
         };
-        let tunnel = flow.take_if(|_| framing == Framing::Tunnel);
+        let tunnel = pieces.take_if(|_| framing == Framing::Tunnel);
         let mut unsent = head.chain(body);
         self.socket.0.lock().deliver_within(within);
         self.begin(&mut unsent).await?;
-        if unsent.has_remaining() || flow.is_some() {
-            self.spawn_upload(self.socket.clone().upload(unsent, framing, flow));
+        if unsent.has_remaining() || pieces.is_some() {
+            self.spawn_upload(self.socket.clone().upload(unsent, framing, pieces));
         }
         let head = loop {
             if !matches!(self.fill(HEAD_READ_BYTES).await, Ok(1..)) {
                 return Err(Failure::Unanswered);
             }
             if let Some(head) =
-                Head::take(&mut self.input, is_for_head).map_err(Failure::Unreadable)?
+                Head::take(&mut self.input, is_for_head).map_err(Failure::InvalidResponse)?
             {
                 break head;
             }
         };
         (self.rest, self.may_keep) = (head.rest, head.may_keep);
-        if let Some(flow) = tunnel.filter(|_| head.switches.is_some()) {
-            self.spawn_upload(self.socket.clone().tunnel(flow));
+        if let Some(pieces) = tunnel.filter(|_| head.switches.is_some()) {
+            self.spawn_upload(self.socket.clone().tunnel(pieces));
         }
         Ok(head)
     }
@@ -95,7 +92,8 @@ impl Link {
     async fn begin(&mut self, unsent: &mut impl Buf) -> Result<(), Failure> {
         let length = unsent.remaining();
         let begun = poll_fn(|context| {
-            // A guest that has hung up, or spoken out of turn, would leave the request in doubt.
+            // If the guest has hung up or sent something unasked, the request's effect would be in
+            // doubt.
             if self.socket.poll_read(context, &mut self.input, HEAD_READ_BYTES).is_ready() {
                 return Poll::Ready(false);
             }
@@ -131,7 +129,7 @@ impl Link {
         Ok(())
     }
 
-    /// The answer's body, if all of it came with the head.
+    /// The response's body, if all of it came with the head.
     pub fn take_whole(&mut self) -> Option<Bytes> {
         let Rest::Bytes(length) = self.rest else { return None };
         (length <= self.input.len() as u64).then(|| {
@@ -140,7 +138,7 @@ impl Link {
         })
     }
 
-    /// The next piece of the answer's body.
+    /// The next piece of the response's body.
     pub async fn next(&mut self) -> Result<Option<Piece>, Broken> {
         loop {
             let piece = self.rest.take(&mut self.input).map_err(|_| Broken)?;
@@ -153,12 +151,12 @@ impl Link {
         }
     }
 
-    /// Whether all of the answer has been taken.
+    /// Whether all of the response has been taken.
     pub fn is_done(&self) -> bool {
         self.rest == Rest::NOTHING
     }
 
-    /// The link, if it is fit for another request.
+    /// The connection, if it is fit for another request.
     pub fn into_idle(mut self) -> Option<Self> {
         self.poll_upload(&mut Context::from_waker(std::task::Waker::noop())).ok()?;
         if self.input.capacity() > HEAD_READ_BYTES && self.input.is_empty() {
@@ -200,7 +198,7 @@ impl Socket {
         Poll::Ready(Ok(()))
     }
 
-    /// False if the guest takes no more. It may still have an answer to read.
+    /// Returns false if the guest takes no more. There may still be a response to read.
     async fn write(&self, mut unsent: impl Buf) -> bool {
         poll_fn(|context| self.poll_write(context, &mut unsent)).await.is_ok()
     }
@@ -209,19 +207,25 @@ impl Socket {
         self,
         unsent: impl Buf,
         framing: Framing,
-        flow: Option<ContentStream>,
+        pieces: Option<ContentStream>,
     ) -> Result<bool, Broken> {
-        match (self.write(unsent).await, flow, framing) {
-            (true, Some(flow), Framing::Length(length)) => self.write_exactly(flow, length).await,
-            (true, Some(flow), _) => self.write_chunks(flow).await,
+        match (self.write(unsent).await, pieces, framing) {
+            (true, Some(pieces), Framing::Length(length)) => {
+                self.write_exactly(pieces, length).await
+            }
+            (true, Some(pieces), _) => self.write_chunks(pieces).await,
             (is_written, ..) => Ok(is_written),
         }
     }
 
-    /// Whatever the flow holds, the guest gets no byte more than the head has promised it.
-    async fn write_exactly(&self, mut flow: ContentStream, mut left: u64) -> Result<bool, Broken> {
+    /// Whatever the stream holds, the guest gets no byte more than the head has promised it.
+    async fn write_exactly(
+        &self,
+        mut pieces: ContentStream,
+        mut left: u64,
+    ) -> Result<bool, Broken> {
         while left > 0 {
-            let Some(Piece::Data(bytes)) = flow.try_next().await? else { return Err(Broken) };
+            let Some(Piece::Data(bytes)) = pieces.try_next().await? else { return Err(Broken) };
             left = left.checked_sub(bytes.len() as u64).ok_or(Broken)?;
             if !self.write(bytes).await {
                 return Ok(false);
@@ -230,9 +234,9 @@ impl Socket {
         Ok(true)
     }
 
-    async fn write_chunks(&self, mut flow: ContentStream) -> Result<bool, Broken> {
+    async fn write_chunks(&self, mut pieces: ContentStream) -> Result<bool, Broken> {
         let trailers = loop {
-            match flow.try_next().await? {
+            match pieces.try_next().await? {
                 // An empty chunk would be the last.
                 Some(Piece::Data(bytes)) if bytes.is_empty() => {}
                 Some(Piece::Data(bytes)) => {
@@ -248,13 +252,13 @@ impl Socket {
         Ok(self.write(Buf::chain(&b"0\r\n"[..], trailers)).await)
     }
 
-    async fn tunnel(self, mut flow: ContentStream) -> Result<bool, Broken> {
-        while let Some(Piece::Data(bytes)) = flow.try_next().await?
+    async fn tunnel(self, mut pieces: ContentStream) -> Result<bool, Broken> {
+        while let Some(Piece::Data(bytes)) = pieces.try_next().await?
             && self.write(bytes).await
         {}
         drop(poll_fn(|context| Pin::new(&mut *self.0.lock()).poll_shutdown(context)).await);
-        // The guest may have last words, but may not keep itself awake by never closing.
-        tokio::time::sleep(LAST_WORDS).await;
+        // The guest may send its last messages, but may not keep itself awake by never closing.
+        tokio::time::sleep(HALF_CLOSE_TIMEOUT).await;
         Err(Broken)
     }
 }
@@ -269,58 +273,67 @@ mod tests {
 
     const OK: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi";
 
-    fn pair() -> (Link, UnixStream) {
+    fn pair() -> (GuestConnection, UnixStream) {
         let (near, far) = UnixStream::pair().unwrap();
-        (Link::new(Box::new(near)), far)
+        (GuestConnection::new(Box::new(near)), far)
     }
 
-    fn flow(pieces: &[&'static str]) -> Content {
+    fn streamed(pieces: &[&'static str]) -> Content {
         let pieces: Vec<_> = pieces.iter().map(|text| Ok(Piece::Data((*text).into()))).collect();
         Content::Stream(stream::iter(pieces).boxed())
     }
 
-    async fn send(link: &mut Link, framing: Framing, content: Content) -> Result<Head, Failure> {
-        link.send("head ".into(), framing, content, Duration::MAX).await
+    async fn send(
+        connection: &mut GuestConnection,
+        framing: Framing,
+        content: Content,
+    ) -> Result<Head, Failure> {
+        connection.send("head ".into(), framing, content, Duration::MAX).await
     }
 
     #[tokio::test]
     async fn a_body_cannot_end_early_or_run_over() {
-        let (mut link, mut guest) = pair();
+        let (mut connection, mut guest) = pair();
         let expected = b"head 1\r\na\r\n2\r\nbc\r\n0\r\n\r\n";
         let mut seen = expected.map(|_| 0);
-        let (sent, ()) =
-            tokio::join!(send(&mut link, Framing::Chunked, flow(&["a", "", "bc"])), async {
+        let (sent, ()) = tokio::join!(
+            send(&mut connection, Framing::Chunked, streamed(&["a", "", "bc"])),
+            async {
                 guest.read_exact(&mut seen).await.unwrap();
                 guest.write_all(OK).await.unwrap();
-            });
-        assert!(sent.is_ok() && seen == *expected && link.take_whole().unwrap() == "hi");
+            }
+        );
+        assert!(sent.is_ok() && seen == *expected && connection.take_whole().unwrap() == "hi");
 
-        let mut link = link.into_idle().unwrap();
-        let sent = send(&mut link, Framing::Length(2), flow(&["a", "bc"])).await;
+        let mut connection = connection.into_idle().unwrap();
+        let sent = send(&mut connection, Framing::Length(2), streamed(&["a", "bc"])).await;
         assert!(matches!(sent, Err(Failure::Unanswered)));
-        drop(link);
+        drop(connection);
         let mut seen = String::new();
         guest.read_to_string(&mut seen).await.unwrap();
         assert_eq!(seen, "head a");
     }
 
     #[tokio::test]
-    async fn an_answer_is_heard_though_the_guest_reads_no_more_and_is_the_links_last() {
-        let (mut link, mut guest) = pair();
+    async fn a_response_is_read_though_the_guest_reads_no_more_and_is_the_connections_last() {
+        let (mut connection, mut guest) = pair();
         let body = Content::Whole(vec![0; 16 << 20].into());
-        let (sent, ()) = tokio::join!(send(&mut link, Framing::Length(16 << 20), body), async {
-            guest.read_u8().await.unwrap();
-            guest.write_all(OK).await.unwrap();
-        });
-        assert!(sent.is_ok() && link.take_whole().is_some() && link.into_idle().is_none());
+        let (sent, ()) =
+            tokio::join!(send(&mut connection, Framing::Length(16 << 20), body), async {
+                guest.read_u8().await.unwrap();
+                guest.write_all(OK).await.unwrap();
+            });
+        assert!(
+            sent.is_ok() && connection.take_whole().is_some() && connection.into_idle().is_none()
+        );
     }
 
     #[tokio::test]
     async fn what_a_guest_says_out_of_turn_is_nobodys_answer() {
-        let (mut link, mut guest) = pair();
+        let (mut connection, mut guest) = pair();
         guest.write_all(OK).await.unwrap();
         tokio::time::sleep(Duration::from_millis(1)).await;
-        let sent = send(&mut link, Framing::Length(0), Content::Whole(Bytes::new())).await;
+        let sent = send(&mut connection, Framing::Length(0), Content::Whole(Bytes::new())).await;
         assert!(matches!(sent, Err(Failure::NotDelivered)));
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! While a host is stopped, swapped out or starved, the kernel goes on taking in connections and
 //! requests. They look new when at last they are read, though their clients may have given up long
-//! ago. The kernel keeps the time of a socket's latest bytes only, so the host keeps the other bound
-//! itself: whatever it reads from a socket arrived after that socket was last known to be empty.
+//! ago. The kernel keeps the time of a socket's latest bytes only, so the host keeps the other
+//! bound itself: whatever it reads from a socket arrived after that socket was last known to be
+//! empty.
 //!
 //! A socket is known to be empty when a read finds nothing, and for as long after that as the
 //! runtime goes on polling without reporting it. [`PollClock`] says how far that polling has got.
@@ -15,7 +16,6 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_peer::socket::{self, MAX_UNACCEPTED};
@@ -25,12 +25,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpStream, UnixDatagram};
 use tokio::task::coop;
 
-/// How often the [`PollClock`] advances.
-const TICK: Duration = Duration::from_millis(200);
-/// A longer gap between ticks is a stall. A request that may have waited no longer than this counts
-/// as new, since that much fits between its deadline and the 10 s that clients are promised.
-const MAX_GAP: Duration = Duration::from_millis(700);
-const _: () = assert!(roost_node::REQUEST_DEADLINE.as_millis() + MAX_GAP.as_millis() < 10_000);
+use crate::tuning::{POLL_CLOCK_INTERVAL, STALL_THRESHOLD};
 
 /// A time such that every socket that was readable then has had its reader woken.
 pub struct PollClock {
@@ -66,12 +61,12 @@ impl PollClock {
             if round_trip.await.is_ok() {
                 let gap = sent - self.polled();
                 self.polled_nanos.store(sent.as_nanos(), SeqCst);
-                if gap > MAX_GAP {
+                if gap > STALL_THRESHOLD {
                     metrics::counter!("roost_host_stalls_total").increment(1);
                     tracing::warn!(?gap, "this host stalled");
                 }
             }
-            self.env.sleep_coarsely(TICK).await;
+            self.env.sleep_coarsely(POLL_CLOCK_INTERVAL).await;
         }
     }
 
@@ -80,7 +75,8 @@ impl PollClock {
     }
 }
 
-/// Bounds the age of what is read from one socket: a connection's bytes, or a listener's connections.
+/// Bounds the age of what is read from one socket: a connection's bytes, or a listener's
+/// connections.
 pub struct SocketAge {
     clock: Arc<PollClock>,
     /// When the runtime began to poll the socket. Its silence before then says nothing.
@@ -91,18 +87,20 @@ pub struct SocketAge {
 struct State {
     /// Nothing that the kernel still holds arrived before this.
     unread_since: Instant,
-    /// Nor did anything that the reader has read and not yet parsed arrive before this.
+    /// Nothing that the reader has read and not yet parsed arrived before this.
     unparsed_since: Instant,
-    /// Nor did any request that the reader has parsed and not yet passed on.
+    /// No request that the reader has parsed and not yet passed on arrived before this.
     requests_since: Instant,
     /// The reader, while it waits for the socket to become readable.
     waiting: Option<Waker>,
-    /// For a socket that is never found empty: how much it still holds of what it held at that time.
+    /// For a socket that is never found empty: how much it still holds of what it held at that
+    /// time.
     backlog: Option<(usize, Instant)>,
 }
 
 impl SocketAge {
-    /// For a socket that has just been given to the runtime, and received nothing before `since`.
+    /// Tracks a socket that has just been given to the runtime, and received nothing before
+    /// `since`.
     fn new(clock: Arc<PollClock>, since: Instant) -> Arc<Self> {
         let state = Mutex::new(State {
             unread_since: since,
@@ -114,7 +112,7 @@ impl SocketAge {
         Arc::new(Self { registered: clock.env.now(), clock, state })
     }
 
-    /// For a listener that was bound after `clock` was started.
+    /// Tracks a listener that was bound after `clock` was started.
     pub fn of_listener(clock: &Arc<PollClock>) -> Arc<Self> {
         Self::new(clock.clone(), clock.started)
     }
@@ -184,7 +182,8 @@ impl SocketAge {
         outcome
     }
 
-    /// Notes that every request that has been parsed so far has been given its [`Self::arrival`].
+    /// Notes that every request that has been parsed so far has been given its
+    /// [`Self::arrived_at`].
     pub fn begin_batch(&self) {
         let mut state = self.state.lock();
         if state.waiting.is_some() {
@@ -194,9 +193,9 @@ impl SocketAge {
     }
 
     /// When a request that has just been parsed counts as having arrived.
-    pub fn arrival(&self) -> Instant {
+    pub fn arrived_at(&self) -> Instant {
         let (since, now) = (self.state.lock().requests_since, self.clock.env.now());
-        if now - since > MAX_GAP { since } else { now }
+        if now - since > STALL_THRESHOLD { since } else { now }
     }
 
     /// The reader wanted more, so it has parsed all that it had; and at `polled` there was no more.
@@ -218,7 +217,8 @@ impl State {
     }
 }
 
-/// The runtime reports the socket by way of this. The reader itself may run a whole stall later.
+/// The runtime wakes the reader through this, which notes the time. The reader itself may run a
+/// whole stall later.
 impl Wake for SocketAge {
     fn wake(self: Arc<Self>) {
         let mut state = self.state.lock();
@@ -233,6 +233,7 @@ impl Wake for SocketAge {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::time::Duration;
 
     use futures::FutureExt;
     use roost_types::SystemRuntime;
@@ -257,24 +258,24 @@ mod tests {
     }
 
     fn waited(age: &SocketAge) -> Duration {
-        let arrival = age.arrival();
-        age.clock.env.now() - arrival
+        let arrived_at = age.arrived_at();
+        age.clock.env.now() - arrived_at
     }
 
     #[tokio::test]
     async fn bytes_are_dated_by_when_their_reader_was_woken_and_not_by_when_it_ran() {
         let (age, mut stream, mut client) = connection().await;
         assert!(read_byte(&age, &mut stream).now_or_never().is_none());
-        tokio::time::sleep(2 * MAX_GAP).await;
+        tokio::time::sleep(2 * STALL_THRESHOLD).await;
         client.write_all(b"new").unwrap();
         read_byte(&age, &mut stream).await;
-        assert!(waited(&age) < 2 * MAX_GAP);
+        assert!(waited(&age) < 2 * STALL_THRESHOLD);
 
         while read_byte(&age, &mut stream).now_or_never().is_some() {}
         client.write_all(b"old").unwrap();
-        tokio::time::sleep(2 * MAX_GAP).await;
+        tokio::time::sleep(2 * STALL_THRESHOLD).await;
         read_byte(&age, &mut stream).await;
-        assert!(waited(&age) >= 2 * MAX_GAP);
+        assert!(waited(&age) >= 2 * STALL_THRESHOLD);
     }
 
     #[tokio::test]
@@ -282,10 +283,10 @@ mod tests {
         let (age, mut stream, mut client) = connection().await;
         let began = age.clock.env.now();
         client.write_all(&[0; 1000]).unwrap();
-        while age.clock.env.now() - began < 2 * MAX_GAP {
+        while age.clock.env.now() - began < 2 * STALL_THRESHOLD {
             client.write_all(&[0]).unwrap();
             read_byte(&age, &mut stream).await;
         }
-        assert!(age.arrival() > began);
+        assert!(age.arrived_at() > began);
     }
 }

@@ -1,0 +1,4 @@
+//! The commands that share a host's settings, and run without one.
+
+pub mod doctor;
+pub mod fleet;

@@ -1,0 +1,11 @@
+//! A client's connection, beneath HTTP: what it may cost the host, and when its bytes arrived.
+
+mod buffers;
+mod limit;
+mod socket_age;
+mod stream;
+
+pub use self::buffers::{BufferAccount, SEND_BUFFERS};
+pub use self::limit::{Connection, Connections};
+pub use self::socket_age::{PollClock, SocketAge};
+pub use self::stream::ClientStream;

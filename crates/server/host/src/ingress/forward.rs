@@ -1,0 +1,114 @@
+//! What passes between the host that a client reached and a machine's owner, which may be the same.
+//!
+//! The first host writes the request head just as the guest is to see it, and the owner passes the
+//! response head back just as the guest wrote it. So each is converted to or from a map only once.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_node::{Credential, RouteError, Wake};
+use roost_peer::{Content, Message};
+use roost_types::codec::Format;
+use roost_types::{Epoch, HostName, Name, TraceId};
+use serde::{Deserialize, Serialize};
+
+/// A request's head, and what was decided about the request when it arrived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestHead {
+    pub id: TraceId,
+    pub machine: Name,
+    /// None is the machine's default port.
+    pub port: Option<u16>,
+    /// What the request's token is good for. The owner checks it again, since a replica may be
+    /// stale.
+    pub credential: Credential,
+    /// The head in HTTP/1.1, including the empty line.
+    pub bytes: Bytes,
+    pub framing: Framing,
+}
+
+/// How a request's head says that its body is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Framing {
+    Length(u64),
+    Chunked,
+    /// The request asks for a WebSocket. Its "body" is whatever the client sends once the guest has
+    /// agreed.
+    Tunnel,
+}
+
+impl Format for RequestHead {
+    const NAME: &'static str = "a forwarded request's head";
+    const VERSION: u8 = 3;
+}
+
+/// A guest's response. The owner checks its lease before each part of it can be read here.
+pub struct GuestResponse {
+    pub head: ResponseHead,
+    pub content: Content,
+}
+
+/// The head of a response, and what the owner vouches for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ResponseHead {
+    /// The head as the guest wrote it, which may include forged `Roost-*` headers.
+    pub bytes: Bytes,
+    pub host: HostName,
+    pub epoch: Epoch,
+    pub wake: Wake,
+    pub wake_time: Duration,
+    pub guest_time: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Outcome(Result<ResponseHead, RouteError>);
+
+impl Format for Outcome {
+    const NAME: &'static str = "a forwarded request's outcome";
+    const VERSION: u8 = 2;
+}
+
+/// The message that carries an owner's response, or its routing error, back.
+pub fn pack(outcome: Result<GuestResponse, RouteError>) -> Message {
+    match outcome {
+        Ok(GuestResponse { head, content }) => {
+            Message { head: Outcome(Ok(head)).encode().into(), content }
+        }
+        Err(route_error) => Message::bare(Outcome(Err(route_error)).encode()),
+    }
+}
+
+pub fn unpack(Message { head, content }: Message) -> Result<GuestResponse, RouteError> {
+    let head = Outcome::decode(&head).map_err(|_| RouteError::Unanswered)?.0?;
+    Ok(GuestResponse { head, content })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn junk_and_mutations_never_panic(junk: Vec<u8>, at: prop::sample::Index, byte: u8) {
+            let (bytes, framing) = ("GET / HTTP/1.1\r\n\r\n".into(), Framing::Length(7));
+            let machine = "vole".parse().unwrap();
+            let (id, credential) = (TraceId(1), Credential::None);
+            let head = RequestHead { id, machine, port: None, credential, bytes, framing };
+            let route_error = pack(Err(RouteError::Moved(None))).head;
+            for mut bytes in [head.encode(), route_error.into(), [&[1, 0], &junk[..]].concat()] {
+                *at.get_mut(&mut bytes) = byte;
+                drop((RequestHead::decode(&bytes), unpack(Message::bare(bytes))));
+            }
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<RequestHead>("forwarded-request", Kept::Sent);
+        check_format::<Outcome>("forwarded-answer", Kept::Sent);
+    }
+}

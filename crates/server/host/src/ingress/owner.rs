@@ -1,0 +1,176 @@
+//! What a machine's owner does with a request: it wakes the machine, sends the request to the
+//! guest, and returns the response.
+//!
+//! The lease is checked after the guest has produced each part of a response and before that part
+//! leaves. So a host that has lost its lease, or the machine, sends nothing more for it.
+
+use std::fmt::Display;
+
+use futures::{StreamExt, stream};
+use roost_node::{Admission, Node, Permit, RouteError, Wake};
+use roost_peer::{Broken, Content, Piece, RequestBody};
+use roost_types::{Code, Env, Instant};
+
+use super::agent;
+use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
+use super::guest_connection::{Failure, GuestConnection};
+use super::http1::Head;
+use super::pool::GuestPool;
+use crate::tuning::{MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF};
+
+/// Gets the guest's response to a request, if this host owns the machine.
+pub async fn call_guest(
+    env: &Env,
+    node: &Node,
+    request: &RequestHead,
+    body: &RequestBody,
+    deadline: Instant,
+) -> Result<GuestResponse, RouteError> {
+    let admission = Admission { deadline, port: request.port, credential: request.credential };
+    let mut permit = node.admit(&request.machine, admission).await?;
+    let (mut admitted, mut wake_time, mut first_wake) = (env.now(), permit.wake_time(), None);
+    let mut pause = MIN_CONNECT_BACKOFF;
+    let (mut connection, head) = loop {
+        let why = match send_request(env, &permit, request, body, deadline).await? {
+            Ok(sent) => break sent,
+            Err(NotListening(why)) => why,
+        };
+        // Only this loop tries again, since only here is it known what the request has waited for.
+        if env.now() + 2 * pause >= deadline || !body.is_intact() {
+            let why = format!("the guest takes no connection: {why}");
+            return Err(RouteError::Failed(Code::Unavailable.because(why)));
+        }
+        first_wake = first_wake.or(Some(permit.wake()).filter(|wake| *wake != Wake::None));
+        // The guest may have crashed, and then the next permit is for its successor.
+        drop(permit);
+        env.sleep(pause).await;
+        pause = MAX_CONNECT_BACKOFF.min(2 * pause);
+        permit = node.admit(&request.machine, admission).await?;
+        wake_time += permit.wake_time();
+        admitted = admitted + permit.wake_time();
+    };
+    match head.switches {
+        Some(true) if request.framing == Framing::Tunnel => permit.linger(),
+        Some(_) => return Err(interrupted("the guest switched protocols unasked")),
+        None => {}
+    }
+    tracing::debug!(request = %request.id, machine = %request.machine, "the guest answered");
+    let head = ResponseHead {
+        bytes: head.bytes,
+        host: permit.host().clone(),
+        epoch: permit.epoch(),
+        wake: first_wake.unwrap_or_else(|| permit.wake()),
+        wake_time,
+        guest_time: env.now() - admitted,
+    };
+    let content = match connection.take_whole() {
+        Some(body) => {
+            permit.attachment::<GuestPool>().put(env, &permit, request.port, connection);
+            Content::Whole(body)
+        }
+        None => {
+            let rest = ResponseStream {
+                env: env.clone(),
+                permit,
+                port: request.port,
+                connection: Some(connection),
+            };
+            Content::Stream(stream::try_unfold(rest, ResponseStream::next).boxed())
+        }
+    };
+    Ok(GuestResponse { head, content })
+}
+
+/// Why a guest took no connection. The request has not reached it.
+struct NotListening(String);
+
+/// Sends the request, and returns the response head and its connection. The lease has been checked
+/// for all that the connection has read.
+async fn send_request(
+    env: &Env,
+    permit: &Permit,
+    request: &RequestHead,
+    body: &RequestBody,
+    deadline: Instant,
+) -> Result<Result<(GuestConnection, Head), NotListening>, RouteError> {
+    let pool = permit.attachment::<GuestPool>();
+    let _concurrency =
+        env.timeout_at(deadline, pool.concurrency.acquire()).await.map_err(|_| {
+            RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
+        })?;
+    loop {
+        let kept = pool.take(request.port);
+        let is_new = kept.is_none();
+        let mut connection = match kept {
+            Some(connection) => connection,
+            None => {
+                let stream = env.timeout_at(deadline, permit.guest().connect(request.port)).await;
+                match stream.map_err(|_| too_late())? {
+                    Ok(stream) => GuestConnection::new(stream),
+                    Err(error) => return Ok(Err(NotListening(error.to_string()))),
+                }
+            }
+        };
+        let head = agent::with_environment(request, permit.environment());
+        let within = deadline - env.now();
+        if within.is_zero() {
+            return Err(too_late());
+        }
+        let is_unread = connection.is_unread();
+        let answered = async {
+            let head = connection.send(head, request.framing, body.offer(), within).await?;
+            permit.cleared().await.map(|()| head).map_err(|_| Failure::Unanswered)
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = answered => outcome,
+            () = permit.hopeless(is_unread) => Err(Failure::Unanswered),
+        };
+        match outcome {
+            Ok(head) => return Ok(Ok((connection, head))),
+            Err(Failure::NotDelivered) if !is_new => {}
+            Err(Failure::NotDelivered) => return Ok(Err(NotListening("it hung up".into()))),
+            Err(Failure::Unanswered) => return Err(RouteError::Unanswered),
+            Err(Failure::InvalidResponse(why)) => return Err(interrupted(why)),
+        }
+    }
+}
+
+fn too_late() -> RouteError {
+    RouteError::Failed(Code::Unavailable.because("the guest could not be reached in time"))
+}
+
+fn interrupted(why: impl Display) -> RouteError {
+    RouteError::Failed(Code::Interrupted.because(why))
+}
+
+/// The rest of a response. While it lives, the machine stays awake.
+struct ResponseStream {
+    env: Env,
+    permit: Permit,
+    port: Option<u16>,
+    connection: Option<GuestConnection>,
+}
+
+impl ResponseStream {
+    async fn next(mut self) -> Result<Option<(Piece, Self)>, Broken> {
+        let Some(connection) = &mut self.connection else { return Ok(None) };
+        let piece = tokio::select! {
+            biased;
+            piece = connection.next() => piece?,
+            () = self.permit.closed() => return Err(Broken),
+        };
+        // The connection is returned now, because a reader that knows the length will not ask for
+        // the end.
+        if let Some(connection) = self.connection.take_if(|connection| connection.is_done()) {
+            self.permit.attachment::<GuestPool>().put(
+                &self.env,
+                &self.permit,
+                self.port,
+                connection,
+            );
+        }
+        self.permit.cleared().await.map_err(|_| Broken)?;
+        Ok(piece.map(|piece| (piece, self)))
+    }
+}

@@ -1,0 +1,64 @@
+//! The pool of idle connections to one guest, and the limit on its concurrent requests.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_node::Permit;
+use roost_types::{Env, Instant, Task};
+use tokio::sync::Semaphore;
+
+use super::guest_connection::GuestConnection;
+use crate::tuning::{MAX_GUEST_CONCURRENCY, MAX_IDLE_GUEST_CONNECTIONS};
+
+/// The idle connections to one guest. They are dropped when the guest is.
+pub struct GuestPool {
+    idle: Mutex<Vec<IdleConnection>>,
+    /// A request holds one of these until its response begins.
+    pub concurrency: Semaphore,
+}
+
+struct IdleConnection {
+    port: Option<u16>,
+    connection: GuestConnection,
+    /// When the connection has been idle for too long, and the task that then closes it.
+    expiry: Option<(Instant, Task)>,
+}
+
+impl GuestPool {
+    pub fn take(&self, port: Option<u16>) -> Option<GuestConnection> {
+        let mut idle = self.idle.lock();
+        let newest = idle.iter().rposition(|idle| idle.port == port)?;
+        Some(idle.remove(newest).connection)
+    }
+
+    pub fn put(
+        self: &Arc<Self>,
+        env: &Env,
+        permit: &Permit,
+        port: Option<u16>,
+        connection: GuestConnection,
+    ) {
+        let Some(connection) = connection.into_idle() else { return };
+        let expiry = permit.guest().idle_connection_limit().map(|limit| {
+            let at = env.now() + limit;
+            let (due, pool) = (env.sleep_until(at), Arc::downgrade(self));
+            let expire = async move {
+                due.await;
+                let is_due =
+                    |idle: &IdleConnection| idle.expiry.as_ref().is_some_and(|it| it.0 <= at);
+                pool.upgrade().inspect(|pool| pool.idle.lock().retain(|idle| !is_due(idle)));
+            };
+            (at, env.spawn_owned(expire))
+        });
+        let mut idle = self.idle.lock();
+        if idle.len() < MAX_IDLE_GUEST_CONNECTIONS {
+            idle.push(IdleConnection { port, connection, expiry });
+        }
+    }
+}
+
+impl Default for GuestPool {
+    fn default() -> Self {
+        Self { idle: Mutex::default(), concurrency: Semaphore::new(MAX_GUEST_CONCURRENCY) }
+    }
+}

@@ -1,0 +1,85 @@
+//! Turns an owner's response into the one that the client gets.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use http::{HeaderValue, Response, StatusCode};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use roost_peer::{Broken, Content, Piece};
+use roost_types::{Code, Result};
+use tokio::io::AsyncWriteExt;
+
+use super::forward::{GuestResponse, ResponseHead};
+use super::headers::{self, EPOCH, OWNER, SERVER_TIMING, WAKE};
+use super::in_flight::InFlightGuard;
+use super::request_body::Upgrade;
+use crate::body::{Body, boxed, whole};
+use crate::connection::SEND_BUFFERS;
+use crate::tuning::UPSTREAM_BYTES;
+
+/// Builds the client's response, with Roost's own headers in place of any that the guest forged.
+/// The request keeps its `guard` until the response has ended.
+pub fn to_client(
+    GuestResponse { head, content }: GuestResponse,
+    waited: Duration,
+    guard: InFlightGuard,
+    upgrade: Option<Upgrade>,
+) -> Result<Response<Body>> {
+    let unreadable = || Code::Interrupted.because("the guest's answer cannot be passed on");
+    let (status, mut fields) = headers::read_response_head(&head.bytes).ok_or_else(unreadable)?;
+    fields.insert(OWNER, head.host.as_str().try_into().expect("a host's name is checked"));
+    fields.insert(EPOCH, head.epoch.0.into());
+    fields.insert(WAKE, HeaderValue::from_static(head.wake.as_str()));
+    fields.insert(SERVER_TIMING, timing(&head, waited));
+    let body = match (content, upgrade) {
+        (content, Some(upgrade)) if status == StatusCode::SWITCHING_PROTOCOLS => {
+            // Either end learns of a failure by the close that follows.
+            tokio::spawn(async move { drop((tunnel(content, upgrade).await, guard)) });
+            Body::default()
+        }
+        (Content::Whole(bytes), _) => whole(bytes),
+        (Content::Stream(pieces), _) => {
+            boxed(StreamBody::new(guard.attach_to(pieces).map(|piece| frame(piece?))))
+        }
+    };
+    let mut response = Response::new(body);
+    (*response.status_mut(), *response.headers_mut()) = (status, fields);
+    Ok(response)
+}
+
+fn frame(piece: Piece) -> Result<Frame<Bytes>, Broken> {
+    match piece {
+        Piece::Data(bytes) => Ok(Frame::data(bytes)),
+        Piece::Trailers(bytes) => headers::read_trailers(&bytes).map(Frame::trailers).ok_or(Broken),
+    }
+}
+
+async fn tunnel(content: Content, upgrade: Upgrade) -> io::Result<()> {
+    let (mut pieces, mut client) = (content.into_stream(), upgrade.complete().await?);
+    let account = SEND_BUFFERS.open_account();
+    while let Ok(Some(Piece::Data(bytes))) = pieces.try_next().await {
+        let _charge = account.charge(bytes.len() + UPSTREAM_BYTES);
+        let write = async {
+            client.write_all(&bytes).await?;
+            client.flush().await
+        };
+        account.unless_cut(write).await.ok_or(io::ErrorKind::OutOfMemory)??;
+    }
+    client.shutdown().await
+}
+
+/// The `Server-Timing` header. What `wake` and `guest` leave of `total` was spent in routing.
+fn timing(head: &ResponseHead, total: Duration) -> HeaderValue {
+    let steps =
+        [("wake;dur=", head.wake_time), (", guest;dur=", head.guest_time), (", total;dur=", total)];
+    let (mut text, mut digits) = (String::with_capacity(64), itoa::Buffer::new());
+    for (name, duration) in steps {
+        let micros = duration.as_micros() as u64;
+        text.extend([name, digits.format(micros / 1000), "."]);
+        text.push_str(&digits.format(1000 + micros % 1000)[1..]);
+    }
+    text.try_into().expect("it is ASCII")
+}

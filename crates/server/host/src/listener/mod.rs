@@ -1,0 +1,148 @@
+//! Accepts clients' connections and serves HTTP/1.1 and HTTP/2 on them, until they are slow or
+//! idle.
+
+mod dispatch;
+mod repoll;
+mod request_log;
+mod shutdown;
+pub mod tls;
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Context;
+
+use http::{Request, Version};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use roost_types::tuning::PROMISED_WAIT;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+
+pub use self::dispatch::Dispatcher;
+use self::repoll::repoll_on_self_wake;
+pub use self::request_log::RequestLog;
+use self::shutdown::ShutdownQueue;
+use crate::connection::{
+    BufferAccount, ClientStream, Connection, Connections, SEND_BUFFERS, SocketAge,
+};
+use crate::tuning::{IDLE_TIMEOUT, MAX_HEAD_BYTES, MAX_STREAMS_PER_CONNECTION, OPENING_TIMEOUT};
+
+/// Serves clients until `stop`, and then until their requests are answered.
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    dispatcher: Arc<Dispatcher>,
+    max_connections: usize,
+    stop: CancellationToken,
+) {
+    let http = Arc::new(http_settings());
+    let (tasks, mut shutdown_queue) = (TaskTracker::new(), ShutdownQueue::default());
+    let mut connections = Connections::new(max_connections);
+    let unaccepted = SocketAge::of_listener(&dispatcher.poll_clock);
+    while let Some((stream, age)) = stop.run_until_cancelled(unaccepted.accept(&listener)).await {
+        // A connection that finishes when it is asked to loses no response, so that is tried first.
+        if connections.count() >= max_connections / 8 * 7 {
+            shutdown_queue.shut_down_oldest();
+        }
+        let connection = connections.admit(stream);
+        let account = SEND_BUFFERS.open_account();
+        let (stream, http) =
+            (ClientStream::new(connection.clone(), age.clone(), account.clone()), http.clone());
+        let (dispatcher, shutdown) =
+            (dispatcher.clone(), shutdown_queue.register(&connection, &stop, tasks.len()));
+        match &tls {
+            None => tasks.spawn(serve_connection(
+                stream, connection, http, dispatcher, shutdown, account, age,
+            )),
+            Some(tls) => {
+                let handshake = tokio::time::timeout(OPENING_TIMEOUT, tls.accept(stream));
+                tasks.spawn(async move {
+                    match shutdown.token().run_until_cancelled(handshake).await {
+                        Some(Ok(Ok(stream))) => {
+                            serve_connection(
+                                stream, connection, http, dispatcher, shutdown, account, age,
+                            )
+                            .await;
+                        }
+                        _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
+                    }
+                })
+            }
+        };
+    }
+    drop(listener);
+    tasks.close();
+    if tokio::time::timeout(PROMISED_WAIT, tasks.wait()).await.is_err() {
+        tracing::warn!(connections = tasks.len(), "cutting off unfinished answers");
+    }
+}
+
+fn http_settings() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(MAX_HEAD_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_TIMEOUT)
+        .max_header_list_size(MAX_HEAD_BYTES as u32)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    builder
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    socket: Arc<Connection>,
+    http: Arc<Builder<TokioExecutor>>,
+    dispatcher: Arc<Dispatcher>,
+    shutdown: DropGuard,
+    account: Arc<BufferAccount>,
+    age: Arc<SocketAge>,
+) {
+    let stop = shutdown.token();
+    // A flag that is looked at now and then is cheaper than a timer for every request.
+    let used = AtomicBool::new(false);
+    let service = service_fn(|mut request: Request<_>| {
+        socket.attach(request.extensions_mut());
+        used.store(true, Relaxed);
+        let (dispatcher, account) = (dispatcher.clone(), account.clone());
+        let arrived = age.arrived_at();
+        let unframed = (request.version() < Version::HTTP_11).then(|| socket.clone());
+        async move {
+            let mut response = dispatcher.respond(request, arrived).await;
+            if let Some(socket) = unframed {
+                response = response.map(|body| socket.reset_if_broken(body));
+            }
+            Ok::<_, Infallible>(account.track(response))
+        }
+    });
+    let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
+    let ever_used = async {
+        stop.run_until_cancelled(tokio::time::sleep(OPENING_TIMEOUT)).await;
+        let ever_used = used.load(Relaxed);
+        while used.swap(false, Relaxed) && !stop.is_cancelled() {
+            stop.run_until_cancelled(tokio::time::sleep(IDLE_TIMEOUT)).await;
+        }
+        ever_used
+    };
+    // Each poll hands every request that it has parsed to `service` before it returns.
+    let poll = |connection: Pin<&mut _>, context: &mut Context<'_>| {
+        age.begin_batch();
+        Future::poll(connection, context).map(drop)
+    };
+    tokio::select! {
+        biased;
+        _ = account.unless_cut(repoll_on_self_wake(poll_fn(|context| poll(connection.as_mut(), context)))) => {}
+        ever_used = ever_used => if ever_used {
+            connection.as_mut().graceful_shutdown();
+            // An error while the connection ends is the client's, and is not logged.
+            account.unless_cut(poll_fn(|context| poll(connection.as_mut(), context))).await;
+        },
+    }
+}

@@ -1,0 +1,45 @@
+//! A starting host's first calls to the bucket: it tests the store, and joins the fleet there.
+
+use roost_fence::fleet::{FleetError, FleetMember};
+use roost_fence::{Fence, FenceError};
+use roost_peer::Keys;
+use roost_store::{Bucket, ConditionsError};
+use roost_types::Env;
+
+use crate::tuning::{BUCKET_RETRY_INTERVAL, BUCKET_STARTUP_TIMEOUT};
+
+/// Joins the fleet, waiting for a bucket that is only just starting.
+pub async fn join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
+    let give_up = env.now() + BUCKET_STARTUP_TIMEOUT;
+    let mut has_warned = false;
+    loop {
+        let error = match try_join(env, bucket, keys).await {
+            Ok(fleet) => return Ok(fleet),
+            Err(error) => error,
+        };
+        let is_away = matches!(error.downcast_ref(), Some(ConditionsError::Unavailable(_)));
+        if !is_away || env.now() >= give_up {
+            return Err(error);
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(%error, "waiting for the bucket");
+        }
+        env.sleep(env.jitter(BUCKET_RETRY_INTERVAL)).await;
+    }
+}
+
+/// Writes nothing to another fleet's prefix, and leaves nothing in a store that fails its test.
+async fn try_join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
+    let fence = Fence::new(env.clone(), bucket.clone());
+    fence.check_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)?;
+    bucket.test_conditions().await?;
+    fence.join_fleet(|id| keys.fingerprints(id)).await.map_err(with_advice)
+}
+
+/// Gives a failed call to the bucket the message that says which settings to check.
+fn with_advice(error: FleetError) -> anyhow::Error {
+    match error {
+        FleetError::Fence(FenceError::Store(error)) => ConditionsError::Unavailable(error).into(),
+        error => error.into(),
+    }
+}

@@ -1,0 +1,138 @@
+//! The host's timeouts and limits. Those that the API's description fixes are beside their routes.
+
+use std::time::Duration;
+
+use roost_types::tuning::{LEASE_TERM, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
+
+// The process.
+
+/// Handing work to another thread costs more than most requests do, so more threads are slower.
+pub const DEFAULT_THREADS: usize = 2;
+/// More guests starting at once would only take turns on those threads, and delay requests.
+pub const MAX_STARTS_AT_ONCE: usize = 2 * DEFAULT_THREADS;
+/// The descriptors that a thousand running guests and their clients need. A table of this size
+/// costs the kernel 128 KiB.
+pub const EXPECTED_DESCRIPTORS: u64 = 16_384;
+/// How long a starting host, or `roost doctor`, waits for a bucket that does not answer.
+pub const BUCKET_STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
+pub const BUCKET_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How often peer connections, the outbound policy, metrics and the crash monitor are seen to.
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// `--tls-cert` documents this. Reading follows links and renames, which watching would not.
+pub const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a host that has left the fleet goes on serving its peers, so that the news reaches them
+/// before one of their requests finds the process gone.
+pub const EXIT_GRACE: Duration = Duration::from_millis(500);
+/// How long the crash monitor tries to end a lease. Later, peers have little left to wait out.
+pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
+
+// Stalls of this host.
+
+pub const POLL_CLOCK_INTERVAL: Duration = Duration::from_millis(200);
+/// A longer gap between two ticks of the poll clock is a stall. A request that cannot have waited
+/// longer than this in the kernel counts as new.
+pub const STALL_THRESHOLD: Duration = Duration::from_millis(700);
+
+// A request that counts as new must still reach its guest within the promised wait, or never.
+const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(STALL_THRESHOLD), PROMISED_WAIT));
+const _: () = assert!(is_shorter(POLL_CLOCK_INTERVAL, STALL_THRESHOLD));
+
+// Clients' connections.
+
+pub const MAX_CLIENT_CONNECTIONS: u64 = 2 * EXPECTED_DESCRIPTORS;
+/// Ranking connections for eviction takes a pass over all of them, so it is done only this often
+/// while as many are admitted as the limit allows.
+pub const RANKINGS_PER_TURNOVER: usize = 16;
+pub const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+/// How long a new connection may take over its TLS handshake, and then over its first request head.
+pub const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that begins no request in one such period is closed once its responses have ended.
+/// This is longer than most load balancers keep a connection, so that they are the ones to close.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// A client is taken to have gone when it has sent nothing of an unfinished body for this long, or
+/// has shut down its sending half and read nothing for this long.
+pub const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// Once a client has shut down its sending half, the connection stays open this long for more of a
+/// response, or for a guest's last messages on a WebSocket.
+pub const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a closed connection goes on discarding input, for its client to finish and hang up.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// While this many connections are lingering, others are closed outright.
+pub const MAX_LINGERING: usize = 256;
+/// A future that wakes itself more often than this in a row does mean to yield.
+pub const MAX_REPOLLS: usize = 3;
+
+// Requests in flight.
+
+pub const MAX_IN_FLIGHT: usize = 16_384;
+/// One machine's share is enough for a herd of requests that all wait for it to wake.
+pub const MAX_IN_FLIGHT_PER_MACHINE: usize = MAX_IN_FLIGHT / 4;
+/// Past this many in all, the remaining room is kept for machines that have few requests.
+pub const CROWDED_IN_FLIGHT: usize = MAX_IN_FLIGHT - MAX_IN_FLIGHT_PER_MACHINE;
+/// With this limit, it takes hundreds of busy machines to crowd out a quiet one.
+pub const CROWDED_IN_FLIGHT_PER_MACHINE: usize = 16;
+/// How often a request without a token looks again at a replica that cannot yet say whether its
+/// machine is public.
+pub const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(16);
+
+// Memory for requests and responses.
+
+/// This is what hyper reads by default, less the few headers that hosts add.
+pub const MAX_HEADERS: usize = 90;
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
+pub const MAX_CHUNK_LINE_BYTES: usize = 4 << 10;
+/// The room for request bodies that are kept to be sent again. Without room, a body is streamed.
+pub const MAX_BUFFERED_BODY_BYTES: usize = 32 << 20;
+/// The room for bodies that peers have forwarded whole, until their guests have them.
+pub const MAX_FORWARDED_BYTES: usize = 128 << 20;
+/// The room for what clients have yet to read: some 700 long responses to slow clients.
+pub const MAX_UNREAD_BYTES: usize = 256 << 20;
+/// What may gather on its way from another host, behind a piece that a client has not read.
+pub const UPSTREAM_BYTES: usize = roost_peer::WINDOW_BYTES as usize;
+/// What an unread piece is charged beside its bytes, so that tiny pieces are bounded too.
+pub const PIECE_OVERHEAD_BYTES: usize = 1 << 10;
+/// The buffer that a head is first read into. It is the size of hyper's.
+pub const HEAD_READ_BYTES: usize = 8 << 10;
+/// A body this short is copied, or it would keep the whole buffer that it was read into.
+pub const MAX_COPIED_BODY_BYTES: usize = HEAD_READ_BYTES / 2;
+pub const BODY_READ_BYTES: usize = 64 << 10;
+/// Every open WebSocket keeps a buffer of this size.
+pub const TUNNEL_READ_BYTES: usize = 16 << 10;
+
+// A head, with what hosts add to it, must fit in the first frame of a message to a peer.
+const _: () = assert!(2 * MAX_HEAD_BYTES <= roost_peer::MAX_WHOLE_BYTES);
+
+// Connections to guests.
+
+/// How many requests a guest may have without having begun their responses. Others wait in the
+/// host, where their deadlines still count.
+pub const MAX_GUEST_CONCURRENCY: usize = 128;
+pub const MAX_IDLE_GUEST_CONNECTIONS: usize = MAX_GUEST_CONCURRENCY / 2;
+/// The first and the longest pause before a port that took no connection is tried again.
+pub const MIN_CONNECT_BACKOFF: Duration = Duration::from_millis(2);
+pub const MAX_CONNECT_BACKOFF: Duration = Duration::from_millis(50);
+
+// E2B's API.
+
+/// How long an interrupted call on an agent counts as evidence that its sandbox was running. This
+/// is the SDKs' default timeout for a command, within which a client comes back to look at it.
+pub const INTERRUPTION_TTL: Duration = Duration::from_secs(60);
+/// How often an agent's `/health` looks again at a machine that is being rescued.
+pub const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How many machines are examined for one page of a list. So a page may be short, or even empty.
+pub const MAX_SEARCH_CANDIDATES: usize = 1000;
+pub const SEARCH_CONCURRENCY: usize = 32;
+
+// The request log.
+
+/// Limits the lines about failed or slow requests, so that a flood of failures does not become a
+/// flood of lines for which requests would wait.
+pub const INFO_LINES_PER_S: u32 = 10;
+pub const INFO_LINE_BURST: u32 = 10 * INFO_LINES_PER_S;
+pub const SLOW_WAKE: Duration = Duration::from_secs(1);
+
+// `roost doctor`.
+
+pub const TIMED_WRITES: usize = 5;
+/// A lease is renewed with one write, and lapses if a few writes in a row are slower than this.
+pub const SLOW_WRITE: Duration = fraction(LEASE_TERM, 3, 25);
