@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use s3s::dto::{self, ETag, ETagCondition};
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
-use crate::body::{Promised, Received};
+use crate::body::{Declared, Received, Transfers};
 use crate::multipart::Uploads;
 use crate::shaping::Shaping;
 use crate::stats::Stats;
@@ -88,6 +88,10 @@ fn content_type(meta: &Meta) -> Option<String> {
 }
 
 impl Api {
+    fn transfers(&self) -> Transfers {
+        Transfers { shaping: self.shaping.clone(), stats: self.stats.clone() }
+    }
+
     async fn find(
         &self,
         key: &str,
@@ -206,7 +210,7 @@ impl S3 for Api {
             e_tag: Some(ETag::Strong(meta.etag.clone())),
             last_modified: modified(&meta),
             metadata: Some(meta.attributes.user.iter().cloned().collect()),
-            body: Some(self.send(object, range)),
+            body: Some(self.transfers().send(object, range)),
             ..Default::default()
         }))
     }
@@ -232,12 +236,12 @@ impl S3 for Api {
         &self,
         S3Request { input, .. }: S3Request<dto::PutObjectInput>,
     ) -> Answer<dto::PutObjectOutput> {
-        let promised = Promised {
+        let declared = Declared {
             length: input.content_length,
             md5_base64: input.content_md5,
             crc32_base64: input.checksum_crc32,
         };
-        let body = self.receive(input.body, promised).await?;
+        let body = self.transfers().receive(input.body, declared).await?;
         check_bucket(&input.bucket)?;
         let condition = condition(input.if_match, input.if_none_match)?;
         let attributes = attributes(input.content_type, input.metadata)?;
@@ -343,12 +347,12 @@ impl S3 for Api {
         &self,
         S3Request { input, .. }: S3Request<dto::UploadPartInput>,
     ) -> Answer<dto::UploadPartOutput> {
-        let promised = Promised {
+        let declared = Declared {
             length: input.content_length,
             md5_base64: input.content_md5,
             crc32_base64: input.checksum_crc32.clone(),
         };
-        let part = self.receive(input.body, promised).await?;
+        let part = self.transfers().receive(input.body, declared).await?;
         check_bucket(&input.bucket)?;
         self.stats.puts.add(1);
         self.uploads.find(&input.upload_id, &input.key).await?;

@@ -1,7 +1,7 @@
 //! Bodies on their way in and out, under the cap on bandwidth and a bound on memory.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, stream};
@@ -10,21 +10,19 @@ use s3s::dto::StreamingBlob;
 use s3s::{S3Result, s3_error};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::api::Api;
-use crate::store::{Content, Object, SMALL_BYTES};
+use crate::shaping::Shaping;
+use crate::stats::Stats;
+use crate::store::{Content, Object};
+use crate::tuning::{
+    CAPPED_PIECE_BYTES, MAX_BUFFERED_BYTES, MAX_OBJECT_BYTES, PIECE_BYTES, SMALL_BYTES,
+    STALL_TIMEOUT,
+};
 
-/// An object is held in memory until it is on disk.
-pub(crate) const MAX_OBJECT_BYTES: u64 = 1 << 30;
-/// All large bodies together. Past it, writers wait.
-static BUFFERED_BYTES: Semaphore = Semaphore::const_new(2 << 30);
-/// A sender that is silent for this long gives its memory back.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-const PIECE_BYTES: u64 = 256 << 10;
-/// Under a cap, transfers take turns by pieces this small.
-const CAPPED_PIECE_BYTES: u64 = 32 << 10;
+/// The room that is left for large bodies.
+static BUFFERED_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BYTES);
 
 /// What a client said about the body that it sends.
-pub(crate) struct Promised {
+pub(crate) struct Declared {
     pub length: Option<i64>,
     pub md5_base64: Option<String>,
     pub crc32_base64: Option<String>,
@@ -45,14 +43,21 @@ pub(crate) async fn reserve(size: u64) -> S3Result<Option<SemaphorePermit<'stati
     }
 }
 
-impl Api {
-    /// Takes in a whole body, and checks it against what was promised.
+/// The network between clients and the store. It counts the bytes of bodies, and paces them.
+#[derive(Clone)]
+pub(crate) struct Transfers {
+    pub shaping: Arc<Shaping>,
+    pub stats: Arc<Stats>,
+}
+
+impl Transfers {
+    /// Reads a whole body, and checks it against the length and checksums that its client declared.
     pub(crate) async fn receive(
         &self,
         body: Option<StreamingBlob>,
-        promised: Promised,
+        declared: Declared,
     ) -> S3Result<Received> {
-        let length = promised.length.and_then(|length| u64::try_from(length).ok());
+        let length = declared.length.and_then(|length| u64::try_from(length).ok());
         let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
         let memory = reserve(length).await?;
         let (mut content, mut md5) = (Content::default(), Md5::new());
@@ -74,11 +79,11 @@ impl Api {
             return Err(s3_error!(IncompleteBody));
         }
         let md5 = md5.finalize();
-        let kept = |promise: Option<String>, sum: &[u8]| {
-            promise.is_none_or(|promise| promise == BASE64_STANDARD.encode(sum))
+        let matches = |declared: Option<String>, sum: &[u8]| {
+            declared.is_none_or(|declared| declared == BASE64_STANDARD.encode(sum))
         };
-        if !kept(promised.md5_base64, &md5)
-            || !kept(promised.crc32_base64, &content.crc32().to_be_bytes())
+        if !matches(declared.md5_base64, &md5)
+            || !matches(declared.crc32_base64, &content.crc32().to_be_bytes())
         {
             return Err(s3_error!(BadDigest));
         }
@@ -88,13 +93,13 @@ impl Api {
     /// Streams part of an object from the disk.
     pub(crate) fn send(&self, object: Object, range: Range<u64>) -> StreamingBlob {
         let step = if self.shaping.caps_bandwidth() { CAPPED_PIECE_BYTES } else { PIECE_BYTES };
-        let (api, end) = (self.clone(), range.end);
+        let (transfers, end) = (self.clone(), range.end);
         StreamingBlob::wrap(stream::iter(range.step_by(step as usize)).then(move |start| {
-            let (api, object) = (api.clone(), object.clone());
+            let (transfers, object) = (transfers.clone(), object.clone());
             async move {
                 let piece = start..end.min(start + step);
-                api.shaping.transfer((piece.end - piece.start) as usize).await;
-                api.stats.bytes_out.add(piece.end - piece.start);
+                transfers.shaping.transfer((piece.end - piece.start) as usize).await;
+                transfers.stats.bytes_out.add(piece.end - piece.start);
                 object.read(piece).await
             }
         }))

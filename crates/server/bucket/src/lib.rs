@@ -10,6 +10,7 @@ mod server;
 mod shaping;
 mod stats;
 mod store;
+mod tuning;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -25,11 +26,7 @@ use crate::multipart::Uploads;
 use crate::server::Server;
 use crate::shaping::Shaping;
 use crate::store::Store;
-
-/// More threads than this only pass connections back and forth, on a box shared with a fleet.
-const MAX_THREADS: usize = 16;
-/// How many descriptors there is room for from the start.
-const DESCRIPTOR_TABLE: u64 = 16_384;
+use crate::tuning::{EXPECTED_DESCRIPTORS, MAX_BLOCKING_THREADS, MAX_THREADS};
 
 /// Run a local object store: S3's protocol, path style, with one bucket named `roost`.
 ///
@@ -78,7 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     // Once there are threads, each doubling of the table of descriptors stalls them for some 20 ms.
-    let highest = maximum.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE).saturating_sub(1);
+    let highest = maximum.unwrap_or(u64::MAX).min(EXPECTED_DESCRIPTORS).saturating_sub(1);
     drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));
 
     let open = |name: &str| {
@@ -95,7 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
-        .max_blocking_threads(64)
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
         .enable_all()
         .build()?;
     runtime.block_on(async {

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Method, Request, Response, StatusCode};
@@ -19,15 +18,10 @@ use tokio::sync::Semaphore;
 
 use crate::api::Api;
 use crate::stats::Report;
+use crate::tuning::{
+    ACCEPT_BACKOFF, BACKLOG, CONNECTION_BUFFER_BYTES, MAX_CONNECTIONS, MAX_KEPT_CONNECTIONS,
+};
 
-/// A whole fleet may connect at once.
-const BACKLOG: u32 = 4096;
-const MAX_CONNECTIONS: usize = 65_536;
-/// Hosts hold on to the connections of a burst. Past this many, or half of the descriptors, a new
-/// one is closed after its answer, so that those which lie idle never keep a caller out.
-const MAX_KEPT_CONNECTIONS: u64 = 8192;
-/// Per connection, and a fleet keeps thousands.
-const MAX_BUFFER_BYTES: usize = 64 << 10;
 const SLOW_DOWN: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>SlowDown</Code>\
                          <Message>Please reduce your request rate.</Message></Error>";
 
@@ -44,7 +38,7 @@ pub(crate) fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-fn answer(status: StatusCode, content_type: &'static str, body: String) -> Response<Body> {
+fn response(status: StatusCode, content_type: &'static str, body: String) -> Response<Body> {
     let mut response = Response::new(Body::from(body));
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
@@ -59,30 +53,30 @@ impl Server {
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let kept = Arc::new(Semaphore::new(MAX_KEPT_CONNECTIONS.min(descriptors / 2) as usize));
-        while let Ok(place) = places.clone().acquire_owned().await {
+        while let Ok(permit) = permits.clone().acquire_owned().await {
             match listener.accept().await {
                 Ok((stream, _)) => {
                     let (server, keep) = (self.clone(), kept.clone().try_acquire_owned());
                     tokio::spawn(async move {
-                        server.converse(stream, keep.is_ok()).await;
-                        drop((place, keep));
+                        server.serve_connection(stream, keep.is_ok()).await;
+                        drop((permit, keep));
                     });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(50)).await;
+                    tokio::time::sleep(ACCEPT_BACKOFF).await;
                 }
             }
         }
     }
 
-    async fn converse(&self, stream: TcpStream, is_kept: bool) {
+    async fn serve_connection(&self, stream: TcpStream, is_kept: bool) {
         let service = service_fn(|request| self.handle(request));
         let mut builder = http1::Builder::new();
-        builder.max_buf_size(MAX_BUFFER_BYTES).keep_alive(is_kept);
+        builder.max_buf_size(CONNECTION_BUFFER_BYTES).keep_alive(is_kept);
         if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).await {
             tracing::debug!(%error, "a connection ended badly");
         }
@@ -93,14 +87,14 @@ impl Server {
             let (objects, stored_bytes) = self.api.objects.totals();
             let report = Report { totals: &self.api.stats, objects, stored_bytes };
             let json = serde_json::to_string(&report).map_err(|e| HttpError::new(e.into()))?;
-            return Ok(answer(StatusCode::OK, "application/json", json));
+            return Ok(response(StatusCode::OK, "application/json", json));
         }
         if !self.api.shaping.admits_call() {
             self.api.stats.slow_downs.add(1);
             // An unread body would reset the connection, and leave the client in doubt.
             let mut body = request.into_body();
             while let Some(Ok(_)) = body.frame().await {}
-            return Ok(answer(
+            return Ok(response(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "application/xml",
                 SLOW_DOWN.into(),

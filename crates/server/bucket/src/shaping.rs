@@ -8,15 +8,10 @@ use rand_distr::StandardNormal;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Args;
+use crate::tuning::{BYTE_BURST, CALL_BURST, PACKET_BYTES};
 
 /// ln 4 over the standard normal's 99th percentile, so that p99 is four medians.
 const SIGMA: f64 = 2.0 * std::f64::consts::LN_2 / 2.326_347_874;
-/// An idle bucket saves up this much of its allowance of calls.
-const CALL_BURST: Duration = Duration::from_secs(1);
-/// And this much of its bandwidth, which covers a late timer.
-const BYTE_BURST: Duration = Duration::from_millis(10);
-/// A body of one packet is charged for but not held up, as on a real link shared by many flows.
-const PACKET_BYTES: usize = 1500;
 
 pub(crate) struct Shaping {
     pub reads: Delay,
@@ -31,12 +26,12 @@ pub(crate) struct Delay {
     median: Duration,
 }
 
-/// A token bucket, kept as the time up to which the allowance has been spent.
+/// A token bucket, kept as the time up to which its tokens have been spent.
 struct Rate {
     per_s: f64,
     burst: Duration,
     origin: Instant,
-    /// Counted from `burst` before `origin`.
+    /// This time is counted from `burst` before `origin`.
     spent_until: Mutex<Duration>,
 }
 

@@ -26,17 +26,14 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use self::index::Index;
+
 pub(crate) use self::index::{Entry, Page, Query};
 use self::lane::{Job, Lane};
 use self::locks::{KeyGuard, KeyLocks};
 use self::record::Record;
 pub(crate) use self::record::{Attributes, Content, Meta};
 use self::segment::{Directory, Segment};
-
-/// Bodies up to this size have a lane of their own, so a lease never queues behind a pack.
-pub(crate) const SMALL_BYTES: u64 = 16 << 10;
-/// While one lane waits for the disk, the others go on writing.
-const LARGE_LANES: usize = 4;
+use crate::tuning::{LARGE_LANES, SMALL_BYTES};
 
 /// What must hold for a write to take effect.
 pub(crate) enum Condition {
@@ -71,7 +68,7 @@ impl Object {
     }
 }
 
-/// What the lanes and the compactor share with the store.
+/// What the lanes, which are the writing threads, and the compactor share with the store.
 struct Shared {
     directory: Directory,
     index: RwLock<Index>,
@@ -85,7 +82,7 @@ pub(crate) struct Store {
     large: Lane,
     /// Dropping the sender stops the compactor.
     _compactor: mpsc::Sender<()>,
-    /// Last, so that the threads have been told to stop when they are joined.
+    /// This field is last, so that the threads have been told to stop by the time they are joined.
     _threads: Threads,
 }
 

@@ -1,4 +1,5 @@
-//! The allocator, chosen for how much it gives back after a surge: see `journal/decisions/memory.md`.
+//! The allocator, chosen for how much it gives back after a surge: see
+//! `journal/decisions/memory.md`.
 
 #![allow(unsafe_code)]
 

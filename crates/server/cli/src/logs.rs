@@ -7,8 +7,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
-/// How many of a server's lines may wait to be written. Any more are dropped.
-const MAX_WAITING_LINES: usize = 4096;
+use crate::tuning::MAX_WAITING_LINES;
 
 /// How much to log, and in what form.
 #[derive(clap::Args)]
@@ -50,7 +49,7 @@ pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>
     } else {
         (BoxMakeWriter::new(std::io::stderr), None)
     };
-    // To complain of a closed standard error on standard error is to panic.
+    // Reporting a closed standard error on standard error would panic.
     let logger = tracing_subscriber::fmt().log_internal_errors(false);
     let logger = logger.with_env_filter(filter).with_writer(writer);
     match args.format {

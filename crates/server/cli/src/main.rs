@@ -4,6 +4,7 @@ mod allocator;
 mod client;
 mod dev;
 mod logs;
+mod tuning;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -45,7 +46,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    // These are this same binary, so they come before any flag, thread or log exists.
+    // The helper programs are this same binary, so they are recognised before any flag, thread or
+    // log exists.
     roost_host::main_if_crash_monitor();
     roost_qemu::main_if_jailer();
     roost_init::main_if_init();

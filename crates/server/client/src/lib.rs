@@ -54,7 +54,7 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Whether it is the client's own: it has as many connections as it may.
+    /// Whether the failure is the client's own, because it has as many connections as it may.
     pub fn is_for_want_of_descriptors(&self) -> bool {
         *self == Self::NeverSent(describe(&std::io::Error::from(rustix::io::Errno::MFILE)))
     }
@@ -67,9 +67,9 @@ pub struct Attempt<'a> {
     pub entry: SocketAddr,
     /// What was sent.
     pub request: &'a Request,
-    /// Before the first byte left.
+    /// The time just before the first byte left.
     pub sent: std::time::Instant,
-    /// After the last byte came, or the client gave up.
+    /// The time just after the last byte came, or the client gave up.
     pub done: std::time::Instant,
     /// What came back.
     pub outcome: &'a Result<Answer, Failure>,
@@ -77,7 +77,7 @@ pub struct Attempt<'a> {
 
 /// What an attempt gives besides its answer.
 #[derive(Default)]
-struct Aside {
+struct AttemptExtras {
     connecting: Duration,
     upgrade: Option<OnUpgrade>,
 }
@@ -149,8 +149,8 @@ impl Client {
         Self { timeout, ..self.clone() }
     }
 
-    /// Resets the connections that it makes, rather than close them. After a close the kernel goes on
-    /// sending, so a request that was given up could arrive minutes later.
+    /// Resets the connections that it makes, rather than close them. After a close the kernel goes
+    /// on sending, so a request that was given up could arrive minutes later.
     pub fn with_resets(&self) -> Self {
         Self { resets: true, ..self.clone() }
     }
@@ -183,22 +183,27 @@ impl Client {
         self.send_timed(request).await.0
     }
 
-    /// Also gives the time that passed before there was a connection to send on.
+    /// Like [`Client::send`], and also gives the time that passed before there was a connection to
+    /// send on.
     pub async fn send_timed(&self, request: &Request) -> (Result<Answer, Failure>, Duration) {
-        let mut aside = Aside::default();
-        (self.attempt(request, &mut aside).await, aside.connecting)
+        let mut extras = AttemptExtras::default();
+        (self.attempt(request, &mut extras).await, extras.connecting)
     }
 
     /// Sends a request that asks for another protocol, and gives the connection if that is granted.
     pub async fn upgrade(&self, request: &Request) -> Option<(Answer, Upgraded)> {
-        let mut aside = Aside::default();
-        let answer = self.attempt(request, &mut aside).await.ok()?;
-        Some((answer, TokioIo::new(aside.upgrade?.await.ok()?)))
+        let mut extras = AttemptExtras::default();
+        let answer = self.attempt(request, &mut extras).await.ok()?;
+        Some((answer, TokioIo::new(extras.upgrade?.await.ok()?)))
     }
 
-    async fn attempt(&self, request: &Request, aside: &mut Aside) -> Result<Answer, Failure> {
+    async fn attempt(
+        &self,
+        request: &Request,
+        extras: &mut AttemptExtras,
+    ) -> Result<Answer, Failure> {
         let sent = std::time::Instant::now();
-        let outcome = self.exchange(request, aside).await;
+        let outcome = self.exchange(request, extras).await;
         if let Some(observer) = &self.observer {
             let done = std::time::Instant::now();
             observer(Attempt { entry: self.addr, request, sent, done, outcome: &outcome });
@@ -206,7 +211,11 @@ impl Client {
         outcome
     }
 
-    async fn exchange(&self, request: &Request, aside: &mut Aside) -> Result<Answer, Failure> {
+    async fn exchange(
+        &self,
+        request: &Request,
+        extras: &mut AttemptExtras,
+    ) -> Result<Answer, Failure> {
         let began = Instant::now();
         let deadline = began + self.timeout;
         let mut message = request
@@ -216,11 +225,11 @@ impl Client {
             let (mut connection, kept) = timeout_at(deadline, self.connection())
                 .await
                 .map_err(|_| Failure::NeverSent("timed out connecting".into()))??;
-            aside.connecting = began.elapsed();
+            extras.connecting = began.elapsed();
             let sent = timeout_at(deadline, connection.try_send_request(message)).await;
             match sent.map_err(|_| Failure::NoAnswer("timed out".into()))? {
                 Ok(mut response) => {
-                    aside.upgrade = response.extensions_mut().remove();
+                    extras.upgrade = response.extensions_mut().remove();
                     return self.read(response, connection, deadline).await;
                 }
                 Err(mut error) => match error.take_message() {

@@ -1,4 +1,5 @@
-//! The `probe` guest's requests, answers and arithmetic, worked out apart from the guest's own code.
+//! The `probe` guest's requests, answers and arithmetic, worked out apart from the guest's own
+//! code.
 
 use serde::{Deserialize, Serialize};
 

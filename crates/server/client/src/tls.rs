@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-/// Whom a client expects at the other end, and on whose word.
+/// The name that a client expects in a host's certificate, and the authorities that it trusts.
 #[derive(Clone, Debug)]
 pub struct Tls {
     /// What the host's certificate must be good for.
@@ -22,7 +22,7 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// Expects `name`, on the word of the `authorities` in a PEM file, or else of the system's.
+    /// Expects `name`, and trusts the `authorities` in a PEM file, or else those of the system.
     pub fn new(name: &str, authorities: Option<&Path>) -> anyhow::Result<Self> {
         #[allow(deprecated, reason = "it lacks only post-quantum key exchange")]
         let provider = rustls::crypto::ring::default_provider();
@@ -37,7 +37,7 @@ impl Tls {
         Ok(Self { name: name.to_owned().try_into()?, config: builder.with_no_client_auth().into() })
     }
 
-    /// Shakes hands on `stream`.
+    /// Makes the TLS handshake on `stream`.
     pub async fn connect(&self, stream: TcpStream) -> std::io::Result<TlsStream<TcpStream>> {
         TlsConnector::from(self.config.clone()).connect(self.name.clone(), stream).await
     }

@@ -9,14 +9,14 @@ use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{Epoch, IncarnationId, LogName};
 
-const READS_AT_ONCE: usize = 48;
+use crate::tuning::CONCURRENCY;
 
 const PUT_BACK: &str = "Put the objects back from a copy made while no host was running";
 
 /// Something wrong with a log whose last entry can be read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Problem {
-    /// In which space, and what its audit found.
+    /// The space that is damaged, and what the check of its chunks found.
     Chunks(String, String),
     /// The key that its intent record should have.
     NoIntent(String),
@@ -88,7 +88,7 @@ pub fn foreign(key: &str) -> String {
     )
 }
 
-/// The findings among the leases, pins and registers.
+/// The findings among the leases, pins and shard snapshots.
 pub async fn outside_logs(
     bucket: &Bucket,
     fence: &Fence,
@@ -99,7 +99,7 @@ pub async fn outside_logs(
         keys.extend(bucket.list_all(prefix, class).await?.into_iter().map(|object| object.key));
     }
     let checks = stream::iter(keys).map(|key| check(bucket, fence, key, class));
-    let found: Vec<_> = checks.buffered(READS_AT_ONCE).try_collect().await?;
+    let found: Vec<_> = checks.buffered(CONCURRENCY).try_collect().await?;
     Ok(found.into_iter().flatten().collect())
 }
 

@@ -1,6 +1,7 @@
 //! `roost fsck`: walks the bucket, read-only, and reports missing or damaged chunks and garbage.
 
 mod findings;
+mod tuning;
 mod walk;
 
 use anyhow::{Context, bail, ensure};
@@ -15,8 +16,8 @@ pub use walk::{Report, Tally, walk};
 ///
 /// Reads and verifies every lease, every log, and every chunk that a machine, checkpoint or volume
 /// needs, and says what to do about each problem. It is safe beside a running fleet, whose newest
-/// writes may then be counted as garbage. The exit status is 0 unless something is missing or damaged,
-/// or the prefix holds no fleet.
+/// writes may then be counted as garbage. The exit status is 0 unless something is missing or
+/// damaged, or the prefix holds no fleet.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Where the fleet keeps everything: s3://BUCKET[/PREFIX]
@@ -58,7 +59,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fails unless a fleet has used the prefix, and returns what is wrong with its record, if anything.
+/// Fails unless a fleet has used the prefix, and returns what is wrong with its record, if
+/// anything.
 async fn check_fleet(env: &Env, bucket: &Bucket, url: &str) -> anyhow::Result<Option<String>> {
     match Fence::new(env.clone(), bucket.clone()).check_fleet(|_| Vec::new()).await {
         Ok(Some(_)) => Ok(None),

@@ -1,4 +1,4 @@
-//! The walk itself.
+//! Walks every log in the bucket, and checks everything that each one refers to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,10 +18,8 @@ use serde::Serialize;
 use tokio::sync::OnceCell;
 
 use crate::findings::{self, Problem};
+use crate::tuning::{CONCURRENCY, MAX_ATTEMPTS};
 
-const LOGS_AT_ONCE: usize = 48;
-/// How often to start on a log again when its owner has committed meanwhile.
-const ATTEMPTS: usize = 8;
 const CLASS: Class = Class::Waiting;
 
 /// What a walk found.
@@ -35,9 +33,10 @@ pub struct Report {
     pub volumes: usize,
     /// Packs that something refers to.
     pub needed: Tally,
-    /// Entries that are kept as fences, tombstones or the last word of a log.
+    /// Entries that are kept as fence entries, as tombstones, or because they are the last of a
+    /// log.
     pub records: Tally,
-    /// What nothing needs, and collection has not removed yet.
+    /// What nothing needs, and garbage collection has not removed yet.
     pub garbage: Tally,
     /// Empty if all is well. Each says what is wrong, what that means, and what to do.
     pub problems: Vec<String>,
@@ -87,7 +86,7 @@ pub async fn walk(
     let mut needed = BTreeSet::new();
     let mut checks = stream::iter(logs.keys())
         .map(|log| walker.check(log))
-        .buffered(LOGS_AT_ONCE)
+        .buffered(CONCURRENCY)
         .zip(stream::iter(logs.keys().enumerate()));
     while let Some((checked, (index, log))) = checks.next().await {
         match checked {
@@ -139,7 +138,7 @@ type SharedAudit = Arc<OnceCell<Vec<String>>>;
 struct Walker {
     bucket: Bucket,
     fence: Fence,
-    /// Each with whether it says that its birth landed.
+    /// The intent records, each with whether it says that its birth landed.
     intents: BTreeMap<Intent, bool>,
     audits: Mutex<BTreeMap<[u8; 32], SharedAudit>>,
 }
@@ -152,12 +151,12 @@ struct Checked {
 }
 
 impl Walker {
-    /// A log's owner may commit, and collect, at any moment. So a problem counts only if it is found
-    /// again in a tail that was read afterwards. None if no attempt could tell.
+    /// A log's owner may commit, and collect, at any moment. So a problem counts only if it is
+    /// found again in a tail that was read afterwards. None if no attempt could tell.
     async fn check(&self, name: &LogName) -> Result<Option<Checked>, FenceError> {
         let log = self.fence.log(name.clone());
         let mut before = Checked::default();
-        for _ in 0..ATTEMPTS {
+        for _ in 0..MAX_ATTEMPTS {
             let tail = match log.tail(CLASS).await {
                 Err(FenceError::Store(StoreError::Busy)) => continue,
                 tail => tail?,

@@ -1,4 +1,4 @@
-//! Local fleets of real processes, and the harm that can be done to them.
+//! Starts local fleets of real processes, and injects faults into them.
 
 mod process;
 mod spec;
@@ -19,8 +19,9 @@ use process::Process;
 use roost_client::Client;
 pub use spec::{BucketSpec, FleetSpec, HostSpec, ProcessSpec};
 
-/// Below the ephemeral range, so no outgoing connection takes a port while its process restarts.
-/// Listening on this port claims a loopback address; the bucket and the hosts have those above it.
+/// Listening on this port claims a loopback address, and the bucket and the hosts have the ports
+/// above it. They are below the ephemeral range, so no outgoing connection takes one while its
+/// process restarts.
 const CLAIM_PORT: u16 = 21000;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -57,9 +58,9 @@ pub enum FleetError {
     },
 }
 
-struct Slot {
+struct MemberState {
     name: String,
-    /// Everything but the name, which a restart may change.
+    /// The member's flags, without its name, which a restart may change.
     args: Vec<String>,
     spec: ProcessSpec,
     client: Client,
@@ -72,8 +73,8 @@ struct Slot {
 /// Every method takes `&self`, so that faults can overlap. Naming a member that the fleet does not
 /// have is a bug, and panics.
 pub struct Fleet {
-    hosts: Mutex<Vec<Slot>>,
-    bucket: Option<Mutex<Slot>>,
+    hosts: Mutex<Vec<MemberState>>,
+    bucket: Option<Mutex<MemberState>>,
     spec: FleetSpec,
     dir: PathBuf,
     claim: TcpListener,
@@ -95,7 +96,7 @@ impl Fleet {
         let hosts = Mutex::default();
         let mut fleet = Self { hosts, bucket: None, spec, dir, claim, _temporary: temporary };
         if let BucketSpec::Local(bucket) = &fleet.spec.bucket {
-            fleet.bucket = Some(Mutex::new(fleet.bucket_slot(bucket.clone())?));
+            fleet.bucket = Some(Mutex::new(fleet.new_bucket(bucket.clone())?));
             fleet.restart(Member::Bucket).await?;
         }
         try_join_all(fleet.spec.hosts.iter().map(|host| fleet.add_host(host.clone()))).await?;
@@ -106,8 +107,8 @@ impl Fleet {
     pub async fn add_host(&self, host: HostSpec) -> Result<usize, FleetError> {
         let index = {
             let mut hosts = self.hosts.lock();
-            let slot = self.host_slot(hosts.len(), host)?;
-            hosts.push(slot);
+            let state = self.new_host(hosts.len(), host)?;
+            hosts.push(state);
             hosts.len() - 1
         };
         self.restart(index).await?;
@@ -121,17 +122,17 @@ impl Fleet {
 
     /// A client of this member, with the operator's token.
     pub fn client(&self, member: impl Into<Member>) -> Client {
-        self.with(member.into(), |slot| slot.client.clone())
+        self.with(member.into(), |state| state.client.clone())
     }
 
     /// A client of each host, dead ones included.
     pub fn clients(&self) -> Vec<Client> {
-        self.hosts.lock().iter().map(|slot| slot.client.clone()).collect()
+        self.hosts.lock().iter().map(|state| state.client.clone()).collect()
     }
 
     /// A client of the local bucket, if the fleet has one.
     pub fn bucket_client(&self) -> Option<Client> {
-        self.bucket.as_ref().map(|slot| slot.lock().client.clone())
+        self.bucket.as_ref().map(|state| state.lock().client.clone())
     }
 
     /// The URL of the object store, and the `s3://` URL of the fleet's place in it.
@@ -156,17 +157,17 @@ impl Fleet {
 
     /// A host's present name.
     pub fn name(&self, host: usize) -> String {
-        self.with(host.into(), |slot| slot.name.clone())
+        self.with(host.into(), |state| state.name.clone())
     }
 
     /// The host that has this name now.
     pub fn index_of(&self, name: &str) -> Option<usize> {
-        self.hosts.lock().iter().position(|slot| slot.name == name)
+        self.hosts.lock().iter().position(|state| state.name == name)
     }
 
     /// Where a host listens to its peers.
     pub fn peer_addr(&self, host: usize) -> SocketAddr {
-        self.with(host.into(), |slot| slot.peer_addr).expect("every host has a peer address")
+        self.with(host.into(), |state| state.peer_addr).expect("every host has a peer address")
     }
 
     /// A host's cache, whatever its name.
@@ -192,21 +193,22 @@ impl Fleet {
 
     /// A member's process, unless it has exited.
     pub fn pid(&self, member: impl Into<Member>) -> Option<u32> {
-        self.with(member.into(), |slot| {
-            let process = slot.process.as_mut()?;
+        self.with(member.into(), |state| {
+            let process = state.process.as_mut()?;
             process.exit_status().is_none().then(|| process.pid())
         })
     }
 
     /// How a member's last process ended, if it has.
     pub fn exit_status(&self, member: impl Into<Member>) -> Option<ExitStatus> {
-        self.with(member.into(), |slot| slot.process.as_mut()?.exit_status())
+        self.with(member.into(), |state| state.process.as_mut()?.exit_status())
     }
 
-    /// Sends a signal, such as [`Signal::STOP`] or [`Signal::CONT`], to a member but not to its guests.
+    /// Sends a signal, such as [`Signal::STOP`] or [`Signal::CONT`], to a member but not to its
+    /// guests.
     pub fn signal(&self, member: impl Into<Member>, signal: Signal) {
-        self.with(member.into(), |slot| {
-            slot.process.as_mut().map(|process| process.signal(signal))
+        self.with(member.into(), |state| {
+            state.process.as_mut().map(|process| process.signal(signal))
         });
     }
 
@@ -217,33 +219,33 @@ impl Fleet {
         self.wait_exit(member, self.spec.ready_timeout).await;
     }
 
-    /// [`Fleet::kill`] for a member's children too, as when its computer is lost. Nothing is left to
-    /// tell its peers, who must wait for its lease to run out.
+    /// [`Fleet::kill`] for a member's children too, as when its computer is lost. Nothing is left
+    /// to tell its peers, who must wait for its lease to run out.
     pub async fn cut_power(&self, member: impl Into<Member>) {
         let member = member.into();
-        self.with(member, |slot| slot.process.as_mut().map(Process::kill_family));
+        self.with(member, |state| state.process.as_mut().map(Process::kill_family));
         self.wait_exit(member, self.spec.ready_timeout).await;
     }
 
-    /// SIGTERM; gives the exit status, or `None` if the process still runs after `patience`.
+    /// SIGTERM; gives the exit status, or `None` if the process still runs after `timeout`.
     pub async fn terminate(
         &self,
         member: impl Into<Member>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Option<ExitStatus> {
         let member = member.into();
         self.signal(member, Signal::TERM);
-        self.wait_exit(member, patience).await
+        self.wait_exit(member, timeout).await
     }
 
-    /// Waits for a member to exit; `None` if it still runs after `patience`.
+    /// Waits for a member to exit; `None` if it still runs after `timeout`.
     pub async fn wait_exit(
         &self,
         member: impl Into<Member>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Option<ExitStatus> {
         let (member, started) = (member.into(), Instant::now());
-        while self.pid(member).is_some() && started.elapsed() < patience {
+        while self.pid(member).is_some() && started.elapsed() < timeout {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         self.exit_status(member)
@@ -260,7 +262,7 @@ impl Fleet {
 
     /// Sets the name that a host takes when it next starts.
     pub fn rename(&self, host: usize, name: &str) {
-        self.with(host.into(), |slot| slot.name = name.to_owned());
+        self.with(host.into(), |state| state.name = name.to_owned());
     }
 
     /// Replaces the extra flags that a member takes when it next starts.
@@ -270,13 +272,13 @@ impl Fleet {
         args: impl IntoIterator<Item = impl ToString>,
     ) {
         let args = args.into_iter().map(|arg| arg.to_string()).collect();
-        self.with(member.into(), |slot| slot.spec.args = args);
+        self.with(member.into(), |state| state.spec.args = args);
     }
 
     /// Replaces the extra environment that a member has when it next starts.
     pub fn set_env(&self, member: impl Into<Member>, env: &[(&str, &str)]) {
         let env = env.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        self.with(member.into(), |slot| slot.spec.env = env);
+        self.with(member.into(), |state| state.spec.env = env);
     }
 
     /// Starts a member without waiting for it to be healthy, killing it first if it runs.
@@ -284,11 +286,11 @@ impl Fleet {
         let member = member.into();
         let log = File::options().create(true).append(true).open(self.log_path(member))?;
         let (mut command, old) =
-            self.with(member, |slot| (self.command(member, slot), slot.process.take()));
+            self.with(member, |state| (self.command(member, state), state.process.take()));
         drop(old);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let process = Process::spawn(command)?;
-        self.with(member, |slot| slot.process = Some(process));
+        self.with(member, |state| state.process = Some(process));
         Ok(())
     }
 
@@ -301,7 +303,8 @@ impl Fleet {
                 Member::Bucket => client.bucket_stats().await.is_ok(),
                 Member::Host(_) => client.is_healthy().await,
             };
-            // Looked at second: on a given port, it may be a stranger that answered.
+            // The process is checked after the call, because on a given port another process may
+            // have answered.
             if let Some(status) = self.exit_status(member) {
                 break format!("ended ({status})");
             } else if ready {
@@ -311,13 +314,14 @@ impl Fleet {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         };
-        let name = self.with(member, |slot| slot.name.clone());
+        let name = self.with(member, |state| state.name.clone());
         Err(FleetError::NotReady { name, problem, log_tail: self.log_tail(member, 20) })
     }
 
     /// Deletes a host's cache directory, whether or not the host is running.
     pub fn wipe_cache(&self, host: usize) -> io::Result<()> {
-        // Moved aside first, so that a running host cannot refill it faster than it is emptied.
+        // The cache is renamed first, so that a running host cannot refill it faster than it is
+        // emptied.
         let doomed = TempDir::with_prefix_in("wiped-", &self.dir)?;
         match fs::rename(self.cache_dir(host), doomed.path().join("cache")) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -330,28 +334,28 @@ impl Fleet {
         }
     }
 
-    /// SIGTERM for all hosts at once, then for the bucket. Whatever outstays `patience` is killed.
+    /// SIGTERM for all hosts at once, then for the bucket. Whatever outstays `timeout` is killed.
     ///
     /// It fails unless every host that was running has saved its machines and left in good order.
-    pub async fn shut_down(self, patience: Duration) -> anyhow::Result<()> {
+    pub async fn shut_down(self, timeout: Duration) -> anyhow::Result<()> {
         let stop = async |host| {
-            let how = match self.terminate(host, patience).await {
+            let how = match self.terminate(host, timeout).await {
                 Some(status) if status.success() => return None,
                 Some(status) => format!("ended badly ({status})"),
-                None => format!("had to be killed after {patience:?}"),
+                None => format!("had to be killed after {timeout:?}"),
             };
             Some(format!("{} {how}; its log is {}", self.name(host), self.log_path(host).display()))
         };
         let running = (0..self.host_count()).filter(|&host| self.pid(host).is_some());
         let failures: Vec<_> = join_all(running.map(stop)).await.into_iter().flatten().collect();
         if self.bucket.is_some() {
-            self.terminate(Member::Bucket, patience).await;
+            self.terminate(Member::Bucket, timeout).await;
         }
         anyhow::ensure!(failures.is_empty(), failures.join("\n"));
         Ok(())
     }
 
-    fn with<T>(&self, member: Member, act: impl FnOnce(&mut Slot) -> T) -> T {
+    fn with<T>(&self, member: Member, act: impl FnOnce(&mut MemberState) -> T) -> T {
         match member {
             Member::Bucket => act(&mut self.bucket.as_ref().expect("a local bucket").lock()),
             Member::Host(index) => act(&mut self.hosts.lock()[index]),
@@ -363,17 +367,24 @@ impl Fleet {
         Ok(given.unwrap_or(SocketAddr::new(self.claim.local_addr()?.ip(), port)))
     }
 
-    fn bucket_slot(&self, spec: ProcessSpec) -> io::Result<Slot> {
+    fn new_bucket(&self, spec: ProcessSpec) -> io::Result<MemberState> {
         let listen = self.own_addr(spec.listen, 1)?;
         let dir = self.dir.join("bucket");
         fs::create_dir_all(&dir)?;
         let args =
             vec!["bucket".into(), format!("--listen={listen}"), format!("--dir={}", dir.display())];
         let client = Client::new(listen);
-        Ok(Slot { name: "the bucket".into(), args, spec, client, peer_addr: None, process: None })
+        Ok(MemberState {
+            name: "the bucket".into(),
+            args,
+            spec,
+            client,
+            peer_addr: None,
+            process: None,
+        })
     }
 
-    fn host_slot(&self, index: usize, host: HostSpec) -> io::Result<Slot> {
+    fn new_host(&self, index: usize, host: HostSpec) -> io::Result<MemberState> {
         let listen = self.own_addr(host.process.listen, 2 + 2 * index)?;
         let peer_addr = self.own_addr(host.peer_listen, 3 + 2 * index)?;
         let (endpoint, url) = self.bucket_location();
@@ -387,7 +398,7 @@ impl Fleet {
         ];
         args.extend(self.spec.host_args.iter().cloned());
         let client = Client::new(listen).with_token(&self.spec.token);
-        Ok(Slot {
+        Ok(MemberState {
             name: host.name.unwrap_or_else(|| format!("host-{index}")),
             args,
             spec: host.process,
@@ -397,8 +408,8 @@ impl Fleet {
         })
     }
 
-    fn command(&self, member: Member, slot: &Slot) -> Command {
-        let mut command = match slot.spec.prefix.split_first() {
+    fn command(&self, member: Member, state: &MemberState) -> Command {
+        let mut command = match state.spec.prefix.split_first() {
             None => Command::new(&self.spec.binary),
             Some((program, rest)) => {
                 let mut command = Command::new(program);
@@ -412,17 +423,17 @@ impl Fleet {
             }
         }
         command
-            .args(&slot.args)
-            .args(&slot.spec.args)
+            .args(&state.args)
+            .args(&state.spec.args)
             .env("AWS_ACCESS_KEY_ID", &self.spec.access_key_id)
             .env("AWS_SECRET_ACCESS_KEY", &self.spec.secret_access_key);
         if member != Member::Bucket {
             command
-                .args(["--name", &slot.name])
+                .args(["--name", &state.name])
                 .env("ROOST_CLUSTER_KEY", &self.spec.cluster_key)
                 .env("ROOST_TOKEN", &self.spec.token);
         }
-        command.envs(self.spec.env.iter().chain(&slot.spec.env).cloned());
+        command.envs(self.spec.env.iter().chain(&state.spec.env).cloned());
         command
     }
 }
@@ -430,7 +441,7 @@ impl Fleet {
 impl Drop for Fleet {
     fn drop(&mut self) {
         let hosts = 0..self.host_count();
-        // All at once; each process is then reaped by its own `drop`.
+        // All are killed at once. Each process is then reaped by its own `drop`.
         hosts.clone().for_each(|host| self.signal(host, Signal::KILL));
         if std::thread::panicking() {
             // A test has failed, and the logs are about to go with their directory.

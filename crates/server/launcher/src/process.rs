@@ -36,9 +36,11 @@ impl Process {
                 Err(io::ErrorKind::Other.into())
             }
         };
-        // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
+        // SAFETY: between fork and exec the closure makes two system calls, and neither allocates
+        // nor locks.
         unsafe { command.pre_exec(die_with_parent) };
-        // Out of the terminal's reach: on Ctrl-C the launcher decides who stops first.
+        // The child has its own process group, so that on Ctrl-C the launcher decides who stops
+        // first.
         command.process_group(0);
         let (reply, spawned) = mpsc::sync_channel(1);
         PARENT_THREAD.send((command, reply)).map_err(|_| io::ErrorKind::BrokenPipe)?;
@@ -60,7 +62,7 @@ impl Process {
         }
     }
 
-    /// Kills it and its children in one stroke: none of them sees another die.
+    /// Kills the process and its children together, so that none of them sees another die.
     pub fn kill_family(&mut self) {
         // While it is stopped it reaps no child, so no child's id can become a stranger's.
         self.signal(Signal::STOP);

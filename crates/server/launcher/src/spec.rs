@@ -54,7 +54,8 @@ pub enum BucketSpec {
 pub struct FleetSpec {
     /// The `roost` binary.
     pub binary: PathBuf,
-    /// Holds `bucket/`, `cache/` and `logs/`. By default a temporary directory that goes with the fleet.
+    /// Holds `bucket/`, `cache/` and `logs/`. By default a temporary directory that goes with the
+    /// fleet.
     pub dir: Option<PathBuf>,
     /// The object store.
     pub bucket: BucketSpec,

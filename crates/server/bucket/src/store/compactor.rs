@@ -8,14 +8,9 @@ use std::time::Duration;
 
 use super::Shared;
 use super::index::Usage;
-use super::lane::{BATCH_BYTES, Writer};
+use super::lane::Writer;
 use super::segment::Segment;
-
-const PERIOD: Duration = Duration::from_millis(if cfg!(test) { 1 } else { 250 });
-/// A segment that is still being written is left alone until it has this much garbage.
-const MIN_OPEN_GARBAGE_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 256 << 10 };
-/// Records handled under one hold of the index's lock.
-const RECORDS_PER_LOCK: usize = 256;
+use crate::tuning::{BATCH_BYTES, COMPACTION_INTERVAL, MIN_OPEN_GARBAGE_BYTES, RECORDS_PER_LOCK};
 
 /// Runs until the sender is dropped.
 pub(super) fn start(shared: &Arc<Shared>) -> io::Result<(mpsc::Sender<()>, JoinHandle<()>)> {
@@ -23,7 +18,7 @@ pub(super) fn start(shared: &Arc<Shared>) -> io::Result<(mpsc::Sender<()>, JoinH
     let (shared, mut writer) = (shared.clone(), Writer::new(shared));
     let thread = std::thread::Builder::new().name("compact".into()).spawn(move || {
         let rest = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
-        while rest(PERIOD) {
+        while rest(COMPACTION_INTERVAL) {
             for usage in victims(&shared).into_iter().take_while(|_| rest(Duration::ZERO)) {
                 if let Err(error) = compact(&shared, &mut writer, &usage.segment) {
                     tracing::error!(%error, id = usage.segment.id, "cannot compact a segment");

@@ -14,7 +14,7 @@ use super::segment::{Placed, Segment};
 #[derive(Default)]
 pub(super) struct Index {
     objects: BTreeMap<Box<str>, Newest>,
-    /// Apart from the objects, so that a listing never wades through them.
+    /// Tombstones are kept apart from the objects, so that a listing never has to skip them.
     tombstones: BTreeMap<Box<str>, Newest>,
     segments: HashMap<u64, Usage>,
     stored_bytes: u64,
@@ -46,7 +46,7 @@ pub(crate) struct Query<'a> {
 
 pub(crate) enum Entry {
     Object(String, Arc<Meta>),
-    /// Stands for all the keys that begin so.
+    /// A common prefix, which stands for all the keys that begin with it.
     Prefix(String),
 }
 
@@ -105,7 +105,7 @@ impl Index {
         }
     }
 
-    /// These records' segment is durably gone.
+    /// Forgets records whose segment has been durably removed.
     pub fn forget(&mut self, records: &[Placed]) {
         for Placed { record, .. } in records.iter().filter(|placed| placed.record.meta.is_some()) {
             let Some(mut newest) = self.take(&record.key) else { continue };

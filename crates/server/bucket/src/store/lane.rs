@@ -12,15 +12,11 @@ use super::locks::KeyGuard;
 use super::record::Record;
 use super::segment::Segment;
 use super::{Shared, WriteError};
-
-/// A segment is sealed once it has grown past this. The tests want many.
-const SEGMENT_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 64 << 20 };
-/// A batch takes no more writes once it has this much.
-pub(super) const BATCH_BYTES: u64 = 8 << 20;
+use crate::tuning::{BATCH_BYTES, SEGMENT_BYTES};
 
 pub(super) struct Job {
     pub writes: Vec<(Record, Vec<Bytes>)>,
-    /// They go with the job, so the keys stay locked even if the caller is dropped.
+    /// The guards go with the job, so the keys stay locked even if the caller is dropped.
     pub guards: Vec<KeyGuard>,
 }
 
@@ -56,7 +52,7 @@ impl Lane {
 /// Appends to one segment at a time.
 pub(super) struct Writer {
     shared: Arc<Shared>,
-    /// Weak, or an idle writer would keep a removed segment's space.
+    /// This reference is weak, or an idle writer would keep a removed segment's space.
     segment: Weak<Segment>,
 }
 
@@ -96,7 +92,7 @@ impl Writer {
         loop {
             if let Some(segment) = self.segment.upgrade() {
                 let mut end = segment.end.lock();
-                // Taken, so that an error leaves the segment sealed.
+                // The end is taken out, so that an error leaves the segment sealed.
                 if let Some(start) = end.take() {
                     let placed = segment.append(start, writes)?;
                     let new_end = placed.last().map_or(start, |last| last.extent.end);

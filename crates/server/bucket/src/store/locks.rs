@@ -26,7 +26,7 @@ impl KeyLocks {
             *users += 1;
             lock.clone()
         };
-        // Made before the wait, so that a waiter that is dropped is counted out too.
+        // The guard is made before the wait, so that a waiter that is dropped stops being counted.
         let mut guard = KeyGuard { locks: self.clone(), key: key.to_owned(), held: None };
         guard.held = Some(lock.lock_owned().await);
         guard

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 pub(super) const MAGIC: &[u8; 4] = b"\xB7Rst";
 pub(super) const FRAME_BYTES: usize = 12;
-/// Well above a key and its attributes.
+/// This is well above the size of a key and its attributes.
 pub(super) const MAX_HEAD_BYTES: usize = 64 << 10;
 
-/// What a client said about an object, to be said back.
+/// The headers that a client stored with an object, which are returned with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attributes {
     pub content_type: Option<String>,
@@ -22,7 +22,7 @@ pub(crate) struct Attributes {
 pub(crate) struct Meta {
     pub size: u64,
     pub crc32: u32,
-    /// Without quotes.
+    /// The ETag, without its quotes.
     pub etag: String,
     pub modified_unix_ms: u64,
     pub attributes: Attributes,

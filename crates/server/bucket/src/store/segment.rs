@@ -14,12 +14,7 @@ use parking_lot::Mutex;
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::record::{FRAME_BYTES, Head, MAGIC, MAX_HEAD_BYTES, Place, Record};
-
-/// A killed predecessor holds the directory until its last write to the disk has returned.
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
-/// Enough for nearly every head in one read.
-const HEAD_GUESS_BYTES: u64 = 512;
-const SCAN_BYTES: u64 = 1 << 20;
+use crate::tuning::{HEAD_GUESS_BYTES, LOCK_TIMEOUT, SCAN_BYTES};
 
 /// The directory of segments, locked against other processes.
 pub(super) struct Directory {
@@ -31,8 +26,9 @@ pub(super) struct Directory {
 pub(super) struct Segment {
     pub id: u64,
     file: File,
-    /// Where the next record goes, or `None` once sealed. The writer holds this lock until the
-    /// index has its records, so the index knows all of a sealed segment.
+    /// Where the next record goes, or `None` once the segment is sealed, which means read-only. The
+    /// writer holds this lock until the index has its records, so the index knows all of a sealed
+    /// segment.
     pub end: Mutex<Option<u64>>,
 }
 
@@ -65,7 +61,7 @@ impl Directory {
             match handle.try_lock() {
                 Ok(()) => break,
                 Err(TryLockError::Error(error)) => return Err(error),
-                Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => {
+                Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
                     return Err(io::Error::other("another `roost bucket` is using it"));
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),

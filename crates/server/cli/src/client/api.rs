@@ -10,11 +10,8 @@ use http::{Method, StatusCode, Uri};
 use roost_client::{Answer, Client, Failure, Request, Tls};
 use serde_json::{Value, json};
 
-use crate::dev::Notice;
-
-/// Calls that move data may take long, as long as they make progress.
-const CALL_TIMEOUT: Duration = Duration::from_secs(600);
-const LEAST_PAUSE: Duration = Duration::from_millis(250);
+use crate::dev::DevFleet;
+use crate::tuning::{CALL_TIMEOUT, MIN_RETRY_PAUSE};
 
 /// One fleet's API.
 pub struct Api {
@@ -22,7 +19,7 @@ pub struct Api {
     /// Calls stay with one host while it answers, because a host always shows its own writes.
     current: Cell<usize>,
     token: String,
-    patience: Duration,
+    retry_timeout: Duration,
 }
 
 impl Api {
@@ -48,7 +45,7 @@ impl Api {
             hosts,
             current: Cell::new(0),
             token,
-            patience: Duration::from_secs(retry_s.into()),
+            retry_timeout: Duration::from_secs(retry_s.into()),
         })
     }
 
@@ -59,8 +56,8 @@ impl Api {
     }
 
     /// How long to keep trying.
-    pub fn patience(&self) -> Duration {
-        self.patience
+    pub fn retry_timeout(&self) -> Duration {
+        self.retry_timeout
     }
 
     /// Makes one call, repeating it while that may help, and gives the answer's JSON.
@@ -72,7 +69,8 @@ impl Api {
     ) -> anyhow::Result<Value> {
         let mut request = Request::api(method, path);
         if request.method == Method::POST {
-            // The same on every attempt, so that a lost answer does not make a second machine.
+            // The key is the same on every attempt, so that a lost response does not make a second
+            // machine.
             request = request.header("idempotency-key", hex::encode(rand::random::<[u8; 16]>()));
         }
         if let Some(body) = body {
@@ -102,7 +100,8 @@ impl Api {
         }
     }
 
-    /// The first answer that is not "try again", and whether an earlier attempt may have had effect.
+    /// The first answer that is not "try again", and whether an earlier attempt may have had
+    /// effect.
     async fn final_answer(&self, request: &Request) -> anyhow::Result<(Answer, bool)> {
         let started = Instant::now();
         let (mut reached, mut maybe_done, mut attempts) = (false, false, 0);
@@ -113,26 +112,30 @@ impl Api {
                 Ok(answer) => {
                     reached = true;
                     maybe_done |= answer.status == StatusCode::BAD_GATEWAY;
-                    (explain(&answer), answer.retry_after().unwrap_or_default().max(LEAST_PAUSE))
+                    (
+                        explain(&answer),
+                        answer.retry_after().unwrap_or_default().max(MIN_RETRY_PAUSE),
+                    )
                 }
                 Err(Failure::NoAnswer(why)) => {
                     (reached, maybe_done) = (true, true);
-                    (format!("no answer from {}: {why}", host.addr()), LEAST_PAUSE)
+                    (format!("no answer from {}: {why}", host.addr()), MIN_RETRY_PAUSE)
                 }
                 Err(Failure::NeverSent(why)) => {
-                    (format!("cannot reach {}: {why}", host.addr()), LEAST_PAUSE)
+                    (format!("cannot reach {}: {why}", host.addr()), MIN_RETRY_PAUSE)
                 }
             };
             attempts += 1;
             // Where nothing listens at all, the URL is more likely wrong than the fleet busy.
-            if attempts >= self.hosts.len() && (!reached || started.elapsed() >= self.patience) {
+            if attempts >= self.hosts.len() && (!reached || started.elapsed() >= self.retry_timeout)
+            {
                 let doubt = if maybe_done { "; the call may have had effect" } else { "" };
                 bail!("{problem}{doubt}");
             }
             tracing::debug!(problem, "trying again");
             self.current.set((self.current.get() + 1) % self.hosts.len());
             if attempts % self.hosts.len() == 0 {
-                tokio::time::sleep(pause.min(self.patience)).await;
+                tokio::time::sleep(pause.min(self.retry_timeout)).await;
             }
         }
     }
@@ -147,12 +150,12 @@ fn explain(answer: &Answer) -> String {
 
 /// The `roost dev` that the user must mean. With several running, the token and then the working
 /// directory decide; a guess could delete a machine in the wrong fleet.
-pub fn only_dev(token: Option<&str>) -> anyhow::Result<Notice> {
-    let mut running = Notice::running()?;
+pub fn only_dev(token: Option<&str>) -> anyhow::Result<DevFleet> {
+    let mut running = DevFleet::running()?;
     let here = std::env::current_dir().ok();
-    let same_token = |dev: &Notice| Some(dev.token.as_str()) == token;
-    let same_place = |dev: &Notice| dev.dir.parent() == here.as_deref();
-    for clue in [&same_token as &dyn Fn(&Notice) -> bool, &same_place] {
+    let same_token = |dev: &DevFleet| Some(dev.token.as_str()) == token;
+    let same_place = |dev: &DevFleet| dev.dir.parent() == here.as_deref();
+    for clue in [&same_token as &dyn Fn(&DevFleet) -> bool, &same_place] {
         if running.iter().any(clue) {
             running.retain(clue);
         }
@@ -167,8 +170,8 @@ pub fn only_dev(token: Option<&str>) -> anyhow::Result<Notice> {
 /// A running `roost dev`'s token, which is sent to that fleet and to no other URL.
 fn dev_token(urls: &[String]) -> anyhow::Result<Option<String>> {
     let plain = |url: &String| url.trim_end_matches('/').replace("//localhost:", "//127.0.0.1:");
-    let serves_all = |dev: &Notice| urls.iter().all(|url| dev.urls.contains(&plain(url)));
-    Ok(Notice::running()?.into_iter().find(serves_all).map(|dev| dev.token))
+    let serves_all = |dev: &DevFleet| urls.iter().all(|url| dev.urls.contains(&plain(url)));
+    Ok(DevFleet::running()?.into_iter().find(serves_all).map(|dev| dev.token))
 }
 
 /// A client for each address that `url` stands for.

@@ -131,7 +131,8 @@ enum Command {
     },
 }
 
-// By hand, because clap's own way to share flags would give them to `host` and `bucket` too.
+// The shared flags are added by hand, because clap's own way would give them to `host` and `bucket`
+// too.
 impl Subcommand for Call {
     fn augment_subcommands(parent: clap::Command) -> clap::Command {
         Command::augment_subcommands(parent).mut_subcommands(|command| {

@@ -14,7 +14,7 @@ use tempfile::NamedTempFile;
 
 /// What a running `roost dev` tells other commands.
 #[derive(Serialize, Deserialize)]
-pub struct Notice {
+pub struct DevFleet {
     /// Its `--dir`, as an absolute path.
     pub dir: PathBuf,
     /// Its hosts.
@@ -25,9 +25,9 @@ pub struct Notice {
     pub bucket: roost_image::Destination,
 }
 
-impl Notice {
-    /// Shows this notice until the result is dropped.
-    pub fn post(&self) -> anyhow::Result<NamedTempFile> {
+impl DevFleet {
+    /// Lets other commands find this fleet, until the result is dropped.
+    pub fn register(&self) -> anyhow::Result<NamedTempFile> {
         let folder = folder();
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
         check_private(&folder)?;
@@ -37,7 +37,7 @@ impl Notice {
         Ok(file)
     }
 
-    /// The notices of this user's running fleets.
+    /// The fleets that this user is running.
     pub fn running() -> anyhow::Result<Vec<Self>> {
         let folder = folder();
         let entries = match fs::read_dir(&folder) {

@@ -1,24 +1,20 @@
 //! `roost dev`: a bucket and a few hosts on this computer, each its own process.
 
+mod discovery;
 mod home;
-mod notice;
 
 use std::collections::HashSet;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use roost_launcher::{Fleet, FleetSpec, Member};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+pub use self::discovery::DevFleet;
 use self::home::Home;
-pub use self::notice::Notice;
-
-/// How long a host may take to put its machines to sleep before it is killed.
-const STOP_PATIENCE: Duration = Duration::from_secs(120);
-const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+use crate::tuning::{POLL_INTERVAL, SHUTDOWN_TIMEOUT};
 
 /// The flags of `roost dev`.
 #[derive(clap::Args)]
@@ -60,8 +56,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let (endpoint, url) = fleet.bucket_location();
     let keys = (fleet.spec().access_key_id.clone(), fleet.spec().secret_access_key.clone());
     let bucket = roost_image::Destination { url, endpoint: Some(endpoint), keys: Some(keys) };
-    let notice = Notice { dir: home.path.clone(), urls, token, bucket }.post();
-    if let Err(error) = &notice {
+    let registration = DevFleet { dir: home.path.clone(), urls, token, bucket }.register();
+    if let Err(error) = &registration {
         tracing::warn!("other commands will need ROOST_URL and ROOST_TOKEN: {error:#}");
     }
     say(&welcome);
@@ -70,10 +66,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         outcome = watch(&fleet) => outcome,
         () = stop.next() => Ok(()),
     };
-    drop(notice);
+    drop(registration);
     say("Putting the machines to sleep. Ctrl-C again stops at once, and loses unsaved memory.");
     tokio::select! {
-        stopped = fleet.shut_down(STOP_PATIENCE) => {
+        stopped = fleet.shut_down(SHUTDOWN_TIMEOUT) => {
             outcome.and(stopped.context("some machines may have lost unsaved state"))
         }
         () = stop.interrupt() => bail!("stopped before every machine was asleep"),
@@ -90,7 +86,8 @@ fn plan(args: &Args, home: &Home, token: Option<String>) -> anyhow::Result<Fleet
     for (index, host) in (0..).zip(&mut spec.hosts) {
         let port = args.port.checked_add(index).context("--port plus --hosts is past 65535")?;
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        // Tried now, or another fleet's host on that port could pass for ours.
+        // The ports are tried now, or another fleet's host on one of them could pass for this
+        // fleet's.
         TcpListener::bind(address)
             .with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
         host.process.listen = Some(address);
@@ -123,7 +120,7 @@ Create a machine on one host, then wake it through any other:
 async fn watch(fleet: &Fleet) -> anyhow::Result<()> {
     let mut ended = HashSet::new();
     while ended.len() < fleet.host_count() {
-        tokio::time::sleep(WATCH_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
         if let Some(status) = fleet.exit_status(Member::Bucket) {
             bail!("the bucket ended ({status}); see {}", fleet.log_path(Member::Bucket).display());
         }
@@ -139,7 +136,8 @@ async fn watch(fleet: &Fleet) -> anyhow::Result<()> {
     bail!("every host has ended")
 }
 
-/// Unlike `println!`, survives a closed terminal, after which the machines must still be saved.
+/// Prints a line. Unlike `println!`, this survives a closed terminal, after which the machines must
+/// still be saved.
 fn say(text: &str) {
     let _ = writeln!(io::stdout(), "{text}");
 }
@@ -154,7 +152,8 @@ impl StopSignals {
         Ok(Self([interrupt?, terminate?, hangup?]))
     }
 
-    /// Ctrl-C only: a closing terminal may send its signal twice, and means no hurry by it.
+    /// Waits for Ctrl-C only. A closing terminal may send its signal twice, which is no request to
+    /// hurry.
     async fn interrupt(&mut self) {
         self.0[0].recv().await;
     }

@@ -17,8 +17,8 @@ use tokio_util::io::ReaderStream;
 
 use super::{Agent, Body, is_fault, printable};
 use crate::client::api::Api;
+use crate::tuning::READ_BYTES;
 
-const PIECE_BYTES: usize = 128 << 10;
 const BYTES_TYPE: &str = "application/octet-stream";
 
 /// The flags of `roost cp`.
@@ -114,7 +114,7 @@ impl Agent<'_> {
                 let url = self.file_url(&to, Some(metadata.permissions().mode()))?;
                 let body = || {
                     let file = tokio::fs::File::from(File::open(&from).with_context(cannot_read)?);
-                    let pieces = ReaderStream::with_capacity(file, PIECE_BYTES).map_ok(Frame::data);
+                    let pieces = ReaderStream::with_capacity(file, READ_BYTES).map_ok(Frame::data);
                     Ok(StreamBody::new(pieces).boxed_unsync())
                 };
                 super::whole(self.send(Method::POST, &url, BYTES_TYPE, body).await?).await?;

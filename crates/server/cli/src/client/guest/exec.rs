@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::{Write, stderr, stdout};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, bail};
 use roost_agent::protocol::process::{
@@ -17,15 +17,10 @@ use super::terminal::{self, Raw};
 use super::{Agent, harmless, is_fault};
 use crate::client::api::Api;
 use crate::client::yes_or_no;
+use crate::tuning::{MAX_ASLEEP_IN_MOVE, MAX_INPUT_BYTES, MAX_RUNNING_IN_SUSPEND, POLL_INTERVAL};
 
 const START: &str = "/process.Process/Start";
 const CONNECT: &str = "/process.Process/Connect";
-/// A machine that moves is asleep on its old host for a moment. One that stays so was suspended.
-const SURELY_SUSPENDED: Duration = Duration::from_secs(2);
-/// A machine that is being suspended counts as running until its state is uploaded.
-const SURELY_RUNNING: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_INPUT_BYTES: usize = 1 << 20;
 
 /// The flags of `roost shell`, which `roost exec` has too.
 #[derive(clap::Args)]
@@ -180,10 +175,10 @@ impl Session<'_> {
             if machine["state"] != "asleep" {
                 last_running = Instant::now();
             }
-            if machine["epoch"] != epoch || last_running - broke > SURELY_RUNNING {
+            if machine["epoch"] != epoch || last_running - broke > MAX_RUNNING_IN_SUSPEND {
                 return Ok(());
             }
-            if last_running.elapsed() > SURELY_SUSPENDED {
+            if last_running.elapsed() > MAX_ASLEEP_IN_MOVE {
                 let name = &self.agent.machine;
                 bail!("{name} was suspended; `roost exec {name} --attach {pid}` carries on");
             }
@@ -231,7 +226,7 @@ impl Session<'_> {
         }
     }
 
-    /// False if the command has ended or takes no more input, which its own stream will tell.
+    /// Returns false if the command has ended or takes no more input. Its own stream will tell why.
     async fn tell(&self, call: &str, message: &impl serde::Serialize) -> anyhow::Result<bool> {
         match self.agent.call::<Empty>(&format!("/process.Process/{call}"), message).await {
             Err(error) if is_fault(&error, Code::NotFound) => Ok(false),

@@ -4,7 +4,7 @@ pub mod copy;
 pub mod exec;
 mod terminal;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use base64::Engine;
@@ -28,8 +28,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::api::Api;
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+use crate::tuning::AGENT_RETRY_PAUSE;
 
 type Body = UnsyncBoxBody<Bytes, std::io::Error>;
 
@@ -93,7 +92,7 @@ impl<'a> Agent<'a> {
                 let login = BASE64.encode(format!("{user}:"));
                 request = request.header(AUTHORIZATION, format!("Basic {login}"));
             }
-            let may_retry = started.elapsed() < self.api.patience();
+            let may_retry = started.elapsed() < self.api.retry_timeout();
             let request = request.body(body()?)?;
             let sent = match entrance.tls() {
                 None => self.plain.request(request),
@@ -106,7 +105,7 @@ impl<'a> Agent<'a> {
                 Err(error) if may_retry && error.is_connect() => drop(self.status().await?),
                 Err(error) => return Err(error).with_context(|| format!("no answer from {host}")),
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            tokio::time::sleep(AGENT_RETRY_PAUSE).await;
         }
     }
 
@@ -160,7 +159,7 @@ fn is_fault(error: &anyhow::Error, code: Code) -> bool {
     error.downcast_ref::<Fault>().is_some_and(|fault| fault.code == code)
 }
 
-/// `text` with nothing in it that a terminal would obey.
+/// `text`, without any character that a terminal would take as a command.
 fn printable(text: &str) -> String {
     text.replace(char::is_control, "?")
 }

@@ -7,7 +7,7 @@ use rustix::stdio::stdin;
 use rustix::termios::{OptionalActions, Termios, tcgetattr, tcgetwinsize, tcsetattr};
 use tokio::sync::mpsc;
 
-const READ_BYTES: usize = 256 << 10;
+use crate::tuning::READ_BYTES;
 
 /// While this lives, every key goes to the guest as it is.
 pub struct Raw(Termios);

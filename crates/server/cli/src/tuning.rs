@@ -1,0 +1,35 @@
+//! The command line's timeouts and limits.
+
+use std::time::Duration;
+
+/// How often a command looks again at a process or a machine that it is waiting for.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long `roost dev` gives a host to put its machines to sleep, before it kills that host.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(120);
+/// How many of a server's log lines may wait to be written. Any more are dropped.
+pub const MAX_WAITING_LINES: usize = 4096;
+
+// Calls on a fleet.
+
+/// A call that moves data may take long, as long as it makes progress.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// The pause before an API call is repeated, unless `Retry-After` asks for a longer one.
+pub const MIN_RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// The pause before a call on a machine's agent is repeated.
+pub const AGENT_RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+// Finding out why a command's stream broke.
+
+/// A machine that moves is asleep on its old host for a moment. One that stays asleep for longer
+/// than this was suspended.
+pub const MAX_ASLEEP_IN_MOVE: Duration = Duration::from_secs(2);
+/// A machine that is being suspended counts as running until its state is uploaded. One that stays
+/// running for longer than this is not being suspended.
+pub const MAX_RUNNING_IN_SUSPEND: Duration = Duration::from_secs(10);
+
+// Sending input and files to a machine.
+
+/// How much of a file, or of standard input, is read at a time.
+pub const READ_BYTES: usize = 256 << 10;
+/// Once this much standard input has gathered, it is sent in one call.
+pub const MAX_INPUT_BYTES: usize = 4 * READ_BYTES;

@@ -1,0 +1,6 @@
+//! The limits of `roost fsck`.
+
+/// How many logs, or other objects, are checked at once.
+pub const CONCURRENCY: usize = 48;
+/// How often the check of a log starts again because its owner has committed meanwhile.
+pub const MAX_ATTEMPTS: usize = 8;
