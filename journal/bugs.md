@@ -137,3 +137,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A dead host's lease could be ended 0.8 s late,** when a renewal that was on its way landed just after a watcher's first look. Found when other changes shifted the simulator's schedule for `one_request_at_any_host_starts_the_term_of_a_lost_one`. A watch now looks again after 100 ms.
 - **Balancing moved a sleeping machine in the middle of a stampede,** so its next request waited 679 ms for a takeover behind the rescues. It held off while a host was missing, but not once that host's lease had ended. Found when other changes shifted the schedules of `a_stampede_costs_no_lease_and_holds_up_no_warm_wake`. Nothing now moves while the number of orphans is changing.
 - **Any one token could lock a host, even a deleted sandbox's.** A connection that had shown a genuine token, if only in a refused call, was never evicted, and a sandbox's token stays genuine for ever. Once such connections had all the room, every new one was turned away, the operator's too. Now whoever holds the most connections loses one. e2e `floods::idle_http2_connections_with_one_token_cannot_lock_a_host`; `whoever_holds_the_most_connections_loses_its_oldest`.
+- **A SIGTERM cost a busy guest its memory** after 45 to 80 s, and the simulator's scenario excused it. The host now waits without limit while its lease is live. `a_host_that_is_leaving_waits_for_as_long_as_a_guest_is_busy`.
+- **A refused restore or delete left a damaged machine with an owner,** because those two calls skip the check of its packs. Later requests then woke it unchecked. The owner now releases it again. e2e `damage::a_machine_that_has_lost_a_pack_is_not_served_in_part`.
+- **A reboot, restore or delete with the right `Roost-If-Epoch` got 409** if it cut short a resume whose guest had written to a disk: recovering from that start raised the epoch first. The call now ends the epoch itself. `a_conditional_call_that_cuts_a_start_short_is_not_refused_for_that`.
+- **A restore cut a start short and was then refused,** because its checkpoint's drop was queued, and a second guest started in the same epoch. A command now overtakes only once it has been accepted. Reading the drivers showed a second gap: both end an abandoned guest in the background, and a microVM could write to its disks until then. The owner now waits until the driver has let go of them. `a_restore_whose_checkpoint_is_being_dropped_does_not_cut_a_start_short`.

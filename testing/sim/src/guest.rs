@@ -95,6 +95,11 @@ impl Driver for SimDriver {
             guest.kill().await;
             return Err(GuestError::Unavailable("it ran, but never said that it was up".into()));
         }
+        let early_work = world.next_start_lingers.lock().take();
+        if let Some(work) = early_work {
+            let _ = guest.body.work(id, &mut *guest.mind.lock().await, work).await;
+            self.env.sleep(Duration::from_secs(2)).await;
+        }
         world.guests.lock().insert(id, Arc::downgrade(&guest));
         Ok(guest)
     }

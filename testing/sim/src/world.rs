@@ -134,6 +134,8 @@ pub struct Shared {
     pub(crate) ambush: Mutex<Option<oneshot::Sender<ProcessId>>>,
     /// Has the next guest write to its root disk, and then fail to start.
     pub next_start_fails: Mutex<bool>,
+    /// Has the next guest do this work, and then take two seconds to finish starting.
+    pub next_start_lingers: Mutex<Option<crate::guest::Work>>,
     pub(crate) guests: Mutex<Guests>,
     oracle: Mutex<Oracle>,
     /// Runs clients, faults, and whatever is between hosts.
@@ -185,6 +187,7 @@ impl World {
             network_faults: Mutex::default(),
             ambush: Mutex::default(),
             next_start_fails: Mutex::default(),
+            next_start_lingers: Mutex::default(),
             guests: Mutex::default(),
             oracle: Mutex::new(oracle),
             hosts: Mutex::default(),

@@ -215,10 +215,16 @@ impl Node {
     }
 
     /// Hands every machine over with its memory, saves those that nobody can take, and ends the
-    /// lease. The host can still forward requests afterwards.
+    /// lease. It waits for as long as a guest is busy. The host can still forward requests afterwards.
     pub async fn shut_down(&self) -> Result<(), background::Unsaved> {
         self.is_leaving.store(true, SeqCst);
         background::leave(&self.local()).await
+    }
+
+    /// Has [`Node::shut_down`] end the guests that have not paused, and save their disks. This does
+    /// nothing until the host has logged that it is waiting for them.
+    pub fn stop_waiting_for_guests(&self) {
+        self.local().machines.stop_waiting.notify_waiters();
     }
 }
 

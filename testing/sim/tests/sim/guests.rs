@@ -1,8 +1,8 @@
 //! Guests that hang, cannot be captured, or cannot be flushed.
 
 use roost_node::MachineState;
-use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, Work, name};
-use roost_types::{Code, Epoch, Settings};
+use roost_sim::{Ask, BucketFault, Call, Setup, Symptom, Trouble, Work, name};
+use roost_types::{Code, Epoch, LogName, Settings};
 
 use crate::script::*;
 
@@ -240,7 +240,104 @@ fn captures_wait_while_too_many_bytes_are_queued_for_the_bucket() {
 }
 
 #[test]
-fn a_host_that_must_exit_saves_the_disk_of_a_guest_that_never_pauses_and_says_so() {
+fn a_host_that_is_leaving_waits_for_as_long_as_a_guest_is_busy() {
+    scenario(hosts(2), async |world| {
+        let names = populate(world, "m", 12, 0).await;
+        let (owner, _) = owner_and_others(world, &names[0]);
+        let _busy = world.trouble(Trouble::Guest);
+        // The guests finish at different times, all long after any limit on leaving.
+        (world.guests().iter().zip(0..)).for_each(|(it, n)| it.keep_busy(seconds(200 + 30 * n)));
+        world.pass_ms(10).await;
+        let owned = owned_by(world, &names, &owner);
+        let (has_left, ()) = futures::join!(world.terminate(&owner), async {
+            let has_moved = || owned.iter().any(|name| !is_on(world, name, &owner));
+            assert!(world.until(seconds(600), has_moved).await);
+            assert!(world.now() > seconds(190), "its host's clock runs no faster than this");
+        });
+        assert!(has_left);
+        world.pass_ms(400_000).await;
+        world.demand_answers().await;
+        assert_eq!(world.oracle().counted("boots"), 12);
+    });
+}
+
+#[test]
+fn a_host_that_waits_for_a_hung_guest_has_saved_its_disk_and_leaves_once_it_is_rebooted_or_deleted()
+{
+    for ask in [Ask::Reboot, Ask::Delete] {
+        scenario(hosts(2), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            let disk = || {
+                let oracle = world.oracle();
+                Some(oracle.tail(&LogName::machine(name))?.machine()?.saved.disk.clone())
+            };
+            let (guest, blank, _hung) =
+                (world.guests().remove(0), disk(), world.trouble(Trouble::Guest));
+            guest.hang();
+            world.pass_ms(10).await;
+            let (has_left, asked) = futures::join!(world.terminate(&owner), async {
+                assert!(world.until(seconds(5), || disk() != blank).await, "nothing was flushed");
+                world.pass_ms(200_000).await;
+                assert!(guest.is_alive());
+                world.call(ask.clone().of(name)).await.expect("the guest's help is not needed");
+                world.now()
+            });
+            assert!(has_left && world.now() - asked < seconds(5));
+        });
+    }
+}
+
+#[test]
+fn a_conditional_call_that_cuts_a_start_short_is_not_refused_for_that() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let made = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        let id = made.checkpoint.expect("a checkpoint has an id");
+        for ask in [Ask::Reboot, Ask::Restore(id), Ask::Delete] {
+            count(world, name).await.expect("all is well");
+            world.call(Ask::Suspend.of(name)).await.expect("all is well");
+            *world.next_start_lingers.lock() = Some(Work::Disk);
+            let _ = futures::join!(world.call(Ask::Wake.of(name)), async {
+                world.pass_ms(1000).await;
+                let call = Call { if_epoch: Some(epoch(world, name)), ..ask.of(name) };
+                world.call(call).await.expect("it names the present epoch");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_restore_whose_checkpoint_is_being_dropped_does_not_cut_a_start_short() {
+    scenario(hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let made = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        let id = made.checkpoint.expect("a checkpoint has an id");
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let held = world.break_bucket(held);
+        *world.next_start_lingers.lock() = Some(Work::Count);
+        let call_after = async |ms, ask: Ask| {
+            world.pass_ms(ms).await;
+            world.call(ask.of(name)).await
+        };
+        let (_, _, served, restored, ()) = futures::join!(
+            call_after(0, Ask::Suspend),
+            call_after(100, Ask::DropCheckpoint(id.clone())),
+            call_after(200, Ask::Request(Work::Count)),
+            call_after(400, Ask::Restore(id.clone())),
+            async {
+                world.pass_ms(600).await;
+                drop(held);
+            }
+        );
+        assert_eq!(code(&restored), Some(Code::NotFound));
+        assert_eq!(served.map(|reply| reply.epoch), Ok(Epoch(1)));
+        assert_eq!(world.oracle().counted("resumes"), 1);
+    });
+}
+
+#[test]
+fn a_host_that_is_told_to_stop_waiting_saves_the_disk_of_a_guest_that_never_pauses_and_says_so() {
     scenario(hosts(2), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (owner, _) = owner_and_others(world, name);
@@ -250,14 +347,18 @@ fn a_host_that_must_exit_saves_the_disk_of_a_guest_that_never_pauses_and_says_so
         let node = owner.node().expect("it is up");
         let leaving = owner.process.run(async move { node.shut_down().await });
         let (outcome, ()) = futures::join!(leaving, async {
-            world.pass_ms(50_000).await;
+            let node = owner.node().expect("it is up");
+            // This one comes too early to count.
+            node.stop_waiting_for_guests();
+            world.pass_ms(200_000).await;
             assert!(guest.is_alive());
-            // From now on the oracle lets it lose its memory, but still not its disk.
+            // The operator accepts the loss of its memory, but not of its disk.
             guest.excuse_its_end();
+            node.stop_waiting_for_guests();
         });
         let complaint = outcome.expect("it is up").expect_err("memory was lost").to_string();
         assert!(complaint.contains("their disks are saved"), "{complaint}");
-        assert!(world.now() - began < seconds(80));
+        assert!(world.now() - began < seconds(205));
         world.kill(&owner);
         assert!(count(world, name).await.expect("the other host has it").epoch > Epoch(1));
     });

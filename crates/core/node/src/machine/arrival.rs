@@ -38,6 +38,8 @@ pub(super) struct ActorContext {
     pub slot: Option<Slot>,
     /// The spaces of the machine just claimed, if they have been read ahead for its first wake.
     pub read_ahead: Option<Spaces>,
+    /// Whether the machine just claimed lacks part of its saved state.
+    pub is_damaged: bool,
 }
 
 /// How an attempt to get the machine ended, short of a bounce.
@@ -209,12 +211,16 @@ impl ActorContext {
         // The owner checks too, but a refusal should leave the machine where it is.
         message.check_token(machine).inspect_err(|_| drop(moved()))?;
         // A restore and a delete have no use for the saved state, and are the ways out if it is damaged.
-        if !matches!(
+        let replaces_state = matches!(
             message,
             Message::Command { order: Command::Delete | Command::Restore { .. }, .. }
-        ) {
-            log.check_packs(&tail, machine.saved.usable().packs(), self.class_for(message)).await?;
-        }
+        );
+        let checked =
+            log.check_packs(&tail, machine.saved.usable().packs(), self.class_for(message)).await;
+        let is_damaged = match checked {
+            Err(error) if error.is_damage() && replaces_state => true,
+            checked => checked.map(|()| false)?,
+        };
         if needs_slot && !local.host.parts.driver.drivers().covers(machine.settings.needs()) {
             drop(moved());
             return Err(RouteError::Full);
@@ -229,7 +235,7 @@ impl ActorContext {
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
         let claimed = log.take_over(vacancy, state, self.class_for(message)).await;
         if let Ok(writer) = &claimed {
-            self.read_ahead = read_ahead;
+            (self.read_ahead, self.is_damaged) = (read_ahead, is_damaged);
             local.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
             let how = if machine.owner.is_some() { "rescue" } else { "move" };
             metrics::counter!("roost_takeovers_total", "by" => how).increment(1);

@@ -12,7 +12,7 @@ use roost_fence::log::{Fenced, Writer};
 use roost_fence::record::{DeviceState, Snapshot, State};
 use roost_store::Class;
 use roost_types::{Env, Instant, PAGE_BYTES, PAGES_PER_MIB, Safeguard, Settings, Task};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::local::LocalIncarnation;
@@ -197,6 +197,10 @@ impl RootDisk {
         let exposure = self.exposure.lock();
         let (writes, at) = (exposure.writes, self.env.now());
         FrozenDisk { frozen: self.space.freeze(), disk: self.clone(), writes, at }
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        self.exposure.lock().since.is_some()
     }
 
     pub fn needs_flush(&self, now: Instant) -> bool {
@@ -408,6 +412,48 @@ impl Disk for Volume {
         }
         let written = self.progress.lock().written;
         self.until_durable(written).await
+    }
+}
+
+/// Lends disks to one guest, and tells when its driver has let go of them all.
+pub struct Loan(watch::Sender<()>);
+
+struct LentDisk<D> {
+    disk: Arc<D>,
+    _loan: watch::Receiver<()>,
+}
+
+impl Loan {
+    pub fn new() -> Self {
+        Self(watch::Sender::new(()))
+    }
+
+    pub fn lend(&self, disk: Arc<impl Disk>) -> Arc<dyn Disk> {
+        Arc::new(LentDisk { disk, _loan: self.0.subscribe() })
+    }
+
+    /// Completes once the guest can make no more calls on its disks.
+    pub async fn returned(&self) {
+        self.0.closed().await;
+    }
+}
+
+#[async_trait]
+impl<D: Disk> Disk for LentDisk<D> {
+    fn pages(&self) -> u64 {
+        self.disk.pages()
+    }
+
+    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        self.disk.read(runs, out).await
+    }
+
+    async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
+        self.disk.write(first, data).await
+    }
+
+    async fn sync(&self) -> Result<(), DiskError> {
+        self.disk.sync().await
     }
 }
 

@@ -3,9 +3,10 @@
 //! It is apart from the actor so that a machine can be woken while its last sleep is uploading.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use roost_chunks::{Added, Frozen};
 use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
@@ -91,7 +92,7 @@ struct Job {
     class: Class,
     reply: Option<Reply<Report>>,
     is_cancelled: Arc<AtomicBool>,
-    _counted: (Arc<()>, [Charge; 2]),
+    _counted: (Arc<()>, [Charge; 2], Option<Arc<str>>),
 }
 
 /// Why the actor must stop counting on what it gave the log writer.
@@ -109,6 +110,8 @@ pub struct LogWriter {
     /// Each job holds a clone of one of these two, so that they count the jobs not yet done.
     with_pages: Arc<()>,
     without_pages: Arc<()>,
+    /// The ids of the checkpoints that jobs not yet done will drop. Each job keeps its own alive.
+    drops: Mutex<Vec<Weak<str>>>,
     machine_bytes: QueuedBytes,
     host_bytes: QueuedBytes,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
@@ -133,6 +136,7 @@ impl LogWriter {
             jobs,
             with_pages: Arc::new(()),
             without_pages: Arc::new(()),
+            drops: Mutex::default(),
             machine_bytes: QueuedBytes::default(),
             host_bytes: local.machines.queued.clone(),
             is_cancelled: Arc::default(),
@@ -165,6 +169,11 @@ impl LogWriter {
         Arc::strong_count(&self.with_pages) > 1
     }
 
+    /// Whether some job that is not done yet will drop the checkpoint `id`.
+    pub fn is_dropping(&self, id: &str) -> bool {
+        self.drops.lock().iter().filter_map(Weak::upgrade).any(|dropped| *dropped == *id)
+    }
+
     /// Queues an entry. If it would change nothing it is not written, but still waits its turn.
     pub fn submit(&self, contents: Contents, edit: Edit, reply: Option<Reply<Report>>) {
         let class = match (&reply, &edit) {
@@ -179,8 +188,14 @@ impl LogWriter {
         let bytes = contents.unsaved_pages() * PAGE_BYTES;
         let charges = [&self.machine_bytes, &self.host_bytes].map(|queued| queued.charge(bytes));
         let is_cancelled = self.is_cancelled.clone();
-        let job =
-            Job { contents, edit, class, reply, is_cancelled, _counted: (count.clone(), charges) };
+        let mut dropped = None;
+        if let Edit::DropCheckpoint(id) = &edit {
+            let mut drops = self.drops.lock();
+            drops.retain(|id| id.strong_count() > 0);
+            drops.push(Arc::downgrade(dropped.insert(Arc::from(id.as_str()))));
+        }
+        let _counted = (count.clone(), charges, dropped);
+        let job = Job { contents, edit, class, reply, is_cancelled, _counted };
         // If the log writer has stopped, dropping the reply says so.
         drop(self.jobs.send(Box::new(job)));
     }

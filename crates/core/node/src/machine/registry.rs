@@ -34,6 +34,8 @@ pub(crate) struct Machines {
     pub(super) turnstile: Turnstile,
     pub(super) sleeps: Sleeps,
     pub(super) queued: QueuedBytes,
+    /// Tells a host that is leaving to wait no longer for its busy guests.
+    pub stop_waiting: tokio::sync::Notify,
     pub takeovers: Sluice,
 }
 
@@ -107,6 +109,10 @@ impl Terms {
     pub fn begin(&self, now: Instant) -> bool {
         *self.has_begun.get_or_init(|| now < self.deadline)
     }
+
+    pub fn has_begun(&self) -> bool {
+        self.has_begun.get() == Some(&true)
+    }
 }
 
 impl Message {
@@ -120,7 +126,7 @@ impl Message {
     pub fn is_abandoned(&self) -> bool {
         match self {
             Self::Request { reply, .. } => reply.is_closed(),
-            Self::Command { reply, .. } => reply.is_closed(),
+            Self::Command { reply, terms, .. } => reply.is_closed() && !terms.has_begun(),
         }
     }
 
@@ -201,6 +207,7 @@ impl Machines {
             inner,
             takeovers: bucket.sluice(arrival::TAKEOVERS),
             sleeps: Sleeps::default(),
+            stop_waiting: Default::default(),
             queued: QueuedBytes::default(),
             turnstile: Turnstile::new(config.starts_at_once),
         }
@@ -241,6 +248,10 @@ impl Machines {
     pub fn begin_leaving(&self) {
         let mut inner = self.inner.lock();
         (inner.draining, inner.leaving) = (true, true);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.inner.lock().leaving
     }
 
     pub fn close(&self) {
@@ -411,6 +422,7 @@ impl LocalIncarnation {
             mailbox,
             slot: None,
             read_ahead: None,
+            is_damaged: false,
         };
         self.env.spawn(context.act(Box::new(message)));
         Ok(())

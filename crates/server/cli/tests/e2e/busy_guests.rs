@@ -74,6 +74,21 @@ async fn a_drain_and_a_sigterm_wait_for_a_busy_guest() {
 }
 
 #[tokio::test]
+async fn a_further_signal_ends_the_wait_for_a_busy_guest_once_the_host_has_logged_it() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    let guest = make_busy(&lab.client(0), "vole").await;
+    let log = || std::fs::read_to_string(lab.log_path(0)).unwrap();
+    processes::signal(lab.pid(0).unwrap(), Signal::TERM);
+    until("it is leaving", async || log().contains("handing over")).await;
+    processes::signal(lab.pid(0).unwrap(), Signal::INT);
+    until("it says what it waits for", async || log().contains("waiting for guests")).await;
+    assert!(processes::exists(guest), "the guest was killed");
+    assert_eq!(lab.terminate(0, PATIENCE).await.unwrap().code(), Some(1));
+    assert!(log().contains("their disks are saved"));
+}
+
+#[tokio::test]
 async fn a_suspend_that_its_guests_crash_cuts_short_fails_and_the_disk_is_kept() {
     let lab = Lab::start(1).await;
     let client = lab.client(0);

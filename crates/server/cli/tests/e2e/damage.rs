@@ -218,6 +218,12 @@ async fn a_machine_that_has_lost_a_pack_is_not_served_in_part() {
 
     lab.restart(0).await.unwrap();
     assert_damaged(client.get_pages("vole", Disk, 500, 1).await);
+    // A restore or a delete may take a damaged machine over, but must not keep it if it is refused.
+    assert_eq!(refusal(client.restore("vole", "0123456789abcdef").await), 404);
+    assert_damaged(client.get_pages("vole", Disk, 500, 1).await);
+    let stale = delete("/v1/machines/vole").header("roost-if-epoch", "1");
+    assert_eq!(refusal(client.call(&stale).await), 409);
+    assert_damaged(client.get_pages("vole", Disk, 500, 1).await);
     client.restore("vole", &checkpoint).await.unwrap();
     client.check("vole", Disk, 0..1, None).await;
 }

@@ -132,16 +132,26 @@ async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()
         refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
         () = signals.next() => {}
     }
-    // Further signals are ignored. A terminal and a supervisor may well send one each, and exiting
-    // at the second would lose the memory of every machine that had not yet been saved.
     tracing::info!("handing over every machine");
     api.leave();
-    let outcome = node.shut_down().await;
+    let outcome = shut_down(&node, &mut signals).await;
     env.sleep(EXIT_GRACE).await;
     stop.cancel();
     serving.await?;
     tracing::info!("stopped");
     Ok(outcome?)
+}
+
+/// Leaves the fleet. A terminal and a supervisor may well send one signal each, so a further signal
+/// has no effect until the host has logged that it is waiting for busy guests.
+async fn shut_down(node: &Node, signals: &mut Signals) -> Result<(), roost_node::Unsaved> {
+    let mut leaving = std::pin::pin!(node.shut_down());
+    loop {
+        tokio::select! {
+            outcome = &mut leaving => return outcome,
+            () = signals.next() => node.stop_waiting_for_guests(),
+        }
+    }
 }
 
 async fn assemble(

@@ -107,7 +107,7 @@ impl Owner<'_> {
         if !is_repeat && terms.epochs.only.is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }
-        if self.log_writer.is_swamped() && order.urgency() < Urgency::Reboot {
+        if self.log_writer.is_swamped() && order.urgency() < Urgency::Reboot && !terms.has_begun() {
             return refuse(Code::Overloaded, format!("machine {name} has too much to commit"));
         }
         match order {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use roost_driver::{Disk, GuestError, Launch};
+use roost_driver::{GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_store::Class;
@@ -18,7 +18,7 @@ use roost_types::{Code, Drivers, Error, Instant, Settings, Task};
 use self::capture::Uncaptured;
 use self::timeout::Alarm;
 use super::arrival::ActorContext;
-use super::disks::{Spaces, Volume};
+use super::disks::{Loan, Spaces, Volume};
 use super::gate::{Admission, EgressGate, Permit, RequestGate, Tenure};
 use super::log_writer::{self, Contents, Edit, LogWriter, Trouble};
 use super::orders::{Command, Detail, Report, Urgency};
@@ -49,6 +49,8 @@ pub(super) struct Owner<'a> {
     spaces: Spaces,
     /// Whether the reads made so far were for the coming wake, which they make a cold one.
     has_read_ahead: bool,
+    /// Whether a guest whose start was cut short has written to the disks in this epoch.
+    has_unstarted_writes: bool,
     volume_task: Option<Task>,
     guest: Guest,
 }
@@ -67,7 +69,7 @@ enum Guest {
 #[derive(Clone, Copy)]
 enum Loss {
     Crashed,
-    /// It had not paused when its host had to exit.
+    /// It had not paused when the operator told its host to stop waiting.
     Killed,
     /// A commit has failed for good.
     Unsaved,
@@ -96,6 +98,7 @@ impl<'a> Owner<'a> {
             alarm: Alarm::new(&context.local, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
             log_writer: LogWriter::start(&context.local, context.notice.clone(), writer),
+            has_unstarted_writes: false,
             volume_task: None,
             settings,
             context,
@@ -107,7 +110,13 @@ impl<'a> Owner<'a> {
     /// Serves, beginning with `first`, until the machine is no longer this host's.
     pub async fn serve(mut self, first: Box<Message>) {
         let mut event = Event::Message(first);
+        let damaged_in = std::mem::take(&mut self.context.is_damaged).then_some(self.tenure.epoch);
         while self.handle(event).await.is_continue() {
+            // The restore or delete was refused. Whoever takes the machine next will find the damage.
+            if damaged_in == Some(self.tenure.epoch) {
+                let _ = self.log_writer.commit(Edit::Release).await;
+                break;
+            }
             // A mailbox that is never empty must not keep this thread from other work.
             tokio::task::coop::consume_budget().await;
             event = self.next_event().await;
@@ -169,7 +178,8 @@ impl<'a> Owner<'a> {
         }
     }
 
-    /// Waits for `work`, unless an order comes that is more urgent and will not be refused.
+    /// Waits for `work`, unless a more urgent order comes. That order is accepted here, so that
+    /// one which is going to be refused cuts nothing short.
     async fn unless_overtaken<T>(
         &self,
         urgency: Urgency,
@@ -177,9 +187,10 @@ impl<'a> Owner<'a> {
     ) -> Result<T, RouteError> {
         let mailbox = &self.context.mailbox;
         let overtakes = |message: &Message| match message {
-            // Its checkpoint may be in a commit that is under way, so it can be neither done nor refused yet.
+            // A commit that is under way may make or drop its checkpoint, so it can be neither
+            // accepted nor refused yet.
             Message::Command { order: Command::Restore { id }, .. }
-                if !has_checkpoint(self.context, id) =>
+                if self.log_writer.is_dropping(id) || !has_checkpoint(self.context, id) =>
             {
                 false
             }
@@ -193,7 +204,7 @@ impl<'a> Owner<'a> {
                 };
                 match &*message {
                     Message::Command { order, terms, .. } if !message.is_abandoned() => {
-                        match self.vet(order, terms) {
+                        match self.vet(order, terms).and_then(|()| self.begin(terms)) {
                             Ok(()) => return mailbox.put_back(message),
                             Err(refusal) => message.route_error(refusal),
                         }
@@ -244,7 +255,8 @@ impl<'a> Owner<'a> {
 
     pub async fn wake(&mut self) -> Result<Arc<RequestGate>, RouteError> {
         // Writes that the last guest made may be lost with it, and that must not be within an epoch.
-        if self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed()) {
+        let has_lost_volume = self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed());
+        if has_lost_volume || self.has_unstarted_writes {
             Box::pin(self.go_back(Contents::None, Edit::GoBack(None)))
                 .await
                 .map_err(|_| RouteError::Moved(None))?;
@@ -269,8 +281,15 @@ impl<'a> Owner<'a> {
         let fetches_before = resume.as_ref().map(|_| fetches);
         let disk_writes = self.spaces.disk_writes();
         self.context.notice.is_starting.store(true, SeqCst);
-        let starting = self.start_in_turn(resume.as_ref());
-        let started = self.unless_overtaken(Urgency::Ordinary, starting).await.flatten();
+        let loan = Loan::new();
+        let starting = self.start_in_turn(resume.as_ref(), &loan);
+        let started = self.unless_overtaken(Urgency::Ordinary, starting).await;
+        let was_overtaken = started.is_err();
+        let started = started.flatten();
+        if !matches!(started, Ok(Some(_))) {
+            // A driver ends an abandoned guest in the background, and until then it can still write.
+            loan.returned().await;
+        }
         let gate = started.map(|guest| {
             let (tenure, spaces) = (self.tenure.clone(), self.spaces.clone());
             let gate = guest.map(|guest| RequestGate::open(guest, tenure, spaces, fetches_before));
@@ -280,7 +299,11 @@ impl<'a> Owner<'a> {
         self.context.notice.is_starting.store(false, SeqCst);
         // The guest ran before it failed, and its disks no longer go with the saved memory.
         if gate.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
-            let _ = Box::pin(self.recover(Loss::Unstarted)).await;
+            self.has_unstarted_writes = true;
+            // The order that overtook it is next, and ends the epoch that its caller may have named.
+            if !was_overtaken {
+                let _ = Box::pin(self.recover(Loss::Unstarted)).await;
+            }
         }
         let Some(gate) = gate? else {
             metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
@@ -299,16 +322,17 @@ impl<'a> Owner<'a> {
     async fn start_in_turn(
         &self,
         resume: Option<&Resume>,
+        loan: &Loan,
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
         let local = &self.context.local;
         // Turns are for starts that keep the host's own threads busy. A microVM waits in its driver.
         if self.settings.needs() != Drivers::NONE {
-            return self.start_guest(resume).await;
+            return self.start_guest(resume, loan).await;
         }
         let mut turn =
             Some(local.machines.turnstile.turn(&local.env).await.map_err(RouteError::Failed)?);
         let fetches = self.spaces.fetches();
-        let mut starting = std::pin::pin!(self.start_guest(resume));
+        let mut starting = std::pin::pin!(self.start_guest(resume, loan));
         std::future::poll_fn(|context| {
             let progress = starting.as_mut().poll(context);
             turn.take_if(|_| self.spaces.fetches() != fetches);
@@ -321,6 +345,7 @@ impl<'a> Owner<'a> {
     async fn start_guest(
         &self,
         resume: Option<&Resume>,
+        loan: &Loan,
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
         let local = &self.context.local;
         let (env, deadline) = (&local.env, local.env.now() + START_TIMEOUT);
@@ -343,8 +368,8 @@ impl<'a> Owner<'a> {
             name: self.context.name.clone(),
             settings: self.settings.clone(),
             memory: self.spaces.memory.clone(),
-            disk: self.spaces.disk.clone(),
-            volume: self.spaces.volume.clone().map(|volume| volume as Arc<dyn Disk>),
+            disk: loan.lend(self.spaces.disk.clone()),
+            volume: self.spaces.volume.clone().map(|volume| loan.lend(volume)),
             resume,
             outbound: self
                 .settings
@@ -445,9 +470,13 @@ impl<'a> Owner<'a> {
     }
 
     fn flush_if_due(&self) {
-        if self.spaces.disk.needs_flush(self.context.local.env.now())
-            && !self.log_writer.has_pages()
-        {
+        if self.spaces.disk.needs_flush(self.context.local.env.now()) {
+            self.start_flush();
+        }
+    }
+
+    fn start_flush(&self) {
+        if !self.log_writer.has_pages() {
             self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
         }
     }
@@ -459,8 +488,14 @@ impl<'a> Owner<'a> {
             tokio::select! {
                 biased;
                 done = &mut work => return done,
-                () = self.spaces.disk.filling() => self.flush_if_due(),
-                () = self.context.local.env.sleep(LONGEST_NAP / 4) => self.flush_if_due(),
+                () = self.spaces.disk.filling() => {}
+                () = self.context.local.env.sleep(LONGEST_NAP / 4) => {}
+            }
+            // A host that is leaving may be killed while it waits, and should then lose least.
+            if self.context.local.machines.is_leaving() && self.spaces.disk.is_dirty() {
+                self.start_flush();
+            } else {
+                self.flush_if_due();
             }
         }
     }
@@ -507,6 +542,7 @@ impl<'a> Owner<'a> {
         let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
         let report = report?;
         self.log_writer.clear_trouble();
+        self.has_unstarted_writes = false;
         let record = self.record();
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
