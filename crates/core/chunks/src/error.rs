@@ -1,6 +1,6 @@
 //! What can go wrong, sorted by what the caller should do.
 
-use roost_store::{StoreError, Swamped};
+use roost_store::{Overloaded, StoreError};
 
 use crate::PackId;
 
@@ -12,7 +12,7 @@ pub enum ReadError {
     Unavailable(StoreError),
     /// Too many wakes are waiting for the bucket. Nothing is lost: try again, but not at once.
     #[error(transparent)]
-    Swamped(#[from] Swamped),
+    Overloaded(#[from] Overloaded),
     /// The bucket lacks a pack. Either data is lost, or a newer owner has collected it.
     #[error("pack {0} is missing from the bucket")]
     Missing(PackId),
@@ -30,7 +30,7 @@ pub enum ReadError {
 impl ReadError {
     /// Whether the same read may succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::Swamped(_))
+        matches!(self, Self::Unavailable(_) | Self::Overloaded(_))
     }
 }
 

@@ -10,7 +10,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
-use roost_store::{Bucket, Class, Inflow, StoreError};
+use roost_store::{Bucket, Class, Inflow, Speculative, StoreError, Work};
 use roost_types::{Env, PAGE_BYTES};
 use tokio::sync::oneshot;
 
@@ -19,7 +19,7 @@ use crate::hash::{Hash, INLINE_PAGES, hash_pages};
 use crate::hedge::Hedger;
 use crate::manifest::{Layout, Pack};
 use crate::pack::{Chunk, Extent};
-use crate::prefetch::Prefetcher;
+use crate::prefetch::RecentReads;
 use crate::{Cache, PackId, Page, ReadError};
 
 /// The longest read (2 MiB). Longer ranges arrive sooner as several reads.
@@ -45,7 +45,7 @@ pub(crate) struct Parts {
     pub env: Env,
     pub bucket: Bucket,
     pub cache: Cache,
-    pub prefetcher: Prefetcher,
+    pub recent_reads: Mutex<RecentReads>,
     hedger: Hedger,
     flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
 }
@@ -102,7 +102,7 @@ impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
         Self(Arc::new(Parts {
-            prefetcher: Prefetcher::new(&bucket),
+            recent_reads: Mutex::default(),
             env,
             bucket,
             cache,
@@ -112,8 +112,8 @@ impl Chunks {
     }
 
     /// Whether the bucket keeps up with this host's cold wakes, with room to spare.
-    pub fn is_calm(&self) -> bool {
-        self.0.prefetcher.wake_limit.is_calm()
+    pub fn has_headroom(&self) -> bool {
+        self.0.bucket.limiter().has_headroom(Work::Wake)
     }
 
     /// Does work on that many pages, on another thread if they are many.
@@ -160,7 +160,7 @@ impl Chunks {
         self.0.env.spawn(async move {
             let fetched = chunks.fetch(pack, &wanted, class, admission).await;
             if let Ok(fetched) = &fetched {
-                chunks.0.prefetcher.recent_reads.lock().note(&id, fetched.first, &fetched.hashes);
+                chunks.0.recent_reads.lock().note(&id, fetched.first, &fetched.hashes);
             }
             let mut all = chunks.0.flights.lock();
             if let Some(flights) = all.get_mut(&id) {
@@ -186,8 +186,8 @@ impl Chunks {
             async move { read_slots(&bucket, &pack, &slots, &inflow, class).await }.boxed()
         };
         let bytes = if class == Class::Waiting {
-            let (bytes, may_hedge) = (slots.len() * PAGE_BYTES, || self.is_calm());
-            self.0.hedger.run(&self.0.env, bytes, may_hedge, read).await?
+            let admit_hedge = || self.0.bucket.limiter().try_admit(Speculative::Hedge, 1);
+            self.0.hedger.run(&self.0.env, slots.len() * PAGE_BYTES, admit_hedge, read).await?
         } else {
             read(Arc::default()).await?
         };

@@ -9,19 +9,15 @@ use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use metrics::counter;
 use roost_store::Inflow;
 use roost_types::Env;
-use tokio::sync::Semaphore;
 
 const FIRST_GUESS: Duration = Duration::from_millis(25);
 const LEAST_MEDIAN: Duration = Duration::from_millis(2);
-/// When every read is late the bucket is overloaded, and more reads would make that worse.
-const MAX_HEDGES_IN_FLIGHT: usize = 32;
 /// To cancel a read closes its connection, so a loser up to this size runs to its end.
 const CHEAP_BYTES: usize = 128 << 10;
 
 /// One host's idea of how long a read should take to begin.
 pub(crate) struct Hedger {
     median_nanos: AtomicU64,
-    permits: Semaphore,
 }
 
 struct Attempt<T, E> {
@@ -50,16 +46,16 @@ impl<T, E> Attempt<T, E> {
 
 impl Hedger {
     pub fn new() -> Self {
-        let median_nanos = AtomicU64::new(FIRST_GUESS.as_nanos() as u64);
-        Self { median_nanos, permits: Semaphore::new(MAX_HEDGES_IN_FLIGHT) }
+        Self { median_nanos: AtomicU64::new(FIRST_GUESS.as_nanos() as u64) }
     }
 
-    /// Runs a read of that many bytes, once or twice.
-    pub async fn run<T: Send + 'static, E: Send + 'static>(
+    /// Runs a read of that many bytes, and a second copy if it is late and `admit_hedge` gives a
+    /// permit.
+    pub async fn run<T: Send + 'static, E: Send + 'static, P>(
         &self,
         env: &Env,
         bytes: usize,
-        may_hedge: impl Fn() -> bool,
+        admit_hedge: impl FnOnce() -> Option<P>,
         read: impl Fn(Arc<Inflow>) -> BoxFuture<'static, Result<T, E>>,
     ) -> Result<T, E> {
         let attempt = || {
@@ -70,10 +66,9 @@ impl Hedger {
         let median = Duration::from_nanos(self.median_nanos.load(Ordering::Relaxed));
         let is_late = env.timeout(median, first.begins()).await.is_err();
         self.learn(is_late);
-        let permit = (is_late && may_hedge()).then(|| self.permits.try_acquire().ok()).flatten();
-        if permit.is_none() {
+        let Some(_permit) = is_late.then(admit_hedge).flatten() else {
             return first.outcome().await;
-        }
+        };
         counter!("roost_chunks_hedged_reads_total").increment(1);
         let mut second = attempt();
         // The second's failure is no news while the first may still succeed.
@@ -118,7 +113,7 @@ mod tests {
         let (env, count) = (Env::new(TokioTimeRuntime::seeded(1)), Arc::new(AtomicU64::new(0)));
         let attempt = || read(env.clone(), count.clone());
         let one = async || match &hedger {
-            Some(hedger) => hedger.run(&env, 0, || true, |_| Box::pin(attempt())).await,
+            Some(hedger) => hedger.run(&env, 0, || Some(()), |_| Box::pin(attempt())).await,
             None => attempt().await,
         };
         let mut times = Vec::new();

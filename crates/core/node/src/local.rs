@@ -62,12 +62,7 @@ impl LocalIncarnation {
         let env = host.parts.env.scoped();
         let local = Self {
             fence: Fence::new(env.clone(), host.parts.bucket.clone()),
-            machines: Machines::new(
-                &host.parts.bucket,
-                &host.config,
-                host.parts.driver.drivers(),
-                on_probation,
-            ),
+            machines: Machines::new(&host.config, host.parts.driver.drivers(), on_probation),
             failure_detector: FailureDetector::default(),
             repeats: Repeats::default(),
             last_survey: Default::default(),

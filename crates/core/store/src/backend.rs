@@ -109,7 +109,7 @@ pub enum StoreError {
     /// The condition did not hold, which includes [`Condition::Matches`] on a missing key.
     #[error("the write's condition did not hold")]
     Refused,
-    /// No effect: the store asked us to slow down, or our own budget did.
+    /// No effect: the store asked us to slow down, or the host's own limiter shed the call.
     #[error("the bucket is busy")]
     Busy,
     /// No effect: the call was never sent, or was denied.

@@ -1,65 +1,26 @@
-//! The host's one handle on the bucket: timeouts, and the retries that are safe.
+//! The host's client for the bucket: timeouts, and the retries that are safe.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, select_ok};
-use roost_types::Env;
-use tokio::sync::Notify;
+use roost_types::{Env, Instant};
 
-use crate::budget::{Budget, Slot};
 use crate::clock::Clock;
-use crate::health::Health;
+use crate::health::{Health, Outage};
 use crate::meters::{Meters, Operation};
-use crate::sluice::Distance;
+use crate::tuning::{
+    MAX_BACKGROUND_WAIT, MAX_FAILURES, MAX_HEDGED_WRITE_BYTES, MAX_REQUEST_WAIT,
+    MIN_PROGRESS_BYTES, READ_TIMEOUT, RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES, TIMEOUT_PER_KIB,
+};
 use crate::{
-    Backend, Class, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, Sluice,
-    StoreError, Widths,
+    Backend, Class, Condition, ETag, Inflow, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
+    Permit, StoreError, Work,
 };
 
-const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A read that times out is simply made again, with twice the time.
-const READ_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A write that times out leaves its caller in doubt, so it gets longer.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A transfer slower than this, a mebibyte a second, is taken for a dead one.
-const TIMEOUT_PER_KIB: Duration = Duration::from_millis(1);
-/// But a read that is watched goes on for as long as it brings this much in each [`READ_TIMEOUT`].
-const LEAST_PROGRESS_BYTES: u64 = 16 << 10;
-/// A call in flight for this long makes room for another, so calls that hung in an outage do not
-/// hold up those made after it.
-const OVERDUE: Duration = Duration::from_secs(1);
-/// So many lease calls in a row without an answer mean that the bucket is away.
-const AWAY_AFTER: u32 = 2;
-/// A call up to this size that is overdue when the bucket comes back was lost, not slow.
-const SMALL_CALL_BYTES: u64 = 512 << 10;
-/// Larger writes take turns. How far one has got cannot be seen, so it must not be left to time out.
-const UPLOAD_BYTES: Widths = Widths {
-    target: Duration::from_secs(1),
-    narrowest: 2 << 20,
-    first: 16 << 20,
-    widest: 512 << 20,
-};
-/// No larger write is sent twice.
-const TWICE_BYTES: usize = 64 << 10;
-/// Attempts at a call that fails for any reason but a busy store.
-const MAX_FAILURES: u32 = 3;
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
-const PAUSE_AFTER_BUSY: Duration = Duration::from_millis(5);
-
-/// For how long a call may queue and be retried. An attempt under way is not cut short.
-fn patience(class: Class) -> Duration {
-    Duration::from_secs(match class {
-        Class::Lease => 0,
-        Class::Waiting => 8,
-        Class::Suspend | Class::Background => 15,
-    })
-}
-
-/// The host's one handle on the bucket. Clones share one budget, and any call may be dropped.
+/// A host's client for the bucket. Clones share one limiter, and any call may be dropped.
 ///
 /// Reads, lists and deletes are retried for a bounded time. A write is retried only after
 /// [`StoreError::Busy`], so a refusal is never caused by an earlier attempt of the same call.
@@ -68,30 +29,11 @@ pub struct Bucket {
     pub(crate) env: Env,
     backend: Arc<dyn Backend>,
     for_leases: Arc<dyn Backend>,
-    budget: Arc<Budget>,
-    uploads: Arc<Sluice>,
-    distance: Arc<Distance>,
+    limiter: Limiter,
     meters: Arc<Meters>,
     outage: Arc<Outage>,
     clock: Arc<Clock>,
     health: Arc<Health>,
-}
-
-/// Tells from the lease calls, which never cease, when the bucket has come back.
-#[derive(Default)]
-struct Outage {
-    unanswered: AtomicU32,
-    ended: Notify,
-}
-
-impl Outage {
-    fn note<T>(&self, lease_call: &Result<T, StoreError>) {
-        if matches!(lease_call, Err(StoreError::Unknown(_) | StoreError::Unreachable(_))) {
-            self.unanswered.fetch_add(1, Relaxed);
-        } else if self.unanswered.swap(0, Relaxed) >= AWAY_AFTER {
-            self.ended.notify_waiters();
-        }
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -113,11 +55,20 @@ impl Call<'_> {
         self.inflow.map_or(0, Inflow::bytes)
     }
 
+    /// For how long it may queue and be retried. An attempt in flight is not cut short by this.
+    fn max_wait(self) -> Duration {
+        match self.class {
+            Class::Lease => Duration::ZERO,
+            Class::Waiting => MAX_REQUEST_WAIT,
+            Class::Suspend | Class::Background => MAX_BACKGROUND_WAIT,
+        }
+    }
+
     fn timeout(self, failures: u32) -> Duration {
         let base = match self.operation {
-            _ if self.class == Class::Lease => return LEASE_TIMEOUT,
+            _ if self.class == Class::Lease => return SLOW_CALL,
             Operation::Get | Operation::List => READ_TIMEOUT,
-            Operation::Put | Operation::Delete => WRITE_TIMEOUT,
+            Operation::Put | Operation::Delete => 2 * READ_TIMEOUT,
         };
         let size_kib = u32::try_from(self.size_bytes >> 10).unwrap_or(u32::MAX);
         base * (1 << failures) + TIMEOUT_PER_KIB * size_kib
@@ -130,10 +81,8 @@ impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
         let (meters, outage, clock, health) = Default::default();
-        let distance = Arc::<Distance>::default();
-        let uploads = Arc::new(Sluice::new(env.clone(), UPLOAD_BYTES, distance.clone()));
-        let (budget, for_leases) = (Budget::new(env.clone()), backend.clone());
-        Self { budget, uploads, distance, env, backend, for_leases, meters, outage, clock, health }
+        let (limiter, for_leases) = (Limiter::new(env.clone()), backend.clone());
+        Self { env, backend, for_leases, limiter, meters, outage, clock, health }
     }
 
     /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep a
@@ -152,9 +101,9 @@ impl Bucket {
         self.clock.unix_time_ms(&self.env)
     }
 
-    /// A queue for one kind of work on this bucket.
-    pub fn sluice(&self, widths: Widths) -> Sluice {
-        Sluice::new(self.env.clone(), widths, self.distance.clone())
+    /// The limiter that every call passes. Work of several calls takes a permit from it first.
+    pub fn limiter(&self) -> &Limiter {
+        &self.limiter
     }
 
     /// Reads part of an object.
@@ -165,15 +114,16 @@ impl Bucket {
             Part::Suffix(length) => *length,
         };
         let call = Call::new(Operation::Get, class, size_bytes);
-        let object = self.persist(call, || self.backend(class).get(key, part.clone())).await?;
+        let object =
+            self.call_with_retries(call, || self.backend(class).get(key, part.clone())).await?;
         self.meters.of(Operation::Get, class).bytes.increment(object.bytes.len() as u64);
         Ok(object)
     }
 
     /// Reads a range of an object that never changes, by way of an empty `inflow`.
     ///
-    /// No byte is fetched twice: an attempt is not given up while it moves, and the next goes on
-    /// from where it stopped.
+    /// No byte is fetched twice: an attempt does not time out while it makes progress, and a
+    /// retry resumes where it stopped.
     pub async fn stream(
         &self,
         key: &str,
@@ -187,7 +137,7 @@ impl Bucket {
             rest if rest.is_empty() => Box::pin(async { Ok(()) }),
             rest => self.backend.stream(key, rest, inflow),
         };
-        self.persist(call, rest).await?;
+        self.call_with_retries(call, rest).await?;
         self.meters.of(Operation::Get, class).bytes.increment(inflow.bytes());
         Ok(inflow.take())
     }
@@ -202,12 +152,14 @@ impl Bucket {
     ) -> Result<ETag, StoreError> {
         let size_bytes = body.iter().map(|piece| piece.len() as u64).sum();
         let call = Call::new(Operation::Put, class, size_bytes);
-        let _turn = match size_bytes > SMALL_CALL_BYTES {
-            true => Some(self.uploads.enter_in_the_end(size_bytes, class).await),
+        let _permit = match size_bytes > SMALL_CALL_BYTES {
+            true => Some(self.limiter.admit_eventually(Work::Upload, class, size_bytes).await),
             false => None,
         };
         let etag = self
-            .persist(call, || self.backend(class).put(key, body.clone(), condition.clone()))
+            .call_with_retries(call, || {
+                self.backend(class).put(key, body.clone(), condition.clone())
+            })
             .await?;
         self.meters.of(Operation::Put, class).bytes.increment(size_bytes);
         Ok(etag)
@@ -222,7 +174,8 @@ impl Bucket {
         condition: Condition,
         class: Class,
     ) -> Result<ETag, StoreError> {
-        if body.iter().map(Bytes::len).sum::<usize>() > TWICE_BYTES || self.budget.is_limited() {
+        let size_bytes: usize = body.iter().map(Bytes::len).sum();
+        if size_bytes > MAX_HEDGED_WRITE_BYTES || self.limiter.is_throttled() {
             return self.put(key, body, condition, class).await;
         }
         let copies = [(); 2].map(|()| {
@@ -231,9 +184,9 @@ impl Bucket {
             Box::pin(async move { bucket.put(&key, body, condition, class).await })
         });
         let (etag, slower) = select_ok(copies).await?;
-        // To cancel it now would close its connection.
+        // The slower copy runs on, because cancelling it would close its connection.
         let env = self.env.clone();
-        self.env.spawn(async move { drop(env.timeout(OVERDUE, join_all(slower)).await) });
+        self.env.spawn(async move { drop(env.timeout(SLOW_CALL, join_all(slower)).await) });
         Ok(etag)
     }
 
@@ -245,7 +198,7 @@ impl Bucket {
         class: Class,
     ) -> Result<Page, StoreError> {
         let call = Call::new(Operation::List, class, 0);
-        self.persist(call, || self.backend.list(prefix, after)).await
+        self.call_with_retries(call, || self.backend.list(prefix, after)).await
     }
 
     /// Lists every key under `prefix`.
@@ -277,87 +230,95 @@ impl Bucket {
     pub async fn delete(&self, keys: &[String], class: Class) -> Result<(), StoreError> {
         let call = Call::new(Operation::Delete, class, 0);
         for batch in keys.chunks(MAX_PAGE_OBJECTS) {
-            self.persist(call, || self.backend.delete(batch)).await?;
+            self.call_with_retries(call, || self.backend.delete(batch)).await?;
         }
         Ok(())
     }
 
-    /// Makes attempts, each in its turn, until one is final or patience runs out.
-    async fn persist<'a, T>(
+    /// Makes attempts, each with a permit, until one is final or the call's deadline passes.
+    async fn call_with_retries<'a, T>(
         &self,
         call: Call<'_>,
         attempt: impl Fn() -> Attempt<'a, T>,
     ) -> Result<T, StoreError> {
         let meter = self.meters.of(call.operation, call.class);
-        let give_up_at = self.env.now() + patience(call.class);
-        let ticket = self.budget.ticket();
+        let deadline = self.env.now() + call.max_wait();
+        let priority = self.limiter.next_priority(call.class);
         let mut failures = 0;
         loop {
             let queued = self.env.now();
-            let turn = self.env.timeout_at(give_up_at, self.budget.slot(call.class, ticket)).await;
+            let admitted = self.env.timeout_at(deadline, self.limiter.admit_call(priority)).await;
             let sent = self.env.now();
             meter.queued_us.increment((sent - queued).as_micros() as u64);
-            let Ok(Ok(slot)) = turn else {
+            let Ok(Ok(permit)) = admitted else {
                 meter.shed.increment(1);
                 return Err(StoreError::Busy);
             };
-            let outcome = self.fly(slot, call, failures, attempt()).await;
-            if call.class == Class::Lease {
-                self.outage.note(&outcome);
-            }
-            match (call.operation, &outcome) {
-                (Operation::Put, Ok(_)) if call.class == Class::Lease => {
-                    self.distance.writes.note(self.env.now() - sent);
-                    if let Some(unix_ms) = self.for_leases.last_date_unix_ms() {
-                        self.clock.note(unix_ms, sent, self.env.now());
-                    }
-                }
-                // Reads of pages are what swamps it, and may have done so since this host began.
-                (Operation::Get, Ok(_)) if call.inflow.is_none() => {
-                    self.distance.reads.note(self.env.now() - sent);
-                }
-                _ => {}
-            }
-            meter.called(outcome.as_ref().err(), self.env.now() - sent);
-            self.health.note(call.operation, outcome.as_ref().err(), self.env.now());
+            let outcome = self.run_attempt(permit, call, failures, attempt()).await;
+            self.record(call, outcome.as_ref().err(), sent);
             let pause = match &outcome {
                 Ok(_) | Err(StoreError::NotFound | StoreError::Refused) => return outcome,
-                Err(StoreError::Busy) => PAUSE_AFTER_BUSY,
+                Err(StoreError::Busy) => RETRY_BACKOFF / 10,
                 Err(error @ (StoreError::Unreachable(_) | StoreError::Unknown(_))) => {
                     tracing::debug!(?call.operation, ?call.class, %error, "a bucket call failed");
                     failures += 1;
                     if call.operation == Operation::Put || failures == MAX_FAILURES {
                         return outcome;
                     }
-                    PAUSE_AFTER_FAILURE * failures
+                    RETRY_BACKOFF * failures
                 }
             };
             let retry_at = self.env.now() + self.env.jitter(pause);
-            if retry_at >= give_up_at {
+            if retry_at >= deadline {
                 return outcome;
             }
             self.env.sleep_until(retry_at).await;
         }
     }
 
-    async fn fly<T>(
+    /// Learns what there is to learn from the outcome of an attempt that was sent at `sent`.
+    fn record(&self, call: Call<'_>, error: Option<&StoreError>, sent: Instant) {
+        let now = self.env.now();
+        if call.class == Class::Lease {
+            self.outage.record(error);
+        }
+        match (call.operation, error) {
+            (Operation::Put, None) if call.class == Class::Lease => {
+                self.limiter.record_latency(true, now - sent);
+                if let Some(unix_ms) = self.for_leases.last_date_unix_ms() {
+                    self.clock.record(unix_ms, sent, now);
+                }
+            }
+            // Streamed reads are left out of the baseline. They are what overloads a bucket, and
+            // may have done so ever since this host started.
+            (Operation::Get, None) if call.inflow.is_none() => {
+                self.limiter.record_latency(false, now - sent);
+            }
+            _ => {}
+        }
+        self.meters.of(call.operation, call.class).called(error, now - sent);
+        self.health.record(call.operation, error, now);
+    }
+
+    /// Runs one attempt until it ends or times out. A slow attempt gives its permit back early.
+    async fn run_attempt<T>(
         &self,
-        slot: Slot<'_>,
+        permit: Permit,
         call: Call<'_>,
         failures: u32,
         mut attempt: Attempt<'_, T>,
     ) -> Result<T, StoreError> {
         let (sent, timeout) = (self.env.now(), call.timeout(failures));
-        let came_back = self.outage.ended.notified();
-        let (mut slot, progress_bytes) = (Some(slot), call.progress_bytes());
-        let mut outcome = self.env.timeout_at(sent + OVERDUE.min(timeout), &mut attempt).await;
+        let outage_ended = self.outage.ended();
+        let (mut permit, progress_bytes) = (Some(permit), call.progress_bytes());
+        let mut outcome = self.env.timeout_at(sent + SLOW_CALL.min(timeout), &mut attempt).await;
         if outcome.is_err() {
-            slot.take();
-            let while_it_moves = async {
+            permit.take();
+            let while_progressing = async {
                 let (mut until, mut before) = (sent + timeout, progress_bytes);
                 loop {
                     let outcome = self.env.timeout_at(until, &mut attempt).await;
-                    if outcome.is_ok() || call.progress_bytes() < before + LEAST_PROGRESS_BYTES {
+                    if outcome.is_ok() || call.progress_bytes() < before + MIN_PROGRESS_BYTES {
                         break outcome;
                     }
                     (until, before) = (self.env.now() + READ_TIMEOUT, call.progress_bytes());
@@ -365,15 +326,16 @@ impl Bucket {
             };
             outcome = tokio::select! {
                 biased;
-                outcome = while_it_moves => outcome,
-                () = came_back, if call.size_bytes <= SMALL_CALL_BYTES => {
+                outcome = while_progressing => outcome,
+                // A small call that is still unanswered when an outage ends is lost, not slow.
+                () = outage_ended, if call.size_bytes <= SMALL_CALL_BYTES => {
                     return Err(StoreError::Unknown("it was sent while the bucket was away".into()));
                 }
             };
         }
-        // Before the slot is freed, or the next call would take it at the old pace.
+        // This comes before the permit is dropped, or the next call would start at the old rate.
         if matches!(outcome, Ok(Err(StoreError::Busy))) {
-            self.budget.slow_down(sent);
+            self.limiter.record_throttling(sent);
         }
         outcome.unwrap_or_else(|_| Err(StoreError::Unknown(format!("timed out after {timeout:?}"))))
     }

@@ -25,7 +25,7 @@ struct Reading {
 
 impl Clock {
     /// Takes the date on the answer to a call that was `sent` then, and has returned `now`.
-    pub fn note(&self, unix_ms: u64, sent: Instant, now: Instant) {
+    pub fn record(&self, unix_ms: u64, sent: Instant, now: Instant) {
         let mut reading = self.0.lock();
         // The host may have been paused during a slow call, which then says little about the present.
         if now - sent <= RESOLUTION || reading.is_none() {
@@ -58,13 +58,13 @@ mod tests {
         for (date, read) in
             [(wall - 300, wall), (wall + hour, wall + hour), (wall - hour, wall - hour + 1000)]
         {
-            clock.note(date, env.now(), env.now());
+            clock.record(date, env.now(), env.now());
             assert_eq!(clock.unix_time_ms(&env), read);
         }
         // The answer to a call that was sent before a long pause is passed over.
         let sent = env.now();
         env.sleep(Duration::from_secs(60)).await;
-        clock.note(wall - hour, sent, env.now());
+        clock.record(wall - hour, sent, env.now());
         assert_eq!(clock.unix_time_ms(&env), wall - hour + 61_000);
     }
 }

@@ -6,12 +6,12 @@
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join};
 
+use crate::tuning::MAX_FAILURES;
 use crate::{Bucket, Class, Condition, ETag, Part, StoreError};
 
-/// Few, because SeaweedFS may keep each further racer waiting for another second.
+/// How many writers race for one key. They are few, because SeaweedFS may keep each further one
+/// waiting for another second.
 const RACERS: usize = 3;
-/// A write with no clear answer spoils a round, and the next uses fresh keys.
-const MAX_ROUNDS: usize = 3;
 
 /// Why a host must not start on this bucket.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,7 +52,8 @@ impl Bucket {
             let cleaned = self.delete(&keys, Class::Waiting).await;
             rounds += 1;
             match verdict.and(cleaned.map_err(Unavailable)) {
-                Err(Unavailable(StoreError::Unknown(_))) if rounds < MAX_ROUNDS => {}
+                // A write with no clear answer spoils a round, so the next uses fresh keys.
+                Err(Unavailable(StoreError::Unknown(_))) if rounds < MAX_FAILURES => {}
                 verdict => return verdict,
             }
         }

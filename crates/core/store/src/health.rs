@@ -1,22 +1,19 @@
-//! Tells the operator when the store keeps failing one kind of call, and when it has recovered.
-//!
-//! Each kind is followed apart, because a bucket that is full or read-only still serves reads.
+//! Whether the store is failing: warnings for the operator, and the end of an outage for calls.
 
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use roost_types::Instant;
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 
 use crate::StoreError;
 use crate::meters::Operation;
+use crate::tuning::{MAX_FAILURES, RECOVERY_TIME, WARNING_INTERVAL};
 
-/// Any store fails a call now and then, and that is not worth a warning.
-const FAILURES_BEFORE_WARNING: u64 = 3;
-const WARN_EVERY: Duration = Duration::from_secs(30);
-/// A full store may take small writes between the large ones that it refuses. So a success counts as
-/// a recovery only when nothing has failed for this long.
-const RECOVERED_AFTER: Duration = Duration::from_secs(2);
-
+/// Tells the operator when the store keeps failing one kind of call, and when it has recovered.
+///
+/// Each kind is followed apart, because a bucket that is full or read-only still serves reads.
 #[derive(Default)]
 pub(crate) struct Health([Mutex<Failures>; 4]);
 
@@ -31,8 +28,8 @@ struct Failures {
 }
 
 impl Health {
-    /// Notes how one attempt ended.
-    pub fn note(&self, operation: Operation, error: Option<&StoreError>, now: Instant) {
+    /// Records how one attempt ended.
+    pub fn record(&self, operation: Operation, error: Option<&StoreError>, now: Instant) {
         let calls = match operation {
             Operation::Get => "reads",
             Operation::Put => "writes",
@@ -44,15 +41,17 @@ impl Health {
             Some(StoreError::Unreachable(reason) | StoreError::Unknown(reason)) => {
                 failures.count += 1;
                 failures.last_at = now;
-                if failures.count >= FAILURES_BEFORE_WARNING && now >= failures.quiet_until {
-                    (failures.has_warned, failures.quiet_until) = (true, now + WARN_EVERY);
+                if failures.count >= u64::from(MAX_FAILURES) && now >= failures.quiet_until {
+                    (failures.has_warned, failures.quiet_until) = (true, now + WARNING_INTERVAL);
                     tracing::warn!(failures = failures.count, %reason, "the bucket fails {calls}");
                 }
             }
             // A store may check a write's condition before it finds that it has no room.
             Some(StoreError::Busy | StoreError::Refused) => {}
+            // A full store may take small writes between the large ones that it fails. So a success
+            // counts as a recovery only when nothing has failed for a while.
             None | Some(StoreError::NotFound) => {
-                if failures.count > 0 && now >= failures.last_at + RECOVERED_AFTER {
+                if failures.count > 0 && now >= failures.last_at + RECOVERY_TIME {
                     let count = std::mem::take(&mut failures.count);
                     if std::mem::take(&mut failures.has_warned) {
                         tracing::info!(failures = count, "the bucket takes {calls} again");
@@ -60,5 +59,28 @@ impl Health {
                 }
             }
         }
+    }
+}
+
+/// Detects the end of an outage from the lease calls, which never cease.
+#[derive(Default)]
+pub(crate) struct Outage {
+    unanswered: AtomicU32,
+    ended: Notify,
+}
+
+impl Outage {
+    /// Records how a lease call ended. One without an answer is a mishap, and more are an outage.
+    pub fn record(&self, error: Option<&StoreError>) {
+        if matches!(error, Some(StoreError::Unknown(_) | StoreError::Unreachable(_))) {
+            self.unanswered.fetch_add(1, Relaxed);
+        } else if self.unanswered.swap(0, Relaxed) > 1 {
+            self.ended.notify_waiters();
+        }
+    }
+
+    /// Completes when an outage next ends.
+    pub fn ended(&self) -> Notified<'_> {
+        self.ended.notified()
     }
 }

@@ -1,19 +1,19 @@
-//! A host's way to the bucket.
+//! A host's client for the bucket.
 //!
 //! A [`Backend`] makes one attempt at one call. A [`Bucket`] is what the rest of the host uses: it
-//! shares the store between [`Class`]es of work, times attempts out, and repeats what is safe to.
+//! passes every call through the host's [`Limiter`], times attempts out, and retries those that are
+//! safe to retry.
 
 mod backend;
 mod bucket;
-mod budget;
 mod clock;
 mod conditions;
 mod health;
+mod limiter;
 mod memory;
 mod meters;
-mod pace;
 mod s3;
-mod sluice;
+mod tuning;
 
 use std::sync::Arc;
 
@@ -23,11 +23,10 @@ pub use backend::{
     Backend, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
 };
 pub use bucket::Bucket;
-pub use budget::Class;
 pub use conditions::ConditionsError;
+pub use limiter::{Class, Limiter, Overloaded, Permit, Speculative, Work};
 pub use memory::MemoryBackend;
 pub use s3::{ConnectError, S3Backend, prefix_of};
-pub use sluice::{Sluice, Swamped, Turn, Widths};
 
 /// Makes a client for an `s3://` URL at an endpoint, or at Amazon's if none is given.
 type Connect = fn(&Env, &str, Option<&str>) -> Result<Arc<dyn Backend>, ConnectError>;

@@ -16,10 +16,10 @@ pub(crate) enum Operation {
 }
 
 const OPERATIONS: [&str; 4] = ["get", "put", "list", "delete"];
-const CLASSES: [&str; Class::ALL.len()] = ["lease", "waiting", "suspend", "background"];
+const CLASSES: [&str; 4] = ["lease", "waiting", "suspend", "background"];
 const OUTCOMES: [&str; 6] = ["ok", "not_found", "refused", "busy", "unreachable", "unknown"];
 
-/// Each series is registered at its first use: most of them never are.
+/// Each series is registered at its first use, because most of them are never used.
 #[derive(Default)]
 pub(crate) struct Meters([[OnceLock<Meter>; CLASSES.len()]; OPERATIONS.len()]);
 
@@ -29,9 +29,9 @@ pub(crate) struct Meter {
     latency: Histogram,
     /// Bodies read or written by calls that succeeded.
     pub bytes: Counter,
-    /// Time spent in the budget's queue.
+    /// Time spent in the limiter's queue.
     pub queued_us: Counter,
-    /// Calls that the budget turned away unsent.
+    /// Calls that the limiter shed without sending them.
     pub shed: Counter,
 }
 

@@ -110,12 +110,12 @@ impl S3Backend {
     }
 }
 
-/// The bucket's name, and the prefix of every key.
 /// The prefix in `s3://BUCKET[/PREFIX]`, however it is spelled: empty, or ending in `/`.
 pub fn prefix_of(url: &str) -> Result<String, ConnectError> {
     parse_url(url).map(|(_, prefix)| prefix).ok_or_else(|| ConnectError::Url(url.to_owned()))
 }
 
+/// The bucket's name, and the prefix of every key.
 fn parse_url(url: &str) -> Option<(&str, String)> {
     let rest = url.strip_prefix("s3://")?;
     let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));

@@ -177,7 +177,7 @@ impl GuestError {
 impl From<ReadError> for GuestError {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Swamped(_) => Self::Overloaded(error.to_string()),
+            ReadError::Overloaded(_) => Self::Overloaded(error.to_string()),
             _ if error.is_retryable() => Self::Unavailable(error.to_string()),
             _ => Self::Unsupported(error.to_string()),
         }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use metrics::counter;
-use roost_store::Class;
+use roost_store::{Class, Speculative};
 use roost_types::PAGE_BYTES;
 
 use crate::cache::Admission;
@@ -24,7 +24,7 @@ const CHUNKS_PER_MISS: u64 = 16_384;
 /// But one miss is no pattern, and earns only this (2 MiB).
 const FIRST_MISS_CHUNKS: u64 = 512;
 /// Nothing larger than this (160 MiB) is fetched, and a host fetches twice as much at a time.
-pub(super) const MOST_CHUNKS: u64 = 40_960;
+const MOST_CHUNKS: u64 = 40_960;
 /// A fetch that evicts keeps its share of the host's limit for this long afterwards. A host whose
 /// cache is too small would otherwise fetch the same spaces over and over at full speed.
 const EVICTING_PAUSE: Duration = Duration::from_secs(4);
@@ -56,7 +56,7 @@ impl Space {
     /// Counts reads that wait for the bucket, and begins to fetch whatever they have earned.
     pub(crate) fn note_misses(&self, misses: u64, manifest: &Manifest) {
         let host = &self.0.chunks.0;
-        if !self.0.chunks.is_calm() {
+        if !self.0.chunks.has_headroom() {
             return;
         }
         let mut state = self.0.background.lock();
@@ -73,8 +73,8 @@ impl Space {
         let Some((reach, size)) = affordable.filter(|(reach, _)| *reach > state.reach) else {
             return;
         };
-        let limit = host.prefetcher.background_limit.clone();
-        let Ok(share) = limit.try_acquire_many_owned(size as u32) else { return };
+        let (limiter, bytes) = (host.bucket.limiter(), size * PAGE_BYTES as u64);
+        let Some(permit) = limiter.try_admit(Speculative::Prefetch, bytes) else { return };
         state.reach = reach;
 
         let (chunks, manifest) = (self.0.chunks.clone(), manifest.clone());
@@ -88,7 +88,7 @@ impl Space {
             if size > unused {
                 chunks.0.env.sleep(EVICTING_PAUSE).await;
             }
-            drop(share);
+            drop(permit);
         });
     }
 

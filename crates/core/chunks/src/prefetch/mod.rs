@@ -20,37 +20,13 @@ mod readahead;
 mod wake;
 mod working_set;
 
-use std::sync::Arc;
-
-use parking_lot::Mutex;
-use roost_store::{Bucket, Sluice};
-use tokio::sync::Semaphore;
-
 pub(crate) use self::background::Background;
 pub(crate) use self::page_list::PageList;
 pub use self::readahead::{AlignedWindows, Readahead};
+pub(crate) use self::wake::RecentReads;
 pub use self::working_set::{History, Placement, WorkingSet};
 use crate::fetch::READ_CHUNKS;
 use crate::pack::{Extent, Place};
-
-/// What all of a host's spaces share.
-pub(crate) struct Prefetcher {
-    /// Limits how many chunks cold wakes have on the way.
-    pub wake_limit: Sluice,
-    pub recent_reads: Mutex<wake::RecentReads>,
-    /// Limits how many chunks are being fetched in the background.
-    background_limit: Arc<Semaphore>,
-}
-
-impl Prefetcher {
-    pub fn new(bucket: &Bucket) -> Self {
-        Self {
-            wake_limit: bucket.sluice(wake::WAKE_CHUNKS),
-            recent_reads: Mutex::default(),
-            background_limit: Arc::new(Semaphore::new(2 * background::MOST_CHUNKS as usize)),
-        }
-    }
-}
 
 /// The bucket reads that bring `places`. A read spans up to `gap` unwanted chunks rather than split.
 fn plan_reads(mut places: Vec<Place>, gap: u32) -> Vec<Extent> {

@@ -6,11 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::FutureExt;
-use metrics::counter;
-use roost_store::{Turn, Widths};
+use roost_store::{Permit, Work};
+use roost_types::PAGE_BYTES;
 
 use super::{PageList, plan_reads};
 use crate::cache::Admission;
@@ -31,11 +30,6 @@ const SMALL_SPACE_CHUNKS: u32 = 2048;
 const LEAST_REST_CHUNKS: u32 = 128;
 /// A read spans this many chunks that are here already (256 KiB) rather than become two.
 const KNOWN_GAP_CHUNKS: u32 = 64;
-
-/// How many chunks cold wakes may have on the way: 16 MiB at first, and at most 32. More would only
-/// take memory, and let them evict each other from a small cache.
-pub(super) const WAKE_CHUNKS: Widths =
-    Widths { target: Duration::from_millis(400), narrowest: 256, first: 4096, widest: 8192 };
 
 /// What lay at the places that were read lately, as keys of the cache. It is only a hint.
 #[derive(Default)]
@@ -104,8 +98,8 @@ impl Space {
         let mut keys = if known.is_some() { Vec::new() } else { layout.working_set.clone() };
         keys.extend(layout.layers.first().map(|layer| layer.root()).transpose()?);
         source.chunks.0.cache.retain_absent(&mut keys, |chunk| chunk.hash);
-        let mut has_had_turn = !keys.is_empty();
-        if has_had_turn {
+        let mut was_admitted = !keys.is_empty();
+        if was_admitted {
             source.warm_for_wake().await?;
         }
 
@@ -120,7 +114,7 @@ impl Space {
         let found = match map.find_cached(&pages)? {
             Some(found) => found,
             None => {
-                if !std::mem::replace(&mut has_had_turn, true) {
+                if !std::mem::replace(&mut was_admitted, true) {
                     source.warm_for_wake().await?;
                 }
                 map.find(&pages).await?
@@ -128,35 +122,33 @@ impl Space {
         };
         let mut absent: Vec<Chunk> = found.iter().filter_map(|found| found.chunk).collect();
         source.chunks.0.cache.retain_absent(&mut absent, |chunk| chunk.hash);
-        let _turn = match has_had_turn || absent.is_empty() {
+        let _permit = match was_admitted || absent.is_empty() {
             true => None,
-            false => Some(source.turn_to_wake(absent.len() as u64).await?),
+            false => Some(source.admit_wake(absent.len() as u64).await?),
         };
         source.warm(absent).await
     }
 }
 
-impl<'a> Source<'a> {
+impl Source<'_> {
     /// Waits until that many chunks may be read for a wake. A wake that has to wait counts as cold.
-    async fn turn_to_wake(&self, chunks: u64) -> Result<Turn<'a>, ReadError> {
-        let mut turn = std::pin::pin!(self.chunks.0.prefetcher.wake_limit.enter(chunks));
-        let turn = match turn.as_mut().now_or_never() {
-            Some(turn) => turn,
-            None => {
-                self.fetches.fetch_add(1, Ordering::Relaxed);
-                turn.await
-            }
-        };
-        Ok(turn.inspect_err(|_| counter!("roost_wakes_refused_total").increment(1))?)
+    async fn admit_wake(&self, chunks: u64) -> Result<Permit, ReadError> {
+        let limiter = self.chunks.0.bucket.limiter();
+        let mut permit = std::pin::pin!(limiter.admit(Work::Wake, chunks * PAGE_BYTES as u64));
+        if let Some(permit) = permit.as_mut().now_or_never() {
+            return Ok(permit?);
+        }
+        self.fetches.fetch_add(1, Ordering::Relaxed);
+        Ok(permit.await?)
     }
 
-    /// Brings in what the manifest says that a wake needs, in its turn.
+    /// Brings in what the manifest says that a wake needs, once the limiter admits it.
     async fn warm_for_wake(&self) -> Result<(), ReadError> {
         let mut wanted = self.wanted_for_wake()?;
         if !wanted.reads.is_empty() {
-            let mut turn = self.turn_to_wake(wanted.chunks()).await?;
+            let mut permit = self.admit_wake(wanted.chunks()).await?;
             wanted = self.wanted_for_wake()?;
-            turn.lighten(wanted.chunks());
+            permit.shrink_to(wanted.chunks() * PAGE_BYTES as u64);
             let era = self.chunks.0.cache.era();
             // On trial, a wake's first reads could be evicted by other wakes' before its last came.
             self.warm_extents(&wanted.reads, Admission::Likely).await?;
@@ -179,7 +171,7 @@ impl<'a> Source<'a> {
         let whole: u32 = packs.values().map(|pack| pack.slots).sum();
         let hinted: u32 = wake_reads.iter().map(|extent| extent.count).sum();
         let is_worth_it = (hinted + LEAST_REST_CHUNKS..=SMALL_SPACE_CHUNKS).contains(&whole);
-        if is_worth_it && !working_set.is_empty() && self.chunks.is_calm() {
+        if is_worth_it && !working_set.is_empty() && self.chunks.has_headroom() {
             packs.iter().map(|(&pack, it)| Extent { pack, first: 0, count: it.slots }).collect()
         } else {
             wake_reads.clone()
@@ -198,7 +190,7 @@ impl<'a> Source<'a> {
                 places.retain(|place| !slots.contains(&in_object(place)));
                 wanted.shared.extend((places.len() < before).then_some(arrival));
             }
-            let mut recent = host.prefetcher.recent_reads.lock();
+            let mut recent = host.recent_reads.lock();
             let keys = recent.keys(&pack.id);
             let key = |place: &Place| keys.get(in_object(place) as usize).copied().unwrap_or(0);
             host.cache.retain_absent_keys(&mut places, key);

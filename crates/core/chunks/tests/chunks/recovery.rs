@@ -106,7 +106,7 @@ async fn sleepers(rig: &mut Rig, count: u64) -> Vec<Manifest> {
 async fn wake(env: &Env, host: &Chunks, manifest: &Manifest) -> (bool, Duration) {
     let began = env.now();
     let outcome = Space::open(host, manifest.clone(), SET_PAGES).prefetch().await;
-    assert!(matches!(outcome, Ok(()) | Err(ReadError::Swamped(_))), "{outcome:?}");
+    assert!(matches!(outcome, Ok(()) | Err(ReadError::Overloaded(_))), "{outcome:?}");
     (outcome.is_ok(), env.now() - began)
 }
 

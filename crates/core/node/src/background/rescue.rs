@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_store::Class;
+use roost_store::{Class, Work};
 use roost_types::{Kind, LogName, Row};
 
 use super::Pace;
@@ -123,7 +123,7 @@ pub(super) async fn republish(local: &LocalIncarnation, log: LogName) {
 async fn adopt(node: &Node, local: &Arc<LocalIncarnation>, row: Row) {
     let is_current = || local.gossip().get(&row.key).is_some_and(|now| now.stamp == row.stamp);
     // While requests are queueing for the bucket, it is left for a later round.
-    if !is_current() || !local.machines.takeovers.is_calm() || !local.host.parts.chunks.is_calm() {
+    if !is_current() || !local.host.parts.bucket.limiter().has_headroom(Work::Takeover) {
         return;
     }
     if row.key.kind != Kind::Machine {

@@ -7,7 +7,7 @@ use roost_fence::collect::garbage;
 use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, Snapshot, State};
-use roost_store::{Class, Widths};
+use roost_store::{Class, Work};
 use roost_types::{Code, Epoch, Incarnation, Instant, Life, LogName, Name, Settings};
 
 use super::disks::Spaces;
@@ -22,10 +22,6 @@ use crate::routing::RouteError;
 /// How often to aim at a log again after someone else has written the position first.
 const CLAIM_ATTEMPTS: usize = 4;
 
-/// How many takeovers that someone waits for are under way. Each is four calls in a row: all at once,
-/// they would all be slow, and keep the machines that have been taken over from being read.
-pub(super) const TAKEOVERS: Widths =
-    Widths { target: Duration::from_secs(1), narrowest: 4, first: 32, widest: 256 };
 /// A claim that has no answer is repeated for ever, and must not keep its turn.
 const LONGEST_TURN: Duration = Duration::from_secs(4);
 
@@ -170,13 +166,11 @@ impl ActorContext {
             return self.take_over(log, message, needs_slot).await;
         }
         let local = self.local.clone();
-        let turn = local.machines.takeovers.enter(1).await.map_err(|swamped| {
-            metrics::counter!("roost_wakes_refused_total").increment(1);
-            RouteError::Failed(Code::Overloaded.because(swamped.to_string()))
-        })?;
+        let admitted = local.host.parts.bucket.limiter().admit(Work::Takeover, 1).await;
+        let permit = admitted.map_err(|why| RouteError::Failed(Code::Overloaded.because(why)))?;
         let mut taking = std::pin::pin!(self.take_over(log, message, needs_slot));
         let in_time = local.env.timeout(LONGEST_TURN, &mut taking).await;
-        drop(turn);
+        drop(permit);
         match in_time {
             Ok(taken) => taken,
             Err(_) => taking.await,
@@ -255,13 +249,11 @@ impl ActorContext {
     ) -> Option<Spaces> {
         let local = &self.local;
         let wakes = matches!(message, Message::Request { .. });
-        (wakes && local.machines.takeovers.is_calm() && local.host.parts.chunks.is_calm()).then(
-            || {
-                let spaces = Spaces::open(local, settings, saved);
-                local.env.spawn(spaces.clone().prefetch());
-                spaces
-            },
-        )
+        (wakes && local.host.parts.bucket.limiter().has_headroom(Work::Takeover)).then(|| {
+            let spaces = Spaces::open(local, settings, saved);
+            local.env.spawn(spaces.clone().prefetch());
+            spaces
+        })
     }
 
     async fn create(

@@ -398,7 +398,7 @@ impl Permit {
             }
             was_fed |= is_fed;
             // A long read from a healthy bucket may pause between its large fetches.
-            let is_due = due.contains(&now) && !(was_fed && tenure.chunks.is_calm());
+            let is_due = due.contains(&now) && !(was_fed && tenure.chunks.has_headroom());
             if now - since >= if is_due { STARVED_WHEN_DUE_AFTER } else { STARVED_AFTER } {
                 return;
             }

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use roost_driver::Console;
 use roost_fence::record::{Machine, Record};
 use roost_gossip::Summary;
-use roost_store::{Bucket, Sluice};
 use roost_types::{Code, Drivers, Epoch, Instant, Life, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
@@ -36,7 +35,6 @@ pub(crate) struct Machines {
     pub(super) queued: QueuedBytes,
     /// Tells a host that is leaving to wait no longer for its busy guests.
     pub stop_waiting: tokio::sync::Notify,
-    pub takeovers: Sluice,
 }
 
 #[derive(Default)]
@@ -199,13 +197,12 @@ impl Drop for Slot {
 }
 
 impl Machines {
-    pub fn new(bucket: &Bucket, config: &Config, drivers: Drivers, on_probation: bool) -> Self {
+    pub fn new(config: &Config, drivers: Drivers, on_probation: bool) -> Self {
         let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
         Self {
             slots: config.slots,
             drivers,
             inner,
-            takeovers: bucket.sluice(arrival::TAKEOVERS),
             sleeps: Sleeps::default(),
             stop_waiting: Default::default(),
             queued: QueuedBytes::default(),

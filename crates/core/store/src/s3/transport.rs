@@ -2,10 +2,10 @@
 //!
 //! `object_store`'s own errors blur what Roost must tell apart: a 409 and a 412 are both "already
 //! exists", a missing bucket is a missing object, and the status of a 503 is not exposed. So the
-//! verdict is reached here, and travels up as the error's cause.
+//! failure is classified here, and travels up as the cause of `object_store`'s error.
 
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use http::{HeaderMap, StatusCode};
@@ -22,18 +22,9 @@ use parking_lot::Mutex;
 
 use super::causes;
 use crate::StoreError;
-
-/// Shorter than the kernel's first repeat of a SYN: a fresh try is as good, and this one is known
-/// to have had no effect.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
-/// S3 closes a connection after about 20 idle seconds. A write sent just then has no clear answer.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Shared out among the servers, down to a few for each.
-const MAX_IDLE_CONNECTIONS: usize = 128;
-const LEAST_IDLE_CONNECTIONS: usize = 4;
-/// A connection that has read one large object keeps a buffer of this size for life.
-const MAX_BUFFER_BYTES: usize = 32 << 10;
-const MAX_ERROR_BYTES: usize = 16 << 10;
+use crate::tuning::{
+    BUFFER_BYTES, CONNECT_TIMEOUT, IDLE_TIMEOUT, MAX_IDLE_CONNECTIONS, MIN_IDLE_CONNECTIONS,
+};
 
 /// The `Date` of the latest successful answer, in milliseconds of Unix time.
 pub(super) type LastDate = Arc<Mutex<Option<u64>>>;
@@ -47,7 +38,7 @@ pub(super) struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let idle = (MAX_IDLE_CONNECTIONS / self.servers).max(LEAST_IDLE_CONNECTIONS);
+        let idle = (MAX_IDLE_CONNECTIONS / self.servers).max(MIN_IDLE_CONNECTIONS);
         let (plain, last_date) = (pool(tcp(), idle), self.last_date.clone());
         Ok(HttpClient::new(Transport { plain, secure: OnceLock::new(), last_date }))
     }
@@ -76,7 +67,7 @@ fn pool<C: connect::Connect + Clone>(connector: C, idle: usize) -> Client<C, Htt
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
         .pool_max_idle_per_host(idle)
-        .http1_max_buf_size(MAX_BUFFER_BYTES)
+        .http1_max_buf_size(BUFFER_BYTES)
         .build(connector)
 }
 
@@ -95,15 +86,15 @@ impl Transport {
         } else {
             self.plain.request(request)
         };
-        let response = sending.await.map_err(|error| judge_silence(&error))?;
+        let response = sending.await.map_err(|error| classify_failure(&error))?;
         let status = response.status();
         if status.is_success() {
             *self.last_date.lock() = date_unix_ms(response.headers());
             let cut_short = |error| HttpError::new(HttpErrorKind::Interrupted, error);
             return Ok(response.map(|body| HttpResponseBody::new(body.map_err(cut_short))));
         }
-        let body = Limited::new(response.into_body(), MAX_ERROR_BYTES).collect().await;
-        Err(judge_answer(status, &body.map(|body| body.to_bytes()).unwrap_or_default()))
+        let body = Limited::new(response.into_body(), BUFFER_BYTES).collect().await;
+        Err(classify_response(status, &body.map(|body| body.to_bytes()).unwrap_or_default()))
     }
 }
 
@@ -112,15 +103,15 @@ impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         // Requests for credentials come this way too. Their 404 says nothing about an object.
         let to_bucket = request.headers().contains_key("x-amz-content-sha256");
-        self.send(request).await.map_err(|verdict| {
-            let verdict = match verdict {
-                verdict if to_bucket => verdict,
-                verdict => StoreError::Unreachable(format!(
+        self.send(request).await.map_err(|error| {
+            let error = match error {
+                error if to_bucket => error,
+                error => StoreError::Unreachable(format!(
                     "AWS_ACCESS_KEY_ID is not set, and asking for a role's credentials failed \
-                     ({verdict:?})"
+                     ({error:?})"
                 )),
             };
-            HttpError::new(HttpErrorKind::Unknown, verdict)
+            HttpError::new(HttpErrorKind::Unknown, error)
         })
     }
 }
@@ -130,7 +121,7 @@ fn date_unix_ms(headers: &HeaderMap) -> Option<u64> {
     Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
-fn judge_silence(error: &legacy::Error) -> StoreError {
+fn classify_failure(error: &legacy::Error) -> StoreError {
     let reason = causes(error).last().map(ToString::to_string).unwrap_or_default();
     if error.is_connect() { StoreError::Unreachable(reason) } else { StoreError::Unknown(reason) }
 }
@@ -141,7 +132,7 @@ pub(super) fn is_past_the_end(error: &StoreError) -> bool {
 }
 
 /// Believes a bare status only as far as a proxy in front of the store could be believed.
-fn judge_answer(status: StatusCode, body: &[u8]) -> StoreError {
+fn classify_response(status: StatusCode, body: &[u8]) -> StoreError {
     let body = String::from_utf8_lossy(body);
     let element = |name: &str| {
         let (_, rest) = body.split_once(&format!("<{name}>"))?;
@@ -172,22 +163,22 @@ mod tests {
 
     use super::*;
 
-    fn judge(status: u16, code: &str) -> StoreError {
+    fn classify(status: u16, code: &str) -> StoreError {
         let body = format!("<Error><Code>{code}</Code></Error>");
-        judge_answer(StatusCode::from_u16(status).unwrap(), body.as_bytes())
+        classify_response(StatusCode::from_u16(status).unwrap(), body.as_bytes())
     }
 
     #[test]
     fn only_a_clear_answer_means_no_effect() {
-        assert_eq!(judge(404, "NoSuchKey"), StoreError::NotFound);
-        assert_eq!(judge(412, "PreconditionFailed"), StoreError::Refused);
-        assert_eq!(judge(409, "ConditionalRequestConflict"), StoreError::Busy);
-        assert_eq!(judge(503, "SlowDown"), StoreError::Busy);
+        assert_eq!(classify(404, "NoSuchKey"), StoreError::NotFound);
+        assert_eq!(classify(412, "PreconditionFailed"), StoreError::Refused);
+        assert_eq!(classify(409, "ConditionalRequestConflict"), StoreError::Busy);
+        assert_eq!(classify(503, "SlowDown"), StoreError::Busy);
         for (status, code) in [(404, "NoSuchBucket"), (404, ""), (403, "AccessDenied"), (301, "")] {
-            assert!(matches!(judge(status, code), StoreError::Unreachable(_)), "{status}");
+            assert!(matches!(classify(status, code), StoreError::Unreachable(_)), "{status}");
         }
         for (status, code) in [(500, "InternalError"), (502, ""), (503, ""), (504, ""), (408, "")] {
-            assert!(matches!(judge(status, code), StoreError::Unknown(_)), "{status}");
+            assert!(matches!(classify(status, code), StoreError::Unknown(_)), "{status}");
         }
     }
 
@@ -200,8 +191,8 @@ mod tests {
         ) {
             let body = [&before[..], b"<Code>", &code, b"</Code>"].concat();
             let body = &body[..cut.index(body.len() + 1)];
-            let verdict = judge_answer(StatusCode::SERVICE_UNAVAILABLE, body);
-            prop_assert!(matches!(verdict, StoreError::Unknown(_)));
+            let error = classify_response(StatusCode::SERVICE_UNAVAILABLE, body);
+            prop_assert!(matches!(error, StoreError::Unknown(_)));
         }
     }
 }

@@ -43,9 +43,9 @@ async fn keep_lease(store: Distant, bucket: Bucket, outcome: Arc<Mutex<Outcome>>
     }
 }
 
-/// One call, through a host's budget, or else with the usual exponential back-off of its own.
-async fn call(store: &Distant, budget: Option<&Bucket>) {
-    if let Some(bucket) = budget {
+/// One call, through a host's limiter, or else with the usual exponential back-off of its own.
+async fn call(store: &Distant, limiter: Option<&Bucket>) {
+    if let Some(bucket) = limiter {
         while bucket.list("k/", None, Class::Waiting).await.is_err() {}
         return;
     }
@@ -56,7 +56,7 @@ async fn call(store: &Distant, budget: Option<&Bucket>) {
     }
 }
 
-async fn stampede(seed: u64, hosts: usize, burst: Duration, budgeted: bool) -> Outcome {
+async fn stampede(seed: u64, hosts: usize, burst: Duration, limited: bool) -> Outcome {
     let store = Distant::new(seed);
     store.weather().limit = Some((ms(1), burst));
     let buckets: Vec<Bucket> = (0..hosts).map(|_| store.bucket()).collect();
@@ -67,8 +67,8 @@ async fn stampede(seed: u64, hosts: usize, burst: Duration, budgeted: bool) -> O
     let start = store.env.now();
     let wake = async |machine: usize| {
         for calls in STEPS {
-            let budget = budgeted.then(|| &buckets[machine % hosts]);
-            join_all((0..calls).map(|_| call(&store, budget))).await;
+            let limiter = limited.then(|| &buckets[machine % hosts]);
+            join_all((0..calls).map(|_| call(&store, limiter))).await;
         }
     };
     join_all((0..MACHINES).map(wake)).await;
@@ -78,17 +78,17 @@ async fn stampede(seed: u64, hosts: usize, burst: Duration, budgeted: bool) -> O
 }
 
 /// Counts summed over five seeds, and the worst of the times.
-async fn stampedes(hosts: usize, burst: Duration, budgeted: bool) -> Outcome {
+async fn stampedes(hosts: usize, burst: Duration, limited: bool) -> Outcome {
     let mut all = Outcome::default();
     for seed in 0..5 {
-        let one = stampede(seed, hosts, burst, budgeted).await;
+        let one = stampede(seed, hosts, burst, limited).await;
         all.renewals += one.renewals;
         all.refused_renewals += one.refused_renewals;
         all.slow_downs += one.slow_downs;
         all.longest_gap = all.longest_gap.max(one.longest_gap);
         all.last_wake = all.last_wake.max(one.last_wake);
     }
-    println!("{hosts} hosts, burst {burst:?}, budget {budgeted}: {all:?}");
+    println!("{hosts} hosts, burst {burst:?}, limiter {limited}: {all:?}");
     all
 }
 

@@ -1,9 +1,9 @@
-//! One host's budget: order, bounds, retries and recovery.
+//! One host's limiter: order, bounds, retries and recovery.
 
 use std::sync::Arc;
 
 use futures::future::join_all;
-use roost_store::{Bucket, Class, Condition, MemoryBackend, Part, StoreError, Widths};
+use roost_store::{Bucket, Class, Condition, MemoryBackend, Part, StoreError, Work};
 
 use crate::distant::{Distant, Fault, ms};
 
@@ -148,12 +148,12 @@ async fn a_large_write_that_someone_waits_for_passes_the_suspends_that_are_queue
         bucket.put(&format!("{class:?}"), vec![body.clone()], Condition::None, class).await.unwrap()
     };
     join_all([Class::Suspend; 30].into_iter().chain([Class::Waiting]).map(put)).await;
-    // Four fill the first window.
+    // Four fill the initial limit.
     assert_eq!(store.weather().arrivals.iter().position(|key| key == "Waiting"), Some(4));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped() {
+async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_overloaded() {
     for was_once_quick in [false, true] {
         let store = Distant::new(1);
         let bucket = store.bucket();
@@ -163,9 +163,10 @@ async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_swamped() 
             read().await;
         }
         store.weather().slower_reads = ms(500);
-        let sluice = bucket.sluice(Widths { target: ms(400), narrowest: 1, first: 8, widest: 64 });
         let wake = async |_| {
-            let Ok(_turn) = sluice.enter(1).await else { return false };
+            let Ok(_permit) = bucket.limiter().admit(Work::Wake, 1 << 20).await else {
+                return false;
+            };
             read().await;
             true
         };

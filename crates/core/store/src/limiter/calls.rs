@@ -1,0 +1,80 @@
+//! Decides which call goes next. Each priority class has its own queue and its own bound on calls
+//! in flight, and all classes but that of leases share one [`RateLimit`].
+
+use std::time::Duration;
+
+use roost_types::Instant;
+use tokio::sync::oneshot;
+
+use super::queue::{Class, Load, Priority, Queue};
+use super::rate::RateLimit;
+use crate::tuning::{MAX_CALLS_IN_FLIGHT, WAITING_CALLS_PER_SUSPEND};
+
+#[derive(Default)]
+pub(super) struct CallScheduler {
+    /// One for each class.
+    queues: [Queue; 4],
+    pub rate: RateLimit,
+    /// How many calls of [`Class::Waiting`] have started since one of a lower class did.
+    waiting_in_a_row: u32,
+}
+
+impl CallScheduler {
+    fn has_room(&self, class: Class) -> bool {
+        let max_in_flight = match class {
+            Class::Lease | Class::Waiting => MAX_CALLS_IN_FLIGHT,
+            Class::Suspend => MAX_CALLS_IN_FLIGHT / 4,
+            Class::Background if self.rate.is_in_force() => 1,
+            Class::Background => MAX_CALLS_IN_FLIGHT / 8,
+        };
+        self.queues[class as usize].admitted().count < max_in_flight
+    }
+
+    /// Queues a call, unless its queue is full. A lease call starts at once or not at all.
+    pub fn push(&mut self, priority: Priority) -> Option<oneshot::Receiver<()>> {
+        let waiting = self.queues[priority.class as usize].waiting().count;
+        let fits = match priority.class {
+            Class::Lease => self.has_room(Class::Lease),
+            Class::Waiting => waiting < 32 * MAX_CALLS_IN_FLIGHT,
+            Class::Suspend | Class::Background => waiting < 8 * MAX_CALLS_IN_FLIGHT,
+        };
+        let queue = &mut self.queues[priority.class as usize];
+        let admitted = fits.then(|| queue.push(priority, 0))?;
+        if priority.class == Class::Lease {
+            queue.admit_first();
+        }
+        Some(admitted)
+    }
+
+    /// Forgets a call that has ended, or has given up waiting.
+    pub fn remove(&mut self, priority: Priority) {
+        let queue = &mut self.queues[priority.class as usize];
+        if !queue.cancel(priority) {
+            queue.release(Load { count: 1, weight: 0 });
+        }
+    }
+
+    /// Starts every call that may start. If the rate limit holds some back, says for how long.
+    pub fn admit(&mut self, now: Instant) -> Result<(), Duration> {
+        self.rate.advance(now);
+        while let Some(class) = self.next_class() {
+            self.rate.try_start()?;
+            self.waiting_in_a_row = match class {
+                Class::Waiting => self.waiting_in_a_row.saturating_add(1),
+                _ => 0,
+            };
+            self.queues[class as usize].admit_first();
+        }
+        Ok(())
+    }
+
+    fn next_class(&self) -> Option<Class> {
+        let order = if self.waiting_in_a_row < WAITING_CALLS_PER_SUSPEND {
+            [Class::Waiting, Class::Suspend, Class::Background]
+        } else {
+            [Class::Suspend, Class::Waiting, Class::Background]
+        };
+        (order.into_iter())
+            .find(|&class| !self.queues[class as usize].is_empty() && self.has_room(class))
+    }
+}

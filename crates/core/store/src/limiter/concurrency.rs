@@ -1,0 +1,161 @@
+//! The adaptive concurrency limit on one kind of work, which responds to latency.
+//!
+//! A bucket that is short of bandwidth refuses nothing. Every transfer gets slower, until none ends
+//! in time. So only as much work is admitted at once as ends within a target latency. The rest
+//! waits in a queue, where it costs nothing, or is shed at once if it would have to wait too long.
+
+use std::time::Duration;
+
+use roost_types::Instant;
+use roost_types::tuning::PROMISED_WAIT;
+use tokio::sync::oneshot;
+
+use super::queue::{Load, Priority, Queue};
+use crate::tuning::{
+    Bounds, IDLE_RESET, MAX_REQUEST_WAIT, MAX_TARGET_SCALE, MIN_ADMITTED, NOMINAL_LATENCY,
+};
+
+fn moving_average(average: Duration, sample: Duration) -> Duration {
+    (average * 3 + sample) / 4
+}
+
+/// The latency of one kind of small call, at the best that it has been.
+///
+/// A bucket that has always been slow is distant rather than overloaded, and gets longer targets.
+#[derive(Default)]
+pub(super) struct Baseline {
+    /// The moving average, and the lowest that it has been.
+    latencies: Option<(Duration, Duration)>,
+}
+
+impl Baseline {
+    pub fn record(&mut self, latency: Duration) {
+        let (average, lowest) = self.latencies.unwrap_or((latency, latency));
+        let average = moving_average(average, latency);
+        self.latencies = Some((average, lowest.min(average)));
+    }
+
+    /// What the targets should be multiplied by.
+    pub fn target_scale(&self) -> f64 {
+        let lowest = self.latencies.map_or(NOMINAL_LATENCY, |(_, lowest)| lowest);
+        lowest.div_duration_f64(NOMINAL_LATENCY).clamp(1.0, MAX_TARGET_SCALE)
+    }
+}
+
+pub(super) struct ConcurrencyLimit {
+    bounds: Bounds,
+    /// The target of `bounds`, scaled for the bucket's [`Baseline`].
+    target: Duration,
+    /// More work is admitted while less than this weight is in flight.
+    limit: f64,
+    /// The moving average of the time from admission to completion.
+    latency: Duration,
+    queue: Queue,
+    /// When the queue was last empty.
+    queued_since: Instant,
+    last_completed: Option<Instant>,
+}
+
+impl ConcurrencyLimit {
+    pub fn new(bounds: Bounds) -> Self {
+        Self {
+            bounds,
+            target: bounds.target,
+            limit: bounds.initial as f64,
+            latency: Duration::ZERO,
+            queue: Queue::default(),
+            queued_since: Instant::default(),
+            last_completed: None,
+        }
+    }
+
+    pub fn scale_target(&mut self, scale: f64) {
+        self.target = self.bounds.target.mul_f64(scale);
+    }
+
+    /// Whether nothing is queued, and work has lately ended well within its target.
+    pub fn has_headroom(&self, now: Instant) -> bool {
+        self.is_idle(now) || self.queue.is_empty() && self.latency < self.target / 2
+    }
+
+    /// Whether new work would wait too long to be of use.
+    pub fn should_shed(&self, now: Instant) -> bool {
+        if self.queue.is_empty() {
+            return false;
+        }
+        let weight_per_round = self.limit.max(self.queue.admitted().weight as f64);
+        let wait = self.latency.mul_f64(self.queue.waiting().weight as f64 / weight_per_round);
+        if now - self.queued_since > PROMISED_WAIT {
+            // A queue that has stood for so long is not a burst and will not drain, so it is kept
+            // short.
+            wait > MAX_REQUEST_WAIT / 4
+        } else {
+            // While latency is low the limit is still rising, and the wait is overestimated.
+            self.latency > self.target / 2 && wait > MAX_REQUEST_WAIT
+        }
+    }
+
+    /// Queues work. The receiver completes when it is admitted.
+    pub fn push(&mut self, priority: Priority, weight: u64, now: Instant) -> oneshot::Receiver<()> {
+        if self.is_idle(now) {
+            (self.limit, self.latency) = (self.bounds.initial as f64, Duration::ZERO);
+        }
+        if self.queue.is_empty() {
+            self.queued_since = now;
+        }
+        let admitted = self.queue.push(priority, weight);
+        self.admit();
+        admitted
+    }
+
+    /// Takes some weight off work that has been admitted.
+    pub fn release_weight(&mut self, weight: u64) {
+        self.queue.release(Load { count: 0, weight });
+        self.admit();
+    }
+
+    /// Forgets work that has given up waiting, or has ended after running since `started`.
+    pub fn remove(
+        &mut self,
+        priority: Priority,
+        weight: u64,
+        started: Option<Instant>,
+        now: Instant,
+    ) {
+        if self.queue.cancel(priority) {
+            return;
+        }
+        if let Some(started) = started.filter(|_| weight > 0) {
+            self.adapt(weight, now - started);
+        }
+        self.queue.release(Load { count: 1, weight });
+        self.last_completed = Some(now);
+        self.admit();
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        self.queue.admitted().count == 0
+            && self.last_completed.is_none_or(|at| now - at > IDLE_RESET)
+    }
+
+    fn admit(&mut self) {
+        let has_room = |load: Load| load.count < MIN_ADMITTED || (load.weight as f64) < self.limit;
+        while !self.queue.is_empty() && has_room(self.queue.admitted()) {
+            self.queue.admit_first();
+        }
+    }
+
+    /// Over one round of work, high latency lowers the limit to what would have met the target, and
+    /// low latency raises it to as much as double. Each round also adds half of the minimum. As in
+    /// AIMD, that additive increase brings the hosts towards equal shares.
+    fn adapt(&mut self, weight: u64, latency: Duration) {
+        let [latency_s, target_s] = [latency, self.target].map(|time| time.as_secs_f64());
+        let (min, max) = (self.bounds.min as f64, self.bounds.max as f64);
+        let gain = (target_s - latency_s) / latency_s.max(target_s) + min / 2.0 / self.limit;
+        // A limit that is hardly used has not been tested, so it does not rise.
+        if gain < 0.0 || 4.0 * self.queue.admitted().weight as f64 > self.limit {
+            self.limit = (self.limit + gain * weight as f64).clamp(min, max);
+        }
+        self.latency = moving_average(self.latency, latency);
+    }
+}

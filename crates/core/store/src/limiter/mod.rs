@@ -1,0 +1,296 @@
+//! The limiter, which keeps a host from asking more of the bucket than the bucket can do.
+//!
+//! ```text
+//! a wake, a takeover,  ─► adaptive concurrency limit ─► its calls ─► rate limit, by ─► the store
+//! a large upload          (sheds what would be late)    other calls ┘  priority class
+//! ```
+//!
+//! A store shows in two ways that it is overloaded, and each has its control law:
+//!
+//! - It refuses calls. Every call passes a rate limit (`rate`), in order of [`Class`] (`calls`).
+//! - It gets slow. [`Work`] is admitted whole under a concurrency limit (`concurrency`), so that
+//!   some of it ends in time rather than all of it late.
+//!
+//! Both wait in the same kind of `queue`, and both give a [`Permit`]. [`Speculative`] work never
+//! waits, and runs only while there is headroom. Lease calls never wait either, and no other class
+//! can use up their room. `journal/decisions/limiter.md` says why one law is not enough.
+
+mod calls;
+mod concurrency;
+mod queue;
+mod rate;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use roost_types::{Env, Instant};
+
+use self::calls::CallScheduler;
+use self::concurrency::{Baseline, ConcurrencyLimit};
+pub use self::queue::Class;
+use self::queue::Priority;
+use crate::tuning::{
+    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, RATE_INTERVAL, TAKEOVERS, UPLOADS, WAKES,
+};
+
+/// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// A large write, weighed in bytes. [`crate::Bucket::put`] takes this permit itself.
+    Upload,
+    /// The reads of one cold wake, weighed in bytes.
+    Wake,
+    /// The calls that take over one machine for a request. Each takeover weighs 1.
+    Takeover,
+}
+
+/// A kind of work that may turn out to be wasted. Each has a fixed limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Speculative {
+    /// The second copy of a slow read. Each weighs 1.
+    Hedge,
+    /// Reads of what a running guest has not yet asked for, weighed in bytes.
+    Prefetch,
+}
+
+/// The limiter has shed the work, and nothing was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("more is waiting for the bucket than it can do in time")]
+pub struct Overloaded;
+
+/// One host's limiter. Clones share it.
+#[derive(Clone)]
+pub struct Limiter(Arc<Shared>);
+
+struct Shared {
+    env: Env,
+    next_sequence: AtomicU64,
+    state: Mutex<State>,
+}
+
+struct State {
+    calls: CallScheduler,
+    /// Whether a task is sleeping until the rate limit lets the next call start.
+    timer_is_set: bool,
+    /// One for each kind of [`Work`].
+    work: [ConcurrencyLimit; 3],
+    /// The weight that each kind of [`Speculative`] work may still take.
+    speculative_room: [u64; 2],
+    /// Of reads, and of writes.
+    baselines: [Baseline; 2],
+}
+
+/// The right to use the bucket, or a position in the queue for it. Drop it when the work has ended,
+/// well or badly.
+#[must_use = "dropping a permit gives it up"]
+pub struct Permit {
+    limiter: Limiter,
+    weight: u64,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Call(Priority),
+    Work { work: Work, priority: Priority, started: Option<Instant> },
+    Speculative(Speculative),
+}
+
+impl Limiter {
+    pub(crate) fn new(env: Env) -> Self {
+        let state = Mutex::new(State {
+            calls: CallScheduler::default(),
+            timer_is_set: false,
+            work: [UPLOADS, WAKES, TAKEOVERS].map(ConcurrencyLimit::new),
+            speculative_room: [MAX_HEDGES, MAX_PREFETCH_BYTES],
+            baselines: Default::default(),
+        });
+        Self(Arc::new(Shared { env, next_sequence: AtomicU64::new(0), state }))
+    }
+
+    /// Whether the bucket keeps up with this kind of work, with room to spare. Ask this before
+    /// starting anything that can be left out or put off.
+    pub fn has_headroom(&self, work: Work) -> bool {
+        let (state, now) = self.lock();
+        let has_headroom = |work| state.work[work as usize].has_headroom(now);
+        // A takeover is followed by a cold wake, so it needs headroom for that too.
+        has_headroom(work) && (work != Work::Takeover || has_headroom(Work::Wake))
+    }
+
+    /// Waits until work that a request needs may start. Fails at once if the wait would be too long.
+    pub async fn admit(&self, work: Work, weight: u64) -> Result<Permit, Overloaded> {
+        let should_shed = {
+            let (state, now) = self.lock();
+            state.work[work as usize].should_shed(now)
+        };
+        let admitted = self.admit_eventually(work, Class::Waiting, weight);
+        if !should_shed && let Ok(permit) = self.0.env.timeout(MAX_REQUEST_WAIT, admitted).await {
+            return Ok(permit);
+        }
+        metrics::counter!("roost_wakes_refused_total").increment(1);
+        Err(Overloaded)
+    }
+
+    /// Admits speculative work if cold wakes have headroom and its own limit has room.
+    pub fn try_admit(&self, kind: Speculative, weight: u64) -> Option<Permit> {
+        let (mut state, now) = self.lock();
+        if !state.work[Work::Wake as usize].has_headroom(now) {
+            return None;
+        }
+        let room = &mut state.speculative_room[kind as usize];
+        *room = room.checked_sub(weight)?;
+        Some(Permit { limiter: self.clone(), weight, purpose: Purpose::Speculative(kind) })
+    }
+
+    /// Waits until work may start, however long that takes. The queue has no bound of its own, so
+    /// the callers must be bounded in number.
+    pub(crate) async fn admit_eventually(&self, work: Work, class: Class, weight: u64) -> Permit {
+        let priority = self.next_priority(class);
+        let admitted = {
+            let (mut state, now) = self.lock();
+            state.work[work as usize].push(priority, weight, now)
+        };
+        let purpose = |started| Purpose::Work { work, priority, started };
+        let mut permit = Permit { limiter: self.clone(), weight, purpose: purpose(None) };
+        let _ = admitted.await;
+        permit.purpose = purpose(Some(self.0.env.now()));
+        permit
+    }
+
+    /// A position behind everything of this class that has arrived so far.
+    pub(crate) fn next_priority(&self, class: Class) -> Priority {
+        Priority { class, sequence: self.0.next_sequence.fetch_add(1, Relaxed) }
+    }
+
+    /// Waits until one attempt at a call may be sent. Fails at once if its queue is full.
+    pub(crate) async fn admit_call(&self, priority: Priority) -> Result<Permit, Overloaded> {
+        let admitted = {
+            let (mut state, now) = self.lock();
+            let admitted = state.calls.push(priority).ok_or(Overloaded)?;
+            if priority.class != Class::Lease {
+                self.start_calls(state, now);
+            }
+            admitted
+        };
+        let permit = Permit { limiter: self.clone(), weight: 0, purpose: Purpose::Call(priority) };
+        let _ = admitted.await;
+        Ok(permit)
+    }
+
+    /// Whether the store has lately asked this host to slow down.
+    pub(crate) fn is_throttled(&self) -> bool {
+        let (mut state, now) = self.lock();
+        state.calls.rate.advance(now);
+        state.calls.rate.is_in_force()
+    }
+
+    /// Records that the store answered a call which was sent at `sent` with a request to slow down.
+    pub(crate) fn record_throttling(&self, sent: Instant) {
+        let (mut state, now) = self.lock();
+        state.calls.rate.advance(now);
+        state.calls.rate.decrease(sent);
+    }
+
+    /// Records the latency of a small read or write, which shows how distant the bucket is.
+    pub(crate) fn record_latency(&self, is_write: bool, latency: Duration) {
+        let mut state = self.0.state.lock();
+        state.baselines[usize::from(is_write)].record(latency);
+        let [reads, writes] = state.baselines.each_ref().map(Baseline::target_scale);
+        state.work.iter_mut().for_each(|limit| limit.scale_target(reads.max(writes)));
+    }
+
+    /// The time is read under the lock, so that the state never sees it go backwards.
+    fn lock(&self) -> (MutexGuard<'_, State>, Instant) {
+        (self.0.state.lock(), self.0.env.now())
+    }
+
+    /// Starts the calls that may start, and sets a timer for any that the rate limit holds back.
+    fn start_calls(&self, mut state: MutexGuard<State>, now: Instant) {
+        let Err(wait) = state.calls.admit(now) else { return };
+        if std::mem::replace(&mut state.timer_is_set, true) {
+            return;
+        }
+        drop(state);
+        let limiter = self.clone();
+        self.0.env.spawn(async move {
+            limiter.0.env.sleep(wait.clamp(RATE_INTERVAL / 20, RATE_INTERVAL)).await;
+            let (mut state, now) = limiter.lock();
+            state.timer_is_set = false;
+            limiter.start_calls(state, now);
+        });
+    }
+}
+
+impl Permit {
+    /// Gives back part of a permit for [`Work`] that has turned out to weigh at most `weight`.
+    pub fn shrink_to(&mut self, weight: u64) {
+        if let Purpose::Work { work, .. } = self.purpose {
+            let surplus = self.weight.saturating_sub(weight);
+            self.weight -= surplus;
+            self.limiter.0.state.lock().work[work as usize].release_weight(surplus);
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let (mut state, now) = self.limiter.lock();
+        match self.purpose {
+            Purpose::Call(priority) => {
+                state.calls.remove(priority);
+                self.limiter.start_calls(state, now);
+            }
+            Purpose::Work { work, priority, started } => {
+                state.work[work as usize].remove(priority, self.weight, started, now);
+            }
+            Purpose::Speculative(kind) => state.speculative_room[kind as usize] += self.weight,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use roost_types::TokioTimeRuntime;
+
+    use super::*;
+
+    /// How long 200 wakes of 500 ms take in all, after lease writes that took `writes_ms`.
+    async fn time_for_a_burst(writes_ms: &[u64]) -> Duration {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        let (limiter, began) = (Limiter::new(env.clone()), env.now());
+        writes_ms.iter().for_each(|&ms| limiter.record_latency(true, Duration::from_millis(ms)));
+        let wake = async |_| {
+            let _permit = limiter.admit_eventually(Work::Wake, Class::Waiting, 1 << 20).await;
+            env.sleep(Duration::from_millis(500)).await;
+        };
+        join_all((0..200).map(wake)).await;
+        env.now() - began
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bucket_that_was_always_slow_is_not_taken_for_overloaded() {
+        assert!(time_for_a_burst(&[400; 20]).await < Duration::from_secs(4));
+        let once_quick = [[40; 10], [400; 10]].concat();
+        assert!(time_for_a_burst(&once_quick).await > Duration::from_secs(20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn speculative_work_is_bounded_and_gives_way_to_queued_wakes() {
+        let env = Env::new(TokioTimeRuntime::seeded(1));
+        let limiter = Limiter::new(env.clone());
+        let hedge = || limiter.try_admit(Speculative::Hedge, 1);
+        let hedges: Vec<_> = std::iter::from_fn(hedge).take(1000).collect();
+        assert_eq!(hedges.len() as u64, MAX_HEDGES);
+        drop(hedges);
+
+        let wake = || limiter.admit(Work::Wake, WAKES.max);
+        let (_running, mut queued) = ([wake().await, wake().await], Box::pin(wake()));
+        assert!(futures::poll!(&mut queued).is_pending());
+        assert!(hedge().is_none() && !limiter.has_headroom(Work::Takeover));
+        drop(queued);
+        assert!(hedge().is_some() && limiter.has_headroom(Work::Takeover));
+    }
+}

@@ -1,0 +1,133 @@
+//! The store's tunables. `journal/decisions/limiter.md` has the measurements behind the limiter's.
+
+use std::time::Duration;
+
+use roost_types::tuning::{LEASE_TERM, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
+
+// Timeouts and retries.
+
+/// The timeout of a lease call. Any other call that has been in flight for this long stops counting
+/// against its class's limit, so that calls which hung in an outage do not hold up later ones.
+pub const SLOW_CALL: Duration = fraction(LEASE_TERM, 2, 5);
+/// The timeout of a read's first attempt. It doubles with each retry. A write gets twice as long,
+/// because a write that times out leaves its caller in doubt.
+pub const READ_TIMEOUT: Duration = fraction(SLOW_CALL, 3, 2);
+/// The time that is added to a timeout for the size of the transfer: about a second for each MiB.
+pub const TIMEOUT_PER_KIB: Duration = Duration::from_millis(1);
+/// A streamed read does not time out while it receives this much in each [`READ_TIMEOUT`].
+pub const MIN_PROGRESS_BYTES: u64 = 16 << 10;
+/// How many times something may fail before the store is taken to be at fault: a call gives up, the
+/// start-up test gives up, and the operator is warned. A request to slow down is not a failure.
+pub const MAX_FAILURES: u32 = 3;
+/// The pause before a retry, for each failure so far. After a request to slow down the pause is a
+/// tenth of this, because the rate limit then decides when the retry goes.
+pub const RETRY_BACKOFF: Duration = Duration::from_millis(50);
+/// How long a call or a unit of work may queue and be retried while a request waits for it.
+pub const MAX_REQUEST_WAIT: Duration = fraction(PROMISED_WAIT, 4, 5);
+/// How long any other call may queue and be retried.
+pub const MAX_BACKGROUND_WAIT: Duration = fraction(PROMISED_WAIT, 3, 2);
+
+// A host must have time to repeat a renewal that has timed out.
+const _: () = assert!(is_shorter(fraction(SLOW_CALL, 2, 1), LEASE_TERM));
+// A request must hear that the bucket is overloaded before its own deadline passes.
+const _: () = assert!(is_shorter(MAX_REQUEST_WAIT, REQUEST_DEADLINE));
+
+// Sizes of calls.
+
+/// A larger write counts as an upload, and waits for the concurrency limit of uploads.
+pub const SMALL_CALL_BYTES: u64 = 512 << 10;
+/// A larger write is never hedged.
+pub const MAX_HEDGED_WRITE_BYTES: usize = 64 << 10;
+
+// The health of the store.
+
+/// The store has recovered once it has not failed a call, or asked the host to slow down, for this
+/// long. The rate limit is then lifted.
+pub const RECOVERY_TIME: Duration = Duration::from_secs(2);
+/// The least time between two warnings about one kind of call.
+pub const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+// The limits on calls.
+
+/// The most calls in flight in each of the two highest priority classes. The lower classes get a
+/// quarter and an eighth of this, and each class may queue 32 times its own number or more.
+pub const MAX_CALLS_IN_FLIGHT: usize = 256;
+/// While both classes queue, this many calls for requests start for each call for a suspend.
+pub const WAITING_CALLS_PER_SUSPEND: u32 = 4;
+/// The multiplicative decrease: what a request to slow down leaves of the rate.
+pub const RATE_DECREASE: f64 = 0.7;
+/// The rate limit is never cut below this many calls a second.
+pub const MIN_CALLS_PER_S: f64 = 2.0;
+/// A host's first decrease starts from at least this many calls a second, so that one stray refusal
+/// does not stall the next wake of a host that was idle.
+pub const INITIAL_CALLS_PER_S: f64 = 200.0;
+/// The time constant of the moving average of the host's own rate of calls.
+pub const RATE_AVERAGE_S: f64 = 0.25;
+/// While calls wait for the rate limit, it is worked out again at least this often. Unused tokens
+/// are kept for as long, which makes up for a late timer.
+pub const RATE_INTERVAL: Duration = Duration::from_millis(20);
+
+// The adaptive concurrency limits on work.
+
+/// The bounds of one adaptive concurrency limit, in the unit that its work is weighed in.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// The latency to keep one unit of work within: several times its latency on an idle bucket.
+    pub target: Duration,
+    /// The lowest limit.
+    pub min: u64,
+    /// The limit before anything is known. Every host of a fleet may send this much at once.
+    pub initial: u64,
+    /// The highest limit.
+    pub max: u64,
+}
+
+/// Large writes, in bytes. Their progress cannot be seen, so they must stay far from their timeout.
+pub const UPLOADS: Bounds =
+    Bounds { target: SLOW_CALL, min: 2 << 20, initial: 16 << 20, max: 512 << 20 };
+/// The reads of cold wakes, in bytes. A higher maximum would only take memory, and let the wakes
+/// evict each other's chunks from a small cache.
+pub const WAKES: Bounds =
+    Bounds { target: Duration::from_millis(400), min: 1 << 20, initial: 16 << 20, max: 32 << 20 };
+/// Takeovers, which are counted. Each is four calls in a row.
+pub const TAKEOVERS: Bounds = Bounds { target: SLOW_CALL, min: 4, initial: 32, max: 256 };
+/// This many units of work are admitted whatever they weigh, so that one which is stuck does not
+/// block the rest.
+pub const MIN_ADMITTED: usize = 2;
+/// A limit returns to its initial value after this long without work.
+pub const IDLE_RESET: Duration = Duration::from_secs(5);
+/// The targets are meant for a bucket whose small calls take this long at best. For a slower bucket
+/// they grow in proportion, up to [`MAX_TARGET_SCALE`] times.
+pub const NOMINAL_LATENCY: Duration = Duration::from_millis(40);
+/// See [`NOMINAL_LATENCY`].
+pub const MAX_TARGET_SCALE: f64 = 8.0;
+
+// An upload that meets its target must not time out.
+const _: () = assert!(is_shorter(UPLOADS.target, fraction(READ_TIMEOUT, 2, 1)));
+
+// The fixed limits on speculative work.
+
+/// The most hedged reads in flight. If more reads than this are late the bucket is overloaded, and
+/// second copies would make that worse.
+pub const MAX_HEDGES: u64 = 32;
+/// The most that a host prefetches in the background at one time.
+pub const MAX_PREFETCH_BYTES: u64 = 320 << 20;
+
+// Connections.
+
+/// This is shorter than the kernel's first repeat of a SYN. A new attempt is as good as that
+/// repeat, and an attempt that never connected is known to have had no effect.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// S3 closes a connection after about 20 idle seconds, and a write sent just then has no clear
+/// answer. So the host closes it sooner.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How many idle connections a host keeps, over all of the store's servers.
+pub const MAX_IDLE_CONNECTIONS: usize = MAX_CALLS_IN_FLIGHT / 2;
+/// How many it keeps for each server at least, when a test spreads the bucket over many.
+pub const MIN_IDLE_CONNECTIONS: usize = 4;
+/// The size of a connection's buffer, which it keeps for life, and the most that is read of an
+/// error's body.
+pub const BUFFER_BYTES: usize = 32 << 10;
+
+// A lease call must learn that it could not connect before it times out and is left in doubt.
+const _: () = assert!(is_shorter(CONNECT_TIMEOUT, SLOW_CALL));
