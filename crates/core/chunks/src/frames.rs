@@ -1,5 +1,5 @@
-//! Compression. It changes where a pack's bytes lie and nothing else: slots, hashes and the cache
-//! are all of plain chunks.
+//! Compression. It changes where a pack's bytes lie and nothing else: indexes, hashes and the cache
+//! all refer to uncompressed chunks.
 //!
 //! ```text
 //! a frame, of up to 64 chunks:  the chunks as they are,
@@ -14,7 +14,6 @@ use roost_types::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::Page;
-use crate::manifest::Pack;
 
 /// Every manifest lists the frames, at a byte each: 4 KiB for each GiB that compresses.
 const FRAME_CHUNKS: u32 = 64;
@@ -24,22 +23,63 @@ const LENGTH_BYTES: usize = 4;
 const SAMPLE_BYTES: usize = 128;
 const MOST_DIFFERENT_BYTES: u32 = 88;
 
-/// Where a space's part of a pack lies, unless all up to its end is plain.
+/// Where a space's part of a pack lies. A part has none if nothing up to its end is compressed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frames {
     offset_kib: u32,
-    /// Each one less than the frame's length. A frame as long as its chunks is not compressed.
+    /// Each is its frame's length less one. A frame as long as its chunks is not compressed.
     lengths_kib: Vec<u8>,
 }
 
 impl Frames {
-    pub fn fit(&self, slots: u32) -> bool {
-        self.lengths_kib.len() == slots.div_ceil(FRAME_CHUNKS) as usize
+    pub fn fit(&self, count: u32) -> bool {
+        self.lengths_kib.len() == count.div_ceil(FRAME_CHUNKS) as usize
+    }
+
+    /// The bytes of the object that hold these chunks. Here and below, indexes count from the first
+    /// chunk of the first frame.
+    pub fn bytes_of(&self, indexes: &Range<u32>) -> Range<u64> {
+        let offset = |frame| {
+            let before: usize = (0..frame).map(|frame| self.length_bytes(frame)).sum();
+            u64::from(self.offset_kib) * KIB as u64 + before as u64
+        };
+        let Range { start, end } = frames_of(indexes);
+        offset(start)..offset(end)
+    }
+
+    /// The chunks of the frames that hold these ones, when there are `count` chunks in all.
+    pub fn widen(indexes: &Range<u32>, count: u32) -> Range<u32> {
+        let Range { start, end } = frames_of(indexes);
+        count.min(start * FRAME_CHUNKS)..count.min(end * FRAME_CHUNKS)
+    }
+
+    /// These chunks out of `count`, from the bytes that were read at [`Frames::bytes_of`] them.
+    pub fn decompress(&self, indexes: &Range<u32>, count: u32, stored: &[u8]) -> Bytes {
+        let widened = Self::widen(indexes, count);
+        let (mut plain, mut rest) = (vec![0; widened.len() * PAGE_BYTES], stored);
+        let outputs = plain.chunks_mut(FRAME_CHUNKS as usize * PAGE_BYTES);
+        for (frame, output) in frames_of(indexes).zip(outputs) {
+            let Some(input) = rest.split_off(..self.length_bytes(frame)) else { break };
+            if input.len() == output.len() {
+                output.copy_from_slice(input);
+            } else if let Some((length, block)) = input.split_first_chunk::<LENGTH_BYTES>()
+                && let Some(block) = block.get(..u32::from_le_bytes(*length) as usize)
+            {
+                // If this fails, the chunks will not match their hashes.
+                let _ = lz4_flex::block::decompress_into(block, output);
+            }
+        }
+        let skipped = (indexes.start - widened.start) as usize * PAGE_BYTES;
+        Bytes::from(plain).slice(skipped..skipped + indexes.len() * PAGE_BYTES)
     }
 
     fn length_bytes(&self, frame: u32) -> usize {
         self.lengths_kib.get(frame as usize).map_or(0, |less| (usize::from(*less) + 1) * KIB)
     }
+}
+
+fn frames_of(indexes: &Range<u32>) -> Range<u32> {
+    indexes.start / FRAME_CHUNKS..indexes.end.div_ceil(FRAME_CHUNKS)
 }
 
 /// How much of an object has been put together.
@@ -64,7 +104,7 @@ pub(crate) fn pack(chunks: Vec<Page>, at: Offset) -> (Bytes, Option<Arc<Frames>>
     (frames.concat().into(), Some(Arc::new(Frames { offset_kib, lengths_kib })))
 }
 
-/// None unless it saves an eighth. What looks random is not even tried.
+/// Returns None unless compression saves an eighth. It is not tried on data that looks random.
 fn compress(chunks: &[Page]) -> Option<Vec<u8>> {
     if 3 * chunks.iter().filter(|chunk| looks_ordered(chunk)).count() < chunks.len() {
         return None;
@@ -81,58 +121,6 @@ fn looks_ordered(chunk: &Page) -> bool {
     seen.into_iter().map(u32::from).sum::<u32>() <= MOST_DIFFERENT_BYTES
 }
 
-/// In this module's reads, slots are counted from the start of the object.
-impl Pack {
-    /// The bytes of the object that hold these slots.
-    pub fn bytes_of(&self, slots: &Range<u32>) -> Range<u64> {
-        let Some(frames) = &self.frames else {
-            let offset = |slot| u64::from(slot) * PAGE_BYTES as u64;
-            return offset(slots.start)..offset(slots.end);
-        };
-        let offset = |frame| {
-            let before: usize = (0..frame).map(|frame| frames.length_bytes(frame)).sum();
-            u64::from(frames.offset_kib) * KIB as u64 + before as u64
-        };
-        let Range { start, end } = self.frames_of(slots);
-        offset(start)..offset(end)
-    }
-
-    /// These slots, and any others that a read of them brings along.
-    pub fn widen(&self, slots: Range<u32>) -> Range<u32> {
-        let Range { start, end } = self.frames_of(&slots);
-        let slot = |frame: u32| self.start + self.slots.min(frame * FRAME_CHUNKS);
-        if self.frames.is_some() { slot(start)..slot(end) } else { slots }
-    }
-
-    /// These slots' chunks, from what was read at [`Pack::bytes_of`] them. If that is damaged, they
-    /// may be fewer and hold anything.
-    pub fn unpack(&self, slots: &Range<u32>, stored: Bytes) -> Bytes {
-        let Some(frames) = &self.frames else { return stored };
-        let wanted = self.frames_of(slots);
-        let within = |frame: u32| (frame * FRAME_CHUNKS).min(self.slots) as usize * PAGE_BYTES;
-        let mut plain = vec![0; within(wanted.end) - within(wanted.start)];
-        let mut rest = &stored[..];
-        let outputs = plain.chunks_mut(FRAME_CHUNKS as usize * PAGE_BYTES);
-        for (frame, output) in wanted.clone().zip(outputs) {
-            let Some(input) = rest.split_off(..frames.length_bytes(frame)) else { break };
-            if input.len() == output.len() {
-                output.copy_from_slice(input);
-            } else if let Some((length, block)) = input.split_first_chunk::<LENGTH_BYTES>()
-                && let Some(block) = block.get(..u32::from_le_bytes(*length) as usize)
-            {
-                // The hashes will tell.
-                let _ = lz4_flex::block::decompress_into(block, output);
-            }
-        }
-        let skipped = (slots.start - self.start) as usize * PAGE_BYTES - within(wanted.start);
-        Bytes::from(plain).slice(skipped..skipped + slots.len() * PAGE_BYTES)
-    }
-
-    fn frames_of(&self, slots: &Range<u32>) -> Range<u32> {
-        (slots.start - self.start) / FRAME_CHUNKS..(slots.end - self.start).div_ceil(FRAME_CHUNKS)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;
@@ -141,6 +129,7 @@ mod tests {
     use rand::{RngCore, SeedableRng};
 
     use super::*;
+    use crate::pack::Pack;
     use crate::{PackId, ZERO_PAGE};
 
     /// Pages that begin with so many random bytes each.
@@ -167,7 +156,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn any_slots_come_back_and_mutations_do_no_harm(
+        fn any_chunks_come_back_and_mutations_do_no_harm(
             runs in vec((1..70usize, prop_oneof![Just(PAGE_BYTES), 0..PAGE_BYTES]), 1..4),
             (start, kib_each) in (0..3u32, 1..=4usize),
             ends: [Index; 2],
@@ -177,20 +166,20 @@ mod tests {
             let (stored, frames) = pack(plain.clone(), Offset { chunks: start, bytes: before });
             let object = [&vec![7; before], &stored[..]].concat();
             let id = PackId::parse("machines/vole/00000001-000000000001").unwrap();
-            let mut pack = Pack { id, start, slots: plain.len() as u32, references: Default::default(), frames };
+            let mut pack = Pack { id, start, count: plain.len() as u32, references: Default::default(), frames };
             let [a, b] = ends.map(|end| end.index(plain.len()));
-            let slots = start + a.min(b) as u32..start + a.max(b) as u32 + 1;
-            let Range { start: from, end: to } = pack.bytes_of(&slots);
+            let indexes = start + a.min(b) as u32..start + a.max(b) as u32 + 1;
+            let Range { start: from, end: to } = pack.bytes_of(&indexes);
             let mut read = object[from as usize..to as usize].to_vec();
             let expected = plain[a.min(b)..=a.max(b)].as_flattened();
-            prop_assert!(pack.unpack(&slots, read.clone().into()) == expected);
+            prop_assert!(pack.unpack(&indexes, read.clone().into()) == expected);
             for (at, byte) in damage {
                 *at.get_mut(&mut read) = byte;
-                pack.unpack(&slots, read.clone().into());
+                pack.unpack(&indexes, read.clone().into());
                 if let Some(frames) = &mut pack.frames {
                     *at.get_mut(&mut Arc::make_mut(frames).lengths_kib) = byte;
                 }
-                pack.unpack(&slots, read[..at.index(read.len())].to_vec().into());
+                pack.unpack(&indexes, read[..at.index(read.len())].to_vec().into());
             }
         }
     }

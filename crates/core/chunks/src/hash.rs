@@ -41,9 +41,6 @@ impl PartialOrd for Hash {
     }
 }
 
-/// Work on more pages than this (some 200 µs of it) leaves the threads that serve requests.
-pub(crate) const INLINE_PAGES: usize = 256;
-
 const LANES: usize = 16;
 const LEAF_BYTES: usize = 1024;
 

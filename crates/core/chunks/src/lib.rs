@@ -1,44 +1,40 @@
 //! Memory and disks as 4 KiB chunks, named by BLAKE3, kept in the bucket and cached on the host.
 //!
 //! ```text
-//! Manifest ─► layers of the page map ─► chunks        every arrow is a hash, checked on every read
+//! Manifest ─► layers of the page map ─► chunks        each arrow is a hash, checked when read
 //!    │           (trees of chunks)
 //!    └─► the packs that hold all these, and the ranges of them that a wake needs
 //! ```
 //!
-//! A [`Space`] is a row of pages: a [`Manifest`], and the writes made since. A [`Draft`] turns
+//! A [`Space`] is an array of pages: a [`Manifest`], and the writes made since. A [`Draft`] turns
 //! those writes into the bytes of one bucket object and a new manifest, and compacts as it goes.
 //! The [`Cache`] only saves bucket reads: it may lose or garble anything at any time.
 
-mod audit;
 mod cache;
 mod commit;
-mod compaction;
-mod draft;
 mod error;
 mod fetch;
 mod frames;
 mod hash;
-mod hedge;
 mod manifest;
 mod map;
-mod node;
 mod pack;
-mod packer;
 mod pages;
 pub mod prefetch;
 mod references;
 mod space;
+mod tuning;
+mod verify;
 
-pub use audit::{Audit, PackUse, Problem, audit};
 pub use cache::{Cache, MemoryMedium};
-pub use draft::{Added, Draft, Staged};
+pub use commit::{Added, Draft, Staged};
 pub use error::{DraftError, ReadError};
 pub use fetch::Chunks;
 pub use manifest::Manifest;
 pub use pack::PackId;
 pub use pages::{PageRun, PageSet, runs_of};
 pub use space::{Frozen, Space};
+pub use verify::{PackUse, Problem, Verification, verify};
 
 /// The bytes of a page, and so of a chunk.
 type Page = [u8; roost_types::PAGE_BYTES];

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::frames::Frames;
 use crate::hash::Hash;
-use crate::pack::{Chunk, Extent, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::pack::{Chunk, Extent, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
 use crate::references::References;
 use crate::{PackId, ReadError};
 
@@ -37,28 +37,10 @@ pub(crate) struct Layout {
     pub layers: Vec<Layer>,
     /// The chunks that list the working set.
     pub working_set: Vec<Chunk>,
-    /// What to read, all at once, to wake on an empty cache. Only a hint.
+    /// What to read, all at once, to wake on an empty cache. It is only a hint.
     pub wake_reads: Vec<Extent>,
-    /// How many chunks compaction may still write at its own discretion; negative in debt.
-    pub allowance: i64,
-}
-
-/// A space's part of a pack.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Pack {
-    pub id: PackId,
-    /// How many chunks of other spaces come first in the object.
-    pub start: u32,
-    pub slots: u32,
-    pub references: References,
-    pub frames: Option<Arc<Frames>>,
-}
-
-impl Pack {
-    /// The slots in use, or more if pages share some.
-    pub fn live(&self) -> u32 {
-        self.references.count.min(self.slots)
-    }
+    /// How many chunks compaction may still write at its own discretion. It may be negative.
+    pub credit: i64,
 }
 
 /// A sorted run of the page map: a tree of chunks, written leaves first and root last.
@@ -87,7 +69,7 @@ impl Layer {
 impl Layout {
     /// The pack that `place` is in.
     pub fn pack(&self, place: Place) -> Result<&Pack, ReadError> {
-        let pack = self.packs.get(&place.pack).filter(|pack| place.slot < pack.slots);
+        let pack = self.packs.get(&place.pack).filter(|pack| place.index < pack.count);
         pack.ok_or(ReadError::Malformed)
     }
 
@@ -95,10 +77,10 @@ impl Layout {
     pub fn is_sound(&self) -> bool {
         let holds = |extent: &Extent| {
             let pack = self.packs.get(&extent.pack);
-            extent.count > 0 && pack.is_some_and(|pack| extent.slots().end <= pack.slots)
+            extent.count > 0 && pack.is_some_and(|pack| extent.indexes().end <= pack.count)
         };
-        self.packs.values().all(|pack| pack.slots <= SIDE_PACK_CHUNKS && pack.start < 1 << 24)
-            && self.packs.values().all(|pack| pack.frames.iter().all(|it| it.fit(pack.slots)))
+        self.packs.values().all(|pack| pack.count <= SIDE_PACK_CHUNKS && pack.start < 1 << 24)
+            && self.packs.values().all(|pack| pack.frames.iter().all(|it| it.fit(pack.count)))
             && self.layers.iter().all(|it| !it.extents.is_empty() && it.extents.iter().all(holds))
             && self.working_set.iter().all(|chunk| self.pack(chunk.place).is_ok())
             && self.wake_reads.iter().all(holds)
@@ -110,7 +92,7 @@ impl Layout {
 enum Stored {
     /// Every chunk takes 4,096 bytes of its pack.
     Uncompressed(StoredLayout),
-    /// But for these packs.
+    /// The listed packs are compressed, and the others are not.
     Compressed(StoredLayout, Vec<(PackNumber, Frames)>),
 }
 
@@ -122,10 +104,10 @@ struct StoredLayout {
     layers: Vec<Layer>,
     working_set: Vec<Chunk>,
     wake_reads: Vec<Extent>,
-    allowance: i64,
+    credit: i64,
 }
 
-/// `released` is how far the references' checksum falls short of a pack's that is all in use.
+/// `released` is the checksum that the pack would have if all of it were in use, less its real one.
 #[derive(Serialize, Deserialize)]
 enum StoredPack {
     Vacant,
@@ -134,7 +116,7 @@ enum StoredPack {
         position: Position,
         side: Option<u64>,
         start: u32,
-        slots: u32,
+        count: u32,
         references: u32,
         released: i64,
     },
@@ -145,13 +127,16 @@ enum StoredPack {
     },
 }
 
-fn references_of(slots: u32, count: u32, released: i64) -> References {
-    References { count, checksum: References::to_all(slots).checksum.wrapping_sub_signed(released) }
+fn references_of(written: u32, count: u32, released: i64) -> References {
+    References {
+        count,
+        checksum: References::to_all(written).checksum.wrapping_sub_signed(released),
+    }
 }
 
 fn next_side(previous: &Pack, references: References) -> Option<Pack> {
     let id = PackId { side: Some(previous.id.side?.wrapping_add(1)), ..previous.id.clone() };
-    Some(Pack { id, start: 0, slots: SIDE_PACK_CHUNKS, references, frames: None })
+    Some(Pack { id, start: 0, count: SIDE_PACK_CHUNKS, references, frames: None })
 }
 
 impl From<&Layout> for Stored {
@@ -161,13 +146,13 @@ impl From<&Layout> for Stored {
         for (&number, pack) in &layout.packs {
             frames.extend(pack.frames.as_deref().map(|frames| (number, frames.clone())));
             packs.resize_with(number as usize, || StoredPack::Vacant);
-            let Pack { ref id, start, slots, references, .. } = *pack;
+            let Pack { ref id, start, count, references, .. } = *pack;
             let expected = previous.replace(pack).and_then(|it| next_side(it, references));
             let References { count: references, checksum } = references;
-            let released = References::to_all(slots).checksum.wrapping_sub(checksum).cast_signed();
+            let released = References::to_all(count).checksum.wrapping_sub(checksum).cast_signed();
             packs.push(
-                if expected.is_some_and(|it| (&it.id, it.start, it.slots) == (id, start, slots)) {
-                    let unreferenced = i64::from(slots) - i64::from(references);
+                if expected.is_some_and(|it| (&it.id, it.start, it.count) == (id, start, count)) {
+                    let unreferenced = i64::from(count) - i64::from(references);
                     StoredPack::NextSide { unreferenced, released }
                 } else {
                     let log = logs.iter().position(|log| *log == id.log).unwrap_or_else(|| {
@@ -175,7 +160,7 @@ impl From<&Layout> for Stored {
                         logs.len() - 1
                     });
                     let (position, side) = (id.position, id.side);
-                    StoredPack::Named { log, position, side, start, slots, references, released }
+                    StoredPack::Named { log, position, side, start, count, references, released }
                 },
             );
         }
@@ -185,7 +170,7 @@ impl From<&Layout> for Stored {
             layers: layout.layers.clone(),
             working_set: layout.working_set.clone(),
             wake_reads: layout.wake_reads.clone(),
-            allowance: layout.allowance,
+            credit: layout.credit,
         };
         if frames.is_empty() {
             Self::Uncompressed(stored)
@@ -201,16 +186,15 @@ impl Stored {
             Self::Uncompressed(layout) => (layout, Vec::new()),
             Self::Compressed(layout, frames) => (layout, frames),
         };
-        let StoredLayout { logs, packs: stored, layers, working_set, wake_reads, allowance } =
-            layout;
+        let StoredLayout { logs, packs: stored, layers, working_set, wake_reads, credit } = layout;
         let mut packs = BTreeMap::new();
         for (number, pack) in (0..).zip(stored) {
             let pack = match pack {
                 StoredPack::Vacant => continue,
-                StoredPack::Named { log, position, side, start, slots, references, released } => {
-                    let references = references_of(slots, references, released);
+                StoredPack::Named { log, position, side, start, count, references, released } => {
+                    let references = references_of(count, references, released);
                     let id = PackId { log: logs.get(log)?.clone(), position, side };
-                    Pack { id, start, slots, references, frames: None }
+                    Pack { id, start, count, references, frames: None }
                 }
                 StoredPack::NextSide { unreferenced, released } => {
                     let count = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;
@@ -224,7 +208,7 @@ impl Stored {
         for (number, frames) in frames {
             packs.get_mut(&number)?.frames = Some(Arc::new(frames));
         }
-        Some(Layout { packs, layers, working_set, wake_reads, allowance }).filter(Layout::is_sound)
+        Some(Layout { packs, layers, working_set, wake_reads, credit }).filter(Layout::is_sound)
     }
 }
 

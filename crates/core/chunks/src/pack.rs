@@ -1,14 +1,20 @@
-//! Packs: bucket objects that begin with a row of chunks, and the ways to point into them.
+//! Packs: bucket objects that begin with an array of chunks, and the ways to point into them.
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
-use roost_types::{Kind, LogName, Name, Position};
+use bytes::Bytes;
+use roost_types::{Kind, LogName, Name, PAGE_BYTES, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::frames::Frames;
 use crate::hash::Hash;
+use crate::references::References;
+use crate::tuning::{BULK_GAP_CHUNKS, READ_CHUNKS};
 
-/// A commit's chunks beyond this many (4 MiB) go ahead of it, in side packs of this size.
+/// A commit's chunks beyond this many (4 MiB) go ahead of it, in side packs of this size. The
+/// encoding of manifests depends on it.
 pub(crate) const SIDE_PACK_CHUNKS: u32 = 1024;
 
 /// Names a pack: a log's entry, or a side pack written ahead of that entry.
@@ -18,7 +24,7 @@ pub struct PackId {
     pub log: LogName,
     /// The entry that it is, or that it was written for.
     pub position: Position,
-    /// A side pack's tag. It is random, so that two tries at one position never share a key.
+    /// A side pack's tag. It is random, so that two attempts at one position never share a key.
     pub side: Option<u64>,
 }
 
@@ -51,6 +57,54 @@ impl fmt::Display for PackId {
     }
 }
 
+/// A space's part of a pack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Pack {
+    pub id: PackId,
+    /// How many chunks of other spaces come first in the object.
+    pub start: u32,
+    /// How many chunks this space wrote there.
+    pub count: u32,
+    pub references: References,
+    pub frames: Option<Arc<Frames>>,
+}
+
+impl Pack {
+    /// How many of its chunks are in use. It is an overestimate if pages share some.
+    pub fn live(&self) -> u32 {
+        self.references.count.min(self.count)
+    }
+
+    /// The bytes of the object that hold these chunks. Here and below, indexes count from the start
+    /// of the object.
+    pub fn bytes_of(&self, indexes: &Range<u32>) -> Range<u64> {
+        let offset = |index| u64::from(index) * PAGE_BYTES as u64;
+        match &self.frames {
+            Some(frames) => frames.bytes_of(&self.within_part(indexes)),
+            None => offset(indexes.start)..offset(indexes.end),
+        }
+    }
+
+    /// These chunks, and any others that a read of them brings along.
+    pub fn widen(&self, indexes: Range<u32>) -> Range<u32> {
+        let Range { start, end } = Frames::widen(&self.within_part(&indexes), self.count);
+        if self.frames.is_some() { self.start + start..self.start + end } else { indexes }
+    }
+
+    /// These chunks, from the bytes that were read at [`Pack::bytes_of`] them. If those bytes are
+    /// damaged, the chunks may be fewer and may hold anything.
+    pub fn unpack(&self, indexes: &Range<u32>, stored: Bytes) -> Bytes {
+        match &self.frames {
+            Some(frames) => frames.decompress(&self.within_part(indexes), self.count, &stored),
+            None => stored,
+        }
+    }
+
+    fn within_part(&self, indexes: &Range<u32>) -> Range<u32> {
+        indexes.start - self.start..indexes.end - self.start
+    }
+}
+
 /// A pack's number in a manifest's table. The numbers of dropped packs are used again.
 pub(crate) type PackNumber = u32;
 
@@ -59,7 +113,7 @@ pub(crate) type PackNumber = u32;
 pub(crate) struct Place {
     pub pack: PackNumber,
     /// Counts chunks from the start of the space's part of the pack.
-    pub slot: u32,
+    pub index: u32,
 }
 
 /// What a chunk is, and where.
@@ -69,7 +123,7 @@ pub(crate) struct Chunk {
     pub hash: Hash,
 }
 
-/// Neighbouring slots of one pack.
+/// Neighbouring chunks of one pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub pack: PackNumber,
@@ -78,38 +132,47 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
-    pub fn slots(&self) -> Range<u32> {
+    pub fn indexes(&self) -> Range<u32> {
         self.first..self.first.saturating_add(self.count)
     }
 
     pub fn contains(&self, place: Place) -> bool {
-        self.pack == place.pack && self.slots().contains(&place.slot)
+        self.pack == place.pack && self.indexes().contains(&place.index)
     }
 
     pub fn places(&self) -> impl DoubleEndedIterator<Item = Place> + use<> {
         let pack = self.pack;
-        self.slots().map(move |slot| Place { pack, slot })
+        self.indexes().map(move |index| Place { pack, index })
     }
 
-    /// Covers sorted places with extents of at most `longest` slots, which bridge up to
-    /// `gap(pack)` unwanted slots at a time. Each comes with the number of places in it.
+    /// The bucket reads that bring `places` in bulk.
+    pub fn bulk_reads(mut places: Vec<Place>) -> Vec<Self> {
+        places.sort_unstable();
+        Self::cover(places, READ_CHUNKS, |_| BULK_GAP_CHUNKS)
+            .into_iter()
+            .map(|(extent, _)| extent)
+            .collect()
+    }
+
+    /// Covers sorted places with extents of at most `longest` chunks, which bridge up to
+    /// `gap(pack)` unwanted chunks at a time. Each comes with the number of places in it.
     pub fn cover(
         places: impl IntoIterator<Item = Place>,
         longest: u32,
         gap: impl Fn(PackNumber) -> u32,
     ) -> Vec<(Self, usize)> {
         let mut extents: Vec<(Self, usize)> = Vec::new();
-        for Place { pack, slot } in places {
+        for Place { pack, index } in places {
             match extents.last_mut() {
                 Some((last, places))
                     if last.pack == pack
-                        && slot.saturating_sub(last.slots().end) <= gap(pack)
-                        && slot - last.first < longest =>
+                        && index.saturating_sub(last.indexes().end) <= gap(pack)
+                        && index - last.first < longest =>
                 {
-                    last.count = slot - last.first + 1;
+                    last.count = index - last.first + 1;
                     *places += 1;
                 }
-                _ => extents.push((Self { pack, first: slot, count: 1 }, 1)),
+                _ => extents.push((Self { pack, first: index, count: 1 }, 1)),
             }
         }
         extents

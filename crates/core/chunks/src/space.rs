@@ -1,8 +1,8 @@
-//! A live row of pages: a manifest, and the writes made since.
+//! A live array of pages: a manifest, and the writes made since.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -10,25 +10,24 @@ use roost_store::Class;
 use roost_types::PAGE_BYTES;
 
 use crate::fetch::Source;
-use crate::map::{Found, MapReader, Memo};
+use crate::map::{Found, MapReader, NodeCache};
 use crate::pack::Chunk;
-use crate::prefetch::{Background, PageList};
+use crate::prefetch::{self, Background, PageList};
 use crate::{Chunks, Manifest, Page, PageRun, ReadError, ZERO_PAGE};
 
 /// A machine's memory, its root disk, or a volume. Clones share it.
 #[derive(Clone)]
-pub struct Space(pub(crate) Arc<Shared>);
+pub struct Space(Arc<Shared>);
 
-pub(crate) struct Shared {
-    pub chunks: Chunks,
+struct Shared {
+    chunks: Chunks,
     pages: u64,
     state: Mutex<State>,
-    memo: Memo,
+    node_cache: NodeCache,
     fetches: AtomicU64,
     /// Each read under way holds a clone.
     readers: Arc<()>,
-    pub is_warming: AtomicBool,
-    pub background: Mutex<Background>,
+    background: Background,
 }
 
 #[derive(Default)]
@@ -51,7 +50,7 @@ pub(crate) type Contents = Option<Arc<Page>>;
 pub struct Frozen {
     pub(crate) space: Space,
     pub(crate) writes: u64,
-    /// Sorted by page.
+    /// These are sorted by page.
     pub(crate) unsaved: Arc<[(u64, Contents)]>,
     pub(crate) working_set: Option<Arc<PageList>>,
 }
@@ -70,11 +69,10 @@ impl Space {
             chunks: chunks.clone(),
             pages,
             state: Mutex::new(State { manifest, ..State::default() }),
-            memo: Memo::default(),
+            node_cache: NodeCache::default(),
             fetches: AtomicU64::new(0),
             readers: Arc::default(),
-            is_warming: AtomicBool::new(false),
-            background: Mutex::default(),
+            background: Background::new(chunks),
         }))
     }
 
@@ -99,12 +97,12 @@ impl Space {
     /// several calls, or with [`Space::read_cached`] on a thread that may block.
     pub async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), ReadError> {
         let _counted = self.0.readers.clone();
-        self.0.chunks.0.cache.notice_loss();
+        self.0.chunks.0.cache.reset_if_lost();
         loop {
             let Remainder { manifest, pages, buffers } = self.read_unsaved(runs, out)?;
             let source = self.source(&manifest);
             let outcome = async {
-                let found = MapReader::new(source, &self.0.memo).find(&pages).await?;
+                let found = MapReader::new(source, &self.0.node_cache).find(&pages).await?;
                 let (chunks, mut buffers) = fill_zeros(found, buffers);
                 source.load(&chunks, &mut buffers).await
             };
@@ -113,12 +111,12 @@ impl Space {
                 Some(outcome) => outcome,
                 None => {
                     if self.fetches() > fetches {
-                        self.note_misses(1, &manifest);
+                        self.0.background.record_misses(1, &manifest);
                     }
                     outcome.await
                 }
             };
-            if !self.was_overtaken(&manifest, &outcome) {
+            if !self.was_superseded(&manifest, &outcome) {
                 return outcome;
             }
         }
@@ -130,7 +128,7 @@ impl Space {
             return false;
         };
         let source = self.source(&manifest);
-        let Ok(Some(found)) = MapReader::new(source, &self.0.memo).find_cached(&pages) else {
+        let Ok(Some(found)) = MapReader::new(source, &self.0.node_cache).find_cached(&pages) else {
             return false;
         };
         let (chunks, mut buffers) = fill_zeros(found, buffers);
@@ -146,7 +144,7 @@ impl Space {
         let end = first.saturating_add(pages.len() as u64);
         assert!(ragged.is_empty() && end <= self.0.pages, "a write must be whole pages in range");
         let copy = |page: &Page| -> Contents {
-            // By way of a slice, the bytes are copied once and not by way of the stack.
+            // Going through a slice copies the bytes once, straight to the heap.
             (*page != ZERO_PAGE).then(|| Arc::<[u8]>::from(&page[..]).try_into().ok()).flatten()
         };
         let contents: Vec<Contents> = pages.iter().map(copy).collect();
@@ -164,7 +162,7 @@ impl Space {
     /// Whether [`Space::working_set`] is known without a [`Space::prefetch`]. Like that, it first
     /// looks whether the cache's file is still there.
     pub fn knows_working_set(&self) -> bool {
-        self.0.chunks.0.cache.notice_loss();
+        self.0.chunks.0.cache.reset_if_lost();
         self.page_list().is_some()
     }
 
@@ -174,11 +172,38 @@ impl Space {
         self.0.state.lock().working_set = Some(set);
     }
 
-    /// Brings pages into the cache, for a reader that is waiting for the first and will want the rest.
+    /// Brings the working set, and its part of the map, into the cache.
+    pub async fn prefetch(&self) -> Result<(), ReadError> {
+        self.0.chunks.0.cache.reset_if_lost();
+        // A working set that has been set meanwhile is newer than the stored one.
+        let adopt = |list: &[Page]| {
+            let stored = PageList::decode(list, self.0.pages)?;
+            Ok(self.0.state.lock().working_set.get_or_insert(stored.into()).clone())
+        };
+        loop {
+            let manifest = self.manifest();
+            let source = self.source(&manifest);
+            let outcome =
+                prefetch::for_wake(source, &self.0.node_cache, self.page_list(), adopt).await;
+            if !self.was_superseded(&manifest, &outcome) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Fetches the rest of the space in the background if there is room. It is for a guest that is
+    /// sure to need more than its working set.
+    pub fn expect_misses(&self) {
+        self.0.background.expect_misses(&self.manifest());
+    }
+
+    /// Brings pages into the cache, for a reader that is waiting for the first and will want the
+    /// rest.
     pub async fn warm(&self, run: PageRun) -> Result<(), ReadError> {
         let (_counted, manifest) = (self.0.readers.clone(), self.manifest());
         let source = self.source(&manifest);
-        let found = MapReader::new(source, &self.0.memo).find(&Vec::from_iter(run.pages())).await?;
+        let found =
+            MapReader::new(source, &self.0.node_cache).find(&Vec::from_iter(run.pages())).await?;
         source.warm(found.iter().filter_map(|found| found.chunk).collect()).await
     }
 
@@ -213,24 +238,20 @@ impl Space {
         }
     }
 
-    /// The machine sleeps: drops what the cache or the bucket can give back.
+    /// Drops what the cache or the bucket can give back. Call it when the machine goes to sleep.
     pub fn rest(&self) {
-        self.0.memo.clear();
-        *self.0.background.lock() = Background::default();
+        self.0.node_cache.clear();
+        self.0.background.forget_misses();
     }
 
     /// The chunks of `manifest`, for a reader that is waiting.
-    pub(crate) fn source<'a>(&'a self, manifest: &'a Manifest) -> Source<'a> {
+    fn source<'a>(&'a self, manifest: &'a Manifest) -> Source<'a> {
         let class = Class::Waiting;
         Source { chunks: &self.0.chunks, layout: &manifest.0, class, fetches: &self.0.fetches }
     }
 
     /// Whether a read failed only because a later commit let one of its packs be collected.
-    pub(crate) fn was_overtaken(
-        &self,
-        read_from: &Manifest,
-        outcome: &Result<(), ReadError>,
-    ) -> bool {
+    fn was_superseded(&self, read_from: &Manifest, outcome: &Result<(), ReadError>) -> bool {
         matches!(outcome, Err(ReadError::Missing(_)))
             && !Arc::ptr_eq(&read_from.0, &self.0.state.lock().manifest.0)
     }
@@ -262,17 +283,16 @@ impl Space {
     }
 
     /// The working set, if it has been set or read.
-    pub(crate) fn page_list(&self) -> Option<Arc<PageList>> {
+    fn page_list(&self) -> Option<Arc<PageList>> {
         self.0.state.lock().working_set.clone()
     }
 
-    /// Takes `stored` for the working set unless one has been set meanwhile, and returns that.
-    pub(crate) fn page_list_or(&self, stored: PageList) -> Arc<PageList> {
-        self.0.state.lock().working_set.get_or_insert(stored.into()).clone()
+    pub(crate) fn background(&self) -> &Background {
+        &self.0.background
     }
 
-    pub(crate) fn memo(&self) -> &Memo {
-        &self.0.memo
+    pub(crate) fn node_cache(&self) -> &NodeCache {
+        &self.0.node_cache
     }
 
     /// The manifest, and the last write that is in it.
@@ -281,10 +301,11 @@ impl Space {
         (state.manifest.clone(), state.saved_writes)
     }
 
-    /// Stands on `manifest`, which holds every write up to `writes`.
+    /// Moves to `manifest`, which holds every write up to `writes`.
     pub(crate) fn advance(&self, manifest: Manifest, writes: u64) {
         let mut state = self.0.state.lock();
         state.manifest = manifest;
+        assert!(writes <= state.writes, "a manifest holds only writes that its space has taken");
         state.saved_writes = state.saved_writes.max(writes);
         state.unsaved.retain(|_, (write, _)| *write > writes);
     }

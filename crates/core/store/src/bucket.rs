@@ -85,8 +85,9 @@ impl Bucket {
         Self { env, backend, for_leases, limiter, meters, outage, clock, health }
     }
 
-    /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep a
-    /// connection of their own, and need no new one just when a burst of other calls has taken all.
+    /// Sends the calls of [`Class::Lease`] through another client of the same store. They then keep
+    /// a connection of their own, and need no new one just when a burst of other calls has taken
+    /// all.
     pub fn with_leases_through(self, for_leases: Arc<dyn Backend>) -> Self {
         Self { for_leases, ..self }
     }

@@ -2,7 +2,8 @@
 //!
 //! Timeouts and expiries are dates, which one host writes and another acts on. If each went by its
 //! own wall clock, one wrong clock could delete machines and tokens early. So a host believes its
-//! wall clock only as far as the `Date` on the bucket's answers allows. `journal/decisions/clocks.md` says why.
+//! wall clock only as far as the `Date` on the bucket's answers allows.
+//! `journal/decisions/clocks.md` says why.
 
 use std::time::Duration;
 
@@ -27,13 +28,15 @@ impl Clock {
     /// Takes the date on the answer to a call that was `sent` then, and has returned `now`.
     pub fn record(&self, unix_ms: u64, sent: Instant, now: Instant) {
         let mut reading = self.0.lock();
-        // The host may have been paused during a slow call, which then says little about the present.
+        // The host may have been paused during a slow call, which then says little about the
+        // present.
         if now - sent <= RESOLUTION || reading.is_none() {
             *reading = Some(Reading { unix_ms, uncertainty: RESOLUTION + (now - sent), at: now });
         }
     }
 
-    /// The wall clock, kept within what the bucket last said and the steady clock has counted since.
+    /// The wall clock, kept within what the bucket last said and the steady clock has counted
+    /// since.
     pub fn unix_time_ms(&self, env: &Env) -> u64 {
         let Some(Reading { unix_ms, uncertainty, at }) = *self.0.lock() else {
             return env.unix_time_ms();

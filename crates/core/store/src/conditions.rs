@@ -1,4 +1,5 @@
-//! The start-up test of what Roost needs of an object store. docs/internals/store.md says why it needs each.
+//! The start-up test of what Roost needs of an object store. docs/internals/store.md says why it
+//! needs each.
 //!
 //! A short test can show that a store is unfit, but not that it is fit: a store that breaks these
 //! rules only now and then may pass.

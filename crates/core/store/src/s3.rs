@@ -157,8 +157,8 @@ impl Backend for S3Backend {
         };
         let options = GetOptions { range, ..GetOptions::default() };
         let mut found = match self.store.get_opts(&self.path(key)?, options).await {
-            // An empty object has no suffix. Some stores then answer 416, and others answer 200, which
-            // the client turns into an error of its own.
+            // An empty object has no suffix. Some stores then answer 416, and others answer 200,
+            // which the client turns into an error of its own.
             Err(error) if is_suffix && verdict(&error).is_none_or(transport::is_past_the_end) => {
                 let whole = self.get(key, Part::Whole).await?;
                 return if whole.size == 0 { Ok(whole) } else { Err(sort(error)) };

@@ -87,7 +87,8 @@ pub trait Runtime: Send + Sync + 'static {
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     /// A random number, unpredictable outside the simulator.
     fn random(&self) -> u64;
-    /// This host's wall clock, which may be wrong. Dates that decide anything come from the bucket's.
+    /// This host's wall clock, which may be wrong. Dates that decide anything come from the
+    /// bucket's.
     fn unix_time_ms(&self) -> u64;
     /// Whether a safeguard is in place. Only test builds ask.
     #[cfg(feature = "test-hooks")]
@@ -161,7 +162,8 @@ impl Env {
 
     /// Completes at the tick that is nearest to `duration` from now.
     ///
-    /// It is for standing background tasks. To wake costs more than most of them do, so they wake together.
+    /// It is for standing background tasks. To wake costs more than most of them do, so they wake
+    /// together.
     pub fn sleep_coarsely(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let due = nanos(self.now() + duration.max(TICK) + TICK / 2 - self.first_tick);
         self.sleep_until(self.first_tick + Duration::from_nanos(due - due % nanos(TICK)))
@@ -240,7 +242,8 @@ impl Env {
         duration / 2 + Duration::from_nanos(self.random() % nanos(duration).max(1))
     }
 
-    /// This host's wall clock, which may be wrong. Dates that decide anything come from the bucket's.
+    /// This host's wall clock, which may be wrong. Dates that decide anything come from the
+    /// bucket's.
     pub fn unix_time_ms(&self) -> u64 {
         self.runtime.unix_time_ms()
     }

@@ -44,8 +44,8 @@ pub enum Code {
     Overloaded,
     /// Something failed midway. The request may or may not have had effect.
     Interrupted,
-    /// The bucket has lost or spoilt something that the request needs. The request had no effect, and
-    /// will succeed only once an operator has repaired that.
+    /// The bucket has lost or spoilt something that the request needs. The request had no effect,
+    /// and will succeed only once an operator has repaired that.
     Damaged,
 }
 

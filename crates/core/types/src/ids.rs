@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Code, Error, HostName, Name};
 
-/// Rises whenever a machine changes owner or goes back to saved state, also across reuse of its name.
+/// Rises whenever a machine changes owner or goes back to saved state, also across reuse of its
+/// name.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -63,7 +64,8 @@ impl FromStr for IncarnationId {
     }
 }
 
-/// One incarnation of a host, and where to reach it. Machines are owned by incarnations, never by names.
+/// One incarnation of a host, and where to reach it. Machines are owned by incarnations, never by
+/// names.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     /// The incarnation's identity.

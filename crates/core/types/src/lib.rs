@@ -1,4 +1,5 @@
-//! Roost's vocabulary. Every other crate speaks in these types, and this one depends on none of them.
+//! Roost's vocabulary. Every other crate speaks in these types, and this one depends on none of
+//! them.
 
 pub mod codec;
 mod env;

@@ -1,4 +1,5 @@
-//! The few durations that the others derive from. Each crate keeps its own in a module of this name.
+//! The few durations that the others derive from. Each crate keeps its own in a module of this
+//! name.
 
 use std::time::Duration;
 
@@ -6,7 +7,8 @@ use std::time::Duration;
 pub const LEASE_TERM: Duration = Duration::from_millis(2500);
 /// Clients are promised that a request reaches its guest within this time of arriving, or never.
 pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
-/// How long a request or a call may take to begin having effect. The rest of the promised wait is slack.
+/// How long a request or a call may take to begin having effect. The rest of the promised wait is
+/// slack.
 pub const REQUEST_DEADLINE: Duration = fraction(PROMISED_WAIT, 9, 10);
 /// Clients are promised that a saved root disk is never more than this much older than an answer.
 pub const PROMISED_DISK_AGE: Duration = Duration::from_secs(60);

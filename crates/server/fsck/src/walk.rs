@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use roost_chunks::{Manifest, PackId, audit};
+use roost_chunks::{Manifest, PackId, verify};
 use roost_fence::collect::{is_mark, seals};
 use roost_fence::fork::pin_key;
 use roost_fence::index::Intent;
@@ -268,7 +268,7 @@ impl Walker {
         let bytes = postcard::to_stdvec(manifest).expect("a manifest is plain data");
         let shared = self.audits.lock().entry(blake3::hash(&bytes).into()).or_default().clone();
         let incarnation = async || {
-            let audit = audit(&self.bucket, manifest).await?;
+            let audit = verify(&self.bucket, manifest).await?;
             Ok(audit.problems.iter().map(ToString::to_string).collect())
         };
         shared.get_or_try_init(incarnation).await.cloned()

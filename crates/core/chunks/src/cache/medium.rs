@@ -55,7 +55,7 @@ impl OpenFile {
         let (file, path) = namer.make_in(dir, |path| options.open(path))?.keep()?;
         // Without the lock another host may remove the file, which is noticed like any other loss.
         let _ = file.try_lock();
-        // Neighbouring slots have nothing to do with each other, so reading ahead is a waste.
+        // Neighbouring blocks have nothing to do with each other, so reading ahead is a waste.
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         let metadata = file.metadata()?;
         let identity = (metadata.dev(), metadata.ino());
@@ -88,7 +88,8 @@ fn remove_abandoned(dir: &Path) {
 
 impl FileMedium {
     pub fn create(dir: PathBuf) -> io::Result<Self> {
-        // That may be damage, which must not cost the host; or a slip, which must not cost the file.
+        // That may be damage, which must not cost the host; or a slip, which must not cost the
+        // file.
         if dir.is_file() {
             tracing::error!(cache = %dir.display(), "not a directory; going without a cache");
             return Ok(Self { dir, open: RwLock::new(None) });

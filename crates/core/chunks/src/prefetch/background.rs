@@ -4,152 +4,165 @@
 //! two. But a round trip is time enough to move many mebibytes. So every miss earns that many, and
 //! once they add up to the page map, or to the whole space, that is fetched in the background.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use metrics::counter;
+use parking_lot::Mutex;
 use roost_store::{Class, Speculative};
 use roost_types::PAGE_BYTES;
 
-use crate::cache::Admission;
+use crate::cache::Segment;
 use crate::fetch::Source;
 use crate::manifest::Layer;
-use crate::map::{MapReader, Memo, overlay};
-use crate::pack::Chunk;
-use crate::{Manifest, ReadError, Space};
-
-/// What a miss earns (64 MiB): about what a 10 Gbit/s link carries while it waits for a leaf
-/// of the map and then for its page.
-const CHUNKS_PER_MISS: u64 = 16_384;
-/// But one miss is no pattern, and earns only this (2 MiB).
-const FIRST_MISS_CHUNKS: u64 = 512;
-/// Nothing larger than this (160 MiB) is fetched, and a host fetches twice as much at a time.
-const MOST_CHUNKS: u64 = 40_960;
-/// A fetch that evicts keeps its share of the host's limit for this long afterwards. A host whose
-/// cache is too small would otherwise fetch the same spaces over and over at full speed.
-const EVICTING_PAUSE: Duration = Duration::from_secs(4);
-/// The cache has pages where the guest has been, and a read spans up to this many (512 KiB).
-const GAP_CHUNKS: u32 = 128;
+use crate::map::{MapReader, NodeCache, overlay};
+use crate::pack::{Chunk, Extent};
+use crate::tuning::{EVICTION_PAUSE, MAX_PREFETCH_CHUNKS, PREFETCH_CHUNKS_PER_MISS, READ_CHUNKS};
+use crate::{Chunks, Manifest, ReadError};
 
 /// How much of a space has been asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Reach {
+enum Coverage {
     #[default]
     Nothing,
     Map,
     Everything,
 }
 
-/// One space's misses since its machine woke, and what they have led to.
-#[derive(Default)]
+/// One space's background prefetching.
 pub(crate) struct Background {
-    misses: u64,
-    reach: Reach,
+    chunks: Chunks,
+    /// How many misses there have been since the machine woke, and what they have set off.
+    misses: Mutex<(u64, Coverage)>,
+    /// Whether a [`Background::fetch`] is under way.
+    is_fetching: Arc<AtomicBool>,
 }
 
-impl Space {
-    /// Fetches the rest in the background if there is room, for a guest that is sure to stray.
-    pub fn expect_misses(&self) {
-        self.note_misses(MOST_CHUNKS.div_ceil(CHUNKS_PER_MISS), &self.manifest());
+impl Background {
+    pub fn new(chunks: &Chunks) -> Self {
+        Self { chunks: chunks.clone(), misses: Mutex::default(), is_fetching: Arc::default() }
     }
 
-    /// Counts reads that wait for the bucket, and begins to fetch whatever they have earned.
-    pub(crate) fn note_misses(&self, misses: u64, manifest: &Manifest) {
-        let host = &self.0.chunks.0;
-        if !self.0.chunks.has_headroom() {
+    pub fn forget_misses(&self) {
+        *self.misses.lock() = Default::default();
+    }
+
+    /// Acts as if there had been enough misses to pay for the largest prefetch.
+    pub fn expect_misses(&self, manifest: &Manifest) {
+        self.record_misses(MAX_PREFETCH_CHUNKS.div_ceil(PREFETCH_CHUNKS_PER_MISS), manifest);
+    }
+
+    /// Counts reads that wait for the bucket, and begins to fetch whatever they have paid for.
+    pub fn record_misses(&self, count: u64, manifest: &Manifest) {
+        if !self.chunks.has_headroom() {
             return;
         }
-        let mut state = self.0.background.lock();
-        state.misses += misses;
-        let (unused, expendable) = host.cache.room_in_chunks();
+        let (misses, requested) = &mut *self.misses.lock();
+        *misses += count;
+        let (unused, probationary) = self.chunks.0.cache.room_in_chunks();
+        // One miss is no pattern, and pays for one read only.
         let earned =
-            if state.misses == 1 { FIRST_MISS_CHUNKS } else { state.misses * CHUNKS_PER_MISS };
-        let earned = earned.min(MOST_CHUNKS).min(unused.max(expendable));
+            if *misses == 1 { READ_CHUNKS.into() } else { *misses * PREFETCH_CHUNKS_PER_MISS };
+        let earned = earned.min(MAX_PREFETCH_CHUNKS).min(unused.max(probationary));
         let sizes = [
-            (Reach::Everything, manifest.live_bytes() / PAGE_BYTES as u64),
-            (Reach::Map, manifest.0.layers.iter().map(Layer::nodes).sum()),
+            (Coverage::Everything, manifest.live_bytes() / PAGE_BYTES as u64),
+            (Coverage::Map, manifest.0.layers.iter().map(Layer::nodes).sum()),
         ];
         let affordable = sizes.into_iter().find(|(_, size)| *size <= earned);
-        let Some((reach, size)) = affordable.filter(|(reach, _)| *reach > state.reach) else {
+        let Some((coverage, size)) = affordable.filter(|(coverage, _)| coverage > requested) else {
             return;
         };
-        let (limiter, bytes) = (host.bucket.limiter(), size * PAGE_BYTES as u64);
+        let (limiter, bytes) = (self.chunks.0.bucket.limiter(), size * PAGE_BYTES as u64);
         let Some(permit) = limiter.try_admit(Speculative::Prefetch, bytes) else { return };
-        state.reach = reach;
+        *requested = coverage;
 
-        let (chunks, manifest) = (self.0.chunks.clone(), manifest.clone());
-        host.env.spawn(async move {
+        let (chunks, manifest) = (self.chunks.clone(), manifest.clone());
+        self.chunks.0.env.spawn(async move {
             counter!("roost_chunks_background_prefetches_total").increment(1);
-            let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
-            let source = Source { chunks: &chunks, layout, class: Class::Background, fetches };
-            if let Err(error) = source.warm_up_to(reach).await {
-                tracing::debug!(%error, "could not fetch the rest of a space");
-            }
+            run(&chunks, &manifest, Target::Space(coverage)).await;
             if size > unused {
-                chunks.0.env.sleep(EVICTING_PAUSE).await;
+                chunks.0.env.sleep(EVICTION_PAUSE).await;
             }
             drop(permit);
         });
     }
 
-    /// Counts `hot` chunks as used, for the margins of a working set are never read until the wake
-    /// that needs them. If only a few are not cached, they would make that wake cold: fetches them.
-    pub(crate) fn keep_cached(&self, manifest: Manifest, mut hot: Vec<Chunk>) {
+    /// Counts `hot` chunks as used, because the margins of a working set are never read until the
+    /// wake that needs them. If only a few are not cached they would make that wake cold, so they
+    /// are fetched.
+    pub fn keep_cached(&self, manifest: Manifest, mut hot: Vec<Chunk>) {
         let all = hot.len();
-        self.0.chunks.0.cache.retain_absent(&mut hot, |chunk| chunk.hash);
+        self.chunks.0.cache.retain_absent(&mut hot, |chunk| chunk.hash);
         if (1..=all / 4).contains(&hot.len()) {
-            self.warm_later(manifest, hot);
+            self.fetch(manifest, hot);
         }
     }
 
-    /// Fetches chunks in the background, so that a later commit or wake finds them in the cache.
-    pub(crate) fn warm_later(&self, manifest: Manifest, mut chunks: Vec<Chunk>) {
-        if self.0.is_warming.swap(true, Ordering::AcqRel) {
+    /// Fetches chunks so that a later commit or wake finds them cached, unless an earlier call is
+    /// still doing so.
+    pub fn fetch(&self, manifest: Manifest, wanted: Vec<Chunk>) {
+        if self.is_fetching.swap(true, Ordering::AcqRel) {
             return;
         }
-        let space = self.clone();
-        self.0.chunks.0.env.spawn(async move {
-            let fetches = &AtomicU64::new(0);
-            let source = Source { class: Class::Background, fetches, ..space.source(&manifest) };
-            if let Err(error) = source.warm(chunks.clone()).await {
-                tracing::debug!(%error, "could not read chunks ahead");
-            }
-            // They came in on trial, with their neighbours. This earns them their place.
-            source.chunks.0.cache.retain_absent(&mut chunks, |chunk| chunk.hash);
-            space.0.is_warming.store(false, Ordering::Release);
+        let (chunks, is_fetching) = (self.chunks.clone(), self.is_fetching.clone());
+        self.chunks.0.env.spawn(async move {
+            run(&chunks, &manifest, Target::Chunks(wanted)).await;
+            is_fetching.store(false, Ordering::Release);
         });
     }
 }
 
+enum Target {
+    Space(Coverage),
+    Chunks(Vec<Chunk>),
+}
+
+async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) {
+    let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
+    let source = Source { chunks, layout, class: Class::Background, fetches };
+    let outcome = match target {
+        Target::Space(coverage) => source.warm_up_to(coverage).await,
+        Target::Chunks(mut wanted) => {
+            let outcome = source.warm(wanted.clone()).await;
+            // They came in as probationary, with their neighbours. Looking for them protects them.
+            chunks.0.cache.retain_absent(&mut wanted, |chunk| chunk.hash);
+            outcome
+        }
+    };
+    if let Err(error) = outcome {
+        tracing::debug!(%error, "a background prefetch failed");
+    }
+}
+
 impl Source<'_> {
-    /// Fetches the map's leaves, and then the pages if `reach` includes them. For the map alone only
-    /// the nodes above the leaves are parsed, so that holds little however large the map is.
-    async fn warm_up_to(self, reach: Reach) -> Result<(), ReadError> {
-        let memo = Memo::default();
-        let map = MapReader::new(self, &memo);
+    /// Fetches the map's leaves, and then the pages if `coverage` includes them. For the map alone
+    /// only the nodes above the leaves are parsed, so that holds little however large the map is.
+    async fn warm_up_to(self, coverage: Coverage) -> Result<(), ReadError> {
+        let node_cache = NodeCache::default();
+        let map = MapReader::new(self, &node_cache);
         let mut leaves = Vec::new();
         for layer in &self.layout.layers {
             leaves.extend(map.leaves(layer).await?);
         }
-        self.warm_on_trial(leaves).await?;
-        if reach < Reach::Everything {
+        self.warm_probationary(leaves).await?;
+        if coverage < Coverage::Everything {
             return Ok(());
         }
         let mut view = Vec::new();
         for layer in &self.layout.layers {
             view = overlay(view, map.entries(layer).await?.0);
         }
-        self.warm_on_trial(view.into_iter().filter_map(|(_, chunk)| chunk).collect()).await
+        self.warm_probationary(view.into_iter().filter_map(|(_, chunk)| chunk).collect()).await
     }
 
     /// Like [`Source::warm`], for many chunks that may never be read: those that are cached do not
     /// count as used.
-    async fn warm_on_trial(&self, chunks: Vec<Chunk>) -> Result<(), ReadError> {
+    async fn warm_probationary(&self, chunks: Vec<Chunk>) -> Result<(), ReadError> {
         let (cache, count) = (self.chunks.0.cache.clone(), chunks.len());
         let plan = move || {
             let absent = chunks.into_iter().filter(|chunk| !cache.holds(chunk.hash));
-            super::plan_reads(absent.map(|chunk| chunk.place).collect(), GAP_CHUNKS)
+            Extent::bulk_reads(absent.map(|chunk| chunk.place).collect())
         };
-        self.warm_extents(&self.chunks.compute(count, plan).await, Admission::OnTrial).await
+        self.warm_extents(&self.chunks.compute(count, plan).await, Segment::Probationary).await
     }
 }

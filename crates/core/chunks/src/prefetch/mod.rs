@@ -6,10 +6,11 @@
 //!
 //! | when | what is read | module |
 //! | --- | --- | --- |
-//! | at each sleep | nothing; the pages that the guest used are noted, and saved with the space | `working_set`, `page_list` |
+//! | at each sleep | nothing; the pages that were used are saved | `working_set`, `page_list` |
 //! | before a guest runs | that working set, in one round of reads | `wake` |
 //! | when a guest misses | the pages around the miss, and more if it reads in order | `readahead` |
-//! | when it keeps missing, and after a commit | the rest of the space, or what the next wake would lack | `background` |
+//! | when it keeps missing | the whole map, or the whole space | `background` |
+//! | after a commit | what the next wake or commit would lack | `background` |
 //!
 //! The drivers carry out what [`WorkingSet`], [`Readahead`] and [`AlignedWindows`] decide, because
 //! only they can see a guest's faults and put pages into its memory.
@@ -23,13 +24,5 @@ mod working_set;
 pub(crate) use self::background::Background;
 pub(crate) use self::page_list::PageList;
 pub use self::readahead::{AlignedWindows, Readahead};
-pub(crate) use self::wake::RecentReads;
+pub(crate) use self::wake::for_wake;
 pub use self::working_set::{History, Placement, WorkingSet};
-use crate::fetch::READ_CHUNKS;
-use crate::pack::{Extent, Place};
-
-/// The bucket reads that bring `places`. A read spans up to `gap` unwanted chunks rather than split.
-fn plan_reads(mut places: Vec<Place>, gap: u32) -> Vec<Extent> {
-    places.sort_unstable();
-    Extent::cover(places, READ_CHUNKS, |_| gap).into_iter().map(|(extent, _)| extent).collect()
-}

@@ -1,12 +1,13 @@
 //! The list of a working set's pages, as a space keeps and stores it.
 
+use crate::tuning::{MARGIN_PAGES, MAX_WORKING_SET_PAGES};
 use crate::{Page, PageRun, ReadError, ZERO_PAGE};
 
-/// A working set is cut off here (256 MiB). The pages beyond come on demand.
+/// A stored list is cut off here (256 MiB), which bounds what a damaged one can ask for.
 const MAX_PAGES: u64 = 65_536;
-/// How many pages on each side of a run are kept with it: working sets tend to creep.
-const MARGIN_PAGES: u64 = 1;
 const VERSION: u8 = 1;
+
+const _: () = assert!(MAX_WORKING_SET_PAGES as u64 <= MAX_PAGES);
 
 /// Sorted runs that neither touch nor overlap, within the space and within [`MAX_PAGES`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -2,37 +2,23 @@
 //!
 //! A page that is *mapped* ahead costs the guest nothing, and gives no sign of being read. A page
 //! that is *staged* costs it a quick fault inside the kernel, and does. So pages that have proved
-//! themselves are mapped, but for a different quarter at each wake, and all others are staged.
+//! themselves are mapped, and all others are staged. At each wake a different quarter of the
+//! mapped pages is *sampled*: it is staged instead, to see whether it is still used.
 //!
 //! For Linux under QEMU nothing can be staged. There the kernel maps a page's installed neighbours
-//! along with it, so they all seem used. Only a page that is left out gives a true sign, at the price
-//! of a slow fault. It is still fetched with the rest, so to be doubted costs it no trip to the bucket.
+//! along with it, so they all seem used. Only a page that is left out gives a true sign, at the
+//! price of a slow fault. It is still fetched with the rest, so leaving it out costs no trip to the
+//! bucket.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::tuning::{
+    DRIFT_MEMORY_WAKES, DRIFT_ONE_IN, MAX_WORKING_SET_PAGES, NEIGHBOUR_PAGES, QUIET_ONE_IN,
+    SAMPLE_PERIOD_WAKES, UNSTAGED_SAMPLE_PERIOD_WAKES,
+};
 use crate::{PageRun, PageSet, runs_of};
-
-/// The most pages that are brought in ahead: 64 MiB.
-const MAX_PAGES: usize = 16_384;
-/// A trusted page is staged at one wake in this many.
-const AUDIT_EVERY_WAKES: u64 = 4;
-/// Where nothing can be staged, a trusted page is left out at one wake in this many.
-const UNSTAGED_AUDIT_EVERY_WAKES: u64 = 16;
-/// There a doubted page is forgotten within this many wakes. A kernel's timers use some pages only
-/// now and then, and each that a cold wake lacks is a round trip.
-const FORGET_EVERY_WAKES: u64 = 16;
-/// Neighbours are audited together, which saves system calls.
-const AUDIT_GROUP_PAGES: u64 = 8;
-/// A wake that uses less than one in this many of the staged pages says little about them.
-const QUIET_ONE_IN: usize = 8;
-/// Neighbours are worth staging if one in this many gets used: a fault costs that much more.
-const DRIFT_ONE_IN: usize = 64;
-/// For how many wakes neighbours are staged after the set was last seen to drift.
-const DRIFT_MEMORY_WAKES: u8 = 4;
-/// A new set is taken to drift for this many wakes: to find that out by faults costs far more.
-const DRIFT_PRESUMED_WAKES: u8 = 2;
 
 /// What is known of a page in the working set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +38,7 @@ enum Confidence {
 pub struct History {
     wakes: u8,
     drift_wakes: u8,
-    /// Of the pages that `levels` describes, since those are stored elsewhere.
+    /// A hash of the pages that `levels` describes, since those are stored elsewhere.
     fingerprint: u64,
     /// Two bits for each page, in order.
     levels: Vec<u8>,
@@ -70,7 +56,7 @@ pub enum Placement {
 /// The pages to bring in at one wake.
 #[derive(Clone, Debug, Default)]
 pub struct WorkingSet {
-    /// Ascending.
+    /// These are in ascending order.
     pages: Vec<(u64, Confidence)>,
     wakes: u8,
     drift_wakes: u8,
@@ -78,13 +64,13 @@ pub struct WorkingSet {
 
 impl WorkingSet {
     /// The most pages that it can have.
-    pub const MAX_PAGES: usize = MAX_PAGES;
+    pub const MAX_PAGES: usize = MAX_WORKING_SET_PAGES;
 
     /// Puts together what was saved, leaving out whatever does not fit a memory of `memory_pages`.
     pub fn load(runs: &[PageRun], history: &History, memory_pages: u64) -> Self {
         let end = |run: &PageRun| run.end().min(memory_pages);
         let mut pages: Vec<u64> =
-            runs.iter().flat_map(|run| run.first..end(run)).take(MAX_PAGES).collect();
+            runs.iter().flat_map(|run| run.first..end(run)).take(MAX_WORKING_SET_PAGES).collect();
         pages.sort_unstable();
         pages.dedup();
         let known = fingerprint(pages.iter().copied()) == history.fingerprint;
@@ -134,14 +120,14 @@ impl WorkingSet {
         let drifting = drifted > 0 && drifted * DRIFT_ONE_IN >= 2 * believed.runs().len();
         let drift_wakes = match (drifting, self.pages.is_empty()) {
             (true, _) => DRIFT_MEMORY_WAKES,
-            (false, true) => DRIFT_PRESUMED_WAKES,
+            (false, true) => DRIFT_MEMORY_WAKES / 2,
             (false, false) => self.drift_wakes.saturating_sub(1),
         };
 
         // Long runs are the first to be left out: reading ahead brings them in at little cost.
         fresh.sort_by_key(|run| run.end - run.start);
         for run in fresh {
-            if pages.len() as u64 + (run.end - run.start) <= MAX_PAGES as u64 {
+            if pages.len() as u64 + (run.end - run.start) <= MAX_WORKING_SET_PAGES as u64 {
                 pages.extend(run.map(|page| (page, Confidence::New)));
             }
         }
@@ -157,7 +143,7 @@ impl WorkingSet {
         let installed = self.pages.iter().filter(|&&(page, level)| match level {
             Confidence::Guess | Confidence::Doubted => false,
             Confidence::New | Confidence::Trusted => {
-                !self.has_turn(page, UNSTAGED_AUDIT_EVERY_WAKES, 0)
+                !self.is_due(page, UNSTAGED_SAMPLE_PERIOD_WAKES, 0)
             }
         });
         runs_of(installed.map(|(page, _)| *page))
@@ -166,11 +152,13 @@ impl WorkingSet {
     /// Such a guest's set for the next wake, given the pages that seemed to be `used` at this one.
     pub fn learn_unstaged(&self, used: &PageSet) -> Self {
         let used_pages = used.runs().into_iter().flatten().map(|page| (page, Confidence::Trusted));
-        // Just before its audit, and so as long as can be after that has made it doubted.
-        let is_kept = |page| !used.contains(page) && !self.has_turn(page, FORGET_EVERY_WAKES, 1);
+        // An unused page is dropped at the wake before its next sample. That is as long as possible
+        // after the sample that made it doubted.
+        let is_kept =
+            |page| !used.contains(page) && !self.is_due(page, UNSTAGED_SAMPLE_PERIOD_WAKES, 1);
         let unused = self.pages.iter().filter(|(page, _)| is_kept(*page));
         let doubted = unused.map(|&(page, _)| (page, Confidence::Doubted));
-        let mut pages: Vec<_> = used_pages.chain(doubted).take(MAX_PAGES).collect();
+        let mut pages: Vec<_> = used_pages.chain(doubted).take(MAX_WORKING_SET_PAGES).collect();
         pages.sort_unstable_by_key(|(page, _)| *page);
         Self { pages, wakes: self.wakes.wrapping_add(1), drift_wakes: 0 }
     }
@@ -184,28 +172,29 @@ impl WorkingSet {
         let next = |page, level| match level {
             Confidence::Guess => None,
             _ if used.contains(page) => Some(Confidence::Trusted),
-            Confidence::Trusted if self.is_audited(page) => Some(Confidence::Doubted),
+            Confidence::Trusted if self.is_sampled(page) => Some(Confidence::Doubted),
             Confidence::Trusted => Some(Confidence::Trusted),
-            Confidence::Doubted if quiet && !self.is_audited(page) => Some(Confidence::Doubted),
+            Confidence::Doubted if quiet && !self.is_sampled(page) => Some(Confidence::Doubted),
             Confidence::Doubted | Confidence::New => None,
         };
         self.pages.iter().filter_map(|&(page, was)| Some((page, next(page, was)?))).collect()
     }
 
     fn placement(&self, page: u64, level: Confidence) -> Placement {
-        let sure = level == Confidence::Trusted && !self.is_audited(page);
+        let sure = level == Confidence::Trusted && !self.is_sampled(page);
         if sure { Placement::Mapped } else { Placement::Staged }
     }
 
-    fn is_audited(&self, page: u64) -> bool {
-        self.has_turn(page, AUDIT_EVERY_WAKES, 0)
+    fn is_sampled(&self, page: u64) -> bool {
+        self.is_due(page, SAMPLE_PERIOD_WAKES, 0)
     }
 
-    /// Whether a page's turn, which comes once in `every` wakes, is so many wakes ahead.
-    fn has_turn(&self, page: u64, every: u64, ahead: u64) -> bool {
-        // Scattered, or a set with a regular stride would be audited all at once.
-        let turn = scatter(page / AUDIT_GROUP_PAGES) >> 40;
-        (turn + u64::from(self.wakes) + ahead).is_multiple_of(every)
+    /// Whether a page that is sampled once in `every` wakes is due in `ahead` wakes from now.
+    fn is_due(&self, page: u64, every: u64, ahead: u64) -> bool {
+        // Neighbours are sampled together, which saves system calls. The groups are scattered, or a
+        // set with a regular stride would be sampled all at once.
+        let phase = scatter(page / u64::from(NEIGHBOUR_PAGES)) >> 40;
+        (phase + u64::from(self.wakes) + ahead).is_multiple_of(every)
     }
 }
 
@@ -217,7 +206,7 @@ fn add_neighbours(pages: &mut Vec<(u64, Confidence)>, memory_pages: u64) {
         runs.iter().flat_map(|run| [run.start.wrapping_sub(1), run.end]).collect();
     edges.dedup();
     edges.retain(|&page| page < memory_pages && !members.contains(page));
-    edges.truncate(MAX_PAGES - pages.len());
+    edges.truncate(MAX_WORKING_SET_PAGES - pages.len());
     pages.extend(edges.into_iter().map(|page| (page, Confidence::Guess)));
 }
 

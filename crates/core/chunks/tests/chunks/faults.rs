@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use futures::future::join_all;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use roost_chunks::{DraftError, Manifest, PackId, PageRun, Problem, ReadError, Space, audit};
+use roost_chunks::{DraftError, Manifest, PackId, PageRun, Problem, ReadError, Space, verify};
 use roost_store::{Backend, Class, Condition, Part};
 use roost_types::PAGE_BYTES;
 
@@ -35,12 +35,12 @@ fn a_chunk_that_cannot_be_had_is_an_error_that_says_why() {
     run(async {
         let mut rig = Rig::new();
         let (manifest, pack) = saved(&mut rig).await;
-        let report = audit(&rig.bucket, &manifest).await.unwrap();
+        let report = verify(&rig.bucket, &manifest).await.unwrap();
         assert_eq!((report.pages, report.packs[&pack].live_bytes), (PAGES, 4 << 20));
 
         rig.meter().is_down = true;
         assert!(read_error(&rig, &manifest, 5).await.is_retryable());
-        assert!(audit(&rig.bucket, &manifest).await.is_err());
+        assert!(verify(&rig.bucket, &manifest).await.is_err());
         rig.meter().is_down = false;
 
         let mut bytes = rig.store.get(&pack.key(), Part::Whole).await.unwrap().bytes.to_vec();
@@ -57,14 +57,14 @@ fn a_chunk_that_cannot_be_had_is_an_error_that_says_why() {
             read(&Space::open(&rig.host(), manifest.clone(), PAGES), &one(6)).await,
             page(7)
         );
-        let problems = audit(&rig.bucket, &manifest).await.unwrap().problems;
+        let problems = verify(&rig.bucket, &manifest).await.unwrap().problems;
         assert_eq!(problems, [Problem::Damaged { pack: pack.clone(), chunks: 2 }]);
 
         rig.store.delete(&[pack.key()]).await.unwrap();
         assert!(
             matches!(read_error(&rig, &manifest, 6).await, ReadError::Missing(it) if it == pack)
         );
-        let problems = audit(&rig.bucket, &manifest).await.unwrap().problems;
+        let problems = verify(&rig.bucket, &manifest).await.unwrap().problems;
         assert_eq!(problems, [Problem::Missing { pack, chunks: 1024 }]);
     });
 }
@@ -77,7 +77,7 @@ fn a_lost_map_is_an_error_and_never_zeros() {
         let entry = manifest.packs().find(|pack| pack.side.is_none()).unwrap();
         rig.store.put(&entry.key(), vec![vec![0; 5 << 20].into()], Condition::None).await.unwrap();
         assert!(matches!(read_error(&rig, &manifest, 0).await, ReadError::Damaged(_)));
-        let problems = audit(&rig.bucket, &manifest).await.unwrap().problems;
+        let problems = verify(&rig.bucket, &manifest).await.unwrap().problems;
         assert!(matches!(&problems[..], [Problem::Damaged { pack, .. }, ..] if *pack == entry));
     });
 }
@@ -94,7 +94,7 @@ fn a_failed_side_pack_fails_the_draft_and_loses_nothing() {
         assert!(matches!(error, DraftError::Upload(_)) && error.is_retryable());
         rig.meter().is_down = false;
         let manifest = rig.commit(&host, "vole", &space).await.manifest;
-        let report = audit(&rig.bucket, &manifest).await.unwrap();
+        let report = verify(&rig.bucket, &manifest).await.unwrap();
         assert_eq!((report.pages, report.problems), (PAGES, Vec::new()));
     });
 }
@@ -253,7 +253,7 @@ proptest! {
             }
             let (host, all) = (rig.host(), [PageRun { first: 0, count: 130 }]);
             let space = Space::open(&host, manifest.clone(), PAGES);
-            let _ = audit(&rig.bucket, &manifest).await;
+            let _ = verify(&rig.bucket, &manifest).await;
             let _ = space.prefetch().await;
             let _ = space.read(&all, &mut buffer_for(&all)).await;
             fill(&space, 0..100, 1);
@@ -287,7 +287,7 @@ fn a_wrong_count_of_references_never_lets_a_live_page_go() {
 
             let elsewhere = Space::open(&rig.host(), manifest.clone(), PAGES);
             assert_eq!(read(&elsewhere, &one(0)).await, page(1), "with an error of {error}");
-            let problems = audit(&rig.bucket, &manifest).await.unwrap().problems;
+            let problems = verify(&rig.bucket, &manifest).await.unwrap().problems;
             assert_eq!(problems, [Problem::Miscounted(pack)]);
         });
     }

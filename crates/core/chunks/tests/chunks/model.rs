@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use roost_chunks::{Cache, Chunks, Frozen, Manifest, MemoryMedium, PageRun, Space, audit};
+use roost_chunks::{Cache, Chunks, Frozen, Manifest, MemoryMedium, PageRun, Space, verify};
 use roost_store::Class;
 use roost_types::PAGE_BYTES;
 
@@ -222,9 +222,9 @@ impl World {
             for space in 0..2 {
                 machine.check(space, &all).await;
                 elsewhere.check(space, &all).await;
-                let audit = audit(&self.rig.bucket, &machine.manifests[space]).await.unwrap();
-                assert_eq!(audit.problems, []);
-                assert_eq!(audit.pages, machine.saved[space].len() as u64);
+                let report = verify(&self.rig.bucket, &machine.manifests[space]).await.unwrap();
+                assert_eq!(report.problems, []);
+                assert_eq!(report.pages, machine.saved[space].len() as u64);
             }
         }
     }

@@ -119,7 +119,8 @@ impl Limiter {
         has_headroom(work) && (work != Work::Takeover || has_headroom(Work::Wake))
     }
 
-    /// Waits until work that a request needs may start. Fails at once if the wait would be too long.
+    /// Waits until work that a request needs may start. Fails at once if the wait would be too
+    /// long.
     pub async fn admit(&self, work: Work, weight: u64) -> Result<Permit, Overloaded> {
         let should_shed = {
             let (state, now) = self.lock();

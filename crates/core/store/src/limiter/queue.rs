@@ -31,7 +31,8 @@ pub(super) struct Load {
     pub weight: u64,
 }
 
-/// Weighted waiters, and the load of those that have been admitted. Its owner decides when to admit.
+/// Weighted waiters, and the load of those that have been admitted. Its owner decides when to
+/// admit.
 #[derive(Default)]
 pub(super) struct Queue {
     waiters: BTreeMap<Priority, (u64, oneshot::Sender<()>)>,

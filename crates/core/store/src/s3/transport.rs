@@ -141,7 +141,8 @@ fn classify_response(status: StatusCode, body: &[u8]) -> StoreError {
     let code = element("Code").unwrap_or_default();
     let reason = || {
         let reason = format!("it answered {status} {code:.64}").trim_end().to_owned();
-        // Clients may be shown the reason, and the message of a denial names the operator's account.
+        // Clients may be shown the reason, and the message of a denial names the operator's
+        // account.
         match element("Message").filter(|_| !matches!(status.as_u16(), 401 | 403)) {
             Some(message) => format!("{reason}: {:.200}", message.replace(char::is_control, " ")),
             None => reason,

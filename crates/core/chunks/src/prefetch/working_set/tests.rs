@@ -103,7 +103,7 @@ fn a_sweep_of_memory_neither_swells_the_set_nor_displaces_it() {
     let after = wake(&mut set, &reads);
     assert_eq!((after.brought, after.missed), (256, 0));
     wake(&mut set, &(0..100_000).map(|page| 2 * page).collect());
-    assert_eq!(wake(&mut set, &reads).brought, MAX_PAGES);
+    assert_eq!(wake(&mut set, &reads).brought, MAX_WORKING_SET_PAGES);
     assert!(wake(&mut set, &reads).brought < 512);
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! header, 16 bytes:  version, height, count of entries, zeros
-//! entry,  48 bytes:  page (u64), pack (u32), slot (u32), hash        little-endian, by page
+//! entry,  48 bytes:  page (u64), pack (u32), index (u32), hash        little-endian, by page
 //! ```
 
 use roost_types::PAGE_BYTES;
@@ -38,11 +38,11 @@ impl Node {
         bytes[..3].copy_from_slice(&[VERSION, height, entries.len() as u8]);
         let rows = bytes[HEADER_BYTES..].as_chunks_mut::<ENTRY_BYTES>().0;
         for (row, (page, chunk)) in rows.iter_mut().zip(entries) {
-            let zero = Chunk { place: Place { pack: NO_PACK, slot: 0 }, hash: Hash::default() };
+            let zero = Chunk { place: Place { pack: NO_PACK, index: 0 }, hash: Hash::default() };
             let Chunk { place, hash } = chunk.unwrap_or(zero);
             row[..8].copy_from_slice(&page.to_le_bytes());
             row[8..12].copy_from_slice(&place.pack.to_le_bytes());
-            row[12..16].copy_from_slice(&place.slot.to_le_bytes());
+            row[12..16].copy_from_slice(&place.index.to_le_bytes());
             row[16..].copy_from_slice(&hash.0);
         }
         bytes
@@ -61,7 +61,7 @@ impl Node {
 
 fn entry(row: &[u8; ENTRY_BYTES]) -> Entry {
     let word = |index: usize| u32::from_le_bytes(row.as_chunks().0[index]);
-    let place = Place { pack: word(2), slot: word(3) };
+    let place = Place { pack: word(2), index: word(3) };
     let hash = Hash(row[16..].as_chunks().0[0]);
     let page = u64::from_le_bytes(row.as_chunks().0[0]);
     (page, (place.pack != NO_PACK).then_some(Chunk { place, hash }))
@@ -80,8 +80,8 @@ mod tests {
             entries in btree_map(any::<u64>(), any::<Option<(u16, u32, [u8; 32])>>(), 0..=FANOUT),
             damage in vec((prop_oneof![0..4usize, 0..PAGE_BYTES], any::<u8>()), 1..40),
         ) {
-            let chunk = |(pack, slot, hash): (u16, _, _)| {
-                Chunk { place: Place { pack: pack.into(), slot }, hash: Hash(hash) }
+            let chunk = |(pack, index, hash): (u16, _, _)| {
+                Chunk { place: Place { pack: pack.into(), index }, hash: Hash(hash) }
             };
             let entries: Vec<_> = entries.into_iter().map(|(k, v)| (k, v.map(chunk))).collect();
             let mut bytes = Node::encode(0, &entries);
@@ -95,7 +95,7 @@ mod tests {
 
     #[test]
     fn fixtures() {
-        let chunk = Chunk { place: Place { pack: 1, slot: 2 }, hash: Hash([3; 32]) };
+        let chunk = Chunk { place: Place { pack: 1, index: 2 }, hash: Hash([3; 32]) };
         let node = Node::encode(0, &[(4, Some(chunk)), (5, None)]);
         roost_fixtures::check_bytes("map-node", |_| node[..HEADER_BYTES + 2 * ENTRY_BYTES].into());
     }

@@ -1,32 +1,32 @@
 //! Reading the page map. Only the nodes on the way to the pages asked for are loaded.
 
+mod node;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+pub(crate) use self::node::{Entry, FANOUT, Node};
 use crate::fetch::Source;
-use crate::hash::{Hash, INLINE_PAGES};
+use crate::hash::Hash;
 use crate::manifest::Layer;
-use crate::node::{Entry, Node};
 use crate::pack::Chunk;
+use crate::tuning::{BATCH_PAGES, CACHED_NODES};
 use crate::{ReadError, ZERO_PAGE};
-
-/// How many parsed nodes a running space keeps (some 600 KiB).
-const MEMO_NODES: usize = 128;
 
 /// The nodes that a space used lately.
 #[derive(Default)]
-pub(crate) struct Memo(Mutex<BTreeMap<Hash, Arc<Node>>>);
+pub(crate) struct NodeCache(Mutex<BTreeMap<Hash, Arc<Node>>>);
 
-impl Memo {
+impl NodeCache {
     pub fn clear(&self) {
         self.0.lock().clear();
     }
 
     pub fn keep(&self, hash: Hash, node: Arc<Node>) {
         let mut nodes = self.0.lock();
-        if nodes.len() >= MEMO_NODES {
+        if nodes.len() >= CACHED_NODES {
             // The lowest hash is as good as a random choice.
             nodes.pop_first();
         }
@@ -57,14 +57,15 @@ struct Search<'a> {
 
 pub(crate) struct MapReader<'a> {
     source: Source<'a>,
-    memo: &'a Memo,
-    /// Nodes that came from the bucket. Neither the memo nor the cache is sure to keep them.
-    held: BTreeMap<Hash, Arc<Node>>,
+    node_cache: &'a NodeCache,
+    /// Nodes that came from the bucket. Neither the node cache nor the chunk cache is sure to keep
+    /// them.
+    fetched: BTreeMap<Hash, Arc<Node>>,
 }
 
 impl<'a> MapReader<'a> {
-    pub fn new(source: Source<'a>, memo: &'a Memo) -> Self {
-        Self { source, memo, held: BTreeMap::new() }
+    pub fn new(source: Source<'a>, node_cache: &'a NodeCache) -> Self {
+        Self { source, node_cache, fetched: BTreeMap::new() }
     }
 
     /// Looks pages up, unless that takes the bucket.
@@ -82,8 +83,8 @@ impl<'a> MapReader<'a> {
             }
             for (chunk, bytes) in missing.iter().zip(&self.source.load_all(&missing).await?) {
                 let node = Arc::new(Node::decode(bytes)?);
-                self.memo.keep(chunk.hash, node.clone());
-                self.held.insert(chunk.hash, node);
+                self.node_cache.keep(chunk.hash, node.clone());
+                self.fetched.insert(chunk.hash, node);
             }
         }
     }
@@ -93,7 +94,7 @@ impl<'a> MapReader<'a> {
         let (mut level, mut entries, mut nodes) = (vec![layer.root()?], Vec::new(), Vec::new());
         while !level.is_empty() {
             let mut below = Vec::new();
-            for batch in level.chunks(8 * INLINE_PAGES) {
+            for batch in level.chunks(8 * BATCH_PAGES) {
                 for bytes in &self.source.load_all(batch).await? {
                     match Node::decode(bytes)? {
                         Node { height: 0, entries: leaf } => entries.extend(leaf),
@@ -179,8 +180,8 @@ impl<'a> MapReader<'a> {
     }
 
     fn node(&self, chunk: Chunk) -> Result<Option<Arc<Node>>, ReadError> {
-        let known = self.held.get(&chunk.hash).cloned();
-        if let Some(node) = known.or_else(|| self.memo.0.lock().get(&chunk.hash).cloned()) {
+        let known = self.fetched.get(&chunk.hash).cloned();
+        if let Some(node) = known.or_else(|| self.node_cache.0.lock().get(&chunk.hash).cloned()) {
             return Ok(Some(node));
         }
         let mut bytes = ZERO_PAGE;
@@ -188,7 +189,7 @@ impl<'a> MapReader<'a> {
             return Ok(None);
         }
         let node = Arc::new(Node::decode(&bytes)?);
-        self.memo.keep(chunk.hash, node.clone());
+        self.node_cache.keep(chunk.hash, node.clone());
         Ok(Some(node))
     }
 }

@@ -1,4 +1,4 @@
-//! What a commit carries along besides its changes. These are pure decisions; `commit` acts on them.
+//! Compaction: which unchanged chunks a commit moves. There is no I/O here.
 //!
 //! There is no compactor: each commit is one bucket write anyway, and takes the live chunks of some
 //! older packs with it. Three rules say which.
@@ -9,44 +9,27 @@
 //! 3. **Count.** When there are too many small packs, those of the commonest size are emptied.
 //!
 //! The first could cost any amount if the working set keeps moving, so it runs only while the
-//! allowance is not in debt. The others pay for themselves, and touch only the log's own packs.
+//! space has credit. The others pay for themselves, and touch only the log's own packs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use roost_types::LogName;
 
 use crate::PackId;
-use crate::fetch::{GAP_CHUNKS, READ_CHUNKS};
-use crate::manifest::{Layer, Layout, Pack};
-use crate::node::FANOUT;
-use crate::pack::{Extent, PackNumber, Place};
+use crate::manifest::{Layer, Layout};
+use crate::map::FANOUT;
+use crate::pack::{Extent, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::tuning::{
+    CREDIT_PERCENT, GAP_CHUNKS, LAYER_RATIO, MAX_CREDIT_CHUNKS, MAX_MOVED_CHUNKS, MAX_SMALL_PACKS,
+    READ_CHUNKS, SHARED_READ_CHUNKS, SPACE_PERCENT, TIERS, WAKE_INNER_NODES, WAKE_READS,
+};
 
-/// Rule 2 starts when packs weigh this much for each 100 live chunks, and stops at the second.
-const SPACE_HIGH_PERCENT: u64 = 175;
-const SPACE_LOW_PERCENT: u64 = 155;
-/// Garbage that is not worth a thought (64 KiB).
-const SPACE_SLACK_CHUNKS: u64 = 16;
-/// Rule 3's sizes, in live chunks. A pack with more is large enough to be left alone.
-const TIERS: [Range<u32>; 3] = [0..4, 4..32, 32..256];
-const MAX_SMALL_PACKS: usize = 36;
-/// Rules 2 and 3 carry at most this much (3 MiB), or twice what changed. This bounds how long a
-/// commit takes, and lets a small one stay one bucket write.
-const CARRY_CHUNKS: u64 = 768;
-/// How many reads rule 1 lets a cold wake take, besides those that its sheer size calls for.
-const WAKE_READS: usize = 12;
-/// Rule 1 leaves alone a read that brings this many of an ancestor's chunks.
-const SHARED_READ_CHUNKS: usize = 64;
-/// Each 100 changed chunks earn this many for maps and compaction.
-const ALLOWANCE_PERCENT: i64 = 135;
-/// No more allowance than this can be saved up.
-const MAX_ALLOWANCE_CHUNKS: i64 = 256;
-/// A layer is merged into the next once it has a third of its entries.
-const LAYER_RATIO: u64 = 3;
+// A small commit and what it moves must fit in the entry, or it would take two bucket writes.
+const _: () = assert!(MAX_MOVED_CHUNKS < SIDE_PACK_CHUNKS as u64);
 
 /// What one commit moves.
 #[derive(Debug, Default)]
-pub(crate) struct Plan {
+pub(super) struct Plan {
     /// Packs to leave altogether.
     pub emptied: BTreeSet<PackNumber>,
     /// Extents whose hot chunks move, sorted.
@@ -58,14 +41,14 @@ pub(crate) struct Plan {
 impl Plan {
     pub fn gathers(&self, place: Place) -> bool {
         let after =
-            self.gathered.partition_point(|it| (it.pack, it.first) <= (place.pack, place.slot));
+            self.gathered.partition_point(|it| (it.pack, it.first) <= (place.pack, place.index));
         self.gathered[..after].last().is_some_and(|extent| extent.contains(place))
     }
 }
 
 /// What the rules look at.
-pub(crate) struct Survey<'a> {
-    /// With the references of overwritten pages already dropped.
+pub(super) struct Planner<'a> {
+    /// The references of overwritten pages have already been dropped from this.
     pub layout: &'a Layout,
     pub log: &'a LogName,
     /// The packs that the spaces added to the draft before this one go on referring to.
@@ -77,12 +60,12 @@ pub(crate) struct Survey<'a> {
     pub hot_places: Vec<Place>,
 }
 
-impl Survey<'_> {
+impl Planner<'_> {
     pub fn plan(self) -> Plan {
         let mut plan = Plan::default();
-        let mut room = CARRY_CHUNKS.max(2 * self.fresh);
+        let mut room = MAX_MOVED_CHUNKS.max(2 * self.fresh);
         let gathered =
-            if self.layout.allowance >= 0 { self.gather(&mut plan) } else { Default::default() };
+            if self.layout.credit >= 0 { self.gather(&mut plan) } else { Default::default() };
         self.reclaim_space(&gathered, &mut plan, &mut room);
         self.limit_small_packs(&mut plan, room);
         let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
@@ -102,7 +85,7 @@ impl Survey<'_> {
     /// How many chunks stay in the bucket only because this space refers to the pack.
     fn weight(&self, pack: &Pack) -> u64 {
         let others = if self.shared.contains(&pack.id) { 0 } else { pack.start };
-        u64::from(others + pack.slots)
+        u64::from(others + pack.count)
     }
 
     /// How many top layers it takes to include every one that has such an extent.
@@ -161,14 +144,14 @@ impl Survey<'_> {
             weight += self.weight(pack) + moved;
             packs.push((cost, self.weight(pack), number));
         }
-        let limit = |percent: u64| (live * percent / 100).max(live + SPACE_SLACK_CHUNKS);
-        if weight <= limit(SPACE_HIGH_PERCENT) {
+        let limit = |percent: u64| (live * percent / 100).max(live + u64::from(GAP_CHUNKS));
+        if weight <= limit(SPACE_PERCENT.end) {
             return;
         }
         packs.retain(|(cost, weight, _)| cost * 3 <= weight * 2);
         packs.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
         for (cost, pack_weight, number) in packs {
-            if weight > limit(SPACE_LOW_PERCENT) && cost <= *room {
+            if weight > limit(SPACE_PERCENT.start) && cost <= *room {
                 plan.emptied.insert(number);
                 weight -= pack_weight - cost;
                 *room -= cost;
@@ -220,49 +203,49 @@ fn cover(layout: &Layout, mut places: Vec<Place>) -> Vec<(Extent, usize)> {
     places.sort_unstable();
     places.dedup();
     Extent::cover(places, READ_CHUNKS, |number| match layout.packs.get(&number) {
-        Some(pack) if pack.slots <= READ_CHUNKS => READ_CHUNKS,
+        Some(pack) if pack.count <= READ_CHUNKS => READ_CHUNKS,
         _ => GAP_CHUNKS,
     })
 }
 
 /// Whether a wake reads all of a layer with this many entries, or only the nodes that it needs.
-pub(crate) fn is_eager(entries: u64, hot_pages: usize) -> bool {
+pub(super) fn is_eager(entries: u64, hot_pages: usize) -> bool {
     entries <= 2048.max(4 * hot_pages as u64)
 }
 
-/// How many of the top layers a wake reads whole. Commits see to it that these decide every hot page.
-pub(crate) fn eager_layers(layers: &[Layer], hot_pages: usize) -> usize {
+/// How many of the top layers a wake reads whole. Commits see to it that these decide every hot
+/// page.
+pub(super) fn eager_layers(layers: &[Layer], hot_pages: usize) -> usize {
     layers.iter().take_while(|layer| is_eager(layer.entries, hot_pages)).count()
 }
 
 /// Whether that many new entries should be merged with the layer below them.
-pub(crate) fn should_merge(entries: usize, below: &Layer) -> bool {
+pub(super) fn should_merge(entries: usize, below: &Layer) -> bool {
     entries as u64 * LAYER_RATIO >= below.entries || below.entries + entries as u64 <= FANOUT as u64
 }
 
-/// The allowance after a commit that changed so many chunks and wrote so many in all.
-pub(crate) fn settle(allowance: i64, changed: u64, written: u64, hot_pages: usize) -> i64 {
-    let earned = changed as i64 * (100 + ALLOWANCE_PERCENT) / 100 - written as i64;
+/// The credit after a commit that changed so many chunks and wrote so many in all.
+pub(super) fn next_credit(credit: i64, changed: u64, written: u64, hot_pages: usize) -> i64 {
+    let earned = changed as i64 * (100 + CREDIT_PERCENT) / 100 - written as i64;
     // Debt beyond one gathering is forgiven, or a bad spell would leave wakes slow for long after.
-    allowance.saturating_add(earned).clamp(-2 * hot_pages as i64, MAX_ALLOWANCE_CHUNKS)
+    credit.saturating_add(earned).clamp(-2 * hot_pages as i64, MAX_CREDIT_CHUNKS)
 }
 
 /// What a cold wake should read at once: the working set's list, the eager layers, the upper nodes
-/// of the others, and the hot chunks. If these are too scattered, the least useful reads are left out.
-pub(crate) fn wake_reads(layout: &Layout, mut places: Vec<Place>, hot_pages: usize) -> Vec<Extent> {
-    /// The upper nodes of a layer that maps 1.7 GiB.
-    const UPPER_NODES: u64 = 64;
+/// of the others, and the hot chunks. If these are too scattered, the least useful reads are left
+/// out.
+pub(super) fn wake_reads(layout: &Layout, mut places: Vec<Place>, hot_pages: usize) -> Vec<Extent> {
     let (eager, lazy) = layout.layers.split_at(eager_layers(&layout.layers, hot_pages));
     let mut map: BTreeSet<Place> = layout.working_set.iter().map(|chunk| chunk.place).collect();
     map.extend(eager.iter().flat_map(Layer::places));
     for layer in lazy {
         let upper = layer.nodes().saturating_sub(layer.entries.div_ceil(FANOUT as u64));
-        map.extend(layer.places().rev().take(upper.min(UPPER_NODES) as usize));
+        map.extend(layer.places().rev().take(upper.min(WAKE_INNER_NODES) as usize));
     }
     places.extend(&map);
     let mut reads = BTreeMap::new();
     for (at, (extent, count)) in cover(layout, places).into_iter().enumerate() {
-        let first = map.range(Place { pack: extent.pack, slot: extent.first }..).next();
+        let first = map.range(Place { pack: extent.pack, index: extent.first }..).next();
         reads.insert((first.is_some_and(|&place| extent.contains(place)), count, at), extent);
     }
     reads.into_values().rev().take(3 * WAKE_READS + hot_pages / 128).collect()

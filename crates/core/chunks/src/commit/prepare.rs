@@ -8,19 +8,19 @@ use metrics::counter;
 use roost_store::Class;
 use roost_types::PAGE_BYTES;
 
-use crate::compaction::{self, Plan, Survey, eager_layers, is_eager, should_merge};
+use super::compaction::{self, Plan, Planner, eager_layers, is_eager, should_merge};
+use super::packer::Packer;
+use super::recount::recount;
+use super::writer::PackWriter;
 use crate::fetch::Source;
 use crate::hash::{Hash, hash_pages};
 use crate::manifest::Layer;
-use crate::map::{Found, MapReader, overlay};
-use crate::node::Entry;
+use crate::map::{Entry, Found, MapReader, overlay};
 use crate::pack::{Chunk, Place};
-use crate::packer::Packer;
 use crate::prefetch::PageList;
-use crate::references::reconcile;
-use crate::{Draft, DraftError, Frozen, Manifest, Page, ReadError};
+use crate::{DraftError, Frozen, Manifest, PackId, Page, ReadError};
 
-pub(crate) struct Outcome {
+pub(super) struct Outcome {
     pub manifest: Manifest,
     pub changed: bool,
     /// Chunks of this log that the new manifest no longer needs.
@@ -43,7 +43,7 @@ struct Item<'a> {
 }
 
 /// A page that the next wake is likely to read.
-struct Hot {
+struct HotPage {
     page: u64,
     /// What the old map says of it, and what the new one does so far.
     old: Found,
@@ -59,16 +59,21 @@ struct Moving {
     missed: BTreeSet<usize>,
 }
 
-/// Writes a space's part of `draft`.
-pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcome, DraftError> {
+/// Writes one space's part of a commit. The commit's earlier spaces refer to the `shared` packs.
+pub(super) async fn prepare(
+    writer: &mut PackWriter,
+    frozen: &Frozen,
+    shared: BTreeSet<&PackId>,
+) -> Result<Outcome, DraftError> {
     let (base, saved_writes) = frozen.space.saved();
     let unchanged = Outcome::new(base.clone(), false, Vec::new());
     if frozen.writes < saved_writes {
         // A later freeze has been committed since, and this one must not undo it.
         return Ok(unchanged);
     }
-    let (chunks, fetches) = (draft.chunks.clone(), AtomicU64::new(0));
-    let source = Source { chunks: &chunks, layout: &base.0, class: draft.class, fetches: &fetches };
+    let (chunks, fetches) = (writer.chunks.clone(), AtomicU64::new(0));
+    let source =
+        Source { chunks: &chunks, layout: &base.0, class: writer.class, fetches: &fetches };
 
     let working_set = match &frozen.working_set {
         Some(set) => set.clone(),
@@ -86,13 +91,13 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
     }
 
     let mut commit = Commit {
-        map: MapReader::new(source, frozen.space.memo()),
+        map: MapReader::new(source, frozen.space.node_cache()),
         source,
         hot: Vec::new(),
         seen: Vec::new(),
         delta: BTreeMap::new(),
         superseded: Vec::new(),
-        packer: Packer::new(draft, &base.0),
+        packer: Packer::new(writer, &base.0),
     };
     let mut items = commit.compare(frozen, working_set.hot_pages(frozen.space.pages())).await?;
     let (changed, fresh) = (commit.delta.len(), items.len());
@@ -100,11 +105,11 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
         return Ok(unchanged);
     }
 
-    let plan = commit.plan(fresh);
+    let plan = commit.plan(fresh, shared);
     let moving = commit.load_moving(&plan).await?;
     if source.class == Class::Waiting && !moving.missed.is_empty() {
         let uncached = moving.missed.iter().map(|&at| moving.chunks[at]).collect();
-        frozen.space.warm_later(base.clone(), uncached);
+        frozen.space.background().fetch(base.clone(), uncached);
     }
     items.extend(commit.carry(&moving));
     let carried = items.len() - fresh;
@@ -121,11 +126,11 @@ pub(crate) async fn prepare(draft: &mut Draft, frozen: &Frozen) -> Result<Outcom
 }
 
 struct Commit<'a> {
-    /// These two read the old manifest.
+    /// This and `map` read the old manifest.
     source: Source<'a>,
     map: MapReader<'a>,
-    /// Sorted.
-    hot: Vec<Hot>,
+    /// These are sorted by page.
+    hot: Vec<HotPage>,
     /// The hot pages and the written ones that were not zero, with their old chunks.
     seen: Vec<(u64, Chunk)>,
     /// The new entries. A page that is yet to be stored stands here as zero.
@@ -152,7 +157,7 @@ impl Commit<'_> {
             pages.iter().zip(&found).filter_map(|(&page, it)| Some((page, it.chunk?))).collect();
         let mut found = found.into_iter();
         let hot = hot.into_iter().zip(&mut found);
-        self.hot = hot.map(|(page, old)| Hot { page, old, chunk: old.chunk }).collect();
+        self.hot = hot.map(|(page, old)| HotPage { page, old, chunk: old.chunk }).collect();
 
         let mut items = Vec::new();
         for ((page, bytes), Found { chunk: old, .. }) in frozen.unsaved.iter().zip(found) {
@@ -188,11 +193,10 @@ impl Commit<'_> {
         self.hot.iter().filter_map(|hot| Some(hot.chunk?.place)).collect()
     }
 
-    fn plan(&self, fresh: usize) -> Plan {
-        let (layout, log) = (&self.packer.layout, &self.packer.draft.entry.log);
+    fn plan(&self, fresh: usize, shared: BTreeSet<&PackId>) -> Plan {
+        let (layout, log) = (&self.packer.layout, &self.packer.writer.entry.log);
         let (hot_pages, hot_places) = (self.hot.len(), self.hot_places());
-        let shared = self.packer.draft.packs().collect();
-        Survey { layout, log, shared, fresh: fresh as u64, hot_pages, hot_places }.plan()
+        Planner { layout, log, shared, fresh: fresh as u64, hot_pages, hot_places }.plan()
     }
 
     /// The unchanged pages that the plan moves.
@@ -278,7 +282,7 @@ impl Commit<'_> {
         let may_recur = |chunk: &Chunk| keys.binary_search(&chunk.hash.prefix()).is_ok();
         let seen = self.seen.iter().map(|(_, chunk)| *chunk).filter(may_recur).filter(stays);
         let mut stored: BTreeMap<Hash, Chunk> = seen.map(|chunk| (chunk.hash, chunk)).collect();
-        self.packer.expect(items.len());
+        self.packer.reserve(items.len());
         for Item { page, hash, bytes } in items {
             let chunk = match stored.get(&hash) {
                 Some(chunk) => self.packer.share(*chunk),
@@ -347,7 +351,7 @@ impl Commit<'_> {
         let replaced = old.iter().filter(|(page, _)| self.delta.contains_key(page));
         let added = self.delta.values().flatten().map(|chunk| chunk.place);
         let removed = replaced.map(|(_, chunk)| chunk.place);
-        reconcile(self.source.layout, &mut self.packer.layout, added, removed);
+        recount(self.source.layout, &mut self.packer.layout, added, removed);
     }
 
     async fn finish(mut self, changed: usize) -> Result<Outcome, DraftError> {
@@ -362,8 +366,8 @@ impl Commit<'_> {
         counter!("roost_chunks_written_bytes_total").increment(written * PAGE_BYTES as u64);
         let mut layout = self.packer.finish().await;
         layout.wake_reads = compaction::wake_reads(&layout, hot_places, hot_pages);
-        layout.allowance = compaction::settle(layout.allowance, changed as u64, written, hot_pages);
-        // Nobody could read the record that held it, and the old packs would be deleted.
+        layout.credit = compaction::next_credit(layout.credit, changed as u64, written, hot_pages);
+        // Nobody could read a record with an unsound manifest, yet its old packs would be deleted.
         if !layout.is_sound() {
             return Err(ReadError::Malformed.into());
         }

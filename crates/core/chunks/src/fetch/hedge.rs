@@ -10,23 +10,21 @@ use metrics::counter;
 use roost_store::Inflow;
 use roost_types::Env;
 
-const FIRST_GUESS: Duration = Duration::from_millis(25);
-const LEAST_MEDIAN: Duration = Duration::from_millis(2);
-/// To cancel a read closes its connection, so a loser up to this size runs to its end.
-const CHEAP_BYTES: usize = 128 << 10;
+use crate::tuning::{INITIAL_HEDGE_DELAY, MIN_HEDGE_DELAY, SMALL_READ_CHUNKS};
 
-/// One host's idea of how long a read should take to begin.
+/// One host's estimate of how long a read should take to begin.
 pub(crate) struct Hedger {
     median_nanos: AtomicU64,
 }
 
-struct Attempt<T, E> {
+/// One of the two copies of a read.
+struct ReadCopy<T, E> {
     inflow: Arc<Inflow>,
     read: MaybeDone<BoxFuture<'static, Result<T, E>>>,
 }
 
-impl<T, E> Attempt<T, E> {
-    /// Waits for the first byte, and says so; or for a failure that comes before it.
+impl<T, E> ReadCopy<T, E> {
+    /// Returns true at the first byte, or false if the read fails before that.
     async fn begins(&mut self) -> bool {
         tokio::select! {
             biased;
@@ -46,21 +44,21 @@ impl<T, E> Attempt<T, E> {
 
 impl Hedger {
     pub fn new() -> Self {
-        Self { median_nanos: AtomicU64::new(FIRST_GUESS.as_nanos() as u64) }
+        Self { median_nanos: AtomicU64::new(INITIAL_HEDGE_DELAY.as_nanos() as u64) }
     }
 
-    /// Runs a read of that many bytes, and a second copy if it is late and `admit_hedge` gives a
+    /// Runs a read of that many chunks, and a second copy if it is late and `admit_hedge` gives a
     /// permit.
     pub async fn run<T: Send + 'static, E: Send + 'static, P>(
         &self,
         env: &Env,
-        bytes: usize,
+        chunks: usize,
         admit_hedge: impl FnOnce() -> Option<P>,
         read: impl Fn(Arc<Inflow>) -> BoxFuture<'static, Result<T, E>>,
     ) -> Result<T, E> {
         let attempt = || {
             let inflow = Arc::new(Inflow::default());
-            Attempt { read: maybe_done(read(inflow.clone())), inflow }
+            ReadCopy { read: maybe_done(read(inflow.clone())), inflow }
         };
         let mut first = attempt();
         let median = Duration::from_nanos(self.median_nanos.load(Ordering::Relaxed));
@@ -71,13 +69,13 @@ impl Hedger {
         };
         counter!("roost_chunks_hedged_reads_total").increment(1);
         let mut second = attempt();
-        // The second's failure is no news while the first may still succeed.
+        // A failure of the second copy is ignored, because the first may still succeed.
         let (winner, loser) = tokio::select! {
             biased;
             _ = first.begins() => (first, second),
             true = second.begins() => (second, first),
         };
-        if let Some(loser) = Some(loser).filter(|_| bytes <= CHEAP_BYTES) {
+        if let Some(loser) = Some(loser).filter(|_| chunks <= SMALL_READ_CHUNKS) {
             env.spawn(async move { drop(loser.outcome().await) });
         }
         winner.outcome().await
@@ -87,7 +85,7 @@ impl Hedger {
     fn learn(&self, was_slower: bool) {
         let median = self.median_nanos.load(Ordering::Relaxed);
         let next = if was_slower { median + median / 32 } else { median - median / 33 };
-        self.median_nanos.store(next.max(LEAST_MEDIAN.as_nanos() as u64), Ordering::Relaxed);
+        self.median_nanos.store(next.max(MIN_HEDGE_DELAY.as_nanos() as u64), Ordering::Relaxed);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Checking all of a manifest against the bucket, for `roost fsck`. No cache takes part.
+//! Verifies all of a manifest against the bucket, for `roost fsck`. No cache takes part.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,34 +7,32 @@ use futures::{StreamExt, stream};
 use roost_store::{Bucket, Class, StoreError};
 use roost_types::PAGE_BYTES;
 
-use crate::fetch::{Fetched, GAP_CHUNKS, read_slots};
+use crate::fetch::{Fetched, read_chunks};
 use crate::manifest::{Layer, Layout};
-use crate::map::overlay;
-use crate::node::{Entry, Node};
+use crate::map::{Entry, Node, overlay};
 use crate::pack::{Chunk, Extent, PackNumber, SIDE_PACK_CHUNKS};
 use crate::prefetch::PageList;
 use crate::references::References;
+use crate::tuning::{BULK_GAP_CHUNKS, PARALLEL_PACKS};
 use crate::{Manifest, PackId, Page, ReadError};
 
-const PARALLEL_READS: usize = 8;
-
-/// What [`audit`] found.
+/// What [`verify`] found.
 #[derive(Clone, Debug, Default)]
-pub struct Audit {
+pub struct Verification {
     /// Each pack that the manifest refers to.
     pub packs: BTreeMap<PackId, PackUse>,
     /// How many pages are not zero.
     pub pages: u64,
-    /// Empty if all is well.
+    /// What is wrong. It is empty if all is well.
     pub problems: Vec<Problem>,
 }
 
 /// How much of a pack one manifest uses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PackUse {
-    /// In chunks that it refers to: pages, map and working set.
+    /// The size of the chunks that it refers to: pages, map and working set.
     pub live_bytes: u64,
-    /// In all the chunks that were written there for this space.
+    /// The size of all the chunks that were written there for this space.
     pub written_bytes: u64,
 }
 
@@ -76,16 +74,16 @@ impl fmt::Display for Problem {
 ///
 /// The pages behind a lost part of the map cannot be checked. A manifest that a later commit has
 /// replaced may rightly have lost packs, so read its record again before you believe a problem.
-pub async fn audit(bucket: &Bucket, manifest: &Manifest) -> Result<Audit, StoreError> {
+pub async fn verify(bucket: &Bucket, manifest: &Manifest) -> Result<Verification, StoreError> {
     let layout = &*manifest.0;
-    let mut auditor = Auditor { bucket, layout, tallies: BTreeMap::new(), malformed: false };
+    let mut verifier = Verifier { bucket, layout, tallies: BTreeMap::new(), malformed: false };
     let mut list = Vec::new();
-    auditor.check(layout.working_set.clone(), |bytes| list.push(*bytes)).await?;
-    auditor.malformed |= PageList::decode(&list, u64::MAX).is_err();
+    verifier.check(layout.working_set.clone(), |bytes| list.push(*bytes)).await?;
+    verifier.malformed |= PageList::decode(&list, u64::MAX).is_err();
 
     let (mut view, mut whole_map) = (Vec::new(), true);
     for layer in &layout.layers {
-        let entries = auditor.entries(layer).await?;
+        let entries = verifier.entries(layer).await?;
         whole_map = entries.len() as u64 == layer.entries;
         view = overlay(view, entries);
         if !whole_map {
@@ -95,8 +93,8 @@ pub async fn audit(bucket: &Bucket, manifest: &Manifest) -> Result<Audit, StoreE
     }
     let chunks: Vec<Chunk> = view.into_iter().filter_map(|(_, chunk)| chunk).collect();
     let pages = chunks.len() as u64;
-    auditor.check(chunks, |_| {}).await?;
-    Ok(Audit { pages, ..auditor.report(whole_map) })
+    verifier.check(chunks, |_| {}).await?;
+    Ok(Verification { pages, ..verifier.report(whole_map) })
 }
 
 #[derive(Clone, Copy, Default)]
@@ -107,14 +105,14 @@ struct Tally {
     damaged: u64,
 }
 
-struct Auditor<'a> {
+struct Verifier<'a> {
     bucket: &'a Bucket,
     layout: &'a Layout,
     tallies: BTreeMap<PackNumber, Tally>,
     malformed: bool,
 }
 
-impl Auditor<'_> {
+impl Verifier<'_> {
     async fn entries(&mut self, layer: &Layer) -> Result<Vec<Entry>, StoreError> {
         let (mut level, mut entries) = (Vec::from_iter(layer.root()), Vec::new());
         while !level.is_empty() {
@@ -142,20 +140,20 @@ impl Auditor<'_> {
         self.malformed |= chunks.iter().any(|chunk| layout.pack(chunk.place).is_err());
         chunks.retain(|chunk| layout.pack(chunk.place).is_ok());
         for chunk in &chunks {
-            self.tallies.entry(chunk.place.pack).or_default().references.add(chunk.place.slot);
+            self.tallies.entry(chunk.place.pack).or_default().references.add(chunk.place.index);
         }
         chunks.sort_unstable();
         chunks.dedup();
         let places = chunks.iter().map(|chunk| chunk.place);
-        let plan = Extent::cover(places, SIDE_PACK_CHUNKS, |_| 4 * GAP_CHUNKS);
+        let plan = Extent::cover(places, SIDE_PACK_CHUNKS, |_| BULK_GAP_CHUNKS);
         let reads = stream::iter(plan).map(|(extent, count)| async move {
             let pack = &layout.packs[&extent.pack];
-            let slots = pack.start + extent.first..pack.start + extent.slots().end;
+            let indexes = pack.start + extent.first..pack.start + extent.indexes().end;
             let bytes =
-                read_slots(bucket, pack, &slots, &Default::default(), Class::Background).await;
-            (extent.pack, count, bytes.map(|bytes| Fetched::new(pack, &slots, bytes)))
+                read_chunks(bucket, pack, &indexes, &Default::default(), Class::Background).await;
+            (extent.pack, count, bytes.map(|bytes| Fetched::new(pack, &indexes, bytes)))
         });
-        let (mut reads, mut rest) = (reads.buffered(PARALLEL_READS), chunks.iter());
+        let (mut reads, mut rest) = (reads.buffered(PARALLEL_PACKS), chunks.iter());
         while let Some((number, count, fetched)) = reads.next().await {
             let tally = self.tallies.entry(number).or_default();
             for chunk in rest.by_ref().take(count) {
@@ -172,27 +170,27 @@ impl Auditor<'_> {
         Ok(())
     }
 
-    fn report(&self, whole_map: bool) -> Audit {
-        let mut audit = Audit::default();
+    fn report(&self, whole_map: bool) -> Verification {
+        let mut report = Verification::default();
         for (number, pack) in &self.layout.packs {
             let tally = self.tallies.get(number).copied().unwrap_or_default();
             let live_bytes = tally.live * PAGE_BYTES as u64;
-            let written_bytes = u64::from(pack.slots) * PAGE_BYTES as u64;
-            audit.packs.insert(pack.id.clone(), PackUse { live_bytes, written_bytes });
+            let written_bytes = u64::from(pack.count) * PAGE_BYTES as u64;
+            report.packs.insert(pack.id.clone(), PackUse { live_bytes, written_bytes });
             let id = || pack.id.clone();
             if tally.missing > 0 {
-                audit.problems.push(Problem::Missing { pack: id(), chunks: tally.missing });
+                report.problems.push(Problem::Missing { pack: id(), chunks: tally.missing });
             }
             if tally.damaged > 0 {
-                audit.problems.push(Problem::Damaged { pack: id(), chunks: tally.damaged });
+                report.problems.push(Problem::Damaged { pack: id(), chunks: tally.damaged });
             }
             if whole_map && tally.references != pack.references {
-                audit.problems.push(Problem::Miscounted(id()));
+                report.problems.push(Problem::Miscounted(id()));
             }
         }
-        if self.malformed || !whole_map && audit.problems.is_empty() {
-            audit.problems.push(Problem::Malformed);
+        if self.malformed || !whole_map && report.problems.is_empty() {
+            report.problems.push(Problem::Malformed);
         }
-        audit
+        report
     }
 }

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use crate::draft::Batch;
+use super::writer::{Batch, PackWriter};
 use crate::hash::{Hash, hash_pages};
-use crate::manifest::{Layer, Layout, Pack};
-use crate::node::{Entry, FANOUT, Node};
-use crate::pack::{Chunk, Extent, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::manifest::{Layer, Layout};
+use crate::map::{Entry, FANOUT, Node};
+use crate::pack::{Chunk, Extent, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
 use crate::references::References;
-use crate::{Draft, DraftError, Page};
+use crate::{DraftError, Page};
 
-pub(crate) struct Packer<'a> {
-    pub draft: &'a mut Draft,
-    /// Starts as the old manifest and ends as the new. No pack leaves it before the end, so a
+pub(super) struct Packer<'a> {
+    pub writer: &'a mut PackWriter,
+    /// This starts as the old manifest and ends as the new. No pack leaves it before the end, so a
     /// number means one pack in both.
     pub layout: Layout,
     pub pushed: Vec<Hash>,
@@ -24,40 +24,40 @@ pub(crate) struct Packer<'a> {
 }
 
 impl<'a> Packer<'a> {
-    pub fn new(draft: &'a mut Draft, old: &Layout) -> Self {
+    pub fn new(writer: &'a mut PackWriter, old: &Layout) -> Self {
         let (pushed, released, batch) = Default::default();
-        Self { draft, layout: old.clone(), pushed, released, open: 0, batch }
+        Self { writer, layout: old.clone(), pushed, released, open: 0, batch }
     }
 
     /// Makes room for about this many chunks, and a little map.
-    pub fn expect(&mut self, chunks: usize) {
+    pub fn reserve(&mut self, chunks: usize) {
         self.batch.pages.reserve_exact((chunks + 8).min(SIDE_PACK_CHUNKS as usize));
     }
 
     /// Stores a chunk, with one reference to it.
     pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
         if self.batch.pages.len() == SIDE_PACK_CHUNKS as usize {
-            let (id, frames) = self.draft.upload(std::mem::take(&mut self.batch)).await?;
+            let (id, frames) = self.writer.upload(std::mem::take(&mut self.batch)).await?;
             self.layout
                 .packs
                 .entry(self.open)
                 .and_modify(|pack| (pack.id, pack.frames) = (id, frames));
-            self.expect(SIDE_PACK_CHUNKS as usize);
+            self.reserve(SIDE_PACK_CHUNKS as usize);
         }
         while self.batch.pages.is_empty() && self.layout.packs.contains_key(&self.open) {
             self.open += 1;
         }
         let empty = || Pack {
-            id: self.draft.entry.clone(),
+            id: self.writer.entry.clone(),
             start: 0,
-            slots: 0,
+            count: 0,
             references: References::default(),
             frames: None,
         };
         let pack = self.layout.packs.entry(self.open).or_insert_with(empty);
-        let place = Place { pack: self.open, slot: pack.slots };
-        pack.slots += 1;
-        pack.references.add(place.slot);
+        let place = Place { pack: self.open, index: pack.count };
+        pack.count += 1;
+        pack.references.add(place.index);
         self.batch.pages.extend_from_slice(std::slice::from_ref(bytes));
         self.batch.hashes.push(hash);
         self.batch.novel.extend((!self.released.contains(&hash.prefix())).then_some(hash));
@@ -68,7 +68,7 @@ impl<'a> Packer<'a> {
     /// Adds a reference to a chunk that is stored already.
     pub fn share(&mut self, chunk: Chunk) -> Chunk {
         let pack = self.layout.packs.get_mut(&chunk.place.pack);
-        pack.expect("only a chunk that is in use is shared").references.add(chunk.place.slot);
+        pack.expect("only a chunk that is in use is shared").references.add(chunk.place.index);
         chunk
     }
 
@@ -76,11 +76,11 @@ impl<'a> Packer<'a> {
     pub fn release(&mut self, chunk: Chunk) -> bool {
         let Some(pack) = self.layout.packs.get_mut(&chunk.place.pack) else {
             // The page could not be read, and overwriting it is the only cure.
-            tracing::error!(entry = %self.draft.entry, "the page map names a pack that it lacks");
+            tracing::error!(entry = %self.writer.entry, "the page map names a pack that it lacks");
             return false;
         };
-        pack.references.remove(chunk.place.slot);
-        let is_own = pack.id.log == self.draft.entry.log;
+        pack.references.remove(chunk.place.index);
+        let is_own = pack.id.log == self.writer.entry.log;
         self.released.extend(is_own.then(|| chunk.hash.prefix()));
         is_own
     }
@@ -114,7 +114,7 @@ impl<'a> Packer<'a> {
     /// Puts what is left into the entry, and drops the packs that nothing refers to.
     pub async fn finish(mut self) -> Layout {
         if !self.batch.pages.is_empty() {
-            let placed = self.draft.append(self.batch).await;
+            let placed = self.writer.append(self.batch).await;
             self.layout
                 .packs
                 .entry(self.open)

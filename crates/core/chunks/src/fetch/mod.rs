@@ -1,5 +1,8 @@
 //! Getting chunks: from the cache, or else from the bucket in few ranged reads, each made once.
 
+mod hedge;
+mod recent;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,53 +14,44 @@ use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use roost_store::{Bucket, Class, Inflow, Speculative, StoreError, Work};
-use roost_types::{Env, PAGE_BYTES};
+use roost_types::Env;
 use tokio::sync::oneshot;
 
-use crate::cache::Admission;
-use crate::hash::{Hash, INLINE_PAGES, hash_pages};
-use crate::hedge::Hedger;
-use crate::manifest::{Layout, Pack};
-use crate::pack::{Chunk, Extent};
-use crate::prefetch::RecentReads;
+use self::hedge::Hedger;
+use self::recent::RecentReads;
+use crate::cache::Segment;
+use crate::hash::{Hash, hash_pages};
+use crate::manifest::Layout;
+use crate::pack::{Chunk, Extent, Pack};
+use crate::tuning::{
+    BATCH_PAGES, GAP_CHUNKS, NEIGHBOUR_PAGES, PARALLEL_READS, READ_CHUNKS, SMALL_READ_CHUNKS,
+};
 use crate::{Cache, PackId, Page, ReadError};
 
-/// The longest read (2 MiB). Longer ranges arrive sooner as several reads.
-pub(crate) const READ_CHUNKS: u32 = 512;
-/// One read spans this many unwanted chunks (64 KiB) rather than become two.
-pub(crate) const GAP_CHUNKS: u32 = 16;
-/// A miss brings this many chunks on each side too. Packs are sorted by page, so they are its
-/// neighbours in the space, and they add little to the time of a read.
-const NEIGHBOUR_CHUNKS: u32 = 8;
-/// A longer read is hashed and cached on another thread: to write new pages of a file costs several
-/// times as much as to hash them, and other machines' requests would wait behind it.
-const INLINE_FETCH_CHUNKS: usize = 32;
-/// How many reads one caller has in flight.
-const PARALLEL_READS: usize = 128;
-/// A read's task ends without a word only when the host is stopping.
+/// A read's task ends without an outcome only when the host is stopping.
 pub(crate) const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
 
-/// A host's way to chunks: its cache, its bucket, and the reads in flight. Clones share it.
+/// A host's source of chunks: its cache, its bucket, and the reads in flight. Clones share it.
 #[derive(Clone)]
-pub struct Chunks(pub(crate) Arc<Parts>);
+pub struct Chunks(pub(crate) Arc<Inner>);
 
-pub(crate) struct Parts {
+pub(crate) struct Inner {
     pub env: Env,
     pub bucket: Bucket,
     pub cache: Cache,
     pub recent_reads: Mutex<RecentReads>,
     hedger: Hedger,
-    flights: Mutex<BTreeMap<PackId, Vec<Flight>>>,
+    reads: Mutex<BTreeMap<PackId, Vec<InFlightRead>>>,
 }
 
-struct Flight {
-    /// Counted from the start of the object.
-    slots: Range<u32>,
+struct InFlightRead {
+    /// These are counted from the start of the object.
+    indexes: Range<u32>,
     class: Class,
-    arrival: Arrival,
+    outcome: SharedRead,
 }
 
-pub(crate) type Arrival = Shared<oneshot::Receiver<Result<Arc<Fetched>, ReadError>>>;
+pub(crate) type SharedRead = Shared<oneshot::Receiver<Result<Arc<Fetched>, ReadError>>>;
 
 /// A range of a pack. It may be shorter than was asked for, and hold anything.
 pub(crate) struct Fetched {
@@ -67,15 +61,15 @@ pub(crate) struct Fetched {
 }
 
 impl Fetched {
-    /// From what [`read_slots`] gave.
-    pub fn new(pack: &Pack, slots: &Range<u32>, stored: Bytes) -> Self {
-        let bytes = pack.unpack(slots, stored);
-        Self { first: slots.start, hashes: hash_pages(bytes.as_chunks().0), bytes }
+    /// Decompresses and hashes what [`read_chunks`] returned.
+    pub fn new(pack: &Pack, indexes: &Range<u32>, stored: Bytes) -> Self {
+        let bytes = pack.unpack(indexes, stored);
+        Self { first: indexes.start, hashes: hash_pages(bytes.as_chunks().0), bytes }
     }
 
     /// The chunk's bytes, if they are what they should be.
     pub fn verified(&self, pack: &Pack, chunk: &Chunk) -> Result<&Page, ReadError> {
-        let at = (pack.start + chunk.place.slot).checked_sub(self.first).map(|at| at as usize);
+        let at = (pack.start + chunk.place.index).checked_sub(self.first).map(|at| at as usize);
         match at.filter(|&at| self.hashes.get(at) == Some(&chunk.hash)) {
             Some(at) => Ok(&self.bytes.as_chunks().0[at]),
             None => Err(ReadError::Damaged(pack.id.clone())),
@@ -83,15 +77,15 @@ impl Fetched {
     }
 }
 
-/// Reads slots of a pack, counted from the start of the object, straight from the bucket.
-pub(crate) async fn read_slots(
+/// Reads chunks of a pack, counted from the start of the object, straight from the bucket.
+pub(crate) async fn read_chunks(
     bucket: &Bucket,
     pack: &Pack,
-    slots: &Range<u32>,
+    indexes: &Range<u32>,
     inflow: &Inflow,
     class: Class,
 ) -> Result<Bytes, ReadError> {
-    match bucket.stream(&pack.id.key(), pack.bytes_of(slots), inflow, class).await {
+    match bucket.stream(&pack.id.key(), pack.bytes_of(indexes), inflow, class).await {
         Ok(bytes) => Ok(bytes),
         Err(StoreError::NotFound) => Err(ReadError::Missing(pack.id.clone())),
         Err(error) => Err(ReadError::Unavailable(error)),
@@ -101,13 +95,13 @@ pub(crate) async fn read_slots(
 impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
-        Self(Arc::new(Parts {
+        Self(Arc::new(Inner {
             recent_reads: Mutex::default(),
             env,
             bucket,
             cache,
             hedger: Hedger::new(),
-            flights: Mutex::default(),
+            reads: Mutex::default(),
         }))
     }
 
@@ -122,14 +116,15 @@ impl Chunks {
         pages: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if pages <= INLINE_PAGES { work() } else { self.0.env.offload(work).await }
+        if pages <= BATCH_PAGES { work() } else { self.0.env.offload(work).await }
     }
 
-    /// The reads of a pack that someone is waiting for, and their slots in the object.
-    pub(crate) fn awaited_reads_of(&self, id: &PackId) -> Vec<(Range<u32>, Arrival)> {
-        let flights = self.0.flights.lock();
-        let awaited = flights.get(id).into_iter().flatten().filter(|it| it.class == Class::Waiting);
-        awaited.map(|flight| (flight.slots.clone(), flight.arrival.clone())).collect()
+    /// The reads of a pack that someone is waiting for, and the chunks of the object that each
+    /// covers.
+    pub(crate) fn awaited_reads_of(&self, id: &PackId) -> Vec<(Range<u32>, SharedRead)> {
+        let reads = self.0.reads.lock();
+        let awaited = reads.get(id).into_iter().flatten().filter(|it| it.class == Class::Waiting);
+        awaited.map(|read| (read.indexes.clone(), read.outcome.clone())).collect()
     }
 
     /// Joins a read that covers `needed`, or starts one of `wanted`. The read is a task of its own,
@@ -140,66 +135,68 @@ impl Chunks {
         needed: Range<u32>,
         wanted: Range<u32>,
         class: Class,
-        admission: Admission,
-    ) -> Arrival {
-        let mut flights = self.0.flights.lock();
-        let flights = flights.entry(pack.id.clone()).or_default();
+        segment: Segment,
+    ) -> SharedRead {
+        let mut reads = self.0.reads.lock();
+        let reads = reads.entry(pack.id.clone()).or_default();
         // A waiting request must not queue behind a read of a lesser class.
-        let serves = |flight: &&Flight| {
-            (flight.class == class || flight.class == Class::Waiting)
-                && flight.slots.start <= needed.start
-                && needed.end <= flight.slots.end
+        let serves = |read: &&InFlightRead| {
+            (read.class == class || read.class == Class::Waiting)
+                && read.indexes.start <= needed.start
+                && needed.end <= read.indexes.end
         };
-        if let Some(flight) = flights.iter().find(serves) {
-            return flight.arrival.clone();
+        if let Some(read) = reads.iter().find(serves) {
+            return read.outcome.clone();
         }
         let (sender, receiver) = oneshot::channel();
-        let arrival = receiver.shared();
-        flights.push(Flight { slots: wanted.clone(), class, arrival: arrival.clone() });
+        let outcome = receiver.shared();
+        reads.push(InFlightRead { indexes: wanted.clone(), class, outcome: outcome.clone() });
         let (chunks, id, pack) = (self.clone(), pack.id.clone(), pack.clone());
         self.0.env.spawn(async move {
-            let fetched = chunks.fetch(pack, &wanted, class, admission).await;
+            let fetched = chunks.fetch(pack, &wanted, class, segment).await;
             if let Ok(fetched) = &fetched {
-                chunks.0.recent_reads.lock().note(&id, fetched.first, &fetched.hashes);
+                chunks.0.recent_reads.lock().record(&id, fetched.first, &fetched.hashes);
             }
-            let mut all = chunks.0.flights.lock();
-            if let Some(flights) = all.get_mut(&id) {
-                flights.retain(|flight| (&flight.slots, flight.class) != (&wanted, class));
-                if flights.is_empty() {
+            let mut all = chunks.0.reads.lock();
+            if let Some(reads) = all.get_mut(&id) {
+                reads.retain(|read| (&read.indexes, read.class) != (&wanted, class));
+                if reads.is_empty() {
                     all.remove(&id);
                 }
             }
             let _ = sender.send(fetched);
         });
-        arrival
+        outcome
     }
 
     async fn fetch(
         &self,
         pack: Pack,
-        slots: &Range<u32>,
+        indexes: &Range<u32>,
         class: Class,
-        admission: Admission,
+        segment: Segment,
     ) -> Result<Arc<Fetched>, ReadError> {
         let read = |inflow: Arc<Inflow>| {
-            let (bucket, pack, slots) = (self.0.bucket.clone(), pack.clone(), slots.clone());
-            async move { read_slots(&bucket, &pack, &slots, &inflow, class).await }.boxed()
+            let (bucket, pack, indexes) = (self.0.bucket.clone(), pack.clone(), indexes.clone());
+            async move { read_chunks(&bucket, &pack, &indexes, &inflow, class).await }.boxed()
         };
         let bytes = if class == Class::Waiting {
             let admit_hedge = || self.0.bucket.limiter().try_admit(Speculative::Hedge, 1);
-            self.0.hedger.run(&self.0.env, slots.len() * PAGE_BYTES, admit_hedge, read).await?
+            self.0.hedger.run(&self.0.env, indexes.len(), admit_hedge, read).await?
         } else {
             read(Arc::default()).await?
         };
         counter!("roost_chunks_fetches_total").increment(1);
         counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
-        let (wanted, cache) = (slots.clone(), self.0.cache.clone());
+        let (wanted, cache) = (indexes.clone(), self.0.cache.clone());
         let keep = move || {
             let fetched = Fetched::new(&pack, &wanted, bytes);
-            cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, admission);
+            cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, segment);
             Arc::new(fetched)
         };
-        Ok(if slots.len() <= INLINE_FETCH_CHUNKS { keep() } else { self.0.env.offload(keep).await })
+        // Writing new pages of the cache's file costs several times as much as hashing them, and
+        // other machines' requests would wait behind a long read.
+        Ok(if indexes.len() <= SMALL_READ_CHUNKS { keep() } else { self.0.env.offload(keep).await })
     }
 }
 
@@ -257,9 +254,9 @@ impl Source<'_> {
     pub async fn warm_extents(
         &self,
         extents: &[Extent],
-        admission: Admission,
+        segment: Segment,
     ) -> Result<(), ReadError> {
-        let reads = stream::iter(0..extents.len()).map(|at| self.read(extents[at], 0, admission));
+        let reads = stream::iter(0..extents.len()).map(|at| self.read(extents[at], 0, segment));
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
         while let Some(read) = reads.next().await {
             read?;
@@ -283,14 +280,14 @@ impl Source<'_> {
                 (extent, next - count..next)
             })
             .collect();
-        let reads = stream::iter(plan).map(|(extent, indexes)| {
-            self.read(extent, NEIGHBOUR_CHUNKS, Admission::OnTrial)
-                .map(move |fetched| (fetched, indexes))
+        let reads = stream::iter(plan).map(|(extent, members)| {
+            self.read(extent, NEIGHBOUR_PAGES, Segment::Probationary)
+                .map(move |fetched| (fetched, members))
         });
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
-        while let Some((fetched, indexes)) = reads.next().await {
+        while let Some((fetched, members)) = reads.next().await {
             let fetched = fetched?;
-            for (chunk, at) in &wanted[indexes] {
+            for (chunk, at) in &wanted[members] {
                 deliver(*at, fetched.verified(self.layout.pack(chunk.place)?, chunk)?);
             }
         }
@@ -301,16 +298,16 @@ impl Source<'_> {
         &self,
         extent: Extent,
         margin: u32,
-        admission: Admission,
+        segment: Segment,
     ) -> Result<Arc<Fetched>, ReadError> {
         let pack = self.layout.pack(extent.places().next_back().ok_or(ReadError::Malformed)?)?;
-        let Range { start, end } = extent.slots();
+        let Range { start, end } = extent.indexes();
         let needed = pack.start + start..pack.start + end;
         let wanted =
-            pack.start + start.saturating_sub(margin)..pack.start + pack.slots.min(end + margin);
+            pack.start + start.saturating_sub(margin)..pack.start + pack.count.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
-        let arrival =
-            self.chunks.join_or_start(pack, needed, pack.widen(wanted), self.class, admission);
-        arrival.await.unwrap_or(Err(STOPPING))
+        let outcome =
+            self.chunks.join_or_start(pack, needed, pack.widen(wanted), self.class, segment);
+        outcome.await.unwrap_or(Err(STOPPING))
     }
 }

@@ -1,0 +1,90 @@
+//! A commit: the packs that it writes, and what happens once it has landed.
+//!
+//! A [`Draft`] has `prepare` work out each space's new manifest. That asks `compaction` which old
+//! chunks to move, has the `packer` give every chunk a place, and has `recount` check the counts of
+//! references. The `writer` turns the chunks into bytes, and uploads those that overflow the entry.
+
+mod compaction;
+mod packer;
+mod prepare;
+mod recount;
+mod writer;
+
+use bytes::Bytes;
+use roost_store::Class;
+use roost_types::{LogName, Position};
+
+use self::prepare::{Outcome, prepare};
+use self::writer::PackWriter;
+use crate::hash::Hash;
+use crate::pack::Chunk;
+use crate::{Chunks, DraftError, Frozen, Manifest, PackId, Space};
+
+/// One commit of one or more spaces. Dropping it loses nothing, and stops its uploads.
+pub struct Draft {
+    writer: PackWriter,
+    advances: Vec<Advance>,
+}
+
+/// A space's part in a commit.
+#[derive(Clone, Debug)]
+pub struct Added {
+    /// What the entry's record should hold for it.
+    pub manifest: Manifest,
+    /// Whether any page differs from the last commit. The manifest may differ even if none does.
+    pub changed: bool,
+}
+
+/// A commit that is ready to be written. Dropping it loses nothing.
+#[must_use = "call `committed` once the entry has landed"]
+pub struct Staged {
+    chunks: Chunks,
+    advances: Vec<Advance>,
+}
+
+struct Advance {
+    space: Space,
+    manifest: Manifest,
+    writes: u64,
+    superseded: Vec<Hash>,
+    hot: Vec<Chunk>,
+}
+
+impl Draft {
+    /// An empty draft of the entry at `position`. Its bucket calls are of this `class`; one of
+    /// [`Class::Waiting`] never waits for a read only to compact.
+    pub fn new(chunks: &Chunks, log: LogName, position: Position, class: Class) -> Self {
+        let writer = PackWriter::new(chunks, PackId { log, position, side: None }, class);
+        Self { writer, advances: Vec::new() }
+    }
+
+    /// Adds a space, once. Add the one that changes most first: a space knows how much of a shared
+    /// pack lies before its own part, and moves out when that is much.
+    pub async fn add(&mut self, frozen: &Frozen) -> Result<Added, DraftError> {
+        let earlier = self.advances.iter().flat_map(|it| it.manifest.0.packs.values());
+        let shared = earlier.map(|pack| &pack.id).collect();
+        let Outcome { manifest, changed, superseded, hot } =
+            prepare(&mut self.writer, frozen, shared).await?;
+        let (space, writes) = (frozen.space.clone(), frozen.writes);
+        self.advances.push(Advance { space, manifest: manifest.clone(), writes, superseded, hot });
+        Ok(Added { manifest, changed })
+    }
+
+    /// Waits until the side packs are durable. The entry's object must begin with these bytes.
+    pub async fn finish(self) -> Result<(Vec<Bytes>, Staged), DraftError> {
+        let chunks = self.writer.chunks.clone();
+        Ok((self.writer.finish().await?, Staged { chunks, advances: self.advances }))
+    }
+}
+
+impl Staged {
+    /// Moves the spaces to their new manifests, once the entry has landed. The packs that those
+    /// manifests dropped may be deleted only after this.
+    pub fn committed(self) {
+        for Advance { space, manifest, writes, superseded, hot } in self.advances {
+            space.advance(manifest.clone(), writes);
+            self.chunks.0.cache.supersede(&superseded);
+            space.background().keep_cached(manifest, hot);
+        }
+    }
+}

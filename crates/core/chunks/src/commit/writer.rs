@@ -1,0 +1,120 @@
+//! Turns batches of chunks into the body of a log entry, and into side packs that go ahead of it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use metrics::counter;
+use roost_store::{Class, Condition, StoreError};
+use roost_types::Task;
+use tokio::sync::oneshot;
+
+use crate::cache::Segment;
+use crate::frames::{self, Frames, Offset};
+use crate::hash::Hash;
+use crate::tuning::PARALLEL_PACKS;
+use crate::{Chunks, DraftError, PackId, Page};
+
+/// Chunks on their way into a pack.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub pages: Vec<Page>,
+    pub hashes: Vec<Hash>,
+    /// The hashes of those that are not merely moving within their space.
+    pub novel: Vec<Hash>,
+}
+
+/// The packs of one commit. Dropping it stops its uploads.
+pub(super) struct PackWriter {
+    pub chunks: Chunks,
+    /// The entry that this will be.
+    pub entry: PackId,
+    pub class: Class,
+    body: Vec<Bytes>,
+    body_end: Offset,
+    next_tag: u64,
+    uploads: VecDeque<(Task, oneshot::Receiver<Result<(), StoreError>>)>,
+    /// Once an upload has failed, manifests given out earlier may name a pack that is not there.
+    failure: Option<StoreError>,
+}
+
+impl PackWriter {
+    pub fn new(chunks: &Chunks, entry: PackId, class: Class) -> Self {
+        Self {
+            chunks: chunks.clone(),
+            entry,
+            class,
+            body: Vec::new(),
+            body_end: Offset::default(),
+            next_tag: chunks.0.env.random(),
+            uploads: VecDeque::new(),
+            failure: None,
+        }
+    }
+
+    /// Waits until the side packs are durable, and returns the entry's body.
+    pub async fn finish(mut self) -> Result<Vec<Bytes>, DraftError> {
+        self.await_uploads(0).await?;
+        Ok(self.body)
+    }
+
+    /// Puts chunks into the entry itself, and says how many are there before them.
+    pub async fn append(&mut self, batch: Batch) -> (u32, Option<Arc<Frames>>) {
+        let (start, count) = (self.body_end, batch.pages.len() as u32);
+        let (bytes, frames) = self.encode(batch, start, Segment::Protected).await;
+        self.body_end = Offset { chunks: start.chunks + count, bytes: start.bytes + bytes.len() };
+        self.body.push(bytes);
+        (start.chunks, frames)
+    }
+
+    /// Starts to write chunks as a side pack.
+    pub async fn upload(
+        &mut self,
+        batch: Batch,
+    ) -> Result<(PackId, Option<Arc<Frames>>), DraftError> {
+        self.await_uploads(PARALLEL_PACKS - 1).await?;
+        let id = PackId { side: Some(self.next_tag), ..self.entry.clone() };
+        self.next_tag = self.next_tag.wrapping_add(1);
+        let (bytes, frames) = self.encode(batch, Offset::default(), Segment::Probationary).await;
+        let (bucket, key, class) = (self.chunks.0.bucket.clone(), id.key(), self.class);
+        let (sender, receiver) = oneshot::channel();
+        let task = self.chunks.0.env.spawn_owned(async move {
+            // The key is this draft's alone and always gets these bytes, so trying twice is safe.
+            let put = || bucket.put(&key, vec![bytes.clone()], Condition::None, class);
+            let outcome = match put().await {
+                Err(StoreError::Unknown(_)) => put().await,
+                outcome => outcome,
+            };
+            let _ = sender.send(outcome.map(drop));
+        });
+        self.uploads.push_back((task, receiver));
+        counter!("roost_chunks_side_packs_total").increment(1);
+        Ok((id, frames))
+    }
+
+    /// Compresses a batch. Its chunks go into the cache at once: a chunk is named by its hash, so
+    /// it is right whether or not the commit lands.
+    async fn encode(
+        &self,
+        batch: Batch,
+        at: Offset,
+        segment: Segment,
+    ) -> (Bytes, Option<Arc<Frames>>) {
+        let (cache, count) = (self.chunks.0.cache.clone(), batch.pages.len());
+        let keep = move || {
+            cache.share(&batch.novel);
+            cache.insert(&batch.hashes, &batch.pages, segment);
+            frames::pack(batch.pages, at)
+        };
+        // A page takes some four times as long to compress as to hash.
+        self.chunks.compute(4 * count, keep).await
+    }
+
+    async fn await_uploads(&mut self, leave: usize) -> Result<(), DraftError> {
+        while self.failure.is_none() && self.uploads.len() > leave {
+            self.failure = (&mut self.uploads[0].1).await.unwrap_or(Err(StoreError::Busy)).err();
+            self.uploads.pop_front();
+        }
+        self.failure.clone().map_or(Ok(()), |error| Err(DraftError::Upload(error)))
+    }
+}

@@ -1,0 +1,124 @@
+//! The tunables of the chunk store. A chunk is one page, so 256 chunks are a mebibyte.
+//!
+//! Sizes that are part of a stored format stand beside that format instead.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use roost_types::PAGE_BYTES;
+
+// Threads.
+
+/// The most pages that are handled in one step (some 200 µs of hashing): on a thread that serves
+/// requests, under the cache's lock, in one system call, or for one fault of a guest.
+pub const BATCH_PAGES: usize = 256;
+
+// One system call takes a buffer for each page, and Linux's `IOV_MAX` is 1,024.
+const _: () = assert!(BATCH_PAGES <= 1024);
+
+// Bucket reads and writes.
+
+/// The longest read. On S3 it takes about twice as long as a single page, and a longer range
+/// arrives sooner as several reads. It is also the size of an aligned readahead window, and the
+/// most that a guest's first miss may set off in the background.
+pub const READ_CHUNKS: u32 = 512;
+/// A read up to this size is cheap. It is hashed and cached without a change of thread, and the
+/// slower copy of a hedged one runs to its end, because cancelling it would close its connection.
+pub const SMALL_READ_CHUNKS: usize = 32;
+/// How many pages count as one page's neighbours. They add little to the time of a read or a fault,
+/// so they are brought in along with it.
+pub const NEIGHBOUR_PAGES: u32 = 8;
+/// A read spans up to this many unwanted chunks rather than become two. Two reads that are closer
+/// would overlap in their neighbours.
+pub const GAP_CHUNKS: u32 = 2 * NEIGHBOUR_PAGES;
+/// The same for bulk reads, which prefetch or verify, and for which the number of reads counts for
+/// more than their bytes.
+pub const BULK_GAP_CHUNKS: u32 = READ_CHUNKS / 4;
+/// How many reads one caller has in flight.
+pub const PARALLEL_READS: usize = 128;
+/// How many whole packs one commit or one verification has in memory and in flight.
+pub const PARALLEL_PACKS: usize = 8;
+/// A read is hedged after the host's median time to the first byte. The estimate starts here.
+pub const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// The estimate never falls below this.
+pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
+
+// The working set.
+
+/// The most pages that are brought in before a guest runs (64 MiB).
+pub const MAX_WORKING_SET_PAGES: usize = 16_384;
+/// How many pages on each side of a run are kept cached with it, because working sets drift.
+pub const MARGIN_PAGES: u64 = 1;
+/// A trusted page is sampled, by being staged, at one wake in this many.
+pub const SAMPLE_PERIOD_WAKES: u64 = 4;
+/// Where nothing can be staged, a trusted page is sampled, by being left out, at one wake in this
+/// many. A page that then goes unused is kept for as long again: a kernel's timers use some pages
+/// only now and then, and each that a cold wake lacks costs a round trip.
+pub const UNSTAGED_SAMPLE_PERIOD_WAKES: u64 = 16;
+/// A wake that uses less than one in this many of the staged pages says little about them.
+pub const QUIET_ONE_IN: usize = 8;
+/// Neighbours are worth staging if one in this many gets used, since a fault costs that much more.
+pub const DRIFT_ONE_IN: usize = 64;
+/// For how many wakes neighbours are staged after the set was last seen to drift. A new set is
+/// assumed to drift for half as long, because finding that out by faults costs far more.
+pub const DRIFT_MEMORY_WAKES: u8 = 4;
+
+// Prefetching.
+
+/// A cold wake reads all of a space whose packs have no more than this (8 MiB).
+pub const SMALL_SPACE_CHUNKS: u32 = 2048;
+/// It does not if that adds less than this to what it reads anyway, for the rest is mostly garbage.
+pub const MIN_REMAINDER_CHUNKS: u32 = 128;
+/// A host remembers the hashes at up to twice this many places that it has read (2 MiB of memory).
+pub const RECENT_PLACES: usize = 131_072;
+/// The most that is fetched ahead of a guest that reads its memory in order (16 MiB).
+pub const MAX_READAHEAD_PAGES: u64 = 4096;
+/// How much background prefetching each miss pays for (64 MiB). A 10 Gbit/s link carries about that
+/// much while the guest waits for a leaf of the map and then for its page.
+pub const PREFETCH_CHUNKS_PER_MISS: u64 = 16_384;
+/// Nothing larger is prefetched in the background, so the host's limit has room for two spaces.
+pub const MAX_PREFETCH_CHUNKS: u64 = roost_store::MAX_PREFETCH_BYTES / 2 / PAGE_BYTES as u64;
+/// A prefetch that evicts chunks keeps its permit for this long afterwards. A host whose cache is
+/// too small would otherwise fetch the same spaces over and over at full speed.
+pub const EVICTION_PAUSE: Duration = Duration::from_secs(4);
+
+// Caches.
+
+/// How many parsed nodes of its map a running space keeps (some 600 KiB).
+pub const CACHED_NODES: usize = 128;
+/// Each revolution of the cache's clock hand evicts the oldest one chunk in this many.
+pub const EVICT_ONE_IN: usize = 16;
+/// How many chunks are sampled to find the age at which to evict.
+pub const AGE_SAMPLES: usize = 512;
+/// Probationary chunks replace one another once they have one block of the cache in this many.
+pub const PROBATIONARY_ONE_IN: usize = 10;
+/// Up to this many overwritten chunks stay cached (16 MiB), in case a fork still reads them.
+pub const MAX_SUPERSEDED_CHUNKS: usize = 4096;
+/// After a failed write, this many chunks replace others before the file may try to grow again.
+pub const DISK_FULL_INSERTS: u32 = 1024;
+
+// Compaction. `commit::compaction` explains the three rules.
+
+/// How many reads the wake rule lets a cold wake take, besides those that its size calls for.
+pub const WAKE_READS: usize = 12;
+/// The wake rule leaves alone a read that brings this many of an ancestor's chunks.
+pub const SHARED_READ_CHUNKS: usize = 64;
+/// Each 100 changed chunks earn this much credit for writing maps and for the wake rule.
+pub const CREDIT_PERCENT: i64 = 135;
+/// No more credit than this can be saved up.
+pub const MAX_CREDIT_CHUNKS: i64 = 256;
+/// The space rule starts when packs hold the upper number of chunks for each 100 live ones, and
+/// stops at the lower. It ignores garbage that is no larger than a read's gap.
+pub const SPACE_PERCENT: Range<u64> = 155..175;
+/// The count rule's tiers of packs, in live chunks. A larger pack is left alone.
+pub const TIERS: [Range<u32>; 3] = [0..4, 4..32, 32..256];
+/// The count rule starts when the tiers have this many packs in all.
+pub const MAX_SMALL_PACKS: usize = 36;
+/// The space and count rules move at most this much in one commit, or twice what changed. That
+/// bounds how long a commit takes, and lets a small one remain one bucket write.
+pub const MAX_MOVED_CHUNKS: u64 = 768;
+/// A layer of the map is merged into the next once the next has at most this many times its
+/// entries.
+pub const LAYER_RATIO: u64 = 3;
+/// A cold wake reads up to this many inner nodes of a large layer, which is enough for 1.7 GiB.
+pub const WAKE_INNER_NODES: u64 = 64;
