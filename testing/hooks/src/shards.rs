@@ -17,7 +17,7 @@ use roost_types::{Env, Instant};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use roost_store::{
-    Backend, Condition, ConnectError, ETag, Inflow, MAX_PAGE_OBJECTS, Object, Page, Part,
+    Backend, Condition, ConnectError, ETag, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody,
     S3Backend, StoreError,
 };
 
@@ -130,7 +130,12 @@ impl Backend for Shards {
         self.servers[home].get(key, part).await
     }
 
-    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+    async fn stream(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        to: &PartialBody,
+    ) -> Result<(), StoreError> {
         let home = self.home(key);
         let _turn = self.turn(home).await?;
         self.servers[home].stream(key, range, to).await

@@ -299,7 +299,7 @@ impl Log {
         loop {
             let (bucket, body, condition) = (&self.fence.bucket, body.clone(), condition.clone());
             let written = match is_hurried && failures == 0 {
-                true => bucket.put_twice(&key, body, condition, class).await,
+                true => bucket.put_hedged(&key, body, condition, class).await,
                 false => bucket.put(&key, body, condition, class).await,
             };
             let error = match written {

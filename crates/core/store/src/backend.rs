@@ -17,7 +17,7 @@ pub struct ETag(pub String);
 /// What must hold for a write to take effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
-    /// Nothing.
+    /// The write is unconditional.
     None,
     /// There is no object at the key.
     Absent,
@@ -47,26 +47,26 @@ pub struct Object {
     pub size: u64,
 }
 
-/// The bytes of a read, as far as they have come.
+/// The bytes of a read, as far as they have arrived.
 #[derive(Debug, Default)]
-pub struct Inflow {
+pub struct PartialBody {
     pieces: Mutex<Vec<Bytes>>,
     more: Notify,
 }
 
-impl Inflow {
+impl PartialBody {
     /// Adds the next piece.
     pub fn push(&self, piece: Bytes) {
         self.pieces.lock().push(piece);
         self.more.notify_waiters();
     }
 
-    /// How many have come.
+    /// How many bytes have arrived.
     pub fn bytes(&self) -> u64 {
         self.pieces.lock().iter().map(|piece| piece.len() as u64).sum()
     }
 
-    /// Completes once any have.
+    /// Completes once the first bytes have arrived.
     pub async fn begun(&self) {
         let more = self.more.notified();
         if self.pieces.lock().is_empty() {
@@ -109,10 +109,10 @@ pub enum StoreError {
     /// The condition did not hold, which includes [`Condition::Matches`] on a missing key.
     #[error("the write's condition did not hold")]
     Refused,
-    /// No effect: the store asked us to slow down, or the host's own limiter shed the call.
+    /// The call had no effect: the store asked us to slow down, or the limiter shed it.
     #[error("the bucket is busy")]
     Busy,
-    /// No effect: the call was never sent, or was denied.
+    /// The call had no effect: it was never sent, or was denied.
     #[error("the bucket cannot be reached: {0}")]
     Unreachable(String),
     /// A write may have landed, or may land later.
@@ -126,8 +126,14 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads part of an object.
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError>;
 
-    /// Reads a [`Part::Range`], and shows its bytes as they come. Those count even if this fails.
-    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+    /// Reads a [`Part::Range`], and adds its bytes to `to` as they arrive. Those bytes are good
+    /// even if the call then fails.
+    async fn stream(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        to: &PartialBody,
+    ) -> Result<(), StoreError> {
         self.get(key, Part::Range(range)).await.map(|object| to.push(object.bytes))
     }
 

@@ -16,8 +16,8 @@ use crate::tuning::{
     MIN_PROGRESS_BYTES, READ_TIMEOUT, RETRY_BACKOFF, SLOW_CALL, SMALL_CALL_BYTES, TIMEOUT_PER_KIB,
 };
 use crate::{
-    Backend, Class, Condition, ETag, Inflow, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
-    Permit, StoreError, Work,
+    Backend, Class, Condition, ETag, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
+    PartialBody, Permit, StoreError, Work,
 };
 
 /// A host's client for the bucket. Clones share one limiter, and any call may be dropped.
@@ -43,16 +43,16 @@ struct Call<'a> {
     /// How much it will move, if that is known.
     size_bytes: u64,
     /// Shows how far it has got, if that can be seen.
-    inflow: Option<&'a Inflow>,
+    received: Option<&'a PartialBody>,
 }
 
 impl Call<'_> {
     fn new(operation: Operation, class: Class, size_bytes: u64) -> Self {
-        Self { operation, class, size_bytes, inflow: None }
+        Self { operation, class, size_bytes, received: None }
     }
 
     fn progress_bytes(self) -> u64 {
-        self.inflow.map_or(0, Inflow::bytes)
+        self.received.map_or(0, PartialBody::bytes)
     }
 
     /// For how long it may queue and be retried. An attempt in flight is not cut short by this.
@@ -121,7 +121,8 @@ impl Bucket {
         Ok(object)
     }
 
-    /// Reads a range of an object that never changes, by way of an empty `inflow`.
+    /// Reads a range of an object that never changes, into `received`, which must be empty at
+    /// first.
     ///
     /// No byte is fetched twice: an attempt does not time out while it makes progress, and a
     /// retry resumes where it stopped.
@@ -129,18 +130,19 @@ impl Bucket {
         &self,
         key: &str,
         range: Range<u64>,
-        inflow: &Inflow,
+        received: &PartialBody,
         class: Class,
     ) -> Result<Bytes, StoreError> {
         let size_bytes = range.end.saturating_sub(range.start);
-        let call = Call { inflow: Some(inflow), ..Call::new(Operation::Get, class, size_bytes) };
-        let rest = || match range.start + inflow.bytes()..range.end {
+        let call =
+            Call { received: Some(received), ..Call::new(Operation::Get, class, size_bytes) };
+        let rest = || match range.start + received.bytes()..range.end {
             rest if rest.is_empty() => Box::pin(async { Ok(()) }),
-            rest => self.backend.stream(key, rest, inflow),
+            rest => self.backend.stream(key, rest, received),
         };
         self.call_with_retries(call, rest).await?;
-        self.meters.of(Operation::Get, class).bytes.increment(inflow.bytes());
-        Ok(inflow.take())
+        self.meters.of(Operation::Get, class).bytes.increment(received.bytes());
+        Ok(received.take())
     }
 
     /// Writes the pieces of `body`, end to end, as one object, if `condition` holds.
@@ -168,7 +170,7 @@ impl Bucket {
 
     /// Like [`Bucket::put`], but a small write is sent twice at once unless the store is busy, and
     /// the first success counts. So an error may be caused by the other copy, and proves nothing.
-    pub async fn put_twice(
+    pub async fn put_hedged(
         &self,
         key: &str,
         body: Vec<Bytes>,
@@ -292,7 +294,7 @@ impl Bucket {
             }
             // Streamed reads are left out of the baseline. They are what overloads a bucket, and
             // may have done so ever since this host started.
-            (Operation::Get, None) if call.inflow.is_none() => {
+            (Operation::Get, None) if call.received.is_none() => {
                 self.limiter.record_latency(false, now - sent);
             }
             _ => {}

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use roost_types::Env;
 
 pub use backend::{
-    Backend, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+    Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, StoreError,
 };
 pub use bucket::Bucket;
 pub use conditions::ConditionsError;

@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, PutMode, RetryConfig, UpdateVersion};
 
 use crate::{
-    Backend, Condition, ETag, Inflow, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, StoreError,
+    Backend, Condition, ETag, Listed, MAX_PAGE_OBJECTS, Object, Page, Part, PartialBody, StoreError,
 };
 
 /// A bucket, or a prefix within one, on an S3 server.
@@ -169,7 +169,12 @@ impl Backend for S3Backend {
         Ok(Object { bytes: found.bytes().await.map_err(sort)?, etag, size })
     }
 
-    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+    async fn stream(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        to: &PartialBody,
+    ) -> Result<(), StoreError> {
         let options = GetOptions { range: Some(GetRange::Bounded(range)), ..GetOptions::default() };
         let found = match self.store.get_opts(&self.path(key)?, options).await.map_err(sort) {
             // The object has been cut short. That is damage for the reader to find, and no outage.

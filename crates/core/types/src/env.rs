@@ -9,10 +9,8 @@ use futures::future::{AbortHandle, BoxFuture, FutureExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+use crate::tuning::TICK;
 use crate::{FleetFormat, Formats};
-
-/// The beat that [`Env::sleep_coarsely`] keeps to.
-const TICK: Duration = Duration::from_millis(200);
 
 /// A reading of one host's steady clock, which keeps counting while the host is suspended.
 ///

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Code, Error, HostName, Name};
 
-/// Rises whenever a machine changes owner or goes back to saved state, also across reuse of its
-/// name.
+/// A number that rises whenever a machine changes owner or goes back to saved state, also across
+/// reuse of its name.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -47,7 +47,8 @@ impl Life {
     }
 }
 
-/// Names one incarnation of a host, from taking a lease to losing it. Random, and never used again.
+/// Names one incarnation of a host, from taking a lease to losing it. It is random, and never used
+/// again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IncarnationId(pub u64);
 

@@ -62,7 +62,7 @@ checked_name!(
 );
 
 checked_name!(
-    /// A host's `--name`. Several runs may have had the same one.
+    /// A host's `--name`. Several incarnations may have had the same one.
     HostName,
     is_host_name,
     "use 1 to 63 letters, digits, hyphens, underscores and dots"

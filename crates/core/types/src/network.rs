@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 
-/// The largest datagram that still fits a 1,500-byte packet once it is sealed.
+/// The largest datagram that still fits a 1,500-byte packet once it is encrypted.
 pub const MAX_DATAGRAM_BYTES: usize = 1350;
 
 /// Which part of the other host a call is for.

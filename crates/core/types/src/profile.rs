@@ -19,7 +19,7 @@ pub struct Profile {
     pub created_unix_ms: u64,
     /// Whatever its creator wants to find it by.
     pub labels: Pairs,
-    /// Given to every command that is run in it.
+    /// These variables are given to every command that is run in it.
     pub environment: Pairs,
     /// It is not put to sleep for idleness before this, and then `on_timeout` happens.
     pub timeout_unix_ms: Option<u64>,
@@ -30,12 +30,12 @@ pub struct Profile {
 /// What a machine was made for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Anything: it came through Roost's own API.
+    /// It has no special purpose, and came through Roost's own API.
     #[default]
     General,
-    /// To be an E2B sandbox, which gets a timeout whenever a client connects.
+    /// It is an E2B sandbox, which gets a timeout whenever a client connects.
     Sandbox,
-    /// To stay asleep as a copy of another machine, and be forked.
+    /// It stays asleep as a copy of another machine, in order to be forked.
     SnapshotOf(Name),
 }
 
@@ -88,16 +88,16 @@ impl Profile {
 pub struct Sketch(u64);
 
 impl Sketch {
-    /// The one bit that is exact.
+    /// This bit marks a snapshot. No label sets it, so it has no false positives.
     const SNAPSHOT: u64 = 1 << 63;
     const BITS_PER_LABEL: usize = 5;
 
-    /// Stands for having all of `labels`.
+    /// The sketch of a machine that has all of `labels`.
     pub fn of_labels(labels: &Pairs) -> Self {
         Self(labels.iter().fold(0, |bits, (name, value)| bits | Self::bits(name, value)))
     }
 
-    /// Stands for being a snapshot: of `parent`, if one is given.
+    /// The sketch of a snapshot, and of one of `parent` if that is given.
     pub fn of_snapshots(parent: Option<&Name>) -> Self {
         Self(Self::SNAPSHOT | parent.map_or(0, |parent| Self::bits("", parent.as_str())))
     }

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, IncarnationId, LogName, Name, Position, Settings};
 
-/// A whole record of what one log said at one position. It tells where to look and proves nothing.
+/// A whole record of what one log said at one position. It is a hint of where to look, and only the
+/// bucket decides. Rows form a last-write-wins map, which is a CRDT.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     /// The log.

@@ -12,6 +12,8 @@ pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
 pub const REQUEST_DEADLINE: Duration = fraction(PROMISED_WAIT, 9, 10);
 /// Clients are promised that a saved root disk is never more than this much older than an answer.
 pub const PROMISED_DISK_AGE: Duration = Duration::from_secs(60);
+/// Periodic background tasks wake together, at multiples of this. See `Env::sleep_coarsely`.
+pub(crate) const TICK: Duration = Duration::from_millis(200);
 
 // A request that arrives as its machine's host dies must be able to wait out that host's lease.
 const _: () = assert!(is_shorter(fraction(LEASE_TERM, 2, 1), REQUEST_DEADLINE));

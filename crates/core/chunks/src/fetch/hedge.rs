@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use metrics::counter;
-use roost_store::Inflow;
+use roost_store::PartialBody;
 use roost_types::Env;
 
 use crate::tuning::{INITIAL_HEDGE_DELAY, MIN_HEDGE_DELAY, SMALL_READ_CHUNKS};
@@ -19,7 +19,7 @@ pub(crate) struct Hedger {
 
 /// One of the two copies of a read.
 struct ReadCopy<T, E> {
-    inflow: Arc<Inflow>,
+    received: Arc<PartialBody>,
     read: MaybeDone<BoxFuture<'static, Result<T, E>>>,
 }
 
@@ -29,7 +29,7 @@ impl<T, E> ReadCopy<T, E> {
         tokio::select! {
             biased;
             () = &mut self.read => matches!(self.read, MaybeDone::Done(Ok(_))),
-            () = self.inflow.begun() => true,
+            () = self.received.begun() => true,
         }
     }
 
@@ -54,11 +54,11 @@ impl Hedger {
         env: &Env,
         chunks: usize,
         admit_hedge: impl FnOnce() -> Option<P>,
-        read: impl Fn(Arc<Inflow>) -> BoxFuture<'static, Result<T, E>>,
+        read: impl Fn(Arc<PartialBody>) -> BoxFuture<'static, Result<T, E>>,
     ) -> Result<T, E> {
         let attempt = || {
-            let inflow = Arc::new(Inflow::default());
-            ReadCopy { read: maybe_done(read(inflow.clone())), inflow }
+            let received = Arc::new(PartialBody::default());
+            ReadCopy { read: maybe_done(read(received.clone())), received }
         };
         let mut first = attempt();
         let median = Duration::from_nanos(self.median_nanos.load(Ordering::Relaxed));

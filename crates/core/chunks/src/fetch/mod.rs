@@ -13,7 +13,7 @@ use futures::future::Shared;
 use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
-use roost_store::{Bucket, Class, Inflow, Speculative, StoreError, Work};
+use roost_store::{Bucket, Class, PartialBody, Speculative, StoreError, Work};
 use roost_types::Env;
 use tokio::sync::oneshot;
 
@@ -82,10 +82,10 @@ pub(crate) async fn read_chunks(
     bucket: &Bucket,
     pack: &Pack,
     indexes: &Range<u32>,
-    inflow: &Inflow,
+    received: &PartialBody,
     class: Class,
 ) -> Result<Bytes, ReadError> {
-    match bucket.stream(&pack.id.key(), pack.bytes_of(indexes), inflow, class).await {
+    match bucket.stream(&pack.id.key(), pack.bytes_of(indexes), received, class).await {
         Ok(bytes) => Ok(bytes),
         Err(StoreError::NotFound) => Err(ReadError::Missing(pack.id.clone())),
         Err(error) => Err(ReadError::Unavailable(error)),
@@ -176,9 +176,9 @@ impl Chunks {
         class: Class,
         segment: Segment,
     ) -> Result<Arc<Fetched>, ReadError> {
-        let read = |inflow: Arc<Inflow>| {
+        let read = |received: Arc<PartialBody>| {
             let (bucket, pack, indexes) = (self.0.bucket.clone(), pack.clone(), indexes.clone());
-            async move { read_chunks(&bucket, &pack, &indexes, &inflow, class).await }.boxed()
+            async move { read_chunks(&bucket, &pack, &indexes, &received, class).await }.boxed()
         };
         let bytes = if class == Class::Waiting {
             let admit_hedge = || self.0.bucket.limiter().try_admit(Speculative::Hedge, 1);

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, ReadError, Space};
 use roost_store::{
-    Backend, Bucket, Class, Condition, ETag, Inflow, MemoryBackend, Object, Page, Part, StoreError,
+    Backend, Bucket, Class, Condition, ETag, MemoryBackend, Object, Page, Part, PartialBody,
+    StoreError,
 };
 use roost_types::{Env, PAGE_BYTES};
 use tokio::sync::Mutex;
@@ -51,7 +52,7 @@ impl Narrow {
         Chunks::new(self.env.clone(), self.bucket(), cache)
     }
 
-    async fn carry(&self, bytes: &Bytes, to: &Inflow) -> Result<(), StoreError> {
+    async fn carry(&self, bytes: &Bytes, to: &PartialBody) -> Result<(), StoreError> {
         self.env.sleep(READ_TIME).await;
         for (nth, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
             if nth == self.most_pieces {
@@ -70,15 +71,20 @@ impl Narrow {
 impl Backend for Narrow {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
         let object = self.objects.get(key, part).await?;
-        self.carry(&object.bytes, &Inflow::default()).await.map(|()| object)
+        self.carry(&object.bytes, &PartialBody::default()).await.map(|()| object)
     }
 
-    async fn stream(&self, key: &str, range: Range<u64>, to: &Inflow) -> Result<(), StoreError> {
+    async fn stream(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        to: &PartialBody,
+    ) -> Result<(), StoreError> {
         self.carry(&self.objects.get(key, Part::Range(range)).await?.bytes, to).await
     }
 
     async fn put(&self, key: &str, body: Vec<Bytes>, when: Condition) -> Result<ETag, StoreError> {
-        self.carry(&body.concat().into(), &Inflow::default()).await?;
+        self.carry(&body.concat().into(), &PartialBody::default()).await?;
         self.objects.put(key, body, when).await
     }
 

@@ -32,18 +32,18 @@ async fn a_write_sent_twice_is_quicker_and_is_sent_once_to_a_busy_store() {
         bucket.put(&format!("once/{nth}"), Vec::new(), Condition::Absent, class).await.unwrap();
     }
     let once = env.now() - start;
-    let put_twice = async |key: &str| {
-        bucket.put_twice(key, Vec::new(), Condition::Absent, class).await.unwrap();
+    let put_hedged = async |key: &str| {
+        bucket.put_hedged(key, Vec::new(), Condition::Absent, class).await.unwrap();
     };
     for nth in 0..200 {
-        put_twice(&format!("twice/{nth}")).await;
+        put_hedged(&format!("twice/{nth}")).await;
     }
     assert!(env.now() - start - once < once.mul_f64(0.95));
 
     distant.weather().fault = Fault::Answers(StoreError::Busy);
     assert!(bucket.get("once/0", Part::Whole, Class::Lease).await.is_err());
     distant.weather().fault = Fault::None;
-    put_twice("busy").await;
+    put_hedged("busy").await;
     assert_eq!(distant.weather().arrivals.iter().filter(|key| *key == "busy").count(), 1);
 }
 
