@@ -83,9 +83,7 @@ impl Handle {
     }
 
     fn reset(&self, state: &mut State) {
-        if let Some(exchange) =
-            state.exchanges.get_mut(&self.id).filter(|exchange| !exchange.is_broken)
-        {
+        if let Some(exchange) = state.exchanges.get_mut(&self.id).filter(|it| !it.is_broken) {
             exchange.break_off();
             state.send(&Frame::Reset(self.id));
         }
@@ -157,14 +155,9 @@ impl Exchange {
         let Opening { head, whole } = response?;
         let content = whole.map(Content::Whole).unwrap_or_else(|| {
             self.count_stream();
-            Content::Stream(
-                IncomingStream {
-                    handle: self.handle.clone(),
-                    unreported_credit: 0,
-                    requester: Some(self),
-                }
-                .boxed(),
-            )
+            let handle = self.handle.clone();
+            let body = IncomingStream { handle, unreported_credit: 0, requester: Some(self) };
+            Content::Stream(body.boxed())
         });
         Ok(Message { head, content })
     }
@@ -175,9 +168,8 @@ impl Exchange {
         let content = opening.whole.map(Content::Whole).unwrap_or_else(|| {
             // The sender starts with no credit, so it keeps the body until this is first read.
             let handle = exchange.handle.clone();
-            Content::Stream(
-                IncomingStream { handle, unreported_credit: WINDOW_BYTES, requester: None }.boxed(),
-            )
+            let body = IncomingStream { handle, unreported_credit: WINDOW_BYTES, requester: None };
+            Content::Stream(body.boxed())
         });
         (exchange, Message { head: opening.head, content })
     }

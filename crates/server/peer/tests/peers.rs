@@ -312,7 +312,7 @@ async fn an_answer_is_broken_off_when_its_sender_or_its_relay_falls_silent_and_n
         begin(b.address, Some(silent_relay)).await,
     ];
     let _closed = (b_valve.write().await, other_b_valve.write().await, relay_valve.write().await);
-    let ends = join_all(doomed.map(async |mut flow| flow.try_next().await));
+    let ends = join_all(doomed.map(async |mut pieces| pieces.try_next().await));
     let ends = tokio::time::timeout(Duration::from_secs(10), ends).await.unwrap();
     assert!(ends.iter().all(Result::is_err), "{ends:?}");
     tokio::time::timeout(Duration::from_secs(2), quiet.try_next()).await.unwrap_err();

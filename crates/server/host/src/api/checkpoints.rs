@@ -1,4 +1,5 @@
-//! Saved moments of a machine: keeping them, going back to them, and starting new machines from them.
+//! Saved moments of a machine: keeping them, going back to them, and starting new machines from
+//! them.
 
 use std::sync::Arc;
 

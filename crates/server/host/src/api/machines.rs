@@ -22,8 +22,8 @@ use crate::error::ErrorBody;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewMachine {
-    /// A DNS label, but not `api` nor one that starts with a port and a hyphen. By default, one like
-    /// `brisk-vole-7k2m9q4xw0ad`.
+    /// A DNS label, but not `api` nor one that starts with a port and a hyphen. By default, one
+    /// like `brisk-vole-7k2m9q4xw0ad`.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     name: Option<Name>,
     /// What it runs.

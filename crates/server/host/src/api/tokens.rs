@@ -19,8 +19,8 @@ const DEFAULT_LIFE_S: u32 = 86_400;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
-    /// Names of machines. For each, the token is good for the machine that has the name now, or for the
-    /// next one if the name is free, and only until that machine is deleted.
+    /// Names of machines. For each, the token is good for the machine that has the name now, or for
+    /// the next one if the name is free, and only until that machine is deleted.
     #[schema(value_type = Vec<Label>, min_items = 1)]
     machines: Vec<Name>,
     /// How long it is good for.

@@ -7,8 +7,8 @@
 //! A machine token's id is its hash, so no claim can be changed, and it is good because the fleet
 //! has that id on record. Its tag, made with the cluster key, only tells a token that gossip has
 //! yet to bring from junk that is not worth a look in the bucket. A sandbox's access token is on no
-//! record, and is good by its tag, which is made with the operator's token. `journal/decisions/tokens.md`
-//! says why.
+//! record, and is good by its tag, which is made with the operator's token.
+//! `journal/decisions/tokens.md` says why.
 
 mod redact;
 

@@ -127,10 +127,10 @@ impl BufferAccount {
     }
 
     /// Wraps a response so that each piece of its body is charged until it has been written.
-    pub fn track(self: &Arc<Self>, answer: Response<Body>) -> Response<AccountedBody> {
-        self.usage.lock().is_stream = http_body::Body::size_hint(answer.body()).exact().is_none()
-            && !answer.headers().contains_key(CONTENT_LENGTH);
-        answer.map(|body| AccountedBody { body, upstream: self.charge(0) })
+    pub fn track(self: &Arc<Self>, response: Response<Body>) -> Response<AccountedBody> {
+        self.usage.lock().is_stream = http_body::Body::size_hint(response.body()).exact().is_none()
+            && !response.headers().contains_key(CONTENT_LENGTH);
+        response.map(|body| AccountedBody { body, upstream: self.charge(0) })
     }
 }
 
@@ -208,13 +208,13 @@ mod tests {
     async fn a_client_that_has_stopped_reading_is_cut_before_a_slow_one_or_one_that_waits() {
         static ROOM_FOR_TWO: BufferBudget = BufferBudget::new(3 * UPSTREAM_BYTES);
         let accounts = [(); 4].map(|()| ROOM_FOR_TWO.open_account());
-        let answer = |account: &Arc<BufferAccount>, pieces| {
+        let response = |account: &Arc<BufferAccount>, pieces| {
             let piece = || Ok::<_, BoxError>(Frame::data(Bytes::from("piece")));
             let pieces = stream::repeat_with(piece).take(pieces).chain(stream::pending());
             account.track(Response::new(crate::body::boxed(StreamBody::new(pieces)))).into_body()
         };
         let [mut waiting, mut slow, mut stopped, mut newcomer] =
-            [0, 1, 2, 3].map(|nth| answer(&accounts[nth], if nth == 0 { 1 } else { 9 }));
+            [0, 1, 2, 3].map(|nth| response(&accounts[nth], if nth == 0 { 1 } else { 9 }));
         drop(waiting.frame().await);
         assert!(waiting.frame().now_or_never().is_none());
         let unread = (slow.frame().await, stopped.frame().await);

@@ -33,7 +33,7 @@ impl InFlight {
     pub fn acquire(&self, machine: &Name) -> Result<InFlightGuard> {
         let mut counts = self.0.lock();
         if counts.total >= MAX_IN_FLIGHT {
-            return Err(Code::Overloaded.because("this host has too many requests in hand"));
+            return Err(Code::Overloaded.because("this host has too many requests in flight"));
         }
         let most = if counts.total < CROWDED_IN_FLIGHT {
             MAX_IN_FLIGHT_PER_MACHINE

@@ -2,8 +2,8 @@
 //! from there to the guest and back, messages are bytes that are parsed as little as is safe.
 //!
 //! ```text
-//! client ─► serve_client ─► Node::dispatch ─► this host owns it ──────────► call_guest ─► guest
-//!                                          └► a peer owns it ─► serve_peer ─┘
+//! serve_client ─► Node::dispatch ─┬► this host owns it ────────────┬► call_guest
+//!                                 └► a peer owns it ─► serve_peer ─┘
 //! ```
 
 pub mod agent;
@@ -178,7 +178,9 @@ impl Ingress {
         let guard = self.in_flight.acquire(&head.machine).map_err(RouteError::Failed)?;
         let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
         let _room = self.forwarded_bytes.try_acquire_many(bytes as u32).map_err(|_| {
-            RouteError::Failed(Code::Overloaded.because("the machine's host has too much in hand"))
+            RouteError::Failed(
+                Code::Overloaded.because("the machine's host has no room for the body"),
+            )
         })?;
         let mut response =
             call_guest(&self.env, &self.node, head, &content.into(), deadline).await?;

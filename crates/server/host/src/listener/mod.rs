@@ -21,7 +21,7 @@ use hyper_util::server::conn::auto::Builder;
 use roost_types::tuning::PROMISED_WAIT;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{Accept, TlsAcceptor};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
@@ -51,36 +51,20 @@ pub async fn serve(
         if connections.count() >= max_connections / 8 * 7 {
             shutdown_queue.shut_down_oldest();
         }
-        let connection = connections.admit(stream);
-        let account = SEND_BUFFERS.open_account();
-        let (stream, http) =
-            (ClientStream::new(connection.clone(), age.clone(), account.clone()), http.clone());
-        let (dispatcher, shutdown) =
-            (dispatcher.clone(), shutdown_queue.register(&connection, &stop, tasks.len()));
+        let (socket, account) = (connections.admit(stream), SEND_BUFFERS.open_account());
+        let stream = ClientStream::new(socket.clone(), age.clone(), account.clone());
+        let shutdown = shutdown_queue.register(&socket, &stop, tasks.len());
+        let (http, dispatcher) = (http.clone(), dispatcher.clone());
+        let accepted = Accepted { socket, account, age, shutdown, http, dispatcher };
         match &tls {
-            None => tasks.spawn(serve_connection(
-                stream, connection, http, dispatcher, shutdown, account, age,
-            )),
-            Some(tls) => {
-                let handshake = tokio::time::timeout(OPENING_TIMEOUT, tls.accept(stream));
-                tasks.spawn(async move {
-                    match shutdown.token().run_until_cancelled(handshake).await {
-                        Some(Ok(Ok(stream))) => {
-                            serve_connection(
-                                stream, connection, http, dispatcher, shutdown, account, age,
-                            )
-                            .await;
-                        }
-                        _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
-                    }
-                })
-            }
+            None => tasks.spawn(serve_http(stream, accepted)),
+            Some(tls) => tasks.spawn(serve_https(tls.accept(stream), accepted)),
         };
     }
     drop(listener);
     tasks.close();
     if tokio::time::timeout(PROMISED_WAIT, tasks.wait()).await.is_err() {
-        tracing::warn!(connections = tasks.len(), "cutting off unfinished answers");
+        tracing::warn!(connections = tasks.len(), "cutting off unfinished responses");
     }
 }
 
@@ -96,15 +80,30 @@ fn http_settings() -> Builder<TokioExecutor> {
     builder
 }
 
-async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+/// What the task that serves one connection needs, beside its byte stream.
+struct Accepted {
     socket: Arc<Connection>,
-    http: Arc<Builder<TokioExecutor>>,
-    dispatcher: Arc<Dispatcher>,
-    shutdown: DropGuard,
     account: Arc<BufferAccount>,
     age: Arc<SocketAge>,
+    /// Its token is cancelled when the connection should finish its responses and close.
+    shutdown: DropGuard,
+    http: Arc<Builder<TokioExecutor>>,
+    dispatcher: Arc<Dispatcher>,
+}
+
+async fn serve_https(handshake: Accept<ClientStream>, accepted: Accepted) {
+    let handshake = tokio::time::timeout(OPENING_TIMEOUT, handshake);
+    match accepted.shutdown.token().run_until_cancelled(handshake).await {
+        Some(Ok(Ok(stream))) => serve_http(stream, accepted).await,
+        _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
+    }
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    accepted: Accepted,
 ) {
+    let Accepted { socket, account, age, shutdown, http, dispatcher } = accepted;
     let stop = shutdown.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
@@ -136,9 +135,10 @@ async fn serve_connection(
         age.begin_batch();
         Future::poll(connection, context).map(drop)
     };
+    let serving = repoll_on_self_wake(poll_fn(|context| poll(connection.as_mut(), context)));
     tokio::select! {
         biased;
-        _ = account.unless_cut(repoll_on_self_wake(poll_fn(|context| poll(connection.as_mut(), context)))) => {}
+        _ = account.unless_cut(serving) => {}
         ever_used = ever_used => if ever_used {
             connection.as_mut().graceful_shutdown();
             // An error while the connection ends is the client's, and is not logged.

@@ -36,20 +36,20 @@ impl RequestLog {
         &self,
         id: TraceId,
         subject: Subject,
-        answer: &mut Response<B>,
+        response: &mut Response<B>,
         took: Duration,
     ) {
         let value = id.to_string().try_into().expect("hex digits are fit for a header");
-        answer.headers_mut().insert(REQUEST_ID, value);
+        response.headers_mut().insert(REQUEST_ID, value);
 
-        let header = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
-        let error = answer.extensions().get::<Reason>();
+        let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        let error = response.extensions().get::<Reason>();
         let (machine, method, path) = match subject {
             Subject::Machine(name) => (Some(name), None, None),
             Subject::Call(method, path) => (None, Some(method.as_str()), Some(path)),
         };
         let is_trouble = match error {
-            Some(_) => answer.status().is_server_error() && path != Some("/healthz"),
+            Some(_) => response.status().is_server_error() && path != Some("/healthz"),
             None => took > SLOW_WAKE && header("roost-wake").is_some_and(|wake| wake != "none"),
         };
         // This is a macro because `tracing` needs the level to be a constant.
@@ -61,7 +61,7 @@ impl RequestLog {
                     machine,
                     method,
                     path,
-                    status = answer.status().as_u16(),
+                    status = response.status().as_u16(),
                     error = error.map(|error| error.message.as_str()),
                     owner = header("roost-host"),
                     wake = header("roost-wake"),
