@@ -60,12 +60,13 @@ impl Bucket {
         self.entries.retain(|entry| entry.key != key);
     }
 
-    /// `collect::unneeded`: bins what `last`'s life has left before it, but for seals and `kept`.
+    /// `collect::unneeded`: bins what `last`'s life has left before it, but for fence entries and
+    /// `kept`.
     pub fn sweep(&mut self, world: &World, last: &Record, kept: &[Key]) {
         for pair in self.entries.windows(2) {
             let (key, next) = (pair[0].key, pair[1].key);
             let ends_generation = key.position.generation != next.position.generation;
-            let stays = ends_generation && world.upholds(Safeguard::SealsStay);
+            let stays = ends_generation && world.upholds(Safeguard::FenceEntriesStay);
             if last.owns(key) && key < last.key && !stays && !kept.contains(&key) {
                 insert(&mut self.delete_queue, key);
             }
@@ -77,7 +78,7 @@ impl Bucket {
         for entry in &self.entries {
             let is_of_it =
                 entry.machine().is_some() && (birth.key..tombstone.key).contains(&entry.key);
-            if is_of_it && (entry.seals || !self.delete_queue.contains(&entry.key)) {
+            if is_of_it && (entry.is_fence || !self.delete_queue.contains(&entry.key)) {
                 insert(&mut self.redactions, *entry);
             }
         }
@@ -94,7 +95,8 @@ impl Bucket {
 
     /// What `Writer::append` returns: bins the packs that `before` needed and `after` does not.
     pub fn discard_dropped(&mut self, world: &World, before: &Record, after: &Record) {
-        let entry = (!before.seals || !world.upholds(Safeguard::SealsStay)).then_some(before.key);
+        let entry =
+            (!before.is_fence || !world.upholds(Safeguard::FenceEntriesStay)).then_some(before.key);
         for pack in before.packs().chain(entry) {
             let is_own = before.owns(pack) || !world.upholds(Safeguard::DeleteOnlyOwnPacks);
             if is_own && after.packs().all(|kept| kept != pack) {
@@ -128,7 +130,7 @@ impl Read {
                     Self::List(key.log)
                 }
                 Some(found)
-                    if found.seals
+                    if found.is_fence
                         && key != Key::first(key.log)
                         && world.upholds(Safeguard::ReaderListsAgain) =>
                 {
@@ -136,10 +138,12 @@ impl Read {
                 }
                 found => return Some(found),
             },
-            Self::ListAgain(seal) if bucket.list(seal.key.log) == Some(seal.key) => {
-                return Some(Some(seal));
+            Self::ListAgain(fence_entry)
+                if bucket.list(fence_entry.key.log) == Some(fence_entry.key) =>
+            {
+                return Some(Some(fence_entry));
             }
-            Self::ListAgain(seal) => Self::List(seal.key.log),
+            Self::ListAgain(fence_entry) => Self::List(fence_entry.key.log),
         };
         None
     }

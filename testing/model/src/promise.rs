@@ -36,7 +36,8 @@ pub enum Promise {
     NoStaleAnswer,
     /// The end of each log is built on every acknowledged birth, commit and volume write.
     NothingAcknowledgedIsLost,
-    /// Every pack that a living machine or volume refers to is there, and nobody means to delete it.
+    /// Every pack that a living machine or volume refers to is there, and nobody means to delete
+    /// it.
     NoNeededPackIsDeleted,
     /// A living machine with a volume is the holder in that volume's record.
     OneMachinePerVolume,
@@ -48,9 +49,11 @@ pub enum Promise {
     RefusedCreateHadNoEffect,
     /// One call makes one machine, however many hosts it went to. So what was deleted stays so.
     OneBirthPerCall,
-    /// If the volume is deleted, the replicas have been told, or the index will lead an audit there.
+    /// If the volume is deleted, the replicas have been told, or the index will lead an audit
+    /// there.
     DeletedVolumeIsFound,
-    /// Once a machine's tombstone is cleared, it has no garbage in its volume that nobody means to delete.
+    /// Once a machine's tombstone is cleared, it has no garbage in its volume that nobody means to
+    /// delete.
     ClearedTombstoneLeavesNothing,
 }
 
@@ -147,7 +150,8 @@ fn no_stale_answer(world: &World, fleet: &Fleet) -> bool {
 fn no_needed_pack_is_deleted(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {
     let tails = MACHINES.into_iter().chain([Name::Volume]).filter_map(|log| bucket.last(log));
     tails.flat_map(|tail| tail.packs()).all(|pack| {
-        bucket.get(pack).is_some_and(|entry| !entry.seals) && !bucket.delete_queue.contains(&pack)
+        bucket.get(pack).is_some_and(|entry| !entry.is_fence)
+            && !bucket.delete_queue.contains(&pack)
     })
 }
 
@@ -172,7 +176,7 @@ fn cleared_tombstone_leaves_nothing(_: &World, Fleet { bucket, ledger, .. }: &Fl
     let tail = entries().next_back().and_then(Record::volume);
     let Some(tail) = tail.filter(|_| last_holder == Some(cleared)) else { return true };
     entries()
-        .all(|it| it.seals || tail.data == Some(it.key) || bucket.delete_queue.contains(&it.key))
+        .all(|it| it.is_fence || tail.data == Some(it.key) || bucket.delete_queue.contains(&it.key))
 }
 
 /// Something that a world is there to bring about.
@@ -189,7 +193,7 @@ pub enum Sight {
     /// A write that timed out is still on its way when its position has been used and collected.
     LateWrite,
     /// A tombstone stands where a birth was to go.
-    ForestalledBirth,
+    AbortedBirth,
     /// A name is in its second life.
     ReusedName,
     /// A machine has written to a volume that another had written to.
@@ -220,21 +224,21 @@ impl Sight {
             Self::ResumeElsewhere => ("a resume elsewhere", |world, fleet| {
                 answering(world, fleet).any(|(record, volume)| {
                     let resume = record.machine().and_then(|machine| machine.saved.resume);
-                    record.seals && resume.is_some_and(|r| r.saved_with.1 == volume.unwrap_or(0))
+                    record.is_fence && resume.is_some_and(|r| r.saved_with.1 == volume.unwrap_or(0))
                 })
             }),
             Self::DoomedClaim => ("a doomed claim", |_, Fleet { bucket, .. }| {
                 bucket
                     .entries
                     .iter()
-                    .any(|entry| entry.seals && bucket.delete_queue.contains(&entry.key))
+                    .any(|entry| entry.is_fence && bucket.delete_queue.contains(&entry.key))
             }),
             Self::LateWrite => ("a late write", |_, Fleet { bucket, .. }| {
                 let is_collected =
                     |key| bucket.delete_queue.contains(&key) && bucket.get(key).is_none();
-                bucket.late.iter().any(|late| !late.seals && is_collected(late.key))
+                bucket.late.iter().any(|late| !late.is_fence && is_collected(late.key))
             }),
-            Self::ForestalledBirth => ("a forestalled birth", |_, Fleet { bucket, .. }| {
+            Self::AbortedBirth => ("a aborted birth", |_, Fleet { bucket, .. }| {
                 let is_bare =
                     |e: &Record| e.key.log != Name::Volume && e.state == State::Tombstone(None);
                 bucket.entries.iter().any(is_bare)

@@ -36,7 +36,7 @@ pub struct Record {
     pub key: Key,
     /// Together with the rest of the record, this is as good as a nonce.
     pub author: HostId,
-    pub seals: bool,
+    pub is_fence: bool,
     pub epoch: u8,
     pub state: State,
     /// Every deed that this record was built on. For a volume, these are its contents.
@@ -107,21 +107,21 @@ impl Key {
 }
 
 impl Record {
-    /// The first entry of `log`, or else a seal after `last`.
-    pub fn seal(log: Name, last: Option<Record>, author: HostId, state: State) -> Self {
+    /// The first entry of `log`, or else a fence entry after `last`.
+    pub fn fence_entry(log: Name, last: Option<Record>, author: HostId, state: State) -> Self {
         let key = last.map_or(Key::first(log), |last| last.next());
         let (epoch, deeds) = last.map_or((0, 0), |last| (last.epoch, last.deeds));
-        Self { key, author, seals: true, epoch, state, deeds }
+        Self { key, author, is_fence: true, epoch, state, deeds }
     }
 
     /// An ordinary entry after this one.
     pub fn then(&self, author: HostId, state: State) -> Self {
-        Self { key: self.next(), author, seals: false, state, ..*self }
+        Self { key: self.next(), author, is_fence: false, state, ..*self }
     }
 
     pub fn next(&self) -> Key {
         let Position { generation, index } = self.key.position;
-        let position = match self.seals {
+        let position = match self.is_fence {
             true => Position { generation: generation + 1, index: 0 },
             false => Position { generation, index: index + 1 },
         };

@@ -6,10 +6,10 @@ pub enum Safeguard {
     /// An entry is written with `If-None-Match`.
     ConditionalWrite,
     /// An entry that changes the writer is never deleted.
-    SealsStay,
+    FenceEntriesStay,
     /// A taker lists the log after its claim, to see that the claim is the end.
     TakerConfirms,
-    /// So does whoever reads a seal as the tail.
+    /// So does whoever reads a fence entry as the tail.
     ReaderListsAgain,
     /// A refused write is read back, since an earlier copy of it may be what is in the way.
     ReadBack,
@@ -45,17 +45,17 @@ pub enum Safeguard {
 
     /// A volume write is acknowledged only after its commit.
     DurableAck,
-    /// A taker seals the volume's log, and does not merely read it.
+    /// A taker writes a fence entry in the volume's log, and does not merely read it.
     FenceTheVolume,
     /// It may not if the volume has seen a higher epoch.
     VolumeEpochRule,
     /// Nor if the volume is reserved for another machine.
     VolumeHolderRule,
     /// A reservation is cleared only once the birth that it was for is impossible.
-    ForestallFirst,
+    AbortBirthFirst,
     /// A volume's intent record is written before its tombstone.
     MarkBeforeTombstone,
-    /// Whoever clears a machine's tombstone seals its volume, and only then sweeps that.
+    /// Whoever clears a machine's tombstone fences its volume, and only then sweeps that.
     TombstoneFencesItsVolume,
     /// But not if the volume has gone to another machine.
     TombstoneFreesOnlyItsOwn,

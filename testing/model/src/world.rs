@@ -50,10 +50,11 @@ pub enum Op {
     Unpin,
     /// Delete the volume, if it is not attached.
     DeleteVolume,
-    /// As an audit does, look into an intent record of the volume's, and remove it if it is settled.
+    /// As an audit does, look into an intent record of the volume's, and remove it if it is
+    /// settled.
     AuditVolume,
     /// As an audit does, put a tombstone where a name's next life would begin.
-    Forestall(Name),
+    AbortBirth(Name),
     /// Collect what is left of a name's last life, in its volume too.
     ClearTombstone(Name),
 }
@@ -191,7 +192,7 @@ impl Model for World {
             Clocks::Good { term, .. } => Lease::new(term),
             Clocks::Wrong => Lease::worthless(),
         };
-        let volume = Record::seal(Name::Volume, None, 0, State::Volume(Volume::default()));
+        let volume = Record::fence_entry(Name::Volume, None, 0, State::Volume(Volume::default()));
         let mut fleet = Fleet {
             hosts: vec![Host::default(); self.hosts.len()],
             leases: vec![lease; self.hosts.len()],

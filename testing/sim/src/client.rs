@@ -1,4 +1,4 @@
-//! What a client can ask of a host. Every call and its fate go through the oracle.
+//! What a client can ask of a host. Every call and its birth_outcome go through the oracle.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -268,7 +268,7 @@ impl Drop for Sleep {
     }
 }
 
-/// Tasks that share a clock and a fate. Clones are the same process.
+/// Tasks that share a clock and a birth_outcome. Clones are the same process.
 #[derive(Clone)]
 pub struct Process(Arc<Inner>);
 

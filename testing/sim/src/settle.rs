@@ -120,7 +120,7 @@ impl World {
     }
 
     /// Once the faults are over: agreement, answers, a sound bucket, and then no garbage. With
-    /// `clear_out` everything is deleted first, so that nothing but seals may be left.
+    /// `clear_out` everything is deleted first, so that nothing but fence entries may be left.
     pub async fn settle(&self, clear_out: bool) {
         self.until(COLLECT_WITHIN, || self.oracle().troubles.is_over()).await;
         self.executor.sleep(AFTERMATH).await;

@@ -1,16 +1,15 @@
 //! Noticing that the bucket has lost or spoilt something, and deleting a log that cannot be read.
 //!
-//! A log's last entry is all that a reader needs, so a log that has lost its last entries would pass
-//! for an older one. That is what a copy of a live bucket holds: entries are collected between the
-//! copier's listing and its reads. Three kinds of evidence give it away, and a reader finds the first
-//! two in the listing that it makes anyway:
+//! A log's last entry is all that a reader needs, so a log that has lost its last entries would
+//! pass for an older one. That is what a copy of a live bucket holds: entries are collected between
+//! the copier's listing and its reads. Three kinds of evidence give it away, and a reader finds the
+//! first two in the listing that it makes anyway:
 //!
 //! - a *progress mark*, an empty object that a writer leaves now and then, past the log's end;
 //! - a pack that the last entry refers to, and that is not there;
 //! - an intent record in the index that says that its birth landed, with no such entry.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -19,26 +18,16 @@ use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{Epoch, Instant, Kind, Position};
 
+use crate::entry::{FILLER, IS_FILLER};
 use crate::index::Intent;
+use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG};
 use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Record, Share, State, Tombstone};
+use crate::tuning::{CLAIM_ATTEMPTS, MAX_WARNINGS, WARN_INTERVAL};
 use crate::{Fence, FenceError};
 
-/// The side tag of a progress mark. Like any side pack, it shows that the entry before it landed.
-pub(crate) const PROGRESS_TAG: u64 = 0;
-/// The side tag of an empty object which says that the entry at its position may be a seal.
-pub(crate) const MAY_SEAL_TAG: u64 = 1;
 /// A progress mark follows the entry with this index, and then each one with twice the index.
 const FIRST_REGULAR_MARK: u64 = 16;
-
-/// The body of a *filler*: an entry that says nothing, and only keeps writers from its position.
-pub(crate) const FILLER: &[u8] = b"This object fences a damaged log. Do not delete it.\n";
-pub(crate) const IS_FILLER: DecodeError = DecodeError::Malformed("a log that is being deleted");
-
-const WARN_EVERY: Duration = Duration::from_secs(600);
-/// The most objects that are warned of in that time.
-const MAX_WARNINGS: usize = 100;
-const ATTEMPTS: u32 = 4;
 
 /// When each damaged object was last warned of.
 #[derive(Default)]
@@ -60,7 +49,7 @@ impl Fence {
     pub(crate) fn warn_of(&self, key: &str, why: impl std::fmt::Display) {
         metrics::counter!("roost_unreadable_objects_total").increment(1);
         let (now, mut warned) = (self.env.now(), self.warnings.0.lock());
-        warned.retain(|_, at| now < *at + WARN_EVERY);
+        warned.retain(|_, at| now < *at + WARN_INTERVAL);
         if warned.len() < MAX_WARNINGS && !warned.contains_key(key) {
             warned.insert(key.to_owned(), now);
             tracing::warn!(key, %why, "the bucket is damaged; `roost fsck` says what to do");
@@ -82,7 +71,7 @@ impl Fence {
     {
         let fence = self.clone();
         self.env.spawn(async move {
-            for failures in 0..ATTEMPTS {
+            for failures in 0..CLAIM_ATTEMPTS {
                 match write(fence.clone()).await {
                     Ok(()) | Err(StoreError::NotFound | StoreError::Refused) => break,
                     Err(_) => fence.back_off(failures).await,
@@ -109,8 +98,8 @@ impl Remains {
         self.readable.as_ref().and_then(Record::birth).unwrap_or(Birth { position, nonce: 0 })
     }
 
-    /// An epoch that no lost entry can have passed. Each entry adds at most one, and a generation has
-    /// at most twice as many entries as its last progress mark shows.
+    /// An epoch that no lost entry can have passed. Each entry adds at most one, and a generation
+    /// has at most twice as many entries as its last progress mark shows.
     fn highest_epoch(&self) -> Epoch {
         let (known, epoch) = (self.readable.as_ref())
             .map_or_else(Default::default, |record| (record.position.generation, record.epoch));
@@ -132,8 +121,9 @@ impl Log {
 
     /// Leaves a progress mark after `record`, which has been committed, if one is due.
     ///
-    /// One is due when the generation's first entry is `dropped`, since the log could then pass for one
-    /// that this writer never wrote to. The others are so far apart that they cost next to nothing.
+    /// One is due when the generation's first entry is `dropped`, since the log could then pass for
+    /// one that this writer never wrote to. The others are so far apart that they cost next to
+    /// nothing.
     pub(crate) fn mark_progress(&self, record: &Record, dropped: &[PackId]) {
         let Position { generation, index } = record.position;
         let first = self.entry(Position { generation, index: 0 });
@@ -149,10 +139,12 @@ impl Log {
         }
     }
 
-    /// Fails if one of `packs`, which `tail` refers to, is this log's and is gone. Either it was lost,
-    /// or a later entry dropped it and that entry was lost, and then the other pages are out of date.
+    /// Fails if one of `packs`, which `tail` refers to, is this log's and is gone. Either it was
+    /// lost, or a later entry dropped it and that entry was lost, and then the other pages are out
+    /// of date.
     ///
-    /// This calls the bucket only if the tail's listing, which must be of the whole log, lacks a pack.
+    /// This calls the bucket only if the tail's listing, which must be of the whole log, lacks a
+    /// pack.
     pub async fn check_packs(
         &self,
         tail: &Tail,
@@ -165,7 +157,8 @@ impl Log {
         for pack in unlisted {
             match self.fence.bucket.get(&pack.key(), Part::Suffix(1), class).await {
                 Ok(_) => {}
-                // If the log has gone on, the pack was rightly collected, and a claim will be refused.
+                // If the log has gone on, the pack was rightly collected, and a claim will be
+                // refused.
                 Err(StoreError::NotFound) if !self.ends_at(tail.record.position, class).await? => {
                     break;
                 }
@@ -218,9 +211,10 @@ impl Log {
 
     /// Ends a damaged log with a tombstone. The caller must know that no writer is answering.
     ///
-    /// An unreadable entry may or may not be a seal, so there are two positions at which a paused
-    /// writer could go on. A filler takes the first and the tombstone takes the second, and the entry itself
-    /// is kept. Until the tombstone has landed the log is still damaged, so this may be cut short anywhere.
+    /// An unreadable entry may or may not be a fence entry, so there are two positions at which a
+    /// paused writer could go on. A filler takes the first and the tombstone takes the second, and
+    /// the entry itself is kept. Until the tombstone has landed the log is still damaged, so this
+    /// may be cut short anywhere.
     pub async fn delete_damaged(
         &self,
         remains: &Remains,
@@ -228,12 +222,12 @@ impl Log {
     ) -> Result<Result<Record, Fenced>, FenceError> {
         let bucket = &self.fence.bucket;
         for &(position, _) in remains.unreadable.iter().filter(|(_, is_filler)| !is_filler) {
-            let key = PackId { side: Some(MAY_SEAL_TAG), ..self.entry(position) }.key();
+            let key = PackId { side: Some(MAY_FENCE_TAG), ..self.entry(position) }.key();
             bucket.put(&key, Vec::new(), Condition::None, class).await?;
         }
         let (last, is_closed) = match (remains.unreadable.first(), &remains.readable) {
             (Some(&last), _) => last,
-            (None, Some(record)) => (record.position, record.seals),
+            (None, Some(record)) => (record.position, record.is_fence),
             (None, None) => return Ok(Err(Fenced)),
         };
         let end = Position { index: last.index + u64::from(!is_closed), ..last };
@@ -257,9 +251,10 @@ impl Log {
         let (nonce, epoch) = (self.fence.env.random(), remains.highest_epoch());
         assert!(remains.readable.as_ref().is_none_or(|record| record.epoch < epoch));
         let tombstone =
-            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
-        // If this host dies before telling anyone, an audit finds the tombstone by this intent record.
-        self.fence.mark(&Intent { log: self.name().clone(), position }, class).await?;
+            Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
+        // If this host dies before telling anyone, the reconciler finds the tombstone by this
+        // intent record.
+        self.fence.write_intent(&Intent { log: self.name().clone(), position }, class).await?;
         let landed = async {
             self.create(Vec::new(), &tombstone, class, false).await?;
             self.confirm_is_last(position, class).await
@@ -267,8 +262,9 @@ impl Log {
         Ok(landed.await.map(|()| tombstone))
     }
 
-    /// The shares were in the entry that was lost, so they are made again from the pins. Each keeps all
-    /// that the log held when it was made. No fork is born later, since each reads the log first.
+    /// The shares were in the entry that was lost, so they are made again from the pins. Each keeps
+    /// all that the log held when it was made. No fork is born later, since each reads the log
+    /// first.
     async fn tombstone_of(&self, remains: &Remains, class: Class) -> Result<Tombstone, FenceError> {
         let birth = remains.birth();
         let machine = remains.readable.as_ref().and_then(Record::machine);
@@ -292,7 +288,7 @@ impl Log {
         &self,
         objects: impl Iterator<Item = &PackId>,
     ) -> Result<(), FenceError> {
-        let damaged: Vec<_> = objects.filter(|object| object.side == Some(MAY_SEAL_TAG)).collect();
+        let damaged: Vec<_> = objects.filter(|object| object.side == Some(MAY_FENCE_TAG)).collect();
         for tag in damaged {
             let (key, filler) = (self.entry(tag.position).key(), vec![Bytes::from_static(FILLER)]);
             self.fence.bucket.put(&key, filler, Condition::None, Class::Background).await?;

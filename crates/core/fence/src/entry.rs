@@ -12,9 +12,11 @@ use roost_types::codec::{DecodeError, Format};
 use roost_types::{FleetFormat, LogName, Position};
 
 use crate::record::{Base, Machine, Record, State};
+use crate::tuning::FIRST_READ_BYTES;
 
-/// Holds a usual record whole, and stops short of the pages before it.
-pub const FIRST_READ_BYTES: u64 = 2048;
+/// The body of a *filler*: an entry that says nothing, and only keeps writers from its position.
+pub(crate) const FILLER: &[u8] = b"This object fences a damaged log. Do not delete it.\n";
+pub(crate) const IS_FILLER: DecodeError = DecodeError::Malformed("a log that is being deleted");
 
 /// The record's hash, its length, a mark, and the footer's version as a digit.
 const FOOTER_BYTES: usize = blake3::OUT_LEN + size_of::<u32>() + MARK.len() + 1;
@@ -92,7 +94,7 @@ pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
     let (mut bytes, mark) = match record.base {
         None => (record.encode(), MARK),
         Some(Base { position, nonce, bytes }) => {
-            assert!(!record.seals && position < record.position, "a base is an earlier entry");
+            assert!(!record.is_fence && position < record.position, "a base is an earlier entry");
             let machine = record.machine().expect("only a machine's record has a base").clone();
             let machine = Machine { checkpoints: Vec::new(), shares: Vec::new(), ..machine };
             let mut stored = Record { state: State::Machine(machine.into()), ..*record }.encode();
@@ -134,7 +136,7 @@ pub fn parse(log: &LogName, suffix: &[u8], max: FleetFormat) -> Result<Suffix, D
         return Err(malformed());
     }
     let record = Record::decode(rest.get(start..end).ok_or_else(malformed)?)?;
-    if base.is_some() && (record.seals || record.machine().is_none()) {
+    if base.is_some() && (record.is_fence || record.machine().is_none()) {
         return Err(malformed());
     }
     Ok(Suffix::Record(Record { base, ..record }, length + FOOTER_BYTES))
@@ -163,7 +165,7 @@ mod tests {
         let write_with_base = |record: &Record, format| {
             record.machine()?;
             let base = Some(Base { position: Position::default(), nonce: 1, bytes: 2 });
-            write(&Record { base, seals: false, ..record.clone() }, format)
+            write(&Record { base, is_fence: false, ..record.clone() }, format)
         };
         roost_fixtures::check(
             "log-entry-with-base",

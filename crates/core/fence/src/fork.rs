@@ -102,7 +102,7 @@ impl Fence {
     /// Whether any fork holds, or may come to hold, a pin on a share of `parent`.
     ///
     /// Removes the pins of forks that lost their position. One that was born removes its own, and
-    /// one still pending is left for the reader of the index to forestall.
+    /// one still pending is left for the reader of the index to abort.
     pub async fn is_pinned(&self, parent: &LogName, share: Position) -> Result<bool, FenceError> {
         let class = Class::Background;
         loop {
@@ -127,7 +127,7 @@ impl Fence {
                     Some(_) => self.bucket.delete(&[pin.key], class).await?,
                     None => {
                         // Its creator may have died before writing the intent record.
-                        self.mark(
+                        self.write_intent(
                             &Intent { log: log.name().clone(), position: birth.position },
                             class,
                         )

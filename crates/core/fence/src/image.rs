@@ -1,21 +1,19 @@
-//! An image's log, which has three entries that matter: the claim of the name, the seal that makes
-//! it ready, and the tombstone.
+//! An image's log, which has three entries that matter: the claim of the name, the fence entry that
+//! makes it ready, and the tombstone.
 //!
 //! A new machine is a [`fork`](crate::fork) of its image. A ready image never changes, so all of it
-//! is one share, which is open for as long as nothing follows that seal.
+//! is one share, which is open for as long as nothing follows that fence entry.
 
 use std::collections::BTreeSet;
 
-use roost_store::{Class, StoreError};
+use roost_store::Class;
 use roost_types::{Epoch, Kind, LogName, Name, Position};
 
 use crate::fork::share_of;
-use crate::index::Intent;
-use crate::log::Writer;
-use crate::record::{Birth, Image, Origin, Record, State, Tombstone};
+use crate::log::{Fenced, Writer};
+use crate::record::{Image, Origin, Record, State, Tombstone};
 use crate::{Fence, FenceError};
 
-const CLAIM_ATTEMPTS: usize = 8;
 const CLASS: Class = Class::Waiting;
 
 impl Image {
@@ -45,45 +43,40 @@ impl Fence {
         disk_mib: u32,
     ) -> Result<Option<Writer>, FenceError> {
         let log = self.log(LogName::image(name));
-        for _ in 0..CLAIM_ATTEMPTS {
+        log.retry_claim(|| async {
             let last = log.tail(CLASS).await?.map(|tail| tail.record);
             match last.as_ref().and_then(|last| Some((last, last.image()?))) {
-                Some((_, image)) if image.is_ready => return Ok(None),
+                Some((_, image)) if image.is_ready => Ok(Ok(None)),
                 Some((last, image)) => {
                     let tombstone = State::Tombstone(image.tombstone(log.name()));
+                    // Whoever wins, the next attempt reads what became of the name.
                     let _ = log.claim(Some(last), last.epoch, tombstone, CLASS).await;
-                    continue;
+                    Ok(Err(Fenced))
                 }
-                None => {}
+                None => {
+                    let snapshot = Default::default();
+                    let image =
+                        |birth| Image { birth, memory_mib, disk_mib, snapshot, is_ready: false };
+                    let state = |birth| State::Image(Box::new(image(birth)));
+                    Ok(log.claim_for_birth(last.as_ref(), state, CLASS).await?.map(Some))
+                }
             }
-            let position = last.as_ref().map(Record::next).unwrap_or_default();
-            self.mark(&Intent { log: log.name().clone(), position }, CLASS).await?;
-            let birth = Birth { position, nonce: self.env.random() };
-            let snapshot = Default::default();
-            let image = Image { birth, memory_mib, disk_mib, snapshot, is_ready: false };
-            let state = State::Image(Box::new(image));
-            if let Ok(writer) = log.claim(last.as_ref(), Epoch::default(), state, CLASS).await {
-                return Ok(Some(writer));
-            }
-        }
-        Err(StoreError::Busy.into())
+        })
+        .await
     }
 
-    /// Deletes the image that has this name, and returns its tombstone. Its packs stay for as long as a
-    /// machine has them pinned.
+    /// Deletes the image that has this name, and returns its tombstone. Its packs stay for as long
+    /// as a machine has them pinned.
     pub async fn delete_image(&self, name: &Name) -> Result<Option<Record>, FenceError> {
         let log = self.log(LogName::image(name));
-        for _ in 0..CLAIM_ATTEMPTS {
-            let Some(tail) = log.tail(CLASS).await? else { return Ok(None) };
-            let Some(image) = tail.record.image() else { return Ok(None) };
+        log.retry_claim(|| async {
+            let Some(tail) = log.tail(CLASS).await? else { return Ok(Ok(None)) };
+            let Some(image) = tail.record.image() else { return Ok(Ok(None)) };
             let tombstone = State::Tombstone(image.tombstone(log.name()));
-            if let Ok(writer) =
-                log.claim(Some(&tail.record), Epoch::default(), tombstone, CLASS).await
-            {
-                return Ok(Some(writer.last().clone()));
-            }
-        }
-        Err(StoreError::Busy.into())
+            let claimed = log.claim(Some(&tail.record), Epoch::default(), tombstone, CLASS).await;
+            Ok(claimed.map(|writer| Some(writer.last().clone())))
+        })
+        .await
     }
 
     /// Every name that an image has or has had.
@@ -99,7 +92,7 @@ impl Fence {
         birth: Position,
         class: Class,
     ) -> Result<bool, FenceError> {
-        // The birth and the seal each end a generation, and a tombstone is never deleted.
+        // The birth and the fence entry each end a generation, and a tombstone is never deleted.
         let tombstone = Position { generation: birth.generation + 2, index: 0 };
         Ok(self.log(log.clone()).read(tombstone, class).await?.is_none())
     }

@@ -1,11 +1,11 @@
 //! The index of births, and what became of each.
 //!
-//! An intent record is written before every birth and removed only when nothing but sealed entries is left
-//! of that life. So listing the index finds every machine and volume, whether or not a replica has
-//! heard of it, and every tombstone that still has something to collect.
+//! An intent record is written before every birth and removed only when nothing but fence entries
+//! is left of that life. So listing the index finds every machine and volume, whether or not a
+//! replica has heard of it, and every tombstone that still has something to collect.
 //!
-//! An intent record is empty at first, and is given a body once its birth has landed. That tells a creation
-//! which was cut short from a log which has been lost.
+//! An intent record is empty at first, and is given a body once its birth has landed. That tells a
+//! creation which was cut short from a log which has been lost.
 
 use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::{Epoch, Kind, LogName, Position};
@@ -58,7 +58,7 @@ impl Intent {
 
 /// What became of a birth.
 #[derive(Debug)]
-pub enum Fate {
+pub enum BirthOutcome {
     /// It has not landed, but still could.
     Pending,
     /// It landed, and this is the log's tail.
@@ -69,17 +69,19 @@ pub enum Fate {
 
 impl Fence {
     /// Writes the intent record that must exist before a birth is attempted.
-    pub async fn mark(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
+    pub async fn write_intent(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
         self.bucket.put(&intent.key(), Vec::new(), Condition::None, class).await?;
         Ok(())
     }
 
     /// Notes in an intent record, in the background, that its birth has landed.
-    pub(crate) fn note_birth(&self, intent: Intent) {
+    pub(crate) fn note_birth(&self, log: LogName, position: Position) {
+        let intent = Intent { log, position };
         self.leave_evidence(move |fence| {
             let (key, class) = (intent.key(), Class::Suspend);
             async move {
-                // The condition keeps a late write from bringing back an intent record that was collected.
+                // The condition keeps a late write from bringing back an intent record that was
+                // collected.
                 let only =
                     Condition::Matches(fence.bucket.get(&key, Part::Whole, class).await?.etag);
                 fence.bucket.put(&key, vec!["born".into()], only, class).await.map(drop)
@@ -94,7 +96,7 @@ impl Fence {
             object => object?.size > 0,
         };
         let log = self.log(intent.log.clone());
-        if has_landed && matches!(self.fate(intent, class).await?, Fate::Pending) {
+        if has_landed && matches!(self.birth_outcome(intent, class).await?, BirthOutcome::Pending) {
             return Err(log.incomplete(format!(
                 "its log is missing, though {} shows that it was made",
                 intent.key()
@@ -122,32 +124,38 @@ impl Fence {
     }
 
     /// What became of whichever birth was attempted at `intent`.
-    pub async fn fate(&self, intent: &Intent, class: Class) -> Result<Fate, FenceError> {
+    pub async fn birth_outcome(
+        &self,
+        intent: &Intent,
+        class: Class,
+    ) -> Result<BirthOutcome, FenceError> {
         Ok(match self.log(intent.log.clone()).tail_from(intent.position, class).await? {
             Some(tail) if tail.record.birth().is_some_and(|b| b.position == intent.position) => {
-                Fate::Alive(tail)
+                BirthOutcome::Alive(tail)
             }
-            Some(tail) => Fate::Over(tail),
-            None => Fate::Pending,
+            Some(tail) => BirthOutcome::Over(tail),
+            None => BirthOutcome::Pending,
         })
     }
 
     /// What became of one particular `birth` in `log`.
-    pub async fn fate_of(
+    pub async fn outcome_of(
         &self,
         log: LogName,
         birth: Birth,
         class: Class,
-    ) -> Result<Fate, FenceError> {
-        Ok(match self.fate(&Intent { log, position: birth.position }, class).await? {
-            Fate::Alive(tail) if tail.record.birth() != Some(birth) => Fate::Over(tail),
-            fate => fate,
+    ) -> Result<BirthOutcome, FenceError> {
+        Ok(match self.birth_outcome(&Intent { log, position: birth.position }, class).await? {
+            BirthOutcome::Alive(tail) if tail.record.birth() != Some(birth) => {
+                BirthOutcome::Over(tail)
+            }
+            birth_outcome => birth_outcome,
         })
     }
 
-    /// Makes sure that a birth at `intent` is no longer pending, by putting a tombstone in its place
-    /// unless it has landed meanwhile. A creator that was only slow tries the next position.
-    pub async fn forestall(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
+    /// Makes sure that a birth at `intent` is no longer pending, by putting a tombstone in its
+    /// place unless it has landed meanwhile. A creator that was only slow tries the next position.
+    pub async fn abort_birth(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
         let log = self.log(intent.log.clone());
         let last = log.tail(class).await?.map(|tail| tail.record);
         let vacant = last.as_ref().is_none_or(|record| record.birth().is_none());

@@ -7,23 +7,26 @@
 //! | `leases/<incarnation>` | one incarnation of one host; stops stale *answers* | [`lease`], [`watch`], [`takeover`] |
 //! | `<kind>s/<name>/<position>` | an entry of a numbered log; stops stale *writes* | [`log`] |
 //! | `index/<x>/<y>/<kind>.<name>.<position>` | something was, or is being, born there | [`index`] |
-//! | `registers/<xy>` | the rows of one shard of the index, lately | [`register`] |
+//! | `registers/<xy>` | the rows of one shard of the index, lately | [`shard_snapshot`] |
 //! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
 //!
-//! [`collect`] removes what none of them needs any longer, and [`damage`] notices what was lost.
+//! [`gc`] removes what none of them needs any longer, and [`damage`] notices what was lost.
 
-pub mod collect;
+pub mod claim;
 pub mod damage;
 mod entry;
 pub mod fleet;
 pub mod fork;
+pub mod gc;
 mod image;
 pub mod index;
 pub mod lease;
+pub mod listing;
 pub mod log;
 pub mod record;
-pub mod register;
+pub mod shard_snapshot;
 pub mod takeover;
+pub mod tuning;
 pub mod watch;
 
 use std::sync::Arc;

@@ -17,18 +17,11 @@ use roost_store::{Class, Condition, Part, StoreError};
 use roost_types::codec::{DecodeError, Format};
 use roost_types::{Epoch, LogName, Position, Safeguard};
 
-use crate::damage::{FILLER, IS_FILLER};
-use crate::entry::{self, FIRST_READ_BYTES, Suffix};
-use crate::index::Intent;
+use crate::entry::{self, FILLER, IS_FILLER, Suffix};
+use crate::listing::{fence_entries, last_entry};
 use crate::record::{Base, Record, State};
+use crate::tuning::{FIRST_READ_BYTES, MAX_FENCE_ENTRIES_RECALLED, TAIL_ATTEMPTS};
 use crate::{Fence, FenceError};
-
-/// How often to look for the tail again when its writer has moved on and deleted it meanwhile.
-/// Each failure is someone else's progress, and a name that is fought over makes several in a row.
-const TAIL_ATTEMPTS: usize = 16;
-
-/// A life takes two seals, so this looks back over the last 32 lives of a name.
-const MAX_SEALS_RECALLED: usize = 64;
 
 /// One name's log.
 #[derive(Clone)]
@@ -107,8 +100,8 @@ impl Log {
         }
     }
 
-    /// The last entry, unless the log has not got as far as `from`. Seals stay for ever, so only
-    /// this costs the same however long a history the name has.
+    /// The last entry, unless the log has not got as far as `from`. Fence entries stay for ever, so
+    /// only this costs the same however long a history the name has.
     ///
     /// An entry is deleted only once a later one exists, so an ascending listing cannot miss both.
     pub async fn tail_from(
@@ -121,8 +114,9 @@ impl Log {
             let objects = self.objects(from, class).await?;
             let Some(last) = last_entry(&objects) else { return Ok(None) };
             let Some(record) = self.read(last, class).await? else { continue };
-            // A record is redacted only after its tombstone, and a side object is written only after the
-            // entry before it. One listing can have missed that later entry, but the next cannot.
+            // A record is redacted only after its tombstone, and a side object is written only
+            // after the entry before it. One listing can have missed that later entry, but the next
+            // cannot.
             let beyond = objects.last().filter(|object| object.position > record.next());
             if beyond.is_some() || matches!(record.state, State::Redacted(_)) {
                 if overtaken.replace(last) == Some(last) {
@@ -134,7 +128,7 @@ impl Log {
             }
             // Since the listing, that entry may have been collected and its position taken by a
             // paused taker's doomed claim. Nothing may be built on one of those.
-            let is_doubtful = record.seals && last != Position::default();
+            let is_doubtful = record.is_fence && last != Position::default();
             if !is_doubtful || self.ends_at(last, class).await? {
                 return Ok(Some(Tail { record, objects }));
             }
@@ -223,7 +217,8 @@ impl Log {
         self.fence.unreadable(self.entry(position).key(), cause)
     }
 
-    /// Whether something that `call` gave birth to has been deleted, after `since` and up to `tail`.
+    /// Whether something that `call` gave birth to has been deleted, after `since` and up to
+    /// `tail`.
     ///
     /// A copy of the call that is still about must not create it again. The name may have had
     /// other lives meanwhile, so the last tombstone alone does not tell.
@@ -234,21 +229,25 @@ impl Log {
         since: Position,
     ) -> Result<bool, FenceError> {
         let is_it = |record: &Record| matches!(&record.state, State::Tombstone(tombstone) if tombstone.birth.is_some_and(|b| b.call() == call));
-        let earlier = crate::collect::seals(&tail.objects).into_iter().rev();
-        let earlier = earlier.filter(|&seal| since < seal && seal < tail.record.position);
-        let reads =
-            earlier.take(MAX_SEALS_RECALLED).map(|seal| self.read_if_sound(seal, Class::Waiting));
+        let earlier = fence_entries(&tail.objects).into_iter().rev();
+        let earlier = earlier
+            .filter(|&fence_entry| since < fence_entry && fence_entry < tail.record.position);
+        let reads = earlier
+            .take(MAX_FENCE_ENTRIES_RECALLED)
+            .map(|fence_entry| self.read_if_sound(fence_entry, Class::Waiting));
         let earlier = futures::future::try_join_all(reads).await?;
         Ok(is_it(&tail.record) || earlier.iter().flatten().any(is_it))
     }
 
-    /// Becomes the log's writer by sealing it after `last`, the record that was read as its tail.
+    /// Becomes the log's writer by writing a fence entry after `last`, the record that was read as
+    /// its tail.
     ///
     /// Like every write here, this returns only once the outcome is certain, however long the
     /// bucket is away.
     ///
     /// # Panics
-    /// If a machine lives in `last`. Its owner may still be answering, so it takes [`Log::take_over`].
+    /// If a machine lives in `last`. Its owner may still be answering, so it takes
+    /// [`Log::take_over`].
     pub async fn claim(
         &self,
         last: Option<&Record>,
@@ -270,16 +269,17 @@ impl Log {
         let position = last.map(Record::next).unwrap_or_default();
         let nonce = self.fence.env.random();
         let record =
-            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
+            Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
         self.create(Vec::new(), &record, class, false).await?;
-        // Where the log had no writer, only a seal can have come next, and none is ever deleted.
+        // Where the log had no writer, only a fence entry can have come next, and none is ever
+        // deleted.
         if last.is_some_and(Record::has_writer) {
             self.confirm_is_last(position, class).await?;
         }
         if record.birth().is_some_and(|birth| birth.position == position) {
-            self.fence.note_birth(Intent { log: self.name.clone(), position });
+            self.fence.note_birth(self.name.clone(), position);
         }
-        Ok(Writer { log: self.clone(), last: record, is_hurried: false })
+        Ok(Writer { log: self.clone(), last: record, is_hedged: false })
     }
 
     /// Creates an entry. A write with no clear answer is sent again, unchanged, until there is one.
@@ -288,7 +288,7 @@ impl Log {
         pack: Vec<Bytes>,
         record: &Record,
         class: Class,
-        is_hurried: bool,
+        is_hedged: bool,
     ) -> Result<(), Fenced> {
         let key = self.entry(record.position).key();
         let mut body = pack;
@@ -298,7 +298,7 @@ impl Log {
         let mut failures = 0;
         loop {
             let (bucket, body, condition) = (&self.fence.bucket, body.clone(), condition.clone());
-            let written = match is_hurried && failures == 0 {
+            let written = match is_hedged && failures == 0 {
                 true => bucket.put_hedged(&key, body, condition, class).await,
                 false => bucket.put(&key, body, condition, class).await,
             };
@@ -340,15 +340,11 @@ impl Log {
     }
 }
 
-fn last_entry(objects: &[PackId]) -> Option<Position> {
-    objects.iter().filter(|object| object.side.is_none()).map(|entry| entry.position).max()
-}
-
 /// The right to append to a log, until someone claims it.
 pub struct Writer {
     log: Log,
     last: Record,
-    is_hurried: bool,
+    is_hedged: bool,
 }
 
 impl Writer {
@@ -364,8 +360,8 @@ impl Writer {
 
     /// Says whether others are queueing for its commits. If so each is sent twice at once, which
     /// makes it quicker. The copies are the same bytes under the same condition, as any repeat is.
-    pub fn set_hurried(&mut self, is_hurried: bool) {
-        self.is_hurried = is_hurried;
+    pub fn set_hedged(&mut self, is_hedged: bool) {
+        self.is_hedged = is_hedged;
     }
 
     /// Commits `state`, and the `pack` that it refers to, in one write at `self.last().next()`.
@@ -383,17 +379,17 @@ impl Writer {
         let nonce = self.log.fence.env.random();
         let format = self.log.fence.env.formats().current();
         let base = entry::base_after(&self.log.name, &self.last, &state, format);
-        let record = Record { position, nonce, seals: false, stamp, epoch, state, base };
+        let record = Record { position, nonce, is_fence: false, stamp, epoch, state, base };
 
         let name = &self.log.name;
         let (mut dropped, kept) = (self.last.packs(name), record.packs(name));
-        dropped.extend((!self.last.seals).then(|| self.log.entry(self.last.position)));
+        dropped.extend((!self.last.is_fence).then(|| self.log.entry(self.last.position)));
         // Collection rests on this: any other pack may have been deleted, or be about to be.
         let is_new = |pack: &PackId| pack.log == *name && pack.position == position;
         let revived = kept.iter().find(|pack| !is_new(pack) && !dropped.contains(pack));
         assert_eq!(revived, None, "{name} refers at {position} to a pack that it had let go of");
 
-        self.log.create(pack, &record, class, self.is_hurried).await?;
+        self.log.create(pack, &record, class, self.is_hedged).await?;
         let before = std::mem::replace(&mut self.last, record);
         let owns = |pack: &PackId| before.birth().is_some_and(|birth| birth.owns(name, pack));
         dropped.retain(|pack| owns(pack) && !kept.contains(pack));
@@ -408,7 +404,7 @@ impl Writer {
         let nonce = self.log.fence.env.random();
         let epoch = self.last.epoch;
         let record =
-            Record { position, nonce, seals: true, stamp: position, epoch, state, base: None };
+            Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
         self.log.create(Vec::new(), &record, class, false).await?;
         Ok(record)
     }

@@ -22,7 +22,7 @@ pub struct Record {
     pub nonce: u64,
     /// Whether the writer changed with this entry. Such an entry ends its generation, carries no
     /// chunks, and is never deleted.
-    pub seals: bool,
+    pub is_fence: bool,
     /// The last entry that changed what the replica shows.
     pub stamp: Position,
     /// The epoch of the machine, or of the machine that holds the volume.
@@ -37,7 +37,8 @@ pub struct Record {
 /// An earlier entry that has the same checkpoints and shares as a later one.
 ///
 /// The later entry names it instead of repeating them, so that what a sleep writes does not grow
-/// with their number. It is kept and dropped like a pack. A base has no base itself, nor has a seal.
+/// with their number. It is kept and dropped like a pack. A base has no base itself, nor has a
+/// fence entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Base {
     /// Where it is.
@@ -87,7 +88,8 @@ pub struct Machine {
     pub birth: Birth,
     /// How it was asked for and answered.
     pub receipt: Receipt,
-    /// The only incarnation that may append to the log while its lease lasts; none between two owners.
+    /// The only incarnation that may append to the log while its lease lasts; none between two
+    /// owners.
     pub owner: Option<Incarnation>,
     /// What it was created with.
     pub settings: Settings,
@@ -258,15 +260,15 @@ impl Record {
     /// The one position at which the log can go on, whoever writes it.
     pub fn next(&self) -> Position {
         let Position { generation, index } = self.position;
-        if self.seals {
+        if self.is_fence {
             Position { generation: generation + 1, index: 0 }
         } else {
             Position { generation, index: index + 1 }
         }
     }
 
-    /// The life that a birth after `last` begins. A tombstone keeps the epoch of the entry before it, so
-    /// this stays the same for as long as the name is free.
+    /// The life that a birth after `last` begins. A tombstone keeps the epoch of the entry before
+    /// it, so this stays the same for as long as the name is free.
     pub fn next_life(last: Option<&Self>) -> Life {
         Life(last.map_or(Epoch::default(), |last| last.epoch).next())
     }
@@ -308,7 +310,8 @@ impl Record {
     }
 
     /// What stays of this entry for ever: all that a reader who was paused may still ask of it.
-    /// That is whose write it was, whether it seals, and which life it belongs to or ends.
+    /// That is whose write it was, whether it is a fence entry, and which life it belongs to or
+    /// ends.
     pub fn redacted(&self) -> Self {
         let state = match &self.state {
             State::Tombstone(tombstone) => {
@@ -332,7 +335,8 @@ impl Record {
 
     /// Every pack that the record refers to, in `log` or elsewhere.
     pub fn packs(&self, log: &LogName) -> BTreeSet<PackId> {
-        // A base in an earlier generation is a seal, which must never be dropped as a pack is.
+        // A base in an earlier generation is a fence entry, which must never be dropped as a pack
+        // is.
         let base = self.base.map(|base| base.position);
         let base = base.filter(|base| base.generation == self.position.generation);
         match &self.state {
@@ -400,7 +404,8 @@ impl Machine {
             || self.snapshots().flat_map(Snapshot::packs).any(|pack| !self.birth.owns(log, &pack))
     }
 
-    /// Fails if `volume`, as it was read after this record, lacks writes that the saved memory has seen.
+    /// Fails if `volume`, as it was read after this record, lacks writes that the saved memory has
+    /// seen.
     pub fn check_volume(&self, volume: &Volume) -> Result<(), String> {
         match self.saved.resume.as_ref().map(|resume| resume.volume_writes) {
             Some(seen) if seen > volume.writes => Err(format!(

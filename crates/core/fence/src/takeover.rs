@@ -9,13 +9,11 @@ use parking_lot::Mutex;
 use roost_store::Class;
 use roost_types::IncarnationId;
 
-use crate::lease::Lease;
+use crate::lease::{Lease, PREFIX};
 use crate::log::{Fenced, Log, Writer};
 use crate::record::{Record, State};
+use crate::tuning::MAX_ENDS_REMEMBERED;
 use crate::{Fence, FenceError};
-
-/// Ten restarts of every host in a fleet of 400. An end that is forgotten costs one more read.
-const MAX_ENDS_REMEMBERED: usize = 4096;
 
 /// Proof that a lease has ended, so that its holder will never answer again.
 #[derive(Clone, Copy, Debug)]
@@ -51,8 +49,8 @@ impl SeenEnds {
 }
 
 impl Fence {
-    /// Proof that the lease of `incarnation` has ended, if it has. The lease is read unless this host has
-    /// seen its end before, so a dead host's thousand machines share one read.
+    /// Proof that the lease of `incarnation` has ended, if it has. The lease is read unless this
+    /// host has seen its end before, so a dead host's thousand machines share one read.
     pub async fn lease_end(
         &self,
         incarnation: IncarnationId,
@@ -62,6 +60,14 @@ impl Fence {
             self.read_lease(incarnation, class).await?;
         }
         Ok(self.seen_ends.proof(incarnation))
+    }
+
+    /// Removes a lease. That takes proof of its end, because a missing lease counts as ended.
+    pub async fn remove_lease(&self, end: LeaseEnd) -> Result<(), FenceError> {
+        Ok(self
+            .bucket
+            .delete(&[format!("{PREFIX}{}", end.incarnation())], Class::Background)
+            .await?)
     }
 
     /// Proof that the holder of `taker` may claim the machine in `last`: it has no owner, or that

@@ -1,18 +1,11 @@
 //! Watching another incarnation's lease. Suspicion starts a watch; only the bucket ends a lease.
 
-use std::time::Duration;
-
 use roost_store::{Class, StoreError};
 use roost_types::{IncarnationId, Instant};
 
-use crate::lease::{Glimpse, Lease, LeaseState, RENEW_EVERY, Sighting, TERM};
+use crate::lease::{Lease, LeaseState, LeaseVersion, ListedVersion, TERM};
+use crate::tuning::{CLAIM_ATTEMPTS, WATCH_INTERVAL, WATCH_RETRY_DELAY};
 use crate::{Fence, FenceError};
-
-/// A little longer than a healthy holder takes to renew.
-const LOOK_EVERY: Duration = RENEW_EVERY.saturating_add(Duration::from_millis(200));
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// A revocation races with renewals, and loses about one time in eight.
-const DEMOTE_ATTEMPTS: usize = 4;
 
 /// What a watch has seen so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +26,8 @@ pub struct Watch {
     own: Lease,
     incarnation: IncarnationId,
     /// The latest version, and when this watch first had it in hand.
-    seen: Option<(Sighting, Instant)>,
-    glimpse: Option<Glimpse>,
+    seen: Option<(LeaseVersion, Instant)>,
+    listed_version: Option<ListedVersion>,
     next_look: Instant,
     /// Set while the look that soon follows the first is still to come.
     is_second_look_due: bool,
@@ -48,15 +41,16 @@ impl Watch {
             own,
             incarnation,
             seen: None,
-            glimpse: None,
+            listed_version: None,
             next_look: Instant::default(),
             is_second_look_due: false,
         }
     }
 
-    /// If the first look finds the version that was glimpsed, the term counts from the glimpse.
-    pub fn after(self, glimpse: Option<Glimpse>) -> Self {
-        Self { glimpse, ..self }
+    /// If the first look finds the version that a listing showed, the term counts from that
+    /// listing.
+    pub fn after(self, listed_version: Option<ListedVersion>) -> Self {
+        Self { listed_version, ..self }
     }
 
     /// Takes the next look when it is due, and ends the lease if it has been silent for a term.
@@ -75,10 +69,10 @@ impl Watch {
         };
         let now = self.fence.env.now();
         match outcome {
-            // A renewal that was on its way when its holder died lands just after the first look. If
-            // only the next regular look found it, the term would begin that much later.
+            // A renewal that was on its way when its holder died lands just after the first look.
+            // If only the next regular look found it, the term would begin that much later.
             Ok(Verdict::Unknown) if is_first => {
-                (self.is_second_look_due, self.next_look) = (true, now + LOOK_AGAIN_AFTER);
+                (self.is_second_look_due, self.next_look) = (true, now + WATCH_RETRY_DELAY);
                 Verdict::Unknown
             }
             // So short a wait shows neither that the holder lives nor that it is silent.
@@ -88,23 +82,23 @@ impl Watch {
                     && let Some((seen, since)) = &self.seen
                     && seen.record.state == LeaseState::Held =>
             {
-                self.next_look = *since + LOOK_EVERY;
+                self.next_look = *since + WATCH_INTERVAL;
                 Verdict::Unknown
             }
             Ok(verdict) => {
-                let regular = now + LOOK_EVERY;
+                let regular = now + WATCH_INTERVAL;
                 // No look is begun so late that it could hold up the end of the term.
-                let end = self.runs_out_at().filter(|&end| end < regular + LOOK_EVERY / 2);
+                let end = self.runs_out_at().filter(|&end| end < regular + WATCH_INTERVAL / 2);
                 self.next_look = end.unwrap_or(regular);
                 verdict
             }
             Err(error) => {
                 // If the bucket failed us it may have failed the holder too: count again.
                 if error != FenceError::Store(StoreError::Busy) {
-                    (self.seen, self.glimpse) = (None, None);
+                    (self.seen, self.listed_version) = (None, None);
                 }
                 tracing::debug!(incarnation = %self.incarnation, %error, "cannot look at a lease");
-                let pause = if error.is_damage() { TERM } else { LOOK_AGAIN_AFTER };
+                let pause = if error.is_damage() { TERM } else { WATCH_RETRY_DELAY };
                 self.next_look = now + self.fence.env.jitter(pause);
                 Verdict::Unknown
             }
@@ -117,7 +111,7 @@ impl Watch {
         Some((*first_seen).max(self.own.live_since()?) + TERM)
     }
 
-    async fn end(&self, seen: &Sighting) -> Result<Verdict, FenceError> {
+    async fn end(&self, seen: &LeaseVersion) -> Result<Verdict, FenceError> {
         self.fence.swap_lease(seen, LeaseState::Ended).await?;
         metrics::counter!("roost_leases_ended_total").increment(1);
         tracing::warn!(host = %seen.record.incarnation.host, incarnation = %self.incarnation, "ended a silent lease");
@@ -137,10 +131,12 @@ impl Watch {
         };
         let now = self.fence.env.now();
         // Between the two, only this host's own renewals can show that the bucket was there.
-        let glimpse = self.glimpse.take().filter(|it| it.etag.as_ref() == Some(&found.etag));
-        let since = glimpse.map_or(now, |glimpse| glimpse.since.max(self.own.failed_at()));
+        let listed_version =
+            self.listed_version.take().filter(|it| it.etag.as_ref() == Some(&found.etag));
+        let since = listed_version
+            .map_or(now, |listed_version| listed_version.since.max(self.own.failed_at()));
         self.seen = Some((found, since));
-        Ok(if now - since >= LOOK_EVERY { Verdict::Silent } else { verdict })
+        Ok(if now - since >= WATCH_INTERVAL { Verdict::Silent } else { verdict })
     }
 }
 
@@ -153,14 +149,15 @@ impl Fence {
         self.demote(incarnation, LeaseState::Revoked).await
     }
 
-    /// Ends a lease without waiting for its term. The caller must *know* that its holder has exited.
+    /// Ends a lease without waiting for its term. The caller must *know* that its holder has
+    /// exited.
     pub async fn end_lease_of_dead(&self, incarnation: IncarnationId) -> Result<(), FenceError> {
         self.demote(incarnation, LeaseState::Ended).await.map(drop)
     }
 
     /// Moves a lease down to `to`, whatever its version. False if it was there or lower already.
     async fn demote(&self, incarnation: IncarnationId, to: LeaseState) -> Result<bool, FenceError> {
-        for _ in 0..DEMOTE_ATTEMPTS {
+        for _ in 0..CLAIM_ATTEMPTS {
             let seen = self.read_lease(incarnation, Class::Waiting).await?;
             let Some(seen) = seen.filter(|seen| seen.record.state < to) else {
                 return Ok(false);

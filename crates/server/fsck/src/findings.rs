@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::fork::parse_pin;
 use roost_fence::record::Record;
-use roost_fence::register::ShardSnapshot;
+use roost_fence::shard_snapshot::ShardSnapshot;
 use roost_fence::{Fence, FenceError};
 use roost_store::{Bucket, Class, Part, StoreError};
 use roost_types::codec::DecodeError;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::{Manifest, PackId, verify};
-use roost_fence::collect::{is_mark, seals};
 use roost_fence::fork::pin_key;
 use roost_fence::index::Intent;
+use roost_fence::listing::{fence_entries, is_mark};
 use roost_fence::log::Tail;
 use roost_fence::record::{Record, Snapshot, State, Volume};
 use roost_fence::{Fence, FenceError};
@@ -108,11 +108,11 @@ pub async fn walk(
         progress(index + 1, logs.len());
     }
     for objects in logs.values() {
-        let seals = seals(objects);
+        let fence_entries = fence_entries(objects);
         for pack in objects {
             let tally = match pack.side {
                 _ if needed.contains(pack) => &mut report.needed,
-                None if seals.contains(&pack.position) => &mut report.records,
+                None if fence_entries.contains(&pack.position) => &mut report.records,
                 _ if is_mark(pack) => &mut report.records,
                 _ => &mut report.garbage,
             };
@@ -225,7 +225,8 @@ impl Walker {
             if !self.intents.contains_key(&intent) && !self.exists(&intent.key()).await? {
                 problems.push(Problem::NoIntent(intent.key()));
             }
-            let sealed: BTreeSet<_> = seals(&tail.objects).iter().map(|it| it.generation).collect();
+            let sealed: BTreeSet<_> =
+                fence_entries(&tail.objects).iter().map(|it| it.generation).collect();
             let lived = birth.position.generation..record.position.generation;
             problems.extend(lived.filter(|it| !sealed.contains(it)).take(1).map(Problem::NoSeal));
         }

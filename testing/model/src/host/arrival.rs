@@ -23,7 +23,8 @@ impl Turn<'_> {
             return None;
         }
         let machine = Machine { owner: Some(self.id), saved: machine.saved.usable(), ..machine };
-        let mut claim = Record::seal(self.name, Some(tail), self.id, State::Machine(machine));
+        let mut claim =
+            Record::fence_entry(self.name, Some(tail), self.id, State::Machine(machine));
         claim.epoch += 1;
         Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::TookOver))
     }
@@ -36,7 +37,7 @@ impl Turn<'_> {
             return None;
         }
         let share = if op == Op::Fork { Some(self.ledger.offered?) } else { None };
-        let mut birth = Record::seal(self.name, tail, self.id, State::Tombstone(None));
+        let mut birth = Record::fence_entry(self.name, tail, self.id, State::Tombstone(None));
         birth.epoch += 1;
         birth.deeds |= self.deed();
         birth.state = State::Machine(Machine {
@@ -58,7 +59,8 @@ impl Turn<'_> {
         })
     }
 
-    /// `Log::has_tombstone_of`. A tombstone never changes and is never deleted, so reading one needs no step.
+    /// `Log::has_tombstone_of`. A tombstone never changes and is never deleted, so reading one
+    /// needs no step.
     fn has_tombstone_of(&self, tail: Record) -> bool {
         let is_read = |entry: &&Record| {
             entry.key == tail.key
@@ -96,7 +98,7 @@ impl Turn<'_> {
         }
     }
 
-    /// `Fence::fate_of`, and what `unattached` does about each fate.
+    /// `Fence::outcome_of`, and what `unattached` does about each birth_outcome.
     pub(super) fn judge_holder(
         &mut self,
         tail: Option<Record>,
@@ -107,26 +109,27 @@ impl Turn<'_> {
         let is_pending = tail.is_none_or(|tail| tail.key < holder.key);
         if tail.and_then(|tail| tail.machine()).is_some_and(|machine| machine.birth == holder) {
             None
-        } else if is_pending && self.world.upholds(Safeguard::ForestallFirst) {
-            self.forestall(holder.key.log, tail, AfterWrite::Forestalled(want))
+        } else if is_pending && self.world.upholds(Safeguard::AbortBirthFirst) {
+            self.abort_birth(holder.key.log, tail, AfterWrite::AbortedBirth(want))
         } else {
             self.seize(volume, want)
         }
     }
 
-    pub(super) fn forestall(
+    pub(super) fn abort_birth(
         &mut self,
         log: Name,
         tail: Option<Record>,
         then: AfterWrite,
     ) -> Option<Task> {
         let is_vacant = tail.is_none_or(|tail| tail.machine().is_none());
-        let tombstone = Record::seal(log, tail, self.id, State::Tombstone(None));
+        let tombstone = Record::fence_entry(log, tail, self.id, State::Tombstone(None));
         is_vacant.then(|| Task::Writing(Write::append(tombstone), then))
     }
 
     fn seize(&mut self, tail: Record, want: Want) -> Option<Task> {
-        let mut claim = Record::seal(Name::Volume, Some(tail), self.id, State::Tombstone(None));
+        let mut claim =
+            Record::fence_entry(Name::Volume, Some(tail), self.id, State::Tombstone(None));
         let Want::Birth(birth) = want else {
             let tombstone = Write::claim(self.world, &tail, claim);
             return Some(match self.world.upholds(Safeguard::MarkBeforeTombstone) {
@@ -152,7 +155,7 @@ impl Turn<'_> {
             self.attach(tail);
             return Some(self.wake());
         }
-        let mut claim = Record::seal(Name::Volume, Some(tail), self.id, tail.state);
+        let mut claim = Record::fence_entry(Name::Volume, Some(tail), self.id, tail.state);
         claim.epoch = record.epoch;
         Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::ClaimedVolume))
     }

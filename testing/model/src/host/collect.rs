@@ -1,4 +1,5 @@
-//! `background::shares` and `audit`, and `Fence::clear_tombstone`: letting go of what is no longer needed.
+//! `background::shares` and `audit`, and `Fence::collect_life`: letting go of what is no longer
+//! needed.
 
 use super::{AfterRead, AfterWrite, Task, Turn, read};
 use crate::Safeguard;
@@ -12,8 +13,9 @@ impl Turn<'_> {
             .then_some(Task::ListingPins(last))
     }
 
-    /// A machine's tombstone is a seal that nothing undoes, so finding it needs no steps of its own.
-    pub(super) fn clear_tombstone(&mut self, log: Name) -> Option<Task> {
+    /// A machine's tombstone is a fence entry that nothing undoes, so finding it needs no steps of
+    /// its own.
+    pub(super) fn collect_life(&mut self, log: Name) -> Option<Task> {
         let is_tombstone = |entry: &&Record| matches!(entry.state, State::Tombstone(Some(_)));
         let tombstone =
             self.bucket.entries.iter().filter(|e| e.key.log == log).rfind(is_tombstone)?;
@@ -94,11 +96,12 @@ impl Turn<'_> {
             return None;
         }
         let free = State::Volume(Volume { holder: None, ..volume });
-        let claim = Record::seal(Name::Volume, Some(tail), self.id, free);
+        let claim = Record::fence_entry(Name::Volume, Some(tail), self.id, free);
         Some(Task::Writing(Write::claim(self.world, &tail, claim), AfterWrite::Detached(birth)))
     }
 
-    /// Sweeps the volume up to `last`. The tombstone's intent record then goes, and nobody comes here again.
+    /// Sweeps the volume up to `last`. The tombstone's intent record then goes, and nobody comes
+    /// here again.
     pub(super) fn finish_tombstone(&mut self, last: &Record, birth: Birth) {
         self.sweep(last);
         self.ledger.cleared_holder = Some(birth);

@@ -64,7 +64,7 @@ pub enum AfterRead {
     /// Judge the holder named in this tail of the volume.
     JudgeHolder(Want, Record),
     ClaimVolume,
-    Forestall(Name),
+    AbortBirth(Name),
     /// Free the volume of this deleted machine.
     Detach(Birth),
     Audit(Key),
@@ -76,7 +76,7 @@ pub enum AfterWrite {
     Born,
     /// The volume, for this birth.
     Reserved(Record),
-    Forestalled(Want),
+    AbortedBirth(Want),
     ClaimedVolume,
     Detached(Birth),
     Committed,
@@ -123,8 +123,8 @@ impl<'a> Turn<'a> {
             }
             Op::DeleteVolume => read(Name::Volume, AfterRead::FindHolder(Want::Delete)),
             Op::AuditVolume => read(Name::Volume, AfterRead::Audit(*self.bucket.intents.first()?)),
-            Op::Forestall(name) => read(name, AfterRead::Forestall(name)),
-            Op::ClearTombstone(name) => self.clear_tombstone(name)?,
+            Op::AbortBirth(name) => read(name, AfterRead::AbortBirth(name)),
+            Op::ClearTombstone(name) => self.collect_life(name)?,
             _ => self.obey(op)?,
         };
         Some(())
@@ -174,7 +174,7 @@ impl<'a> Turn<'a> {
             AfterRead::FindHolder(want) => self.find_holder(tail?, want),
             AfterRead::JudgeHolder(want, volume) => self.judge_holder(tail, volume, want),
             AfterRead::ClaimVolume => self.claim_volume(tail?),
-            AfterRead::Forestall(log) => self.forestall(log, tail, AfterWrite::Nothing),
+            AfterRead::AbortBirth(log) => self.abort_birth(log, tail, AfterWrite::Nothing),
             AfterRead::Detach(birth) => self.detach(tail?, birth),
             AfterRead::Audit(intent) => self.audit(tail?, intent),
         }
@@ -200,7 +200,7 @@ impl<'a> Turn<'a> {
                 self.committed(record);
                 return self.wake();
             }
-            AfterWrite::Forestalled(want) => {
+            AfterWrite::AbortedBirth(want) => {
                 return read(Name::Volume, AfterRead::FindHolder(want));
             }
             AfterWrite::Detached(birth) => self.finish_tombstone(&record, birth),
@@ -213,7 +213,7 @@ impl<'a> Turn<'a> {
 
     fn after_refusal(&mut self, record: Record, then: AfterWrite) -> Task {
         match then {
-            AfterWrite::Forestalled(want) => {
+            AfterWrite::AbortedBirth(want) => {
                 return read(Name::Volume, AfterRead::FindHolder(want));
             }
             AfterWrite::Born => {

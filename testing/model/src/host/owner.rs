@@ -111,9 +111,9 @@ impl Turn<'_> {
 
     fn resign(&mut self, state: State) -> Option<Task> {
         self.stop_answering();
-        let mut seal = Record::seal(self.name, self.host.owned, self.id, state);
-        seal.deeds |= self.deed();
-        Some(Task::Writing(Write::append(seal), AfterWrite::Resigned))
+        let mut fence_entry = Record::fence_entry(self.name, self.host.owned, self.id, state);
+        fence_entry.deeds |= self.deed();
+        Some(Task::Writing(Write::append(fence_entry), AfterWrite::Resigned))
     }
 
     pub(super) fn let_go(&mut self) {

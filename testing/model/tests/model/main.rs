@@ -61,7 +61,7 @@ macro_rules! without {
 
 without! {
     conditional_writes: ConditionalWrite in rival_takers breaks NothingAcknowledgedIsLost;
-    keeping_seals: SealsStay in rival_takers breaks NothingAcknowledgedIsLost;
+    keeping_fence_entries: FenceEntriesStay in rival_takers breaks NothingAcknowledgedIsLost;
     the_takers_confirm: TakerConfirms in rival_takers breaks NothingAcknowledgedIsLost;
     the_readers_second_listing: ReaderListsAgain in rival_takers breaks NothingAcknowledgedIsLost;
     nonces: Nonce in rival_takers breaks NothingAcknowledgedIsLost;
@@ -85,7 +85,7 @@ without! {
     fencing_the_volume: FenceTheVolume in stale_volume_owners breaks OwnerKeepsItsVolume;
     the_volumes_epoch_rule: VolumeEpochRule in stale_volume_owners breaks OwnerKeepsItsVolume;
     the_volumes_holder_rule: VolumeHolderRule in a_volume_moves breaks OwnerKeepsItsVolume;
-    forestalling: ForestallFirst in rival_creators breaks OneMachinePerVolume;
+    aborting_births: AbortBirthFirst in rival_creators breaks OneMachinePerVolume;
     marking_a_volumes_tombstone: MarkBeforeTombstone in a_volume_is_deleted breaks DeletedVolumeIsFound;
     a_tombstones_fence: TombstoneFencesItsVolume in a_tombstone_frees_its_volume breaks ClearedTombstoneLeavesNothing;
     a_tombstones_holder_rule: TombstoneFreesOnlyItsOwn in a_tombstone_frees_its_volume breaks OneMachinePerVolume;

@@ -74,7 +74,7 @@ pub fn rival_creators() -> World {
         host(A, &[], 1, &[CreateWithVolume]),
         host(B, &[], 1, &[CreateWithVolume, DeleteVolume]),
     ];
-    world(&hosts, &[ForestalledBirth, ReusedName])
+    world(&hosts, &[AbortedBirth, ReusedName])
 }
 
 /// A machine is taken over and deleted, and its volume goes to its name's next life.
@@ -88,8 +88,8 @@ pub fn a_volume_moves() -> World {
     World { timeouts: 0, ..world(&hosts, &[MovedVolume, ReusedName]) }
 }
 
-/// A deleted machine's tombstone is cleared while its old owner still writes to the volume, and another
-/// machine wants that.
+/// A deleted machine's tombstone is cleared while its old owner still writes to the volume, and
+/// another machine wants that.
 pub fn a_tombstone_frees_its_volume() -> World {
     let hosts = [
         host(A, &[CreateWithVolume, WriteVolume], 2, &[WriteVolume, Delete]),
@@ -99,7 +99,8 @@ pub fn a_tombstone_frees_its_volume() -> World {
     world(&hosts, &[FreedVolume, MovedVolume])
 }
 
-/// Two hosts delete the volume and die, as a machine wants it and an audit looks into their intent records.
+/// Two hosts delete the volume and die, as a machine wants it and an audit looks into their intent
+/// records.
 pub fn a_volume_is_deleted() -> World {
     let hosts = [
         host(A, &[], 2, &[CreateWithVolume, Delete]),
@@ -114,9 +115,9 @@ pub fn stray_creates() -> World {
     let hosts = [
         host(A, &[], 4, &[CreateCopy, Create, Delete]),
         host(A, &[], 2, &[CreateCopy, Delete]),
-        host(A, &[], 1, &[Forestall(A)]),
+        host(A, &[], 1, &[AbortBirth(A)]),
     ];
-    world(&hosts, &[ReusedName, ForestalledBirth])
+    world(&hosts, &[ReusedName, AbortedBirth])
 }
 
 /// A machine is deleted and its entries redacted, under hosts that were paused while they read its
@@ -125,12 +126,13 @@ pub fn tombstones() -> World {
     let hosts = [
         host(A, &[CreateWithVolume], 3, &[Flush, Delete, ClearTombstone(A)]),
         host(A, &[], 2, &[TakeOver, Create, Flush]),
-        host(A, &[], 1, &[CreateWithVolume, Forestall(A)]),
+        host(A, &[], 1, &[CreateWithVolume, AbortBirth(A)]),
     ];
     World { redacts: true, ..world(&hosts, &[Redaction, ReusedName, DoomedClaim]) }
 }
 
-/// The entries of a fork and of its parent are redacted while the fork's own fork reads their packs.
+/// The entries of a fork and of its parent are redacted while the fork's own fork reads their
+/// packs.
 pub fn tombstones_of_ancestors() -> World {
     let hosts = [
         host(A, &[Create, Flush, Share], 2, &[Delete, ClearTombstone(A)]),
@@ -182,9 +184,9 @@ pub fn three_generations() -> World {
         host(A, &[Create, Flush, Share], 2, &[Delete, Fork, Flush]),
         host(B, &[Fork, Sleep, Share], 1, &[Delete]),
         host(C, &[], 2, &[Fork, Delete]),
-        host(C, &[], 3, &[ClearTombstone(A), ClearTombstone(B), ClearTombstone(C), Forestall(A)]),
+        host(C, &[], 3, &[ClearTombstone(A), ClearTombstone(B), ClearTombstone(C), AbortBirth(A)]),
     ];
-    world(&hosts, &[OrphanedFork, CollectedShare, ReusedName, ForestalledBirth])
+    world(&hosts, &[OrphanedFork, CollectedShare, ReusedName, AbortedBirth])
 }
 
 /// Every operation, a few at a time.
@@ -208,12 +210,12 @@ pub fn everything() -> World {
         DropShare,
         Unpin,
         DeleteVolume,
-        Forestall(A),
+        AbortBirth(A),
         ClearTombstone(A),
         ClearTombstone(B),
     ];
     let first = &[CreateWithVolume, Flush, Sleep, Checkpoint, Share];
     let hosts = [host(A, first, 2, ALL), host(A, &[], 1, ALL), host(B, &[], 1, ALL)];
-    let sights = &[TwoOwners, ResumeElsewhere, OrphanedFork, ReusedName, ForestalledBirth];
+    let sights = &[TwoOwners, ResumeElsewhere, OrphanedFork, ReusedName, AbortedBirth];
     World { timeouts: 0, ..world(&hosts, sights) }
 }

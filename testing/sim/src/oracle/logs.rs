@@ -97,8 +97,8 @@ impl Oracle {
             .machine()
             .and_then(|it| it.owner.as_ref())
             .map(|incarnation| incarnation.host.as_str());
-        let (epoch, is_alive, seals) = (record.epoch, record.birth().is_some(), record.seals);
-        tracing::info!(%entry, %epoch, owner, is_alive, seals, writer = writer.0, "committed");
+        let (epoch, is_alive, is_fence) = (record.epoch, record.birth().is_some(), record.is_fence);
+        tracing::info!(%entry, %epoch, owner, is_alive, is_fence, writer = writer.0, "committed");
         let packs = if is_alive { record.packs(&log) } else { BTreeSet::new() };
         for pack in packs.iter().chain([&entry]) {
             match self.objects.get_mut(pack) {
@@ -135,7 +135,7 @@ impl Oracle {
             }
             State::Token(_) => {}
             State::Tombstone(_) if log.kind == Kind::Token => {}
-            State::Tombstone(_) if born.is_none() => self.count("births forestalled"),
+            State::Tombstone(_) if born.is_none() => self.count("births aborted"),
             State::Tombstone(_) if log.kind == Kind::Volume => {
                 self.effect(&log.name, Effect::VolumeDeleted)
             }
@@ -148,7 +148,7 @@ impl Oracle {
         self.count("commits");
         let commit = Commit { number: self.commits, record, packs, volume };
         self.logs.entry(log).or_default().push(commit);
-        if seals {
+        if is_fence {
             self.check_attachments();
         }
     }
@@ -195,7 +195,7 @@ impl Oracle {
         let mut chain = self.logs.get(&pack.log).into_iter().flatten().rev().enumerate();
         let is_it =
             |commit: &Commit| pack.side.is_none() && commit.record.position == pack.position;
-        if chain.any(|(age, commit)| is_it(commit) && (age == 0 || commit.record.seals)) {
+        if chain.any(|(age, commit)| is_it(commit) && (age == 0 || commit.record.is_fence)) {
             return Some("the fence".into());
         }
         let needs = |commits: &[Commit]| commits.last().is_some_and(|it| it.packs.contains(pack));

@@ -300,7 +300,7 @@ fn a_request_that_waits_at_a_host_as_it_leaves_is_served() {
     });
 }
 
-/// Seals stay for ever, and to list them all took a page for every life or two here.
+/// Fence entries stay for ever, and to list them all took a page for every life or two here.
 #[test]
 fn a_fork_takes_no_longer_for_the_lives_that_its_names_have_had() {
     scenario_times(2, Setup { listing_page: 3, bucket_ms: 50, ..hosts(2) }, async |world| {

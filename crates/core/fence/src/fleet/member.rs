@@ -121,7 +121,8 @@ impl FleetMember {
 
     /// Raises the fleet's format by one, if this host and every other holder of a lease reads that.
     ///
-    /// `heard_of` are the incarnations that gossip knows, whose leases are read even if a listing omits them.
+    /// `heard_of` are the incarnations that gossip knows, whose leases are read even if a listing
+    /// omits them.
     pub async fn raise_format(&self, heard_of: &[IncarnationId]) -> Result<Raise, FleetError> {
         let (mut record, mut etag) = self.read(Class::Background).await?;
         let next = record.format.next();

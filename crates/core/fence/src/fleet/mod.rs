@@ -11,15 +11,14 @@ use roost_types::{FleetFormat, Formats, HostName, Kind};
 use serde::{Deserialize, Serialize};
 
 pub use self::member::{FleetMember, Raise};
-use crate::lease::{LeaseState, Sighting, TERM};
+use crate::lease::{LeaseState, LeaseVersion, TERM};
+use crate::tuning::CLAIM_ATTEMPTS;
 use crate::{Fence, FenceError};
 
 /// Where the fleet record is, under the fleet's prefix.
 pub const KEY: &str = "fleet.json";
 const VERSION: u8 = 1;
 const LEASES_READ_AT_ONCE: usize = 16;
-/// Each refused write is another host's progress, and only a change of keys needs a write at all.
-const JOIN_ATTEMPTS: usize = 4;
 
 /// The fleet record as stored. It is JSON, so that an operator and every later release can read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +149,7 @@ impl Fence {
         &self,
         fingerprints: impl Fn(&str) -> Vec<String>,
     ) -> Result<FleetMember, FleetError> {
-        for _ in 0..JOIN_ATTEMPTS {
+        for _ in 0..CLAIM_ATTEMPTS {
             let (mut record, etag) = match self.find_fleet().await? {
                 Some((record, etag)) => (record, Some(etag)),
                 None => (self.new_fleet(), None),
@@ -188,7 +187,7 @@ impl Fence {
     }
 
     /// The leases that have not ended. One that cannot be read is being renewed by nobody.
-    async fn open_leases(&self) -> Result<Vec<Sighting>, FenceError> {
+    async fn open_leases(&self) -> Result<Vec<LeaseVersion>, FenceError> {
         let read = async |incarnation| match self.read_lease(incarnation, Class::Waiting).await {
             Err(FenceError::Unreadable { .. }) => Ok(None),
             lease => lease,

@@ -45,7 +45,7 @@ impl Host {
         let log = writer.log().clone();
         writer.resign(tombstone, CLASS).await.expect("no rival");
         let tail = log.tail(CLASS).await.expect("a bucket").expect("a log");
-        assert!(self.fence.clear_tombstone(&intent, &tail).await.expect("a bucket").done);
+        assert!(self.fence.collect_life(&intent, &tail).await.expect("a bucket").done);
         let born = log.read(BIRTH.position, CLASS).await.expect("a bucket").expect("it stays");
         assert_eq!(born.state, State::Redacted(BIRTH));
     }

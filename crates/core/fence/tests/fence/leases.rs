@@ -1,6 +1,6 @@
 //! When a lease may be ended, and when it must not.
 
-use roost_fence::lease::{Roll, TERM};
+use roost_fence::lease::{LeaseListing, TERM};
 
 use super::*;
 
@@ -59,15 +59,16 @@ async fn a_watcher_that_loses_the_race_to_end_a_lease_knows_as_soon_as_the_winne
     assert_eq!(one, other);
 }
 
-/// How long a watch takes to end a silent lease, if that was listed 2 s before `meanwhile` and the watch.
+/// How long a watch takes to end a silent lease, if that was listed 2 s before `meanwhile` and the
+/// watch.
 async fn outlast_after_a_listing(meanwhile: impl AsyncFnOnce(&Host, &Host)) -> Duration {
     let [holder, watcher] = hosts();
     let (held, own) = (holder.lease().await, watcher.lease().await);
     holder.suffer(Fault::Unreachable);
-    let roll = watcher.fence.roll(&Roll::new(), CLASS).await.expect("a bucket");
+    let roll = watcher.fence.list_leases(&LeaseListing::new(), CLASS).await.expect("a bucket");
     sleep(Duration::from_secs(2)).await;
     meanwhile(&holder, &watcher).await;
-    let mut roll = watcher.fence.roll(&roll, CLASS).await.expect("a bucket");
+    let mut roll = watcher.fence.list_leases(&roll, CLASS).await.expect("a bucket");
     let (peer, began) = (held.incarnation().id, Instant::now());
     let mut watch = Watch::new(watcher.fence.clone(), own, peer).after(roll.remove(&peer));
     while watch.step().await != Verdict::Ended {}

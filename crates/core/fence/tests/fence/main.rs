@@ -12,9 +12,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proptest::prelude::*;
-use roost_fence::collect::{DeleteQueue, garbage};
 use roost_fence::fork::pin_key;
-use roost_fence::index::{Fate, Intent};
+use roost_fence::gc::{DeleteQueue, garbage};
+use roost_fence::index::{BirthOutcome, Intent};
 use roost_fence::lease::Lease;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Origin, Record, RequestId, State, Volume};
@@ -299,13 +299,13 @@ async fn what_was_dropped_in_an_outage_is_deleted_after_it_though_nothing_more_i
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_forestalled_birth_cannot_land() {
+async fn a_aborted_birth_cannot_land() {
     let [slow, other] = hosts();
     let intent = Intent { log: slow.log.name().clone(), position: Position::default() };
-    assert!(matches!(other.fence.fate(&intent, CLASS).await, Ok(Fate::Pending)));
-    other.fence.forestall(&intent, CLASS).await.unwrap();
+    assert!(matches!(other.fence.birth_outcome(&intent, CLASS).await, Ok(BirthOutcome::Pending)));
+    other.fence.abort_birth(&intent, CLASS).await.unwrap();
     assert!(slow.claim(None).await.is_err());
-    assert!(matches!(other.fence.fate(&intent, CLASS).await, Ok(Fate::Over(_))));
+    assert!(matches!(other.fence.birth_outcome(&intent, CLASS).await, Ok(BirthOutcome::Over(_))));
 }
 
 /// Stores `change(bytes)` over the only object under `prefix`.
@@ -403,7 +403,7 @@ proptest! {
 async fn a_commit_that_is_sent_twice_is_one_commit_and_is_fenced_like_any() {
     let [old, new] = hosts();
     let mut writer = old.claim(None).await.expect("no rival");
-    writer.set_hurried(true);
+    writer.set_hedged(true);
     assert_eq!(commit(&mut writer, 1).await, Ok(()));
     // The copy that lands says nothing, and the other is refused because of it.
     old.suffer(Fault::LoseOneAnswer);
@@ -431,7 +431,7 @@ async fn a_damaged_entry_goes_on_fencing_whether_or_not_it_was_a_seal() {
         assert!(tombstone.epoch > Epoch(2));
         let intent = Intent { log: old.log.name().clone(), position: Position::default() };
         let tail = operator.log.tail(CLASS).await.unwrap().unwrap();
-        assert!(operator.fence.clear_tombstone(&intent, &tail).await.unwrap().done);
+        assert!(operator.fence.collect_life(&intent, &tail).await.unwrap().done);
 
         for writer in &mut writers {
             assert_eq!(commit(writer, 99).await, Err(Fenced), "a seal: {is_seal}");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::damage::Remains;
-use roost_fence::index::Fate;
+use roost_fence::index::BirthOutcome;
 use roost_fence::lease::LeaseState;
 use roost_fence::record::Record;
 use roost_store::Class;
@@ -107,10 +107,10 @@ impl LocalIncarnation {
         let mut holder = holders.remove(&volume.name);
         if let Some(last) = remains.readable.as_ref().and_then(|it| it.volume()?.holder.as_ref()) {
             let machine = LogName::machine(&last.machine);
-            match self.fence.fate_of(machine, last.birth, CLASS).await {
-                Ok(Fate::Over(_) | Fate::Pending) => {}
+            match self.fence.outcome_of(machine, last.birth, CLASS).await {
+                Ok(BirthOutcome::Over(_) | BirthOutcome::Pending) => {}
                 Err(error) if !error.is_damage() => return Err(error.into()),
-                Ok(Fate::Alive(_)) | Err(_) => holder = Some(last.machine.clone()),
+                Ok(BirthOutcome::Alive(_)) | Err(_) => holder = Some(last.machine.clone()),
             }
         }
         let attached =

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use roost_fence::index::Intent;
-use roost_fence::record::{Birth, Machine, Record, State, Token, Tombstone};
+use roost_fence::record::{Machine, Record, State, Token};
 use roost_store::Class;
-use roost_types::{Code, Epoch, Instant, Kind, Life, LogName, Name, Position, Result, Row, Value};
+use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
 
 use crate::local::LocalIncarnation;
 use crate::routing::not_found;
@@ -154,14 +153,11 @@ pub(crate) fn info(row: &Row) -> Option<TokenInfo> {
 
 impl LocalIncarnation {
     async fn create_token(self: Arc<Self>, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
-        let (log, position) = (LogName::token(&token.id), Position::default());
-        self.fence.mark(&Intent { log: log.clone(), position }, Class::Waiting).await?;
-        let birth = Birth { position, nonce: self.env.random() };
-        let expires_unix_ms = token.expires_unix_ms;
-        let state = State::Token(Box::new(Token { birth, machines, expires_unix_ms }));
-        let log = self.fence.log(log);
-        // Only an audit that gave up waiting for this birth can have taken its place.
-        let writer = log.claim(None, Epoch::default(), state, Class::Waiting).await;
+        let (log, expires_unix_ms) =
+            (self.fence.log(LogName::token(&token.id)), token.expires_unix_ms);
+        let state = |birth| State::Token(Box::new(Token { birth, machines, expires_unix_ms }));
+        // Only a reconciler that gave up waiting for this birth can have taken its place.
+        let writer = log.claim_for_birth(None, state, Class::Waiting).await?;
         let writer = writer.map_err(|_| Code::Unavailable.because("the bucket was too slow"))?;
         self.gossip().publish(writer.last().row(log.name()));
         Ok(())
@@ -175,12 +171,9 @@ impl LocalIncarnation {
             self.observe(log.name(), &last);
             return Err(not_found(log.name()));
         };
-        // If this host dies before telling anyone, an audit wonders at this and finds the tombstone.
-        let stamp = last.next();
-        self.fence.mark(&Intent { log: log.name().clone(), position: stamp }, class).await?;
-        let tombstone = State::Tombstone(Tombstone { birth: Some(birth), ..Tombstone::default() });
         // Nothing but a tombstone can follow a token, so whoever wins, it is revoked.
-        drop(log.claim(Some(&last), last.epoch, tombstone, class).await);
+        drop(log.claim_for_deletion(&last, class).await?);
+        let stamp = last.next();
         self.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
         self.collect_deleted(log.name().clone(), birth.position);
         Ok(())

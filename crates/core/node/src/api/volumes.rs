@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_fence::collect::garbage;
-use roost_fence::index::{Fate, Intent};
-use roost_fence::log::{Log, Tail, Writer};
-use roost_fence::record::{Birth, Holder, Machine, Record, RequestId, State, Tombstone, Volume};
+use roost_fence::claim::Contended;
+use roost_fence::gc::garbage;
+use roost_fence::index::{BirthOutcome, Intent};
+use roost_fence::log::{Fenced, Log, Tail, Writer};
+use roost_fence::record::{Holder, Machine, RequestId, State, Volume};
+use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::Class;
 use roost_types::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 
@@ -19,7 +21,6 @@ use crate::local::LocalIncarnation;
 use crate::routing::{RouteError, not_found};
 use crate::{Node, REQUEST_DEADLINE};
 
-const CLAIM_ATTEMPTS: usize = 8;
 /// How long a machine that has reserved a volume is given to be born, before a rival prevents that.
 const BIRTH_TAKES: Duration = Duration::from_millis(600);
 
@@ -101,8 +102,10 @@ pub(crate) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
     crate::api::machine_rows(gossip, None).filter_map(holding).collect()
 }
 
-fn contended(log: &Log) -> Error {
-    Code::Unavailable.because(format!("{} is contended", log.name()))
+impl From<Contended> for RouteError {
+    fn from(contended: Contended) -> Self {
+        Self::Later(contended.into())
+    }
 }
 
 impl LocalIncarnation {
@@ -121,48 +124,34 @@ impl LocalIncarnation {
         deadline: Instant,
     ) -> Result<()> {
         let (log, class) = (self.fence.log(log), Class::Waiting);
-        for _ in 0..CLAIM_ATTEMPTS {
+        log.retry_claim(|| async {
             let last = log.tail(class).await?.map(|tail| tail.record);
-            if let Some((last, existing)) =
-                last.as_ref().and_then(|last| Some((last, last.volume()?)))
+            if let Some(last) = &last
+                && let Some(existing) = last.volume()
             {
                 self.observe(log.name(), last);
-                return if existing.request == request {
-                    Ok(())
-                } else {
-                    Err(name_taken(log.name()))
-                };
+                let is_repeat = existing.request == request;
+                return if is_repeat { Ok(Ok(())) } else { Err(name_taken(log.name())) };
             }
             self.is_in_time(deadline)?;
-            let position = last.as_ref().map(Record::next).unwrap_or_default();
-            self.fence.mark(&Intent { log: log.name().clone(), position }, class).await?;
-            let birth = Birth { position, nonce: self.env.random() };
             let data = Default::default();
-            let volume = Volume { birth, request, size_mib, holder: None, data, writes: 0 };
-            let state = State::Volume(Box::new(volume));
-            if let Ok(writer) = log.claim(last.as_ref(), Epoch::default(), state, class).await {
-                self.gossip().publish(writer.last().row(log.name()));
-                return Ok(());
-            }
-        }
-        Err(contended(&log))
+            let volume = |birth| Volume { birth, request, size_mib, holder: None, data, writes: 0 };
+            let state = |birth| State::Volume(Box::new(volume(birth)));
+            let claimed = log.claim_for_birth(last.as_ref(), state, class).await?;
+            Ok(claimed.map(|writer| self.gossip().publish(writer.last().row(log.name()))))
+        })
+        .await
     }
 
     async fn delete_volume(self: Arc<Self>, log: LogName, deadline: Instant) -> Result<()> {
         let log = self.fence.log(log);
-        for _ in 0..CLAIM_ATTEMPTS {
+        log.retry_claim(|| async {
             let (tail, volume) = self.unattached(&log).await?;
             self.is_in_time(deadline)?;
-            let tombstone =
-                State::Tombstone(Tombstone { birth: Some(volume.birth), ..Tombstone::default() });
-            let last = &tail.record;
-            // If this host dies before telling anyone, an audit wonders at this and finds the tombstone.
-            let intent = Intent { log: log.name().clone(), position: last.next() };
-            self.fence.mark(&intent, Class::Waiting).await?;
-            if let Ok(writer) = log.claim(Some(last), last.epoch, tombstone, Class::Waiting).await {
+            if let Ok(writer) = log.claim_for_deletion(&tail.record, Class::Waiting).await? {
                 self.gossip().publish(writer.last().row(log.name()));
                 self.collect_deleted(log.name().clone(), volume.birth.position);
-                return Ok(());
+                return Ok(Ok(()));
             }
             // The tombstone may have landed, and the name been used again before that was confirmed.
             let now = log
@@ -172,8 +161,9 @@ impl LocalIncarnation {
             if now.and_then(|now| now.record.birth()) != Some(volume.birth) {
                 return Err(Code::Interrupted.because(format!("{} changed meanwhile", log.name())));
             }
-        }
-        Err(contended(&log))
+            Ok(Err(Fenced))
+        })
+        .await
     }
 
     /// Reserves a volume for a machine that is about to be born in `epoch`.
@@ -184,15 +174,13 @@ impl LocalIncarnation {
         epoch: Epoch,
     ) -> Result<Writer, RouteError> {
         let log = self.fence.log(LogName::volume(name));
-        for _ in 0..CLAIM_ATTEMPTS {
+        log.retry_claim(|| async {
             let (tail, volume) = self.unattached(&log).await.map_err(RouteError::from)?;
             log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
             let volume = Volume { holder: Some(holder.clone()), ..volume };
-            if let Some(writer) = self.seize(&log, &tail, volume, epoch, Class::Waiting).await {
-                return Ok(writer);
-            }
-        }
-        Err(RouteError::Later(contended(&log)))
+            Ok(self.seize(&log, &tail, volume, epoch, Class::Waiting).await)
+        })
+        .await
     }
 
     /// Fences the volume of `machine`, for its owner in `epoch`.
@@ -204,21 +192,21 @@ impl LocalIncarnation {
         class: Class,
     ) -> Result<Writer, RouteError> {
         let log = self.fence.log(LogName::volume(name));
-        for _ in 0..CLAIM_ATTEMPTS {
+        log.retry_claim(|| async {
             let missing = || log.incomplete("its log is missing".into());
             let tail = log.tail(class).await?.ok_or_else(missing)?;
             let is_ours = |volume: &&Volume| {
                 volume.holder.as_ref().is_some_and(|holder| holder.birth == machine.birth)
                     && tail.record.epoch <= epoch
             };
-            let Some(volume) = tail.record.volume().filter(is_ours) else { break };
+            let Some(volume) = tail.record.volume().filter(is_ours) else {
+                return Err(Contended(log.name().clone()).into());
+            };
             machine.check_volume(volume).map_err(|evidence| log.incomplete(evidence))?;
             log.check_packs(&tail, volume.data.packs(), class).await?;
-            if let Some(writer) = self.seize(&log, &tail, volume.clone(), epoch, class).await {
-                return Ok(writer);
-            }
-        }
-        Err(RouteError::Later(contended(&log)))
+            Ok(self.seize(&log, &tail, volume.clone(), epoch, class).await)
+        })
+        .await
     }
 
     async fn seize(
@@ -228,11 +216,11 @@ impl LocalIncarnation {
         volume: Volume,
         epoch: Epoch,
         class: Class,
-    ) -> Option<Writer> {
+    ) -> Result<Writer, Fenced> {
         let state = State::Volume(Box::new(volume));
-        let writer = log.claim(Some(&tail.record), epoch, state, class).await.ok()?;
+        let writer = log.claim(Some(&tail.record), epoch, state, class).await?;
         self.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
-        Some(writer)
+        Ok(writer)
     }
 
     /// The volume's tail, once it is certain that its holder, if any, can never write to it again.
@@ -246,20 +234,20 @@ impl LocalIncarnation {
                 return Ok((tail, volume));
             };
             let holder = LogName::machine(&machine);
-            match self.fence.fate_of(holder.clone(), birth, class).await? {
-                Fate::Over(_) => return Ok((tail, volume)),
-                Fate::Alive(_) => {
+            match self.fence.outcome_of(holder.clone(), birth, class).await? {
+                BirthOutcome::Over(_) => return Ok((tail, volume)),
+                BirthOutcome::Alive(_) => {
                     let why = format!("{} is attached to {holder}", log.name());
                     return Err(Code::VolumeAttached.because(why));
                 }
-                Fate::Pending if pending.replace(birth) == Some(birth) => {
+                BirthOutcome::Pending if pending.replace(birth) == Some(birth) => {
                     self.fence
-                        .forestall(&Intent { log: holder, position: birth.position }, class)
+                        .abort_birth(&Intent { log: holder, position: birth.position }, class)
                         .await?;
                 }
-                Fate::Pending => self.env.sleep(self.env.jitter(BIRTH_TAKES)).await,
+                BirthOutcome::Pending => self.env.sleep(self.env.jitter(BIRTH_TAKES)).await,
             }
         }
-        Err(contended(log))
+        Err(Contended(log.name().clone()).into())
     }
 }

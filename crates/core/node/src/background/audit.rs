@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roost_fence::FenceError;
-use roost_fence::index::{Fate, Intent, Shard};
+use roost_fence::index::{BirthOutcome, Intent, Shard};
 use roost_fence::record::{State, Tombstone};
 use roost_store::Class;
 use roost_types::{Instant, Kind, LogName, Position, Row, Value};
@@ -241,8 +241,8 @@ impl<'a> Audit<'a> {
             entry.map(|it| it.state)
         {
             let born = Intent { log: intent.log.clone(), position: birth.position };
-            if let Fate::Over(tail) = fence.fate(&born, self.class).await? {
-                fence.clear_tombstone(&born, &tail).await?;
+            if let BirthOutcome::Over(tail) = fence.birth_outcome(&born, self.class).await? {
+                fence.collect_life(&born, &tail).await?;
             }
         }
         Ok(())
@@ -250,12 +250,12 @@ impl<'a> Audit<'a> {
 
     async fn look(&self, intent: &Intent) -> Result<(), FenceError> {
         let local = self.local;
-        match local.fence.fate(intent, self.class).await? {
-            Fate::Alive(tail) => {
+        match local.fence.birth_outcome(intent, self.class).await? {
+            BirthOutcome::Alive(tail) => {
                 // A live owner will have written the same row; a dead one never will.
                 local.gossip().publish(tail.record.row(&intent.log));
             }
-            Fate::Over(tail) => {
+            BirthOutcome::Over(tail) => {
                 local.observe(&intent.log, &tail.record);
                 if intent.log.kind != Kind::Machine && local.gossip().is_caught_up() {
                     self.clear_what_ended_at(intent).await?;
@@ -266,13 +266,13 @@ impl<'a> Audit<'a> {
                     self.left.lock().insert(intent.clone(), (Left::Pinned, local.env.now()));
                 }
             }
-            Fate::Pending => {
+            BirthOutcome::Pending => {
                 let now = local.env.now();
                 let since =
                     self.left.lock().entry(intent.clone()).or_insert((Left::Pending, now)).1;
                 if now - since > PENDING_FOR {
                     local.fence.check_birth(intent, self.class).await?;
-                    local.fence.forestall(intent, self.class).await?;
+                    local.fence.abort_birth(intent, self.class).await?;
                 }
             }
         }
@@ -285,14 +285,19 @@ impl LocalIncarnation {
     pub fn collect_deleted(self: &Arc<Self>, log: LogName, birth: Position) {
         let (local, intent) = (self.clone(), Intent { log, position: birth });
         self.env.spawn(async move {
-            if let Ok(Fate::Over(tail)) = local.fence.fate(&intent, Class::Background).await {
+            if let Ok(BirthOutcome::Over(tail)) =
+                local.fence.birth_outcome(&intent, Class::Background).await
+            {
                 let tombstone = tail.record.birth().is_none().then_some(tail.record.position);
                 let log = intent.log.clone();
                 // Forks keep its intent record, which would vouch for a row from before the delete.
                 if let (Ok(false), Some(position)) =
                     (local.clear_tombstones(intent, tail).await, tombstone)
                 {
-                    let _ = local.fence.mark(&Intent { log, position }, Class::Background).await;
+                    let _ = local
+                        .fence
+                        .write_intent(&Intent { log, position }, Class::Background)
+                        .await;
                 }
             }
         });
@@ -305,13 +310,15 @@ impl LocalIncarnation {
         intent: Intent,
         tail: roost_fence::log::Tail,
     ) -> Result<bool, FenceError> {
-        let mut cleared = self.fence.clear_tombstone(&intent, &tail).await?;
+        let mut cleared = self.fence.collect_life(&intent, &tail).await?;
         let is_done = cleared.done;
         for _ in 0..MAX_ANCESTORS {
             let Some(parent) = cleared.parent.take() else { break };
             // The replica cannot say: the parent's name may be another machine's by now.
-            if let Fate::Over(tail) = self.fence.fate(&parent, Class::Background).await? {
-                cleared = self.fence.clear_tombstone(&parent, &tail).await?;
+            if let BirthOutcome::Over(tail) =
+                self.fence.birth_outcome(&parent, Class::Background).await?
+            {
+                cleared = self.fence.collect_life(&parent, &tail).await?;
             }
         }
         Ok(is_done)

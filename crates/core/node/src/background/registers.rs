@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roost_fence::FenceError;
 use roost_fence::index::{Intent, Shard};
-use roost_fence::register::{Digest, ShardSnapshot};
+use roost_fence::shard_snapshot::{Digest, ShardSnapshot};
 use roost_store::ETag;
 use roost_types::{Kind, LogName, Position, Row};
 use tokio::sync::OnceCell;
@@ -90,7 +90,7 @@ async fn fill_replica(
 async fn read(local: &LocalIncarnation, shard: Shard) -> Result<ShardSnapshot, FenceError> {
     let give_up = local.env.now() + READ_FOR;
     loop {
-        match local.fence.register(shard).await {
+        match local.fence.shard_snapshot(shard).await {
             Err(_) if local.env.now() < give_up => {
                 local.env.sleep(local.env.jitter(READ_AGAIN_AFTER)).await
             }

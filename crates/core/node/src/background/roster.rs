@@ -69,7 +69,7 @@ impl Roster {
         // Before the listing: an incarnation that is heard of after it may rightly be missing from it.
         let authors = gossip.authors();
         let before = local.failure_detector.roll.lock().clone();
-        let leases = Arc::new(local.fence.roll(&before, self.class()).await?);
+        let leases = Arc::new(local.fence.list_leases(&before, self.class()).await?);
         *local.failure_detector.roll.lock() = leases.clone();
         // A listing is only a hint: each lease that it lacks is read before anyone is told.
         for unlisted in authors.into_iter().filter(|author| !leases.contains_key(author)) {

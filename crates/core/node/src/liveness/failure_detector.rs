@@ -19,7 +19,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::FenceError;
-use roost_fence::lease::{LeaseState, Roll, TERM};
+use roost_fence::lease::{LeaseListing, LeaseState, TERM};
 use roost_fence::watch::{Verdict, Watch};
 use roost_gossip::Status;
 use roost_store::Class;
@@ -77,7 +77,7 @@ const GOSSIP_POLL: Duration = Duration::from_millis(50);
 pub(crate) struct FailureDetector {
     pub backlog: Backlog,
     /// The last listing of the leases.
-    pub roll: Mutex<Arc<Roll>>,
+    pub roll: Mutex<Arc<LeaseListing>>,
     concerns: Mutex<BTreeMap<IncarnationId, Concern>>,
     watches: AtomicUsize,
     verdicts: Notify,
@@ -241,8 +241,9 @@ impl LocalIncarnation {
         if !self.await_turn_to_watch(peer).await {
             return;
         }
-        let glimpse = self.failure_detector.roll.lock().get(&peer).cloned();
-        let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer).after(glimpse);
+        let listed_version = self.failure_detector.roll.lock().get(&peer).cloned();
+        let mut watch =
+            Watch::new(self.fence.clone(), self.lease.clone(), peer).after(listed_version);
         loop {
             let verdict = watch.step().await;
             if verdict == Verdict::Ended {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_fence::collect::garbage;
+use roost_fence::gc::garbage;
 use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, Snapshot, State};
@@ -318,7 +318,7 @@ impl ActorContext {
         let Life(epoch) = Record::next_life(last);
 
         let intent = Intent { log: log.name().clone(), position };
-        let marked = async { Ok(local.fence.mark(&intent, class).await?) };
+        let marked = async { Ok(local.fence.write_intent(&intent, class).await?) };
         let pinned = async {
             match &create.forked {
                 Some(fork) if !local.fence.pin(&fork.origin, &self.name, birth, class).await? => {

@@ -343,7 +343,7 @@ impl Volume {
         let mut hurry_until = Instant::default();
         loop {
             self.wanted.notified().await;
-            writer.set_hurried(self.env.now() < hurry_until);
+            writer.set_hedged(self.env.now() < hurry_until);
             if !self.env.upholds(Safeguard::DurableAck) {
                 self.env.sleep(Duration::from_secs(1)).await;
             }

@@ -1,15 +1,14 @@
-//! Collection, with no leader and no lock.
+//! Garbage collection, with no leader and no lock.
 //!
 //! A record may refer only to its own commit's packs and to packs that the record before it
 //! referred to. So once a committed record has dropped a pack, no later one can need it, and it may
-//! be deleted by anyone, however late. Entries that seal a generation are never deleted.
+//! be deleted by anyone, however late. Entries that end a generation are never deleted.
 //!
 //! So that they do not keep a deleted machine's settings for ever, collection *redacts* them: it
-//! replaces each record with [`Record::redacted`]. It does the same to the entries that stay because
-//! forks read their chunks. The key exists throughout, so the fence holds.
+//! replaces each record with [`Record::redacted`]. It does the same to the entries that stay
+//! because forks read their chunks. The key exists throughout, so the fence holds.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::PackId;
@@ -18,27 +17,23 @@ use roost_types::codec::DecodeError;
 use roost_types::{LogName, Name, Position};
 use tokio::sync::mpsc;
 
-use crate::damage::{FILLER, MAY_SEAL_TAG, PROGRESS_TAG};
-use crate::entry::{self, FIRST_READ_BYTES, Suffix};
+use crate::entry::{self, FILLER, Suffix};
 use crate::index::Intent;
+use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG, fence_entries};
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Record, State, Tombstone, Volume};
+use crate::tuning::{DELETE_DELAY, FIRST_READ_BYTES, MAX_QUEUED_DELETES, OBJECTS_AT_ONCE};
 use crate::{Fence, FenceError};
 
-/// How long a dropped pack stays, so that readers that are under way seldom miss it.
-const DELETE_DELAY: Duration = Duration::from_secs(2);
+/// The most keys that S3 deletes in one call.
 const DELETE_BATCH: usize = 1000;
-/// Past this many, packs are left for the sweep at their log's next change of owner.
-const MAX_QUEUED_DELETES: usize = 100_000;
-/// An entry that forks read may have some megabytes, which are held while it is redacted.
-const REDACTIONS_AT_ONCE: usize = 4;
 
 /// Deletes dropped packs in the background, in batches.
 #[derive(Clone)]
 pub struct DeleteQueue(mpsc::Sender<PackId>);
 
 impl DeleteQueue {
-    /// Starts emptying the bin.
+    /// Starts the task that empties the queue.
     pub fn start(fence: Fence) -> Self {
         let (sender, mut receiver) = mpsc::channel::<PackId>(MAX_QUEUED_DELETES);
         fence.env.clone().spawn(async move {
@@ -71,26 +66,27 @@ impl DeleteQueue {
 pub fn garbage(log: &LogName, record: &Record, objects: &[PackId]) -> Vec<PackId> {
     let Some(birth) = record.birth() else { return Vec::new() };
     let mut garbage = unneeded(objects, birth.position, record.position, &record.packs(log));
-    // A generation's progress marks are of use until its seal shows how far it got.
+    // A generation's progress marks are of use until its fence entry shows how far it got.
     garbage.retain(|pack| {
         pack.side != Some(PROGRESS_TAG) || pack.position.generation < record.next().generation
     });
     garbage
 }
 
-/// The objects after `birth` and up to the entry at `last` that are neither `kept` nor seals.
+/// The objects after `birth` and up to the entry at `last` that are neither `kept` nor fence
+/// entries.
 fn unneeded(
     objects: &[PackId],
     birth: Position,
     last: Position,
     kept: &BTreeSet<PackId>,
 ) -> Vec<PackId> {
-    let mut seals = seals(objects);
+    let mut fence_entries = fence_entries(objects);
     // The listing may be from before `last` was written, and then ends with an ordinary entry.
-    seals.retain(|seal| seal.generation < last.generation);
+    fence_entries.retain(|fence_entry| fence_entry.generation < last.generation);
     let is_fixed = |pack: &PackId| {
-        pack.side.is_none() && (pack.position == last || seals.contains(&pack.position))
-            || pack.side == Some(MAY_SEAL_TAG)
+        pack.side.is_none() && (pack.position == last || fence_entries.contains(&pack.position))
+            || pack.side == Some(MAY_FENCE_TAG)
     };
     (objects.iter())
         .filter(|pack| pack.position > birth && pack.position <= last)
@@ -99,25 +95,9 @@ fn unneeded(
         .collect()
 }
 
-/// The last entry of each generation: its seal, if it has one yet. Also any damaged entry that may be one.
-pub fn seals(objects: &[PackId]) -> BTreeSet<Position> {
-    let entries: BTreeSet<_> =
-        objects.iter().filter(|object| object.side.is_none()).map(|entry| entry.position).collect();
-    let mut generation = None;
-    let is_last =
-        |position: &Position| generation.replace(position.generation) != Some(position.generation);
-    let damaged = objects.iter().filter(|object| object.side == Some(MAY_SEAL_TAG));
-    entries.into_iter().rev().filter(is_last).chain(damaged.map(|tag| tag.position)).collect()
-}
-
-/// Whether `object` is one of the empty marks that [`crate::damage`] leaves among a log's side packs.
-pub fn is_mark(object: &PackId) -> bool {
-    matches!(object.side, Some(PROGRESS_TAG | MAY_SEAL_TAG))
-}
-
 /// How far the clearing of a tombstone got.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Cleared {
+pub struct Collected {
     /// Whether it is finished. If not, forks still read some of its packs.
     pub done: bool,
     /// The parent that it let go of, whose tombstone may now be clearable too.
@@ -135,14 +115,14 @@ impl Fence {
     }
 
     /// Collects what is left of the life that began at `intent`, which `tail` shows to be over.
-    pub async fn clear_tombstone(
+    pub async fn collect_life(
         &self,
         intent: &Intent,
         tail: &Tail,
-    ) -> Result<Cleared, FenceError> {
-        let mut cleared = Cleared { done: true, parent: None };
+    ) -> Result<Collected, FenceError> {
+        let mut cleared = Collected { done: true, parent: None };
         if let Some((position, birth, tombstone)) = self.find_tombstone(intent, tail).await? {
-            assert!(birth.position < position, "a tombstone follows what it buries");
+            assert!(birth.position < position, "a tombstone follows the birth that it ends");
             let name = &intent.log.name;
             let mut pinned = Vec::new();
             for share in &tombstone.shares {
@@ -177,8 +157,9 @@ impl Fence {
         Ok(cleared)
     }
 
-    /// Detaches the volume of what lived from `birth` until `tombstone`, and redacts the entries that
-    /// stay. The first entry names the volume and is redacted last, so it shows whether this is done.
+    /// Detaches the volume of what lived from `birth` until `tombstone`, and redacts the entries
+    /// that stay. The first entry names the volume and is redacted last, so it shows whether this
+    /// is done.
     async fn end_life(
         &self,
         log: &LogName,
@@ -197,18 +178,19 @@ impl Fence {
             }
             _ => {}
         }
-        let mut staying = seals(objects);
+        let mut staying = fence_entries(objects);
         staying.extend(kept.iter().filter(|pack| pack.side.is_none()).map(|pack| pack.position));
         staying.retain(|&position| birth.position < position && position < tombstone);
         let redactions = stream::iter(staying).map(|position| self.redact(log.entry(position)));
-        redactions.buffer_unordered(REDACTIONS_AT_ONCE).try_collect::<()>().await?;
+        redactions.buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
         self.redact(log.entry(birth.position)).await
     }
 
     /// Replaces an entry's record with the redacted one, and leaves its chunks where they are.
     ///
     /// The write is conditional on what was read, so however late it lands it cannot bring back an
-    /// entry that has been deleted. If it is refused, another host has redacted or deleted the entry.
+    /// entry that has been deleted. If it is refused, another host has redacted or deleted the
+    /// entry.
     async fn redact(&self, entry: PackId) -> Result<(), FenceError> {
         let (key, class) = (entry.key(), Class::Background);
         // The time that a read is given depends on its size, which the first read finds out.
@@ -227,7 +209,8 @@ impl Fence {
                 return Err(FenceError::Unreadable { key, cause });
             }
             Err(_) if object.bytes == FILLER => return Ok(()),
-            // Nobody can tell where its chunks end, and the rest of the life must still be collected.
+            // Nobody can tell where its chunks end, and the rest of the life must still be
+            // collected.
             Ok(Suffix::Needs(..)) | Err(DecodeError::Malformed(_)) => {
                 self.warn_of(&key, "it cannot be read, and so cannot be redacted");
                 return Ok(());
@@ -268,7 +251,8 @@ impl Fence {
         self.delete(&garbage(log.name(), &record, &objects)).await
     }
 
-    /// The tombstone of what was born at `intent`: the first one after it. None if nothing was born.
+    /// The tombstone of what was born at `intent`: the first one after it. None if nothing was
+    /// born.
     pub async fn find_tombstone(
         &self,
         intent: &Intent,
@@ -285,7 +269,7 @@ impl Fence {
         }
         // The name has been used again since.
         let log = self.log(intent.log.clone());
-        for &position in seals(&tail.objects).range(intent.position..) {
+        for &position in fence_entries(&tail.objects).range(intent.position..) {
             match log.read_if_sound(position, Class::Background).await? {
                 Some(record) if record.birth().is_none() => return Ok(born_here(&record)),
                 _ => {}

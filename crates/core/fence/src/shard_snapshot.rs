@@ -1,5 +1,5 @@
-//! The rows of one shard's machines, saved in one object, so that a large fleet which has lost every
-//! replica can list its machines again without reading each one's log.
+//! The rows of one shard's machines, saved in one object, so that a large fleet which has lost
+//! every replica can list its machines again without reading each one's log.
 //!
 //! Like any row, these say where to look and prove nothing. So whoever likes may overwrite them.
 
@@ -21,7 +21,7 @@ pub type Digest = [u8; blake3::OUT_LEN];
 pub struct ShardSnapshot(pub Vec<Row>);
 
 impl Format for ShardSnapshot {
-    const NAME: &'static str = "a register of rows";
+    const NAME: &'static str = "a shard snapshot";
     const VERSION: u8 = 2;
 }
 
@@ -31,7 +31,7 @@ impl ShardSnapshot {
         blake3::hash(&self.encode()).into()
     }
 
-    /// Reads a register as it is stored.
+    /// Reads a shard snapshot as it is stored.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (body, digest) = bytes.split_last_chunk()?;
         (blake3::hash(body) == *digest).then(|| Self::decode(body).ok())?
@@ -46,7 +46,7 @@ fn key(shard: Shard) -> String {
 
 impl Fence {
     /// What was last saved for `shard`. One that is missing or cannot be understood is empty.
-    pub async fn register(&self, shard: Shard) -> Result<ShardSnapshot, FenceError> {
+    pub async fn shard_snapshot(&self, shard: Shard) -> Result<ShardSnapshot, FenceError> {
         match self.bucket.get(&key(shard), Part::Whole, Class::Suspend).await {
             Err(StoreError::NotFound) => Ok(ShardSnapshot::default()),
             object => Ok(ShardSnapshot::parse(&object?.bytes).unwrap_or_else(|| {
@@ -56,7 +56,7 @@ impl Fence {
         }
     }
 
-    /// The shards that have a register, each with its tag if the store's listings give tags.
+    /// The shards that have a shard snapshot, each with its tag if the store's listings give tags.
     pub async fn registers(&self) -> Result<BTreeMap<Shard, Option<ETag>>, FenceError> {
         let listed = self.bucket.list_all(PREFIX, Class::Background).await?;
         let shard = |key: &str| u8::from_str_radix(key.strip_prefix(PREFIX)?, 16).ok().map(Shard);

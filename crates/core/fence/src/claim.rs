@@ -1,0 +1,76 @@
+//! The claims that begin and end a life, and the loop that repeats a claim which a rival has
+//! beaten.
+
+use roost_store::{Class, StoreError};
+use roost_types::{Code, Epoch, LogName};
+
+use crate::FenceError;
+use crate::index::Intent;
+use crate::log::{Fenced, Log, Writer};
+use crate::record::{Birth, Record, State, Tombstone};
+use crate::tuning::CLAIM_ATTEMPTS;
+
+/// Rivals wrote the log's next entry first, every time that this host tried to.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0} is contended")]
+pub struct Contended(pub LogName);
+
+impl From<Contended> for FenceError {
+    fn from(_: Contended) -> Self {
+        StoreError::Busy.into()
+    }
+}
+
+impl From<Contended> for roost_types::Error {
+    fn from(contended: Contended) -> Self {
+        Code::Unavailable.because(contended)
+    }
+}
+
+impl Log {
+    /// Repeats `attempt` for as long as it is fenced, up to a limit.
+    ///
+    /// Each attempt must read the tail afresh, since a rival's entry may change what should be
+    /// done.
+    pub async fn retry_claim<T, E, F>(&self, mut attempt: impl FnMut() -> F) -> Result<T, E>
+    where
+        E: From<Contended>,
+        F: Future<Output = Result<Result<T, Fenced>, E>>,
+    {
+        for _ in 0..CLAIM_ATTEMPTS {
+            if let Ok(done) = attempt().await? {
+                return Ok(done);
+            }
+        }
+        Err(Contended(self.name().clone()).into())
+    }
+
+    /// Begins the life of a volume, an image or a token after `last`, where nothing lives.
+    pub async fn claim_for_birth(
+        &self,
+        last: Option<&Record>,
+        state: impl FnOnce(Birth) -> State,
+        class: Class,
+    ) -> Result<Result<Writer, Fenced>, FenceError> {
+        assert!(last.and_then(Record::birth).is_none(), "{} is alive", self.name());
+        let position = last.map(Record::next).unwrap_or_default();
+        self.fence.write_intent(&Intent { log: self.name().clone(), position }, class).await?;
+        let state = state(Birth { position, nonce: self.fence.env.random() });
+        Ok(self.claim(last, Epoch::default(), state, class).await)
+    }
+
+    /// Ends the life of the volume or the token in `last`.
+    ///
+    /// No host owns these, so no host's death would show that their rows are in doubt. The intent
+    /// record leads the reconciler to the tombstone if this host dies before it has told anyone.
+    pub async fn claim_for_deletion(
+        &self,
+        last: &Record,
+        class: Class,
+    ) -> Result<Result<Writer, Fenced>, FenceError> {
+        let intent = Intent { log: self.name().clone(), position: last.next() };
+        self.fence.write_intent(&intent, class).await?;
+        let tombstone = Tombstone { birth: last.birth(), ..Tombstone::default() };
+        Ok(self.claim(Some(last), last.epoch, State::Tombstone(tombstone), class).await)
+    }
+}
