@@ -175,7 +175,9 @@ impl Backend for Remote {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
             let unlisted_percent = *world.unlisted_lease_percent.lock();
             if owned == "leases/" && unlisted_percent > 0 {
-                page.objects.retain(|_| !world.chance.percent(unlisted_percent));
+                let unlisted =
+                    page.objects.extract_if(.., |_| world.chance.percent(unlisted_percent));
+                unlisted.for_each(|lease| world.oracle().lease_was_unlisted(&lease.key));
             }
             if page.objects.len() > MANY_PAGES * world.setup.listing_page {
                 world.oracle().listing_is_long(&owned);

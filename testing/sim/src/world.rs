@@ -125,8 +125,8 @@ pub struct Shared {
     pub store: MemoryBackend,
     /// The bucket's limit on calls.
     pub throttle: Mutex<Throttle>,
-    /// How many leases a listing leaves out. No store may do that, but nothing about a lease rests
-    /// on a listing, so this excuses nothing.
+    /// How many leases a listing leaves out. No store may do that, but no ownership rests on a
+    /// listing, so this excuses only a 507 that overlooks the slots of a host that was left out.
     pub unlisted_lease_percent: Mutex<u64>,
     pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,

@@ -112,7 +112,7 @@ impl Node {
             if self.is_leaving.load(SeqCst) {
                 return;
             }
-            tracing::error!(local = %local.id(), "this host's lease was revoked; rejoining");
+            tracing::error!(incarnation = %local.id(), "this host's lease was revoked; rejoining");
             metrics::counter!("roost_leases_lost_total").increment(1);
 
             let (lease, watched) = take_lease(&self.host.config, &self.host.parts).await;
@@ -243,6 +243,6 @@ async fn take_lease(
     let fence = Fence::new(parts.env.clone(), parts.bucket.clone());
     let acquire = fence.acquire_lease(config.host.clone(), config.address, pulse);
     let lease = parts.fleet.take_lease(acquire).await;
-    tracing::info!(host = %config.host, local = %lease.incarnation().id, "took a lease");
+    tracing::info!(host = %config.host, incarnation = %lease.incarnation().id, "took a lease");
     (lease, watched)
 }

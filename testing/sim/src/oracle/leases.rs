@@ -19,6 +19,8 @@ pub struct Seen {
     pub is_removed: bool,
     pub began_at: Duration,
     pub changed_at: Duration,
+    /// When a listing last left it out.
+    pub unlisted_at: Option<Duration>,
 }
 
 pub fn run_of(key: &str) -> Option<IncarnationId> {
@@ -41,6 +43,7 @@ impl Oracle {
                 is_removed,
                 began_at: now,
                 changed_at: now,
+                unlisted_at: None,
             };
             self.leases.insert(incarnation, seen);
             return;
@@ -77,6 +80,14 @@ impl Oracle {
             "one-host",
             "the lease of {incarnation} was deleted before it had ended"
         );
+    }
+
+    /// Notes that a listing has left out the lease at `key`.
+    pub(crate) fn lease_was_unlisted(&mut self, key: &str) {
+        let now = self.now();
+        if let Some(seen) = run_of(key).and_then(|it| self.leases.get_mut(&it)) {
+            seen.unlisted_at = Some(now);
+        }
     }
 
     /// How many leases are in the bucket.

@@ -216,7 +216,9 @@ impl Oracle {
         let mut hosts = self
             .leases
             .iter()
-            .filter(|(_, lease)| lease.state == LeaseState::Held && lease.began_at < attempt.began);
+            .filter(|(_, lease)| lease.state == LeaseState::Held && lease.began_at < attempt.began)
+            // Only a listing can show a host that has just joined, so a wrong one hides its slots.
+            .filter(|(_, lease)| lease.unlisted_at.is_none_or(|at| at < attempt.began));
         hosts.all(|(incarnation, lease)| {
             let is_its = |it: &Record| {
                 it.machine()
