@@ -13,23 +13,29 @@
 mod api;
 mod background;
 mod calls;
+mod handler;
+mod host;
 mod liveness;
 mod local;
 mod machine;
 mod node;
+mod ranking;
 mod rate_limit;
 mod recent;
+mod replica;
 mod routing;
 mod tuning;
 
 pub use api::images::ImageInfo;
-pub use api::profiles::{Extras, Timeout};
 pub use api::tokens::TokenInfo;
 pub use api::volumes::VolumeInfo;
-pub use api::{CheckpointInfo, HostInfo, HostStatus, MachineInfo, MachineState, Target};
+pub use api::{
+    CheckpointInfo, Extras, HostInfo, HostStatus, MachineInfo, MachineState, Node, Target, Timeout,
+};
 pub use background::Unsaved;
+pub use calls::{Route, RouteError};
+pub use host::{Config, Parts};
 pub use machine::{Admission, Credential, Permit, Wake};
-pub use node::{Config, Node, Parts};
 pub use rate_limit::RateLimit;
 pub use roost_types::tuning::REQUEST_DEADLINE;
-pub use routing::{Route, RouteError, RoutedCall};
+pub use routing::RoutedCall;

@@ -1,83 +1,25 @@
-//! The host as a whole: one incarnation after another, for as long as the process lives.
+//! The life of a host: it takes a lease, serves, takes a new lease if that one is revoked, and leaves.
+//! This is also where requests, calls and datagrams enter the crate.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
-use roost_chunks::Chunks;
-use roost_driver::Driver;
 use roost_fence::Fence;
-use roost_fence::fleet::FleetMember;
 use roost_fence::gc::DeleteQueue;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
-use roost_store::Bucket;
-use roost_types::{
-    Env, HostName, IncarnationId, Instant, LogName, Name, Network, Result, Row, Service,
-};
+use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
-use crate::api::Hints;
-use crate::api::images::KnownImages;
-use crate::api::tokens::TokenLookups;
+use crate::api::Node;
+use crate::calls::RouteError;
+use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
 use crate::machine::{Admission, Permit};
-use crate::routing::{LAST_ANSWERS, RouteError};
-use crate::{background, calls};
-
-/// How long a new row usually takes to get to every host.
-const NEWS_TAKES: Duration = Duration::from_millis(250);
-
-/// What a host is told about itself.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Its name.
-    pub host: HostName,
-    /// Where its peers reach it.
-    pub address: SocketAddr,
-    /// How many machines it may own.
-    pub slots: u32,
-    /// How many guests may be starting at once, apart from those that wait for the bucket.
-    pub starts_at_once: usize,
-}
-
-/// The world that a host acts on.
-#[derive(Clone)]
-pub struct Parts {
-    /// Time, tasks and chance.
-    pub env: Env,
-    /// The bucket.
-    pub bucket: Bucket,
-    /// Its standing with the fleet record, which it has already joined.
-    pub fleet: FleetMember,
-    /// Its peers.
-    pub network: Arc<dyn Network>,
-    /// Its cache, and the way to the chunks in the bucket.
-    pub chunks: Chunks,
-    /// Runs its guests.
-    pub driver: Arc<dyn Driver>,
-}
-
-/// What outlasts an incarnation.
-pub(crate) struct Host {
-    pub config: Config,
-    pub parts: Parts,
-    pub gossip: Gossip,
-    pub delete_queue: DeleteQueue,
-    pub hints: Hints,
-    pub token_lookups: TokenLookups,
-    pub images: KnownImages,
-}
-
-/// One host of the fleet.
-#[derive(Clone)]
-pub struct Node {
-    pub(crate) host: Arc<Host>,
-    current: Arc<RwLock<Arc<LocalIncarnation>>>,
-    is_leaving: Arc<AtomicBool>,
-}
+use crate::tuning::liveness::LAST_ANSWERS;
+use crate::tuning::routing::NETWORK_DELAY;
+use crate::{background, handler};
 
 impl Node {
     /// Takes a lease, however long the bucket is away, and begins to join the fleet.
@@ -86,30 +28,23 @@ impl Node {
         let (lease, watched) = take_lease(&config, &parts).await;
         let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.incarnation().clone());
         let delete_queue = DeleteQueue::start(Fence::new(env.clone(), parts.bucket.clone()));
-        let host = Arc::new(Host {
-            config,
-            parts,
-            gossip,
-            delete_queue,
-            hints: Hints::default(),
-            token_lookups: TokenLookups::default(),
-            images: KnownImages::default(),
-        });
-        let local = LocalIncarnation::new(host.clone(), lease, false);
+        let host = Arc::new(Host { config, parts, gossip, delete_queue });
+        let local = LocalIncarnation::new(host, lease, false);
         watched.get_or_init(|| Arc::downgrade(&local));
-        let node = Self { host, current: Arc::new(RwLock::new(local)), is_leaving: Arc::default() };
+        let node = Self::new(local);
         env.spawn(node.clone().rejoin_when_revoked());
         node
     }
 
-    /// A host that finds itself revoked kills its guests and rejoins as a new incarnation, owning nothing.
+    /// Runs one incarnation after another. A host that finds its lease revoked kills its guests, and
+    /// rejoins as a new incarnation that owns nothing.
     async fn rejoin_when_revoked(self) {
         loop {
             let local = self.local();
             background::start(&self, &local);
             local.lease.over().await;
             local.end().await;
-            if self.is_leaving.load(SeqCst) {
+            if self.state.is_leaving.load(SeqCst) {
                 return;
             }
             tracing::error!(incarnation = %local.id(), "this host's lease was revoked; rejoining");
@@ -120,27 +55,14 @@ impl Node {
             self.host.gossip.announce_ended(local.id());
             let next = LocalIncarnation::new(self.host.clone(), lease, true);
             watched.get_or_init(|| Arc::downgrade(&next));
-            *self.current.write() = next.clone();
+            *self.state.current.write() = next.clone();
             // `shut_down` may have found the old incarnation, and nobody would hand over for this one.
-            if self.is_leaving.load(SeqCst) {
-                // It has had no time to run a guest.
+            if self.state.is_leaving.load(SeqCst) {
+                // The new incarnation has had no time to run a guest, so nothing can be lost.
                 let _ = background::leave(&next).await;
                 return;
             }
         }
-    }
-
-    pub(crate) fn local(&self) -> Arc<LocalIncarnation> {
-        self.current.read().clone()
-    }
-
-    pub(crate) fn env(&self) -> &Env {
-        &self.host.parts.env
-    }
-
-    /// The date by the bucket's clock, which timeouts and expiries go by.
-    pub fn unix_time_ms(&self) -> u64 {
-        self.host.parts.bucket.unix_time_ms()
     }
 
     /// This host's name.
@@ -168,20 +90,27 @@ impl Node {
     /// Whether the replica says that a `port` of `name` needs no token. Its owner checks again.
     ///
     /// The bucket is never asked, since anyone may ask this. For a name that the replica lacks, the
-    /// answer is None until it has caught up, and now and then until `doubt` is over, in case the
-    /// machine is brand new. A request begins with no `doubt`, and keeps it between its tries.
+    /// answer is None until the replica has caught up. Within a budget it is also None until
+    /// `hold_until`, in case the machine is brand new. A request begins with None for that, and keeps
+    /// it between its tries.
     pub fn is_public(
         &self,
         name: &Name,
         port: Option<u16>,
-        doubt: &mut Option<Instant>,
+        hold_until: &mut Option<Instant>,
     ) -> Option<bool> {
         let (now, gossip) = (self.env().now(), &self.host.gossip);
         if let Some(machine) = gossip.get(&LogName::machine(name)).as_ref().and_then(Row::machine) {
             return Some(machine.settings.is_public_on(port));
         }
-        let until = || if self.local().doubts.spend(now) { now + NEWS_TAKES } else { now };
-        (gossip.is_caught_up() && now >= *doubt.get_or_insert_with(until)).then_some(false)
+        let until = || {
+            if self.local().replica.budgets.spend_anonymous_wait(now) {
+                now + NETWORK_DELAY
+            } else {
+                now
+            }
+        };
+        (gossip.is_caught_up() && now >= *hold_until.get_or_insert_with(until)).then_some(false)
     }
 
     /// Holds a request until its machine runs on this host, taking the machine over and waking it
@@ -210,14 +139,14 @@ impl Node {
     pub async fn on_call(&self, service: Service, request: Bytes, deadline: Instant) -> Bytes {
         match service {
             Service::Gossip => self.host.gossip.on_call(request).await,
-            Service::Node => calls::answer(&self.local(), &request, deadline).await,
+            Service::Node => handler::answer(&self.local(), &request, deadline).await,
         }
     }
 
     /// Hands every machine over with its memory, saves those that nobody can take, and ends the
     /// lease. It waits for as long as a guest is busy. The host can still forward requests afterwards.
     pub async fn shut_down(&self) -> Result<(), background::Unsaved> {
-        self.is_leaving.store(true, SeqCst);
+        self.state.is_leaving.store(true, SeqCst);
         background::leave(&self.local()).await
     }
 
@@ -228,20 +157,21 @@ impl Node {
     }
 }
 
-/// A lease that is renewed only while the incarnation that is then put in the cell is responsive.
+/// Takes a lease, and returns it with a cell for its incarnation. Each renewal first calls into that
+/// incarnation, so a host that has deadlocked stops renewing and is replaced.
 async fn take_lease(
     config: &Config,
     parts: &Parts,
 ) -> (Lease, Arc<OnceLock<Weak<LocalIncarnation>>>) {
     let watched = Arc::new(OnceLock::<Weak<LocalIncarnation>>::new());
     let cell = watched.clone();
-    let pulse = move || {
+    let before_renewal = move || {
         if let Some(local) = cell.get().and_then(Weak::upgrade) {
             local.advertise();
         }
     };
     let fence = Fence::new(parts.env.clone(), parts.bucket.clone());
-    let acquire = fence.acquire_lease(config.host.clone(), config.address, pulse);
+    let acquire = fence.acquire_lease(config.host.clone(), config.address, before_renewal);
     let lease = parts.fleet.take_lease(acquire).await;
     tracing::info!(host = %config.host, incarnation = %lease.incarnation().id, "took a lease");
     (lease, watched)

@@ -1,10 +1,13 @@
-//! Reading a machine's console. It goes round the machine's actor, which a guest that will not boot
-//! keeps busy just when the console is wanted.
+//! Reading a machine's console. The read bypasses the machine's actor, because a guest that will
+//! not boot keeps the actor busy just when the console is wanted.
 
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, LogName, Result};
 
+use super::status::MachineInfo;
+use super::{Node, Target};
 use crate::calls::{Answer, Call};
-use crate::{MachineInfo, Node, REQUEST_DEADLINE, Target};
+use crate::handler::call_on;
 
 impl Node {
     /// The end of what a machine has printed on its present owner. This is not activity.
@@ -15,9 +18,13 @@ impl Node {
         let row = local.gossip().get(&LogName::machine(name));
         let owner = row.and_then(|row| local.gossip().member(row.machine()?.owner?));
         if let (Some(owner), Some(life)) = (owner, life)
-            && let Ok(Answer::Console(bytes)) = local
-                .call_on(&owner.incarnation, Call::Console { name: name.clone(), life }, deadline)
-                .await
+            && let Ok(Answer::Console(bytes)) = call_on(
+                &local,
+                &owner.incarnation,
+                Call::Console { name: name.clone(), life },
+                deadline,
+            )
+            .await
         {
             return Ok((bytes, epoch));
         }

@@ -1,17 +1,16 @@
 //! Creating and forking: choosing a name, and answering a repeated request as before.
 
-use std::time::Duration;
-
 use roost_fence::record::{Receipt, RequestId};
-use roost_types::{Code, Epoch, Error, Instant, Life, LogName, Name, Profile, Result, Settings};
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{Code, Epoch, Instant, Life, LogName, Name, Profile, Result, Settings};
 use serde::Serialize;
 
-use super::names;
+use super::command::strange_answer;
+use super::profiles::Extras;
+use super::status::{MachineInfo, MachineState};
+use super::{Node, Target, names};
 use crate::machine::{Command, Create, Detail, Forked};
-use crate::{Extras, MachineInfo, MachineState, Node, REQUEST_DEADLINE, Target};
-
-/// The least time that a fork is given once its parent has been saved.
-const PLACE_WITHIN: Duration = Duration::from_millis(800);
+use crate::tuning::api::PLACE_WITHIN;
 
 /// A new machine and, for a fork, the epoch that its parent was in.
 type Made = (MachineInfo, Epoch);
@@ -92,11 +91,11 @@ impl Node {
         let share_by = began + REQUEST_DEADLINE - PLACE_WITHIN;
         loop {
             let share = Command::Share { checkpoint: checkpoint.clone() };
-            let report = self.order_by(parent, share, share_by).await?;
+            let report = self.command_by(parent, share, share_by).await?;
             let (Some(row), Detail::Shared(forked, inherited)) =
                 (report.row.machine(), report.detail)
             else {
-                return Err(crate::api::strange_answer());
+                return Err(strange_answer());
             };
             let mut settings = Settings { volume: None, ..row.settings.clone() };
             let profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
@@ -126,7 +125,7 @@ impl Node {
                     && create.forked.is_some()
                     && self.env().now() + PLACE_WITHIN < deadline =>
             {
-                self.host.images.forget(&create.settings.image);
+                self.state.images.forget(&create.settings.image);
                 create.forked = self.start_from_image(&create.settings, deadline).await?;
                 self.place_under_a_name(naming, create, deadline).await
             }
@@ -134,7 +133,7 @@ impl Node {
         }
     }
 
-    /// The same for the same key and `request`; with no key, never the same.
+    /// An id that is the same whenever `key` and `request` are. With no key, it is always new.
     pub(crate) fn request_id(&self, key: Option<&str>, request: &impl Serialize) -> RequestId {
         let fresh = key.is_none().then(|| [self.env().random(), self.env().random()]);
         let bytes = postcard::to_stdvec(&(key, fresh, request)).expect("a request is plain data");
@@ -158,10 +157,11 @@ impl Node {
         if !naming.may_be_repeat {
             return Ok(None);
         }
-        let record = match self.local().read(&LogName::machine(&naming.name), deadline).await {
-            Err(error) if error.code == Code::NotFound => return Ok(None),
-            record => record?,
-        };
+        let record =
+            match self.local().replica.read(&LogName::machine(&naming.name), deadline).await {
+                Err(error) if error.code == Code::NotFound => return Ok(None),
+                record => record?,
+            };
         let Some(made) = record.machine().filter(|it| it.receipt.request == naming.request) else {
             return Ok(None);
         };
@@ -192,8 +192,4 @@ fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
         profile: None,
     };
     (machine, receipt.parent_epoch.unwrap_or_default())
-}
-
-pub(crate) fn name_taken(log: &LogName) -> Error {
-    Code::NameTaken.because(format!("there is already a {log}"))
 }

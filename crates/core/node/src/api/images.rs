@@ -9,7 +9,7 @@ use roost_fence::record::{Image, Record};
 use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings};
 
 use crate::machine::Forked;
-use crate::routing::not_found;
+use crate::replica::not_found;
 use crate::{Node, REQUEST_DEADLINE};
 
 const MAX_REMEMBERED: usize = 256;
@@ -54,7 +54,8 @@ impl Node {
     /// An image, as the bucket has it.
     pub async fn image(&self, name: &Name) -> Result<ImageInfo> {
         let log = LogName::image(name);
-        let record = self.local().look_up(&log, self.env().now() + REQUEST_DEADLINE).await?;
+        let record =
+            self.local().replica.look_up(&log, self.env().now() + REQUEST_DEADLINE).await?;
         let image = record.image().ok_or_else(|| not_found(&log))?;
         let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
         Ok(ImageInfo {
@@ -98,9 +99,8 @@ impl Node {
             }
             Ok(())
         };
-        let (local, deadline) = (self.local(), self.env().now() + REQUEST_DEADLINE);
-        local
-            .or_delete_damaged(local.see_through(deleted).await, LogName::image(name), deadline)
+        let deadline = self.env().now() + REQUEST_DEADLINE;
+        self.or_delete_damaged(self.see_through(deleted).await, LogName::image(name), deadline)
             .await
     }
 
@@ -137,12 +137,12 @@ impl Node {
     }
 
     async fn ready_image(&self, name: &Name, deadline: Instant) -> Result<Image> {
-        let (log, known) = (LogName::image(name), &self.host.images.0);
+        let (log, known) = (LogName::image(name), &self.state.images.0);
         let stamp = self.host.gossip.get(&log).map(|row| row.stamp);
         let remembered = known.lock().get(name).filter(|it| Some(it.stamp) >= stamp).cloned();
         let record = match remembered {
             Some(record) => Some(record),
-            None => match self.local().look_up(&log, deadline).await {
+            None => match self.local().replica.look_up(&log, deadline).await {
                 Err(error) if error.code == Code::NotFound => None,
                 record => Some(Arc::new(record?)),
             },

@@ -23,10 +23,10 @@ const ANIMALS: &str = "adder alpaca badger bat bear beaver bee bison bittern boa
 
 /// Crockford's base 32, which leaves out the letters that are mistaken for digits.
 const DIGITS: &[u8; 32] = b"0123456789abcdefghjkmnpqrstvwxyz";
-/// 60 bits, and the words add 13. So a name cannot be guessed, and does not come up twice.
+/// The digits hold 60 bits and the words 13 more, so a name is neither guessed nor drawn twice.
 const RANDOM_DIGITS: usize = 12;
 
-/// A name like `brisk-vole-7k2m9q4xw0ad`. A repeated request gets the same, and so finds what it made.
+/// A name like `brisk-vole-7k2m9q4xw0ad`. A repeated request gets the same name, and so finds what it made.
 pub(crate) fn for_request(request: RequestId) -> Name {
     let (for_words, for_digits) = request.0.split_at(request.0.len() - RANDOM_DIGITS);
     let pick = |words: &'static str, at: usize| {

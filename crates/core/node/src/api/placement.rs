@@ -1,33 +1,29 @@
 //! Finding the host for a new machine, or making sure that there is none.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::record::Receipt;
-use roost_store::Class;
 use roost_types::{
     Code, Drivers, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Settings,
 };
 
-use crate::Node;
-use crate::calls::{Answer, Call};
-use crate::local::{LocalIncarnation, has_room};
+use super::Node;
+use crate::calls::{Answer, Call, RouteError};
+use crate::handler::call_on;
+use crate::local::LocalIncarnation;
 use crate::machine::{Command, Create, Detail, Offer};
-use crate::routing::RouteError;
+use crate::ranking::has_room;
+use crate::tuning::api::{FULL_HOSTS_ASKED, PLACE_AGAIN_AFTER};
+use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 
-/// How many hosts that were last heard to be full are offered a machine all the same.
-const FULL_HOSTS_ASKED: usize = 4;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
-const SURVEYED_AT_ONCE: usize = 256;
-
-/// What a new machine was made with, and what its maker was told.
-pub(crate) type Placed = (Settings, Receipt);
+/// What a new machine was made with, and what its client is told.
+pub(super) type Placed = (Settings, Receipt);
 
 /// One call's attempts to have a machine made under one name.
 struct Placement<'a> {
+    surveys: &'a Surveys,
     name: &'a Name,
     create: &'a Create,
     since: Position,
@@ -38,24 +34,32 @@ struct Placement<'a> {
 
 impl Node {
     /// Goes down the name's ranking until a host has created the machine.
-    pub(crate) async fn place(
+    pub(super) async fn place(
         &self,
         name: &Name,
         create: &Create,
         deadline: Instant,
     ) -> Result<Placed> {
-        let since = self.local().known_position(&LogName::machine(name));
-        let mut placement = Placement { name, create, since, deadline, unanswered: Vec::new() };
+        let since = self.local().replica.known_position(&LogName::machine(name));
+        let mut placement = Placement {
+            surveys: &self.state.surveys,
+            name,
+            create,
+            since,
+            deadline,
+            unanswered: Vec::new(),
+        };
         let refusal = loop {
             let local = self.local();
             match placement.attempt(&local).await {
                 Ok(placed) => return Ok(placed),
-                Err(RouteError::Later(_)) if local.env.now() + 2 * RETRY_AFTER < deadline => {
-                    local.env.sleep(local.env.jitter(RETRY_AFTER)).await;
+                Err(RouteError::Later(_)) if local.env.now() + 2 * PLACE_AGAIN_AFTER < deadline => {
+                    local.env.sleep(local.env.jitter(PLACE_AGAIN_AFTER)).await;
                 }
                 Err(RouteError::Later(error) | RouteError::Failed(error)) => break error,
                 Err(_) => {
-                    break Code::FleetFull.because(local.why_no_room(create.settings.needs()));
+                    break Code::FleetFull
+                        .because(local.ranking().why_no_room(create.settings.needs()));
                 }
             }
         };
@@ -63,22 +67,21 @@ impl Node {
     }
 }
 
-const OUT_OF_REACH: &str = "this host cannot reach the hosts that may have a free slot";
-const IN_MINORITY: &str =
-    "this host lost its lease, and takes no machine until it can reach a majority of the fleet";
-
 fn out_of_reach(local: &LocalIncarnation) -> RouteError {
-    let why = if local.machines.is_on_probation() { IN_MINORITY } else { OUT_OF_REACH };
+    let why = local.ranking().why_out_of_reach();
     local.check_lease().err().unwrap_or_else(|| RouteError::Later(Code::Unavailable.because(why)))
 }
 
 impl Placement<'_> {
-    /// `RouteError::Full` means that no host has room. That is final, so gossip's word is not enough.
+    /// Offers the machine to the hosts that seem to have room. [`RouteError::Full`] means that none
+    /// has. That is final for the client, so every host is asked before it is said.
     async fn attempt(&mut self, local: &Arc<LocalIncarnation>) -> Result<Placed, RouteError> {
         let needs = self.create.settings.needs();
-        let (mut likely, full): (Vec<_>, Vec<_>) =
-            local.willing_with(self.name, needs).partition(|member| has_room(&member.summary));
-        // A slot may have come free; and even a full host can say whether the name is taken.
+        let (mut likely, full): (Vec<_>, Vec<_>) = local
+            .ranking()
+            .eligible_with(self.name, needs)
+            .partition(|member| has_room(&member.summary));
+        // A slot may have come free, and even a full host can say whether the name is taken.
         likely.extend(full.into_iter().take(FULL_HOSTS_ASKED));
         match self.offer(local, likely.into_iter().map(|member| member.incarnation).collect()).await
         {
@@ -86,7 +89,7 @@ impl Placement<'_> {
             outcome => return outcome,
         }
 
-        let survey = local.env.timeout_at(self.deadline, local.survey()).await;
+        let survey = local.env.timeout_at(self.deadline, self.surveys.take(local)).await;
         let too_slow =
             Code::Unavailable.because("the bucket or the other hosts did not answer in time");
         let survey = survey.map_err(|_| RouteError::Later(too_slow))??;
@@ -113,8 +116,8 @@ impl Placement<'_> {
         let mut outcome = RouteError::Full;
         for host in hosts {
             let offer = Offer { create: self.create.clone(), since: self.since };
-            let call = Call::order(self.name, Command::Create(Box::new(offer)));
-            match local.call_on(&host, call, self.deadline).await {
+            let call = Call::command(self.name, Command::Create(Box::new(offer)));
+            match call_on(local, &host, call, self.deadline).await {
                 Ok(Answer::Report(report)) => {
                     if let (Some(row), Detail::Created { receipt, call }) =
                         (report.row.machine(), &report.detail)
@@ -127,13 +130,15 @@ impl Placement<'_> {
                     }
                 }
                 Err(RouteError::Full) => continue,
-                Err(route_error @ RouteError::Failed(_)) => return Err(route_error),
-                // If it has lost the bucket, it will soon be seen to be silent and passed over.
-                Err(route_error @ RouteError::Later(_)) => {
-                    local.suspect(host.id);
-                    return Err(route_error);
+                Err(error @ RouteError::Failed(_)) => return Err(error),
+                // If that host has lost the bucket, it will soon be seen to be silent and passed over.
+                Err(error @ RouteError::Later(_)) => {
+                    local.detector.suspect(host.id);
+                    return Err(error);
                 }
-                Err(RouteError::Unreachable | RouteError::Moved(_)) => local.suspect(host.id),
+                Err(RouteError::Unreachable | RouteError::Moved(_)) => {
+                    local.detector.suspect(host.id)
+                }
                 Ok(_) | Err(RouteError::Unanswered) => self.unanswered.push(host.id),
             }
             outcome = out_of_reach(local);
@@ -141,16 +146,17 @@ impl Placement<'_> {
         Err(outcome)
     }
 
-    /// Waits until the unanswered offers can have no more effect. They would know the tombstone of a
-    /// machine that this call made, but not of one that a repeat made, and bring that back.
+    /// Waits until the unanswered offers can have no more effect. This is needed when a repeat of
+    /// the request made the machine: a late offer would not recognise that machine's tombstone, and
+    /// would create it again.
     async fn outlive_offers(&self, local: &Arc<LocalIncarnation>) -> Result<(), RouteError> {
         let outlive = async {
             for &peer in &self.unanswered {
                 while !local.gossip().has_ended(peer)
-                    || local.has_ended(peer, Class::Waiting).await != Ok(true)
+                    || local.membership.confirm_ended(peer).await != Ok(true)
                 {
-                    local.suspect(peer);
-                    local.await_verdict().await;
+                    local.detector.suspect(peer);
+                    local.detector.await_verdict().await;
                 }
             }
         };
@@ -160,72 +166,43 @@ impl Placement<'_> {
 }
 
 /// What the holders of the bucket's leases said of their slots.
-pub(crate) struct Survey {
+struct Survey {
     began: Instant,
-    /// Those with a slot to give.
+    /// The hosts with a slot to give.
     vacancies: Vec<(Incarnation, Drivers)>,
-    /// Whether all of them answered.
+    /// Whether every host answered.
     is_whole: bool,
 }
 
-impl LocalIncarnation {
-    /// Why no host takes the orphan `name`, for its client. `missed_one` says that a host which
-    /// seemed to have room could not be reached.
-    pub fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str {
-        let is_silent = |id| !self.gossip().has_ended(id) && self.is_silent(id);
-        if self.machines.is_on_probation() {
-            IN_MINORITY
-        } else if missed_one
-            || !self.gossip().missing().is_empty()
-            || self.gossip().members().iter().any(|member| is_silent(member.incarnation.id))
-        {
-            OUT_OF_REACH
-        } else {
-            self.why_no_room(self.needs_of(name))
-        }
-    }
+/// Asks every host whether it has a free slot, and keeps the last answers.
+#[derive(Default)]
+pub(super) struct Surveys(tokio::sync::Mutex<Option<Arc<Survey>>>);
 
-    /// Why hosts that can all be reached have no slot for a machine that `needs` these drivers.
-    fn why_no_room(&self, needs: Drivers) -> &'static str {
-        let mut roomy = self.gossip().members();
-        roomy.retain(|it| has_room(&it.summary) && !self.gossip().has_ended(it.incarnation.id));
-        let mut able = roomy.iter().filter(|it| it.summary.drivers.covers(needs)).peekable();
-        if roomy.is_empty() {
-            "no host has a free slot"
-        } else if able.peek().is_none() {
-            "no host with a free slot can run this machine's image"
-        } else if able.all(|member| member.summary.draining) {
-            "the only hosts with a free slot are draining"
-        } else {
-            // Gossip has yet to tell that they have filled up.
-            "no host has a free slot"
-        }
-    }
-
+impl Surveys {
     /// A survey that began no earlier than now. Callers that wait together share one, so a full
     /// fleet that is asked for machines by the thousand makes one at a time on each host.
-    async fn survey(self: &Arc<Self>) -> Result<Arc<Survey>, FenceError> {
-        let asked = self.env.now();
-        let mut last = self.last_survey.lock().await;
+    async fn take(&self, local: &Arc<LocalIncarnation>) -> Result<Arc<Survey>, FenceError> {
+        let asked = local.env.now();
+        let mut last = self.0.lock().await;
         if let Some(survey) = last.as_ref().filter(|survey| survey.began > asked) {
             return Ok(survey.clone());
         }
-        let mut survey = Survey { began: self.env.now(), vacancies: Vec::new(), is_whole: true };
+        let mut survey = Survey { began: local.env.now(), vacancies: Vec::new(), is_whole: true };
         let ask = async |peer| {
-            let Some(host) = self.holder_of(peer).await? else { return Ok(None) };
-            let deadline = self.env.now() + SURVEY_TIMEOUT;
-            let answer = self.call_on(&host, Call::Vacancy, deadline).await;
+            let Some(host) = local.membership.holder_of(peer).await? else { return Ok(None) };
+            let deadline = local.env.now() + PING_TIMEOUT;
+            let answer = call_on(local, &host, Call::Vacancy, deadline).await;
             Ok::<_, FenceError>(Some((host, answer)))
         };
-        let leases = self.lease_holders().await?;
-        let mut answers = stream::iter(leases).map(&ask).buffered(SURVEYED_AT_ONCE);
+        let leases = local.membership.lease_holders().await?;
+        let mut answers = stream::iter(leases).map(&ask).buffered(FAN_OUT);
         while let Some(answer) = answers.next().await {
             match answer? {
                 Some((host, Ok(Answer::Vacancy(drivers)))) => {
                     survey.vacancies.extend(drivers.map(|drivers| (host, drivers)));
                 }
                 Some((host, _)) => {
-                    self.suspect(host.id);
+                    local.detector.suspect(host.id);
                     survey.is_whole = false;
                 }
                 None => {}

@@ -1,15 +1,7 @@
-//! Giving a machine labels, an environment and a timeout, and finding it by its labels.
+//! Giving a machine labels, an environment and a timeout.
 
-use roost_types::{
-    Kind, Life, Name, OnTimeout, Pairs, Ports, Profile, Purpose, Result, Settings, Sketch,
-};
+use roost_types::{Life, OnTimeout, Pairs, Ports, Profile, Purpose, Result, Settings};
 use serde::{Deserialize, Serialize};
-
-use crate::machine::Command;
-use crate::{Node, Target};
-
-/// How many rows are copied out of the replica at a time.
-const ROWS_AT_ONCE: usize = 512;
 
 /// What a new machine is to have besides its settings. A fork keeps its parent's labels and
 /// environment unless told otherwise, and never its timeout.
@@ -86,30 +78,4 @@ impl Timeout {
 
 fn after(unix_ms: u64, seconds: u32) -> u64 {
     unix_ms + u64::from(seconds) * 1000
-}
-
-impl Node {
-    /// Changes a machine's timeout, durably. This wakes nothing, and writes no row.
-    pub async fn set_timeout(&self, target: Target<'_>, timeout: Timeout) -> Result<()> {
-        self.order(target, Command::SetTimeout(timeout)).await.map(drop)
-    }
-
-    /// Up to `limit` names of Linux machines, in order, that may have what `wanted` stands for.
-    /// This is from the replica: [`Node::machine`] tells which of them really do.
-    pub fn candidates(&self, wanted: Sketch, after: Option<&Name>, limit: usize) -> Vec<Name> {
-        let fits = |settings: &Settings| {
-            settings.sketch.may_match(wanted) && settings.image.as_str() != Settings::PROBE_IMAGE
-        };
-        let (mut found, mut after) = (Vec::new(), after.cloned());
-        while found.len() < limit {
-            let rows = self.host.gossip.list(Kind::Machine, after.as_ref(), ROWS_AT_ONCE);
-            let Some(last) = rows.last() else { break };
-            after = Some(last.name().clone());
-            let fitting =
-                rows.iter().filter(|row| row.machine().is_some_and(|m| fits(&m.settings)));
-            found.extend(fitting.map(|row| row.name().clone()));
-        }
-        found.truncate(limit);
-        found
-    }
 }

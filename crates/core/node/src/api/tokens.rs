@@ -14,7 +14,7 @@ use roost_store::Class;
 use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
 
 use crate::local::LocalIncarnation;
-use crate::routing::not_found;
+use crate::replica::not_found;
 use crate::{Node, REQUEST_DEADLINE};
 
 /// How many tokens, or names for one new token, may be being looked up at once.
@@ -47,7 +47,8 @@ impl Node {
         let local = &self.local();
         let life = |name: Name| async move {
             let log = local.fence.log(LogName::machine(&name));
-            let tail = log.tail_near(local.known_position(log.name()), Class::Waiting).await?;
+            let tail =
+                log.tail_near(local.replica.known_position(log.name()), Class::Waiting).await?;
             let last = tail.as_ref().map(|tail| &tail.record);
             Ok(last
                 .and_then(Record::machine)
@@ -61,7 +62,7 @@ impl Node {
     /// Records a new token, durably. Its `id` has never been used before.
     pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
         let local = self.local();
-        local.see_through(local.clone().create_token(token, machines)).await
+        self.see_through(local.clone().create_token(token, machines)).await
     }
 
     /// Revokes a token, durably. Other hosts hear of it by gossip.
@@ -69,14 +70,14 @@ impl Node {
         let local = self.local();
         let (log, deadline) = (LogName::token(id), local.env.now() + REQUEST_DEADLINE);
         let revoked =
-            local.see_through(local.clone().revoke_token(log.clone(), Class::Waiting)).await;
-        local.or_delete_damaged(revoked, log, deadline).await
+            self.see_through(local.clone().revoke_token(log.clone(), Class::Waiting)).await;
+        self.or_delete_damaged(revoked, log, deadline).await
     }
 
     /// A token and the machines that it is for, as the bucket has them.
     pub async fn token(&self, id: &Name) -> Result<(TokenInfo, Vec<Name>)> {
         let log = LogName::token(id);
-        match self.local().look_up(&log, self.env().now() + REQUEST_DEADLINE).await?.state {
+        match self.local().replica.look_up(&log, self.env().now() + REQUEST_DEADLINE).await?.state {
             State::Token(token) => {
                 let Token { expires_unix_ms, machines, .. } = *token;
                 Ok((TokenInfo { id: id.clone(), expires_unix_ms }, machines))
@@ -116,12 +117,12 @@ impl Node {
     fn known_to_stand(&self, log: &LogName) -> Option<bool> {
         match self.host.gossip.get(log) {
             Some(row) => Some(row.value != Value::Gone),
-            None => self.host.token_lookups.dead.lock().contains(&log.name).then_some(false),
+            None => self.state.token_lookups.dead.lock().contains(&log.name).then_some(false),
         }
     }
 
     async fn look_up_token(&self, log: &LogName, deadline: Instant) -> Result<bool> {
-        let TokenLookups { lanes, dead } = &self.host.token_lookups;
+        let TokenLookups { lanes, dead } = &self.state.token_lookups;
         let lane = log.name.as_str().bytes().map(usize::from).sum::<usize>() % LANES;
         let turn = self.env().timeout_at(deadline, lanes[lane].lock()).await;
         let _turn = turn.map_err(|_| Code::Overloaded.because("too many tokens are not known"))?;
@@ -129,7 +130,7 @@ impl Node {
             return Ok(stands);
         }
         metrics::counter!("roost_token_lookups_total").increment(1);
-        match self.local().read(log, deadline).await {
+        match self.local().replica.read(log, deadline).await {
             Ok(_) => Ok(true),
             // Nobody is given a token before its birth has landed, so this is final.
             Err(error) if error.code == Code::NotFound => {
@@ -168,7 +169,7 @@ impl LocalIncarnation {
         let log = self.fence.log(log);
         let last = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?.record;
         let Some(birth) = last.birth() else {
-            self.observe(log.name(), &last);
+            self.replica.observe(log.name(), &last);
             return Err(not_found(log.name()));
         };
         // Nothing but a tombstone can follow a token, so whoever wins, it is revoked.

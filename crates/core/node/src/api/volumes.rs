@@ -16,9 +16,9 @@ use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::Class;
 use roost_types::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 
-use crate::api::create::name_taken;
+use crate::calls::RouteError;
 use crate::local::LocalIncarnation;
-use crate::routing::{RouteError, not_found};
+use crate::replica::{name_taken, not_found};
 use crate::{Node, REQUEST_DEADLINE};
 
 /// How long a machine that has reserved a volume is given to be born, before a rival prevents that.
@@ -47,7 +47,7 @@ impl Node {
         let request = self.request_id(idempotency_key, &("volume", &name, size_mib));
         let (local, log) = (self.local(), LogName::volume(&name));
         let deadline = local.env.now() + REQUEST_DEADLINE;
-        local.see_through(local.clone().create_volume(log, size_mib, request, deadline)).await?;
+        self.see_through(local.clone().create_volume(log, size_mib, request, deadline)).await?;
         Ok(VolumeInfo { name, size_mib, machine: None })
     }
 
@@ -55,11 +55,11 @@ impl Node {
     pub async fn volume(&self, name: &Name) -> Result<VolumeInfo> {
         let (local, log) = (self.local(), LogName::volume(name));
         let deadline = local.env.now() + REQUEST_DEADLINE;
-        let record = local.look_up(&log, deadline).await?;
+        let record = local.replica.look_up(&log, deadline).await?;
         let volume = record.volume().ok_or_else(|| not_found(&log))?;
         let mut machine = None;
         if let Some(holder) = &volume.holder {
-            match local.look_up(&LogName::machine(&holder.machine), deadline).await {
+            match local.replica.look_up(&LogName::machine(&holder.machine), deadline).await {
                 Ok(found) if found.birth() == Some(holder.birth) => {
                     machine = Some(holder.machine.clone())
                 }
@@ -90,8 +90,8 @@ impl Node {
         let local = self.local();
         let deadline = local.env.now() + REQUEST_DEADLINE;
         let log = LogName::volume(name);
-        let deleted = local.see_through(local.clone().delete_volume(log.clone(), deadline)).await;
-        local.or_delete_damaged(deleted, log, deadline).await
+        let deleted = self.see_through(local.clone().delete_volume(log.clone(), deadline)).await;
+        self.or_delete_damaged(deleted, log, deadline).await
     }
 }
 
@@ -99,7 +99,7 @@ impl Node {
 pub(crate) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
     let holding =
         |row: roost_types::Row| Some((row.machine()?.settings.volume.clone()?, row.key.name));
-    crate::api::machine_rows(gossip, None).filter_map(holding).collect()
+    super::status::machine_rows(gossip, None).filter_map(holding).collect()
 }
 
 impl From<Contended> for RouteError {
@@ -129,7 +129,7 @@ impl LocalIncarnation {
             if let Some(last) = &last
                 && let Some(existing) = last.volume()
             {
-                self.observe(log.name(), last);
+                self.replica.observe(log.name(), last);
                 let is_repeat = existing.request == request;
                 return if is_repeat { Ok(Ok(())) } else { Err(name_taken(log.name())) };
             }

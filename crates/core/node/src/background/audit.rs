@@ -13,9 +13,9 @@ use roost_fence::record::{State, Tombstone};
 use roost_store::Class;
 use roost_types::{Instant, Kind, LogName, Position, Row, Value};
 
-use super::Pace;
 use super::registers::ShardSnapshots;
 use crate::local::LocalIncarnation;
+use crate::rate_limit::RateLimit;
 
 const AUDIT_EVERY: Duration = Duration::from_secs(20);
 /// Time for hosts that start together to meet, and so to agree on who has which shard.
@@ -51,7 +51,8 @@ pub async fn keep(local: Arc<LocalIncarnation>) {
         local.env.sleep(POLL).await;
     }
     // A large fleet that has lost every replica rebuilds them by this first audit.
-    let mut pause = if local.live_hosts() > SMALL_FLEET { FIRST_AUDIT_AFTER } else { AUDIT_EVERY };
+    let mut pause =
+        if local.membership.live_hosts() > SMALL_FLEET { FIRST_AUDIT_AFTER } else { AUDIT_EVERY };
     let mut ghosts_due = local.env.now();
     let mut registers = ShardSnapshots::default();
     loop {
@@ -63,7 +64,9 @@ pub async fn keep(local: Arc<LocalIncarnation>) {
             let shards = audit.shards();
             match audit.intents(&shards).await {
                 Ok((own, _)) => {
-                    registers.tend(&local, &shards, &own, local.live_hosts() > SMALL_FLEET).await;
+                    registers
+                        .tend(&local, &shards, &own, local.membership.live_hosts() > SMALL_FLEET)
+                        .await;
                     let began = local.env.now();
                     if began >= ghosts_due {
                         audit.lay_ghosts(Kind::Volume, &own).await;
@@ -89,7 +92,7 @@ pub async fn keep(local: Arc<LocalIncarnation>) {
 /// a large fleet, so they give up when they find out.
 pub async fn rebuild(local: &Arc<LocalIncarnation>) -> Result<(), FenceError> {
     let is_large = async {
-        while local.live_hosts() <= SMALL_FLEET {
+        while local.membership.live_hosts() <= SMALL_FLEET {
             local.env.sleep(POLL).await;
         }
     };
@@ -141,7 +144,7 @@ impl<'a> Audit<'a> {
         shards: &BTreeSet<Shard>,
     ) -> Result<(Vec<Intent>, Vec<Intent>), FenceError> {
         let Self { local, class, .. } = *self;
-        let mut intents = if local.live_hosts() <= SMALL_FLEET {
+        let mut intents = if local.membership.live_hosts() <= SMALL_FLEET {
             local.fence.intents(None, class).await?
         } else {
             let listings = shards.iter().map(|&shard| local.fence.intents(Some(shard), class));
@@ -186,11 +189,21 @@ impl<'a> Audit<'a> {
         let is_spent = |row: &Row| {
             crate::api::tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms)
         };
-        let pace = Pace::new(local, FLEET_COLLECTIONS_PER_S, LEAST_COLLECTIONS_PER_S);
+        let pace = RateLimit::share(
+            FLEET_COLLECTIONS_PER_S,
+            local.membership.live_hosts(),
+            LEAST_COLLECTIONS_PER_S,
+        );
         // If this fails, the next audit finds the row again.
         let collect =
             |log| async { drop(local.clone().revoke_token(log, Class::Background).await) };
-        local.paced(self.own_rows(Kind::Token, is_spent).await, pace, LOOKS_AT_ONCE, collect).await;
+        pace.for_each(
+            &local.env,
+            self.own_rows(Kind::Token, is_spent).await,
+            LOOKS_AT_ONCE,
+            collect,
+        )
+        .await;
     }
 
     /// The keys of the rows in this host's shards that are `wanted`.
@@ -219,7 +232,11 @@ impl<'a> Audit<'a> {
     async fn look_at(&self, intents: Vec<Intent>) {
         // By shard, since hashing gives some hosts of a large fleet four and others none.
         let shards: BTreeSet<_> = intents.iter().map(Intent::shard).collect();
-        let pace = Pace::new(self.local, 0, FLEET_LOOKS_PER_S * shards.len().max(1) / SHARDS);
+        let pace = RateLimit::share(
+            0,
+            self.local.membership.live_hosts(),
+            FLEET_LOOKS_PER_S * shards.len().max(1) / SHARDS,
+        );
         let look = |intent: Intent| async move {
             match self.look(&intent).await {
                 Ok(()) => {}
@@ -228,7 +245,7 @@ impl<'a> Audit<'a> {
                 Err(error) => *self.failure.lock() = Some(error),
             }
         };
-        self.local.paced(self.unexplained(intents), pace, LOOKS_AT_ONCE, look).await;
+        pace.for_each(&self.local.env, self.unexplained(intents), LOOKS_AT_ONCE, look).await;
     }
 
     /// If `intent` is a delete's, clears the life that it ended, and so that life's intent record. Were
@@ -256,7 +273,7 @@ impl<'a> Audit<'a> {
                 local.gossip().publish(tail.record.row(&intent.log));
             }
             BirthOutcome::Over(tail) => {
-                local.observe(&intent.log, &tail.record);
+                local.replica.observe(&intent.log, &tail.record);
                 if intent.log.kind != Kind::Machine && local.gossip().is_caught_up() {
                     self.clear_what_ended_at(intent).await?;
                 }

@@ -3,36 +3,28 @@
 //! A machine only ever moves to its first choice, so it cannot go back and forth. A move may cost a
 //! cold wake, and nobody is waiting for it. So the fleet as a whole moves few machines a second,
 //! those that have least to lose go first, and nothing moves while any host is missing or a dead
-//! one's machines are being rescued.
+//! one's machines are being taken over.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use roost_gossip::{Member, Status};
 use roost_types::{IncarnationId, Instant, Name};
 
-use super::Pace;
-use super::moves::hand_over;
+use super::drain::hand_over;
 use crate::local::LocalIncarnation;
-
-const FLEET_MOVES_PER_S: usize = 40;
-const MOVES_AT_ONCE: usize = 8;
-/// In a large fleet a round is as long as it takes to earn one move.
-const SHORTEST_ROUND: Duration = Duration::from_secs(3);
-/// How long a host must have been up and willing before it is given sleeping machines.
-const SETTLE_FOR: Duration = Duration::from_secs(5);
-/// And this much more for each that came just before or after it. Many come at once after an outage
-/// or a split, and then the fleet has rescues to finish.
-const SETTLE_A_COMPANION: Duration = Duration::from_secs(1);
-/// Then it is given running ones too, if it still has less than half of its share.
-const SETTLE_LONG_FOR: Duration = Duration::from_secs(60);
+use crate::rate_limit::RateLimit;
+use crate::tuning::background::{
+    FLEET_MOVES_PER_S, MOVES_AT_ONCE, SETTLE_FOR, SETTLE_PER_NEWCOMER, SHORTEST_BALANCE_ROUND,
+};
 
 struct Balancer {
     local: Arc<LocalIncarnation>,
-    willing_since: BTreeMap<IncarnationId, Instant>,
-    /// The needy, and how many hosts and own machines there were, when none of those was for them.
-    /// Hashing always leaves a few hosts of a large fleet short, and ranking every machine is dear.
+    /// Since when each host has been alive, with slots, and not draining.
+    eligible_since: BTreeMap<IncarnationId, Instant>,
+    /// The hosts that were short, the number of hosts and the number of this host's machines, when
+    /// a round last found no machine to move. Hashing always leaves a few hosts of a large fleet
+    /// short, and ranking every machine is costly, so rounds are skipped until this changes.
     fruitless: (Vec<IncarnationId>, usize, u32),
     /// How many machines dead hosts still owned in the last round.
     orphans: usize,
@@ -44,20 +36,23 @@ struct Move {
     even_if_awake: bool,
 }
 
-pub async fn keep(local: Arc<LocalIncarnation>) {
-    let (willing_since, fruitless) = Default::default();
-    let mut balancer = Balancer { local: local.clone(), willing_since, fruitless, orphans: 0 };
+pub async fn run(local: Arc<LocalIncarnation>) {
+    let (eligible_since, fruitless) = Default::default();
+    let mut balancer = Balancer { local: local.clone(), eligible_since, fruitless, orphans: 0 };
     while !local.machines.is_closing() {
-        let (began, pace) = (local.env.now(), Pace::new(&local, FLEET_MOVES_PER_S, 0));
-        let round = SHORTEST_ROUND.max(pace.every);
+        let (began, limit) = (
+            local.env.now(),
+            RateLimit::share(FLEET_MOVES_PER_S, local.membership.live_hosts(), 0),
+        );
+        let round = SHORTEST_BALANCE_ROUND.max(limit.interval());
         if local.lease.is_live() && !local.machines.summary().draining {
             let mut moves = balancer.plan();
-            moves.truncate(round.div_duration_f64(pace.every).round() as usize);
+            moves.truncate(round.div_duration_f64(limit.interval()).round() as usize);
             let local = &local;
             let make = |it: Move| async move {
                 hand_over(local, &it.name, &it.taker, it.even_if_awake).await;
             };
-            local.paced(moves, pace, MOVES_AT_ONCE, make).await;
+            limit.for_each(&local.env, moves, MOVES_AT_ONCE, make).await;
         }
         local.env.sleep_coarsely(began + local.env.jitter(round) - local.env.now()).await;
     }
@@ -69,11 +64,11 @@ impl Balancer {
         let (local, now) = (self.local.clone(), self.local.env.now());
         let mut members = local.gossip().members();
         members.retain(|m| m.status == Status::Alive && !m.summary.draining && m.summary.slots > 0);
-        let since = |m: &Member| self.willing_since.get(&m.incarnation.id).copied().unwrap_or(now);
-        self.willing_since = members.iter().map(|m| (m.incarnation.id, since(m))).collect();
-        let age = |m: &Member| now - self.willing_since[&m.incarnation.id];
+        let since = |m: &Member| self.eligible_since.get(&m.incarnation.id).copied().unwrap_or(now);
+        self.eligible_since = members.iter().map(|m| (m.incarnation.id, since(m))).collect();
+        let age = |m: &Member| now - self.eligible_since[&m.incarnation.id];
 
-        // A move would queue for the bucket behind the rescues, with its machine out of service.
+        // A move would queue for the bucket behind the takeovers, with its machine out of service.
         // Orphans that no host can take must not stop balancing for ever, so only a change counts.
         let dead = local.gossip().ended_authors().into_iter();
         let orphans = dead.map(|owner| local.gossip().owned_by(owner)).sum();
@@ -86,26 +81,27 @@ impl Balancer {
         let share = |m: &Member| fleet_fullness * f64::from(m.summary.slots);
         let is_short = |m: &&Member| f64::from(m.summary.machines + 2) < 0.9 * share(m);
         let short = members.iter().filter(|m| m.incarnation.id != local.id()).filter(is_short);
-        let companions = short.clone().filter(|m| age(m) <= SETTLE_LONG_FOR).count().max(1) - 1;
-        let settled = (SETTLE_FOR + SETTLE_A_COMPANION * companions as u32).min(SETTLE_LONG_FOR);
+        let other_newcomers = short.clone().filter(|m| age(m) <= SETTLE_FOR.end).count().max(1) - 1;
+        let settled =
+            (SETTLE_FOR.start + SETTLE_PER_NEWCOMER * other_newcomers as u32).min(SETTLE_FOR.end);
         let mut needy: BTreeMap<_, _> =
             short.filter(|m| age(m) > settled).map(|m| (m.incarnation.id, m.clone())).collect();
         let state =
             (needy.keys().copied().collect(), members.len(), local.machines.summary().machines);
-        // Behind a split, a host's first choice is only the first on its side.
+        // Behind a partition, a host's first choice is only the first on its side.
         if needy.is_empty() || state == self.fruitless || !local.gossip().missing().is_empty() {
             return Vec::new();
         }
 
-        // One that has made no commit since it came has nothing in the cache to lose.
+        // A machine that has made no commit since it came has nothing in the cache to lose.
         let mut owned = local.machines.owned();
         owned.sort_by_key(|(_, record, is_awake)| (*is_awake, record.position.index));
         let (mut moves, mut is_fruitless) = (Vec::new(), true);
         for (name, _, is_awake) in owned {
-            let Some(first) = local.willing(&name).next() else { continue };
+            let Some(first) = local.ranking().eligible(&name).next() else { continue };
             let Some(taker) = needy.get_mut(&first.incarnation.id) else { continue };
             let has = f64::from(taker.summary.machines);
-            let is_starved = has < share(taker) / 2.0 && age(taker) > SETTLE_LONG_FOR;
+            let is_starved = has < share(taker) / 2.0 && age(taker) > SETTLE_FOR.end;
             is_fruitless = false;
             if has < share(taker) && (!is_awake || is_starved) {
                 taker.summary.machines += 1;

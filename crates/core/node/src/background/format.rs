@@ -1,13 +1,11 @@
 //! Raises the fleet's format once every host can read the next one. See `docs/internals/formats.md`.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roost_fence::fleet::Raise;
 
 use crate::local::LocalIncarnation;
-
-const CHECK_EVERY: Duration = Duration::from_secs(2);
+use crate::tuning::background::FORMAT_CHECK_EVERY;
 
 /// Ends once the fleet is at the newest format that this host reads, so it costs nothing between
 /// upgrades. One host tries to raise the format, and the others look whether it has.
@@ -15,7 +13,7 @@ pub async fn raise(local: Arc<LocalIncarnation>) {
     let (fleet, formats) = (&local.host.parts.fleet, local.env.formats());
     let mut last_outcome = None;
     while formats.current() < formats.max() {
-        local.env.sleep_coarsely(local.env.jitter(CHECK_EVERY)).await;
+        local.env.sleep_coarsely(local.env.jitter(FORMAT_CHECK_EVERY)).await;
         let outcome = if local.gossip().is_first("format") {
             let members = local.gossip().members().into_iter().map(|member| member.incarnation.id);
             fleet.raise_format(&members.collect::<Vec<_>>()).await

@@ -7,10 +7,10 @@ use std::time::Duration;
 use roost_store::{Class, Work};
 use roost_types::{Kind, LogName, Row};
 
-use super::Pace;
 use crate::Node;
 use crate::local::LocalIncarnation;
 use crate::machine::Command;
+use crate::rate_limit::RateLimit;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// How long gossip is given to hear of a lease that was listed. The term counts from the listing anyway.
@@ -30,12 +30,12 @@ const RESCUES_AT_ONCE: usize = 32;
 pub async fn watch_the_missing(local: Arc<LocalIncarnation>) {
     loop {
         local.env.sleep_coarsely(local.env.jitter(LOOK_EVERY)).await;
-        let (gossip, roll) = (local.gossip(), local.failure_detector.roll.lock().clone());
+        let (gossip, roll) = (local.gossip(), local.membership.listing());
         let overdue = roll.iter().filter(|(_, seen)| local.env.now() - seen.since > MEET_WITHIN);
         let unmet = gossip.strangers(overdue.map(|(&peer, _)| peer));
         for peer in gossip.missing().into_iter().chain(unmet) {
-            if local.is_watcher_of(peer) {
-                local.suspect(peer);
+            if local.membership.is_watcher_of(peer) {
+                local.detector.suspect(peer);
             }
         }
     }
@@ -51,7 +51,7 @@ pub async fn find_the_lost(local: Arc<LocalIncarnation>) {
         let lost: Vec<_> = std::iter::from_fn(|| local.gossip().take_lost()).collect();
         if !lost.is_empty() {
             let pace = pace(&local, lost.len());
-            local.paced(lost, pace, RESCUES_AT_ONCE, |log| republish(&local, log)).await;
+            pace.for_each(&local.env, lost, RESCUES_AT_ONCE, |log| republish(&local, log)).await;
         }
     }
 }
@@ -70,14 +70,19 @@ pub async fn adopt_orphans(node: Node, local: Arc<LocalIncarnation>) {
         let rows = wards(&local, &mut rows_of_the_dead);
         if !rows.is_empty() {
             let pace = pace(&local, rows.len());
-            local.paced(rows, pace, RESCUES_AT_ONCE, |row| adopt(&node, &local, row)).await;
+            pace.for_each(&local.env, rows, RESCUES_AT_ONCE, |row| adopt(&node, &local, row)).await;
         }
     }
 }
 
-fn pace(local: &LocalIncarnation, rows: usize) -> Pace {
-    let least_per_s = LEAST_RESCUES_PER_S.min(MOST_FLEET_RESCUES_PER_S / local.live_hosts());
-    Pace::new(local, FLEET_RESCUES_PER_S, least_per_s.max(rows.div_ceil(RESCUE_WITHIN_S)))
+fn pace(local: &LocalIncarnation, rows: usize) -> RateLimit {
+    let least_per_s =
+        LEAST_RESCUES_PER_S.min(MOST_FLEET_RESCUES_PER_S / local.membership.live_hosts());
+    RateLimit::share(
+        FLEET_RESCUES_PER_S,
+        local.membership.live_hosts(),
+        least_per_s.max(rows.div_ceil(RESCUE_WITHIN_S)),
+    )
 }
 
 /// The rows that need something done and are this host's to see to: a dead author's if this host
@@ -95,8 +100,8 @@ fn wards(local: &Arc<LocalIncarnation>, rows_of_the_dead: &mut u32) -> Vec<Row> 
     let (mut strangers, mut homeless) = (Vec::new(), 0_u32);
     for row in gossip.rows_for_others() {
         match row.machine().map(|machine| machine.owner) {
-            _ if local.is_orphan(&row) => {
-                let has_taker = local.takers(row.name()).next().is_some();
+            _ if local.replica.is_orphan(&row) => {
+                let has_taker = local.ranking().takers(row.name()).next().is_some();
                 homeless += u32::from(!has_taker);
                 rows.extend(has_taker.then_some(row));
             }
@@ -108,7 +113,7 @@ fn wards(local: &Arc<LocalIncarnation>, rows_of_the_dead: &mut u32) -> Vec<Row> 
     // An owner's lease may have been removed so long ago that gossip has forgotten it. One at a
     // time: after a whole fleet's restart, every host has rows of every dead incarnation.
     if let Some(chosen) = (local.env.random() as usize).checked_rem(strangers.len()) {
-        local.suspect(strangers[chosen]);
+        local.detector.suspect(strangers[chosen]);
     }
     rows
 }
@@ -130,9 +135,9 @@ async fn adopt(node: &Node, local: &Arc<LocalIncarnation>, row: Row) {
         // Its author may have deleted it just before dying.
         return republish(local, row.key).await;
     }
-    if local.is_orphan(&row) && local.takers(row.name()).next().is_some() {
+    if local.replica.is_orphan(&row) && local.ranking().takers(row.name()).next().is_some() {
         let order = Command::Take { from: None, even_if_awake: false };
-        if let Err(error) = node.order(row.name().into(), order).await {
+        if let Err(error) = node.command(row.name().into(), order).await {
             tracing::debug!(machine = %row.name(), %error, "cannot rescue yet");
         }
     }

@@ -51,7 +51,7 @@ pub async fn keep(local: Arc<LocalIncarnation>) {
         }
         let is_settled =
             outcome.inspect_err(|error| tracing::debug!(%error, "cannot read the roster"));
-        let crowding = (local.failure_detector.roll.lock().len() / MANY_LEASES).max(1) as u32;
+        let crowding = (local.membership.listing().len() / MANY_LEASES).max(1) as u32;
         let pause = match is_settled {
             Ok(true) => READ_EVERY.max(READ_SOON * crowding),
             _ if local.gossip().is_caught_up() => READ_SOON * crowding,
@@ -68,9 +68,7 @@ impl Roster {
         let gossip = local.gossip();
         // Before the listing: an incarnation that is heard of after it may rightly be missing from it.
         let authors = gossip.authors();
-        let before = local.failure_detector.roll.lock().clone();
-        let leases = Arc::new(local.fence.list_leases(&before, self.class()).await?);
-        *local.failure_detector.roll.lock() = leases.clone();
+        let leases = local.membership.list_leases(self.class()).await?;
         // A listing is only a hint: each lease that it lacks is read before anyone is told.
         for unlisted in authors.into_iter().filter(|author| !leases.contains_key(author)) {
             match local.fence.read_lease(unlisted, self.class()).await {
@@ -165,7 +163,7 @@ impl Roster {
 /// Lets a host whose last incarnation was revoked take machines again, once it reaches a majority.
 pub async fn serve_probation(local: Arc<LocalIncarnation>) {
     while local.machines.is_on_probation() {
-        if local.census().await.is_ok_and(|census| census.is_majority()) {
+        if local.detector.reaches_majority().await {
             local.machines.end_probation();
             return local.advertise();
         }
@@ -174,7 +172,7 @@ pub async fn serve_probation(local: Arc<LocalIncarnation>) {
         members
             .iter()
             .filter(|m| m.status != Status::Alive)
-            .for_each(|m| local.suspect(m.incarnation.id));
+            .for_each(|m| local.detector.suspect(m.incarnation.id));
         local.env.sleep(local.env.jitter(READ_SOON)).await;
     }
 }

@@ -1,23 +1,20 @@
-//! Letting go of what living machines keep for their forks, and of what they keep of their parents.
+//! Releases the packs that a living machine keeps for its forks (a share) once no fork pins them, and
+//! a fork's pin once it uses none of its parent's packs. Garbage collection can then delete them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roost_fence::FenceError;
 use roost_fence::record::Machine;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{LogName, Name};
 
-use crate::REQUEST_DEADLINE;
+use crate::calls::Answer;
 use crate::local::LocalIncarnation;
 use crate::machine::{Command, Epochs, Tidy};
+use crate::tuning::background::{SHARE_ROUND, SHARE_ROUND_PER_SHARE};
 
-/// A host with many shares looks at each less often, but within the 5 minutes promised for space.
-const PAUSE_PER_SHARE: Duration = Duration::from_millis(400);
-const SHORTEST_PAUSE: Duration = Duration::from_secs(15);
-const LONGEST_PAUSE: Duration = Duration::from_secs(120);
-
-pub async fn let_go(local: Arc<LocalIncarnation>) {
-    let mut pause = SHORTEST_PAUSE;
+pub async fn release_unused(local: Arc<LocalIncarnation>) {
+    let mut pause = SHARE_ROUND.start;
     loop {
         local.env.sleep_coarsely(local.env.jitter(pause)).await;
         let mut shares = 0;
@@ -28,11 +25,12 @@ pub async fn let_go(local: Arc<LocalIncarnation>) {
                 tracing::debug!(machine = %name, %error, "cannot look at its forks");
             }
         }
-        pause = (PAUSE_PER_SHARE * shares).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        pause = (SHARE_ROUND_PER_SHARE * shares).clamp(SHARE_ROUND.start, SHARE_ROUND.end);
     }
 }
 
-/// `machine` is a committed record. It may be out of date: all that is concluded from it stays true.
+/// Releases what one machine no longer needs. `machine` is a committed record that may be out of
+/// date, which is safe because all that is concluded from it stays true.
 async fn tidy(
     local: &Arc<LocalIncarnation>,
     name: &Name,
@@ -42,7 +40,7 @@ async fn tidy(
         let outcome = local
             .order(name, Command::Tidy(step), Epochs::default(), local.env.now() + REQUEST_DEADLINE)
             .await;
-        matches!(outcome, Ok(crate::calls::Answer::Report(_)))
+        matches!(outcome, Ok(Answer::Report(_)))
     };
     let log = LogName::machine(name);
     for share in &machine.shares {

@@ -1,389 +1,373 @@
-//! What this host makes of peers that do not answer.
+//! Decides whether a peer that does not answer is dead, slow or cut off.
 //!
-//! Suspicion takes nothing: it starts a watch on the peer's lease. A silent lease is ended after a
-//! term. A lease that is still renewed means that the peer is cut off, so requests go round by a
-//! third host; only if that fails too, and this host reaches a majority, is the lease revoked.
+//! A suspicion takes nothing from the peer: it only starts a watch on the peer's lease. The watch
+//! ends a lease that has been silent for a term, and a failover begins there. A lease that is still
+//! renewed means that the peer is cut off, so calls go through a relay. Only if that fails too, and
+//! this host reaches a majority, is the lease revoked.
 //!
-//! In a large fleet everyone misses the same peers at the same moment. So only a few hosts watch each
-//! lease, the rest report to those and hear of its end by gossip, and a census reads no lease of a
-//! host that it knows. Such a fleet can also be so busy that many hosts seem cut off, and revoking them
-//! makes it busier. So there a peer is first given a hearing, which one answer to anyone ends.
+//! In a large fleet every host misses the same peer at the same moment. So only a few hosts watch
+//! each lease, and the others ask them to and hear of its end by gossip. Such a fleet can also be so
+//! busy that many hosts seem cut off, and revoking them would make it busier. So there a peer is
+//! first pinged for some seconds, and one answer saves it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use roost_fence::FenceError;
-use roost_fence::lease::{LeaseListing, LeaseState, TERM};
+use roost_fence::lease::Lease;
 use roost_fence::watch::{Verdict, Watch};
-use roost_gossip::Status;
-use roost_store::Class;
-use roost_types::{Incarnation, IncarnationId, Instant};
+use roost_fence::{Fence, FenceError};
+use roost_gossip::{Gossip, Status};
+use roost_types::tuning::LEASE_TERM;
+use roost_types::{Env, Incarnation, IncarnationId, Instant};
 use tokio::sync::Notify;
 
-use crate::calls::{Answer, Call};
-use crate::liveness::backlog::Backlog;
-use crate::local::LocalIncarnation;
-use crate::routing::Route;
+use super::membership::Membership;
+use super::quorum::Quorum;
+use crate::calls::{Answer, Call, Peers, Route, RouteError};
+use crate::rate_limit::RateLimit;
+use crate::tuning::liveness::*;
+use crate::tuning::routing::PING_TIMEOUT;
 
-/// After a mass failure, hosts hear of most endings by gossip rather than each watching for all.
-const MAX_WATCHES: usize = 64;
-/// A large fleet shares this many between its hosts, down to this few each.
-const FLEET_WATCHES: usize = 6400;
-const LEAST_WATCHES: usize = 8;
-/// What a host takes the fleet's size to be until it has listed the leases.
-const FLEET_UNSEEN: usize = 1000;
-/// So many hosts, the first in a peer's ranking, watch its lease whoever it is that misses it.
-const WATCHERS: usize = 3;
-const MAX_CONCERNS: usize = 2048;
-/// About this many of the hosts that miss a peer watch its lease at once. In a fleet no larger, all do.
-const APPOINTED_PER_PEER: u64 = 16;
-/// The others give them this long, in case they too are dead or have had no request for the peer.
-const STAND_IN_AFTER: Duration = Duration::from_secs(4);
-/// And then watch it only if they are watching hardly anyone else.
-const MAX_WATCHES_TO_STAND_IN: usize = 4;
-const AWAIT_TURN_POLL: Duration = Duration::from_millis(200);
-/// How long a renewing lease is watched after the last suspicion.
-const WATCH_FOR: Duration = Duration::from_secs(2);
-/// How long a way round is used before the direct way is tried again.
-const DETOUR_FOR: Duration = Duration::from_secs(5);
-/// How long requests must have failed to reach a live host before it may be revoked.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
-const CENSUS_LASTS: Duration = Duration::from_secs(1);
-/// One that found no majority allows nothing, so it is safe to keep for longer.
-const MINORITY_LASTS_PER_HOST: Duration = Duration::from_millis(10);
-/// A split does not heal for all hosts in one instant. The first to regain a majority wait for the rest.
-const HEALING_TAKES: Duration = Duration::from_secs(5);
-/// A fleet no larger than this holds no hearings. In others they last longer for each further host.
-const SMALL_FLEET: usize = 16;
-const HEARING_PER_HOST: Duration = Duration::from_millis(50);
-const LONGEST_HEARING: Duration = Duration::from_secs(8);
-/// One in four goes straight to the peer, and the rest by way of third hosts.
-const PINGS_PER_HEARING: u32 = 32;
-const PING_TIMEOUT: Duration = Duration::from_secs(1);
-const PINGS_AT_ONCE: usize = 256;
-/// The pauses between glances at the lease of a peer that has just stopped answering. A crash monitor needs
-/// one read and one write.
-const GLANCE_AFTER_MS: [u64; 6] = [60, 10, 20, 40, 80, 160];
-/// How soon a waiting request notices an ending that came by gossip.
-const GOSSIP_POLL: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
 pub(crate) struct FailureDetector {
-    pub backlog: Backlog,
-    /// The last listing of the leases.
-    pub roll: Mutex<Arc<LeaseListing>>,
-    concerns: Mutex<BTreeMap<IncarnationId, Concern>>,
+    env: Env,
+    fence: Fence,
+    lease: Lease,
+    gossip: Gossip,
+    membership: Arc<Membership>,
+    peers: Peers,
+    quorum: Quorum,
+    suspicions: Mutex<BTreeMap<IncarnationId, Suspicion>>,
+    /// How many leases this host is watching.
     watches: AtomicUsize,
-    verdicts: Notify,
-    census: tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>,
+    new_verdict: Notify,
+    crash_checks: RateLimit,
+    watch_requests: RateLimit,
 }
 
-struct Concern {
+struct Suspicion {
     verdict: Verdict,
     watch_until: Instant,
-    /// Since when no request has got through to it.
+    /// Since when no call has got through to the peer.
     unreachable_since: Option<Instant>,
-    detour: Option<SocketAddr>,
-    has_hearing: bool,
+    /// The third host through which a call has got through.
+    relay: Option<SocketAddr>,
+    /// Whether a task is deciding on revoking the peer's lease.
+    is_revoking: bool,
 }
 
-/// Who answered, out of those that hold an unrevoked lease.
-pub(crate) struct Census {
-    reached: BTreeSet<IncarnationId>,
-    unrevoked: usize,
-    /// When this host last found a majority after having lacked one.
-    regained: Option<Instant>,
-}
-
-impl Census {
-    pub fn is_majority(&self) -> bool {
-        self.reached.len() * 2 > self.unrevoked
+/// What the rest of the host tells the detector, and asks of it.
+impl FailureDetector {
+    pub fn new(
+        env: Env,
+        fence: Fence,
+        lease: Lease,
+        gossip: Gossip,
+        membership: Arc<Membership>,
+        peers: Peers,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            quorum: Quorum::new(
+                lease.incarnation().id,
+                env.clone(),
+                membership.clone(),
+                peers.clone(),
+            ),
+            env,
+            fence,
+            lease,
+            gossip,
+            membership,
+            peers,
+            suspicions: Mutex::default(),
+            watches: AtomicUsize::new(0),
+            new_verdict: Notify::new(),
+            crash_checks: CRASH_CHECKS.into(),
+            watch_requests: WATCH_REQUESTS.into(),
+        })
     }
 
-    /// Whether over a quarter of those that `before` missed have answered since. Then hosts are
-    /// slow or a split is healing, and the rest may yet answer too.
-    fn has_grown_since(&self, before: &Self) -> bool {
-        let missed = before.unrevoked - before.reached.len();
-        self.reached.difference(&before.reached).count() * 4 > missed
-    }
-
-    fn lasts(&self) -> Duration {
-        let hosts = if self.is_majority() { 0 } else { self.unrevoked as u32 };
-        CENSUS_LASTS.max(MINORITY_LASTS_PER_HOST * hosts)
-    }
-}
-
-impl LocalIncarnation {
-    /// How many incarnations there may be, living or lately dead. When a whole fleet starts, gossip knows
-    /// only a few of them, and each host would take a small fleet's share of the bucket.
-    pub fn fleet_size(&self) -> usize {
-        match self.failure_detector.roll.lock().len() {
-            0 if !self.gossip().is_caught_up() => FLEET_UNSEEN,
-            leases => leases.max(self.gossip().member_count()),
-        }
-    }
-
-    /// Whether `peer` had a lease when they were last listed, and gossip has not heard of it.
-    pub fn is_unmet(&self, peer: IncarnationId) -> bool {
-        self.gossip().member(peer).is_none()
-            && self.failure_detector.roll.lock().contains_key(&peer)
-    }
-
-    fn watchers_of(&self, peer: IncarnationId) -> impl Iterator<Item = Incarnation> {
-        let ranking = self.gossip().rank_top(&peer.to_string(), 8 * WATCHERS).into_iter();
-        let able =
-            ranking.filter(move |it| it.status == Status::Alive && it.incarnation.id != peer);
-        able.take(WATCHERS).map(|member| member.incarnation)
-    }
-
-    pub fn is_watcher_of(&self, peer: IncarnationId) -> bool {
-        peer != self.id() && self.gossip().is_among_first(&peer.to_string(), WATCHERS, peer)
+    fn me(&self) -> IncarnationId {
+        self.lease.incarnation().id
     }
 
     /// Starts or prolongs a watch on the lease of `peer`.
     pub fn suspect(self: &Arc<Self>, peer: IncarnationId) {
-        if peer == self.id() || self.gossip().has_ended(peer) {
+        if peer == self.me() || self.gossip.has_ended(peer) {
             return;
         }
         let watch_until = self.env.now() + WATCH_FOR;
-        let mut concerns = self.failure_detector.concerns.lock();
-        if let Some(concern) = concerns.get_mut(&peer) {
-            concern.watch_until = concern.watch_until.max(watch_until);
-        } else if concerns.len() < MAX_CONCERNS {
-            let concern = Concern {
+        let mut suspicions = self.suspicions.lock();
+        if let Some(suspicion) = suspicions.get_mut(&peer) {
+            suspicion.watch_until = suspicion.watch_until.max(watch_until);
+        } else if suspicions.len() < MAX_SUSPICIONS {
+            let suspicion = Suspicion {
                 verdict: Verdict::Unknown,
                 watch_until,
                 unreachable_since: None,
-                detour: None,
-                has_hearing: false,
+                relay: None,
+                is_revoking: false,
             };
-            concerns.insert(peer, concern);
-            drop(concerns);
+            suspicions.insert(peer, suspicion);
+            drop(suspicions);
             self.env.spawn(self.clone().watch(peer));
         }
     }
 
-    /// Notes that a request could not be got to `peer`.
+    /// Notes that a call could not be got to `peer`.
     pub fn failed_to_reach(self: &Arc<Self>, peer: IncarnationId) {
         self.suspect(peer);
-        if let Some(concern) = self.failure_detector.concerns.lock().get_mut(&peer) {
-            concern.detour = None;
-            if concern.unreachable_since.is_none() {
-                concern.unreachable_since = Some(self.env.now());
-                self.env.spawn(self.clone().expect_crash_monitor(peer));
+        if let Some(suspicion) = self.suspicions.lock().get_mut(&peer) {
+            suspicion.relay = None;
+            if suspicion.unreachable_since.is_none() {
+                suspicion.unreachable_since = Some(self.env.now());
+                self.env.spawn(self.clone().check_for_crash(peer));
             }
         }
     }
 
-    /// If `peer` has only crashed, its crash monitor is ending its lease just now. A watch looks too seldom.
-    async fn expect_crash_monitor(self: Arc<Self>, peer: IncarnationId) {
-        for pause_ms in GLANCE_AFTER_MS {
-            self.env.sleep(Duration::from_millis(pause_ms)).await;
-            let is_unreachable = |concern: &Concern| concern.unreachable_since.is_some();
-            let is_awaited =
-                self.failure_detector.concerns.lock().get(&peer).is_some_and(is_unreachable);
-            if !is_awaited || !self.glances.spend(self.env.now()) {
-                return;
-            }
-            if self.has_ended(peer, Class::Waiting).await == Ok(true) {
-                return self.failure_detector.verdicts.notify_waiters();
-            }
-        }
-    }
-
-    /// Notes that `peer` answered, by way of `via` if that is given.
+    /// Notes that `peer` answered, through the relay `via` if that is given.
     pub fn reached(&self, peer: IncarnationId, via: Option<SocketAddr>) {
-        if let Some(concern) = self.failure_detector.concerns.lock().get_mut(&peer) {
-            concern.unreachable_since = None;
-            if via.is_some() && concern.detour.is_none() {
-                concern.detour = via;
-                concern.watch_until = self.env.now() + DETOUR_FOR;
+        if let Some(suspicion) = self.suspicions.lock().get_mut(&peer) {
+            suspicion.unreachable_since = None;
+            if via.is_some() && suspicion.relay.is_none() {
+                suspicion.relay = via;
+                suspicion.watch_until = self.env.now() + HEALING_TAKES;
             }
         }
     }
 
-    /// What the watch on `peer` has seen, and the way round to it if one is in use.
-    pub fn concern(&self, peer: IncarnationId) -> (Verdict, Option<SocketAddr>) {
-        let concerns = self.failure_detector.concerns.lock();
-        concerns.get(&peer).map_or((Verdict::Unknown, None), |known| (known.verdict, known.detour))
+    /// What the watch on the lease of `peer` has seen, if there is one.
+    pub fn verdict(&self, peer: IncarnationId) -> Verdict {
+        self.suspicions.lock().get(&peer).map_or(Verdict::Unknown, |suspicion| suspicion.verdict)
     }
 
     /// Whether `peer` has missed a renewal. What is sent to it now would probably go unanswered.
     pub fn is_silent(&self, peer: IncarnationId) -> bool {
-        self.concern(peer).0 == Verdict::Silent
+        self.verdict(peer) == Verdict::Silent
     }
 
     /// Waits a moment, or until some watch has a new verdict.
     pub async fn await_verdict(&self) {
-        let _ = self.env.timeout(GOSSIP_POLL, self.failure_detector.verdicts.notified()).await;
+        let _ = self.env.timeout(GOSSIP_POLL, self.new_verdict.notified()).await;
     }
 
-    /// Whether the bucket shows that the lease of `peer` has ended. If so, the fleet is told.
-    pub async fn has_ended(&self, peer: IncarnationId, class: Class) -> Result<bool, FenceError> {
-        let end = self.fence.lease_end(peer, class).await?;
-        Ok(end.inspect(|end| self.gossip().announce_ended(end.incarnation())).is_some())
+    /// The relay through which `peer` has lately been reached.
+    pub fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
+        let relay = self.suspicions.lock().get(&peer)?.relay;
+        // A relay that has left the fleet is about to exit, with whatever it is passing on.
+        relay.filter(|relay| self.membership.relays_to(peer).contains(relay))
     }
 
-    /// Every incarnation that may hold a lease: those in a fresh listing, and any that gossip knows of.
-    pub async fn lease_holders(&self) -> Result<BTreeSet<IncarnationId>, FenceError> {
-        let listed = self.fence.leases(Class::Waiting).await?;
-        let heard = self.gossip().members().into_iter().map(|member| member.incarnation.id);
-        Ok(listed.into_iter().chain(heard).collect())
+    /// A relay through which `peer` might be reached, chosen at random.
+    pub fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
+        let relays = self.membership.relays_to(peer);
+        Some(relays[(self.env.random() as usize).checked_rem(relays.len())?])
     }
 
+    /// Whether this host reaches a majority of the hosts that hold a lease.
+    pub async fn reaches_majority(&self) -> bool {
+        self.quorum.check().await.is_ok_and(|check| check.is_majority())
+    }
+
+    /// Makes a call on another host, and waits for the answer for as long as its lease lasts.
+    pub async fn call(
+        self: &Arc<Self>,
+        peer: &Incarnation,
+        call: Call,
+        deadline: Instant,
+    ) -> Result<Answer, RouteError> {
+        self.unless_ended(peer.id, self.peers.call(Route::to(peer), call, deadline)).await
+    }
+
+    /// Waits for `answer` from `peer` for as long as its lease lasts, suspecting it if it is slow.
+    pub async fn unless_ended<T>(
+        self: &Arc<Self>,
+        peer: IncarnationId,
+        answer: impl Future<Output = Result<T, RouteError>>,
+    ) -> Result<T, RouteError> {
+        let ended = async {
+            let mut suspect_at = self.env.now();
+            let status = || self.gossip.member(peer).map(|member| member.status);
+            let mut gossip_suspects = false;
+            loop {
+                if gossip_suspects || self.is_silent(peer) {
+                    self.await_verdict().await;
+                } else {
+                    self.env.sleep(SUSPECT_AFTER).await;
+                }
+                // Most hosts of a large fleet watch no lease, and have only gossip to go by.
+                gossip_suspects = status() != Some(Status::Alive);
+                match status() {
+                    _ if self.gossip.has_ended(peer) => break,
+                    Some(Status::Alive) if self.env.now() < suspect_at => continue,
+                    Some(Status::Dead) => self.failed_to_reach(peer),
+                    _ => self.suspect(peer),
+                }
+                suspect_at = self.env.now() + SUSPECT_AGAIN_EVERY;
+            }
+            if self.gossip.member(peer).is_some_and(|member| member.summary.draining) {
+                self.env.sleep(LAST_ANSWERS).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = answer => outcome,
+            () = ended => Err(RouteError::Unanswered),
+        }
+    }
+}
+
+/// Watching leases.
+impl FailureDetector {
+    /// Reads the lease of `peer` a few times in quick succession. If the peer has only crashed, its
+    /// crash monitor is ending the lease just now, and a watch reads too seldom to see that at once.
+    async fn check_for_crash(self: Arc<Self>, peer: IncarnationId) {
+        for pause_ms in CRASH_CHECK_PAUSES_MS {
+            self.env.sleep(Duration::from_millis(pause_ms)).await;
+            let is_unreachable =
+                self.suspicions.lock().get(&peer).is_some_and(|it| it.unreachable_since.is_some());
+            if !is_unreachable || !self.crash_checks.spend(self.env.now()) {
+                return;
+            }
+            if self.membership.confirm_ended(peer).await == Ok(true) {
+                return self.new_verdict.notify_waiters();
+            }
+        }
+    }
+
+    /// Watches the lease of `peer` until it has ended or the suspicion has passed.
     async fn watch(self: Arc<Self>, peer: IncarnationId) {
-        if !self.await_turn_to_watch(peer).await {
+        if !self.await_watch_permit(peer).await {
             return;
         }
-        let listed_version = self.failure_detector.roll.lock().get(&peer).cloned();
-        let mut watch =
-            Watch::new(self.fence.clone(), self.lease.clone(), peer).after(listed_version);
+        let listed = self.membership.listing().get(&peer).cloned();
+        let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer).after(listed);
         loop {
             let verdict = watch.step().await;
             if verdict == Verdict::Ended {
-                self.gossip().announce_ended(peer);
+                self.gossip.announce_ended(peer);
             }
-            let Some(is_cut_off) = self.weigh(peer, verdict) else { break };
-            self.failure_detector.verdicts.notify_waiters();
-            if is_cut_off && self.fleet_size() <= SMALL_FLEET {
-                self.judge(peer).await;
-            } else if is_cut_off && !self.set_hearing(peer, true) {
+            let Some(is_cut_off) = self.record_verdict(peer, verdict) else { break };
+            self.new_verdict.notify_waiters();
+            if is_cut_off && self.membership.fleet_size() <= SMALL_FLEET {
+                self.try_to_revoke(peer).await;
+            } else if is_cut_off && !self.set_revoking(peer, true) {
                 // The watch goes on meanwhile, in case the peer dies.
-                let local = self.clone();
+                let detector = self.clone();
                 self.env.spawn(async move {
-                    local.judge(peer).await;
-                    local.set_hearing(peer, false);
+                    detector.try_to_revoke(peer).await;
+                    detector.set_revoking(peer, false);
                 });
             }
         }
-        self.failure_detector.watches.fetch_sub(1, Relaxed);
-        self.failure_detector.verdicts.notify_waiters();
+        let watches = self.watches.fetch_sub(1, Relaxed);
+        assert!(watches > 0, "a watch ended that was never counted");
+        self.new_verdict.notify_waiters();
     }
 
-    /// Takes one of this host's watches. False if the concern passes first.
-    async fn await_turn_to_watch(self: &Arc<Self>, peer: IncarnationId) -> bool {
-        let stand_in_at = self.env.now() + STAND_IN_AFTER;
-        let mut has_reported = false;
+    /// Waits until this host may watch one more lease, and counts the watch. Returns false if the
+    /// suspicion passes first.
+    async fn await_watch_permit(&self, peer: IncarnationId) -> bool {
+        let back_up_at = self.env.now() + BACKUP_WATCH_AFTER;
+        let (least, most) = HOST_WATCHES.into_inner();
+        let mut has_asked_watchers = false;
         loop {
-            // Worked out afresh, since a host that has just started knows few of the others.
-            let hosts = self.fleet_size();
-            let lot = (self.id().0 ^ peer.0) % hosts as u64;
-            let is_appointed = lot < APPOINTED_PER_PEER || self.is_watcher_of(peer);
-            let limit = match self.env.now() >= stand_in_at {
-                _ if is_appointed => (FLEET_WATCHES / hosts).clamp(LEAST_WATCHES, MAX_WATCHES),
-                true => MAX_WATCHES_TO_STAND_IN,
-                false => 0,
+            // The limit is worked out afresh, since a host that has just started knows few others.
+            let hosts = self.membership.fleet_size();
+            let is_sampled = (self.me().0 ^ peer.0) % (hosts as u64) < SMALL_FLEET as u64;
+            let limit = if is_sampled || self.membership.is_watcher_of(peer) {
+                (FLEET_WATCHES / hosts).clamp(least, most)
+            } else if self.env.now() >= back_up_at {
+                least / 2
+            } else {
+                0
             };
             let one_more = |watches| (watches < limit).then_some(watches + 1);
-            if self.failure_detector.watches.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
+            if self.watches.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
                 return true;
             }
-            has_reported = has_reported || self.report(peer);
-            self.env.sleep(AWAIT_TURN_POLL).await;
-            if self.weigh(peer, Verdict::Unknown).is_none() {
+            has_asked_watchers = has_asked_watchers || self.ask_watchers(peer);
+            self.env.sleep(WATCH_QUEUE_POLL).await;
+            if self.record_verdict(peer, Verdict::Unknown).is_none() {
                 return false;
             }
         }
     }
 
-    /// Has the watchers of `peer` begin, if the allowance lasts. Gossip would take seconds to tell them.
-    fn report(self: &Arc<Self>, peer: IncarnationId) -> bool {
-        // The watchers of one that is unmet have seen the same listing.
-        if self.is_unmet(peer) || !self.reports.spend(self.env.now()) {
+    /// Asks the watchers of `peer` to begin, since gossip would take seconds to tell them. Returns
+    /// whether they were asked.
+    fn ask_watchers(&self, peer: IncarnationId) -> bool {
+        // The watchers of a peer that gossip has not met have seen the same listing as this host.
+        if self.membership.is_unmet(peer) || !self.watch_requests.spend(self.env.now()) {
             return false;
         }
-        for watcher in self.watchers_of(peer).filter(|watcher| watcher.id != self.id()) {
-            let (local, deadline) = (self.clone(), self.env.now() + PING_TIMEOUT);
+        for watcher in self.membership.watchers_of(peer).filter(|it| it.id != self.me()) {
+            let (peers, deadline) = (self.peers.clone(), self.env.now() + PING_TIMEOUT);
             self.env.spawn(async move {
-                drop(local.call(Route::to(&watcher), Call::Watch(peer), deadline).await);
+                drop(peers.call(Route::to(&watcher), Call::Watch(peer), deadline).await);
             });
         }
         true
     }
 
-    /// Records a verdict. Returns whether `peer` is alive but cut off, or None to end the watch.
-    fn weigh(&self, peer: IncarnationId, verdict: Verdict) -> Option<bool> {
+    /// Returns whether `peer` is alive but cut off, or None if it is no longer suspected.
+    fn record_verdict(&self, peer: IncarnationId, verdict: Verdict) -> Option<bool> {
         let now = self.env.now();
-        let has_ended = self.gossip().has_ended(peer);
-        let gossip_agrees = self.gossip().member(peer).is_none_or(|m| m.status != Status::Alive);
-        let mut concerns = self.failure_detector.concerns.lock();
-        let concern = concerns.get_mut(&peer)?;
-        concern.verdict = verdict;
-        let grace = if verdict == Verdict::Renewing { Duration::ZERO } else { 2 * TERM };
-        if has_ended || verdict == Verdict::Ended || now > concern.watch_until + grace {
-            concerns.remove(&peer);
+        let has_ended = self.gossip.has_ended(peer);
+        let gossip_agrees = self.gossip.member(peer).is_none_or(|m| m.status != Status::Alive);
+        let mut suspicions = self.suspicions.lock();
+        let suspicion = suspicions.get_mut(&peer)?;
+        suspicion.verdict = verdict;
+        let grace = if verdict == Verdict::Renewing { Duration::ZERO } else { 2 * LEASE_TERM };
+        if has_ended || verdict == Verdict::Ended || now > suspicion.watch_until + grace {
+            suspicions.remove(&peer);
             return None;
         }
-        let is_unreachable = concern.unreachable_since.is_some_and(|t| now - t > CUT_OFF_AFTER);
+        let is_unreachable = suspicion.unreachable_since.is_some_and(|t| now - t > CUT_OFF_AFTER);
         Some(verdict == Verdict::Renewing && is_unreachable && gossip_agrees)
     }
+}
 
-    /// Returns whether a hearing of `peer` was under way before.
-    fn set_hearing(&self, peer: IncarnationId, has_hearing: bool) -> bool {
-        let mut concerns = self.failure_detector.concerns.lock();
-        concerns.get_mut(&peer).is_none_or(|it| std::mem::replace(&mut it.has_hearing, has_hearing))
+/// Revoking the lease of a peer that is alive but cut off.
+impl FailureDetector {
+    /// Sets [`Suspicion::is_revoking`], and returns what it was.
+    fn set_revoking(&self, peer: IncarnationId, is_revoking: bool) -> bool {
+        let mut suspicions = self.suspicions.lock();
+        suspicions
+            .get_mut(&peer)
+            .is_none_or(|it| std::mem::replace(&mut it.is_revoking, is_revoking))
     }
 
-    async fn judge(self: &Arc<Self>, peer: IncarnationId) {
+    async fn try_to_revoke(self: &Arc<Self>, peer: IncarnationId) {
         if let Err(error) = self.revoke_from_majority(peer).await {
             tracing::debug!(%peer, %error, "cannot revoke a host that is cut off");
         }
     }
 
-    /// A census, if it shows a settled majority that lacks `peer`.
-    async fn majority_without(
-        &self,
-        peer: IncarnationId,
-    ) -> Result<Option<Arc<Census>>, FenceError> {
-        let census = self.census().await?;
-        let is_healing = census.regained.is_some_and(|at| self.env.now() - at < HEALING_TAKES);
-        Ok((census.is_majority() && !is_healing && !census.reached.contains(&peer))
-            .then_some(census))
-    }
-
-    /// Whether `peer` is not heard from, however late and by whatever way, for all of `length`.
-    async fn stays_unheard(self: &Arc<Self>, peer: &Incarnation, length: Duration) -> bool {
-        let deadline = self.env.now() + length + PING_TIMEOUT;
-        let is_heard = |number| async move {
-            self.env.sleep(length * number / PINGS_PER_HEARING).await;
-            let gossip = self.gossip();
-            if gossip.has_ended(peer.id)
-                || gossip.member(peer.id).is_some_and(|it| it.status == Status::Alive)
-            {
-                return true;
-            }
-            self.suspect(peer.id);
-            let via = if number % 4 == 0 { None } else { self.third_host(peer.id) };
-            let answer = self.call(Route { via, ..Route::to(peer) }, Call::Ping, deadline).await;
-            matches!(answer, Ok(Answer::Pong(true)))
-        };
-        let pings: FuturesUnordered<_> = (0..PINGS_PER_HEARING).map(is_heard).collect();
-        !pings.any(std::future::ready).await
-    }
-
     async fn revoke_from_majority(self: &Arc<Self>, peer: IncarnationId) -> Result<(), FenceError> {
-        let Some(before) = self.majority_without(peer).await? else { return Ok(()) };
-        let further_hosts = self.fleet_size().saturating_sub(SMALL_FLEET) as u32;
+        let Some(before) = self.quorum.majority_without(peer).await? else { return Ok(()) };
+        let further_hosts = self.membership.fleet_size().saturating_sub(SMALL_FLEET) as u32;
         if further_hosts > 0 {
-            let Some(holder) = self.holder_of(peer).await? else { return Ok(()) };
-            let length = LONGEST_HEARING.min(HEARING_PER_HOST * further_hosts);
-            if !self.stays_unheard(&holder, length).await {
+            let Some(holder) = self.membership.holder_of(peer).await? else { return Ok(()) };
+            let length = CONFIRM_AT_MOST.min(CONFIRM_PER_HOST * further_hosts);
+            if !self.stays_unreachable(&holder, length).await {
                 self.reached(peer, None);
                 return Ok(());
             }
-            if self.majority_without(peer).await?.is_none_or(|now| now.has_grown_since(&before)) {
+            let after = self.quorum.majority_without(peer).await?;
+            if after.is_none_or(|after| after.has_grown_since(&before)) {
                 return Ok(());
             }
         }
-        // If an even split healed during the census, it missed the peer before and found its
-        // majority after. Only a failure that comes after the majority shows the peer cut off.
-        if self.roll_call(peer).await? == Some(false)
+        // If an even partition healed during the check, the check missed the peer before and found
+        // its majority after. Only a failure that comes after the majority shows the peer cut off.
+        if self.quorum.reaches(peer).await? == Some(false)
             && self.lease.is_live()
             && self.fence.revoke(peer).await?
         {
@@ -393,62 +377,21 @@ impl LocalIncarnation {
         Ok(())
     }
 
-    /// Calls everyone that has a lease in the bucket. Gossip's view will not do: it lags, so just
-    /// after a split both sides would believe that they had the majority.
-    pub async fn census(&self) -> Result<Arc<Census>, FenceError> {
-        let mut last = self.failure_detector.census.lock().await;
-        if let Some((taken, census)) = &*last
-            && self.env.now() - *taken < census.lasts()
-        {
-            return Ok(census.clone());
-        }
-        let leases = self.lease_holders().await?;
-        let mut answers = stream::iter(leases)
-            .map(|peer| async move { (peer, self.roll_call(peer).await) })
-            .buffered(PINGS_AT_ONCE);
-        let mut census = Census { reached: BTreeSet::new(), unrevoked: 0, regained: None };
-        while let Some((peer, answer)) = answers.next().await {
-            let answer = answer?;
-            census.unrevoked += usize::from(answer.is_some());
-            census.reached.extend((answer == Some(true)).then_some(peer));
-        }
-        if let Some((_, before)) = &*last {
-            census.regained =
-                if before.is_majority() { before.regained } else { Some(self.env.now()) };
-        }
-        Ok(last.insert((self.env.now(), Arc::new(census))).1.clone())
-    }
-
-    /// Whether `peer` can be reached, or None if its lease is known to be revoked.
-    ///
-    /// A member that is revoked counts as unreached until its lease has ended too. That can only
-    /// delay a majority, never make one.
-    async fn roll_call(&self, peer: IncarnationId) -> Result<Option<bool>, FenceError> {
-        if peer == self.id() {
-            return Ok(Some(true));
-        }
-        let Some(holder) = self.holder_of(peer).await? else { return Ok(None) };
-        Ok(Some(self.ping(&holder).await))
-    }
-
-    /// Who holds the lease of `peer`, unless it is known to be revoked.
-    pub async fn holder_of(&self, peer: IncarnationId) -> Result<Option<Incarnation>, FenceError> {
-        if self.gossip().has_ended(peer) {
-            return Ok(None);
-        }
-        if let Some(member) = self.gossip().member(peer) {
-            return Ok(Some(member.incarnation));
-        }
-        let lease = match self.fence.read_lease(peer, Class::Waiting).await {
-            // It names nobody to call, so it has no vote. That does not end it.
-            Err(error) if error.is_damage() => None,
-            lease => lease?.map(|lease| lease.record),
+    /// Whether `peer` answers no ping for all of `length`, however late and through whatever relay.
+    async fn stays_unreachable(self: &Arc<Self>, peer: &Incarnation, length: Duration) -> bool {
+        let deadline = self.env.now() + length + PING_TIMEOUT;
+        let is_heard = |number| async move {
+            self.env.sleep(length * number / CONFIRMING_PINGS).await;
+            if self.gossip.has_ended(peer.id)
+                || self.gossip.member(peer.id).is_some_and(|it| it.status == Status::Alive)
+            {
+                return true;
+            }
+            self.suspect(peer.id);
+            let via = if number % 4 == 0 { None } else { self.any_relay(peer.id) };
+            self.peers.ping(Route { via, ..Route::to(peer) }, deadline).await
         };
-        Ok(lease.filter(|lease| lease.state == LeaseState::Held).map(|lease| lease.incarnation))
-    }
-
-    async fn ping(&self, peer: &Incarnation) -> bool {
-        let answer = self.call(Route::to(peer), Call::Ping, self.env.now() + PING_TIMEOUT).await;
-        matches!(answer, Ok(Answer::Pong(true)))
+        let pings: FuturesUnordered<_> = (0..CONFIRMING_PINGS).map(is_heard).collect();
+        !pings.any(std::future::ready).await
     }
 }

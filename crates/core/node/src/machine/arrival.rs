@@ -15,9 +15,8 @@ use super::mailbox::Mailbox;
 use super::orders::{Command, Create, Detail, Offer, Report};
 use super::owner::Owner;
 use super::registry::{MachineStatus, Message, Slot, Terms};
-use crate::calls::{Answer, Call};
+use crate::calls::{Answer, Call, RouteError};
 use crate::local::LocalIncarnation;
-use crate::routing::RouteError;
 
 /// How often to aim at a log again after someone else has written the position first.
 const CLAIM_ATTEMPTS: usize = 4;
@@ -148,8 +147,8 @@ impl ActorContext {
         deadline: Instant,
     ) -> Result<Option<Epoch>, RouteError> {
         self.take_slot(true)?;
-        let call = Call::order(&self.name, Command::Release { even_if_awake });
-        let Answer::Report(report) = self.local.call_on(from, call, deadline).await? else {
+        let call = Call::command(&self.name, Command::Release { even_if_awake });
+        let Answer::Report(report) = self.local.detector.call(from, call, deadline).await? else {
             return Ok(None);
         };
         self.local.gossip().learn(report.row);
@@ -195,7 +194,7 @@ impl ActorContext {
         let (tail, ()) = futures::join!(log.tail(class), read_lease);
         let tail = tail?.ok_or(RouteError::Moved(None))?;
         let last = &tail.record;
-        let moved = || RouteError::Moved(Some(local.observe(log.name(), last)));
+        let moved = || RouteError::Moved(Some(local.replica.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
         let vacancy = local.fence.vacancy(last, &local.lease, self.class_for(message)).await?;
         let vacancy = vacancy.ok_or_else(moved)?;
@@ -280,7 +279,7 @@ impl ActorContext {
             };
             let last = tail.as_ref().map(|tail| &tail.record);
             if let Some(last) = last.filter(|last| last.machine().is_some()) {
-                self.local.observe(log.name(), last);
+                self.local.replica.observe(log.name(), last);
                 return answer_repeated_create(self, last, create).map(Arrival::Repeated);
             }
             if let Some(tail) = &tail
@@ -385,8 +384,6 @@ pub(super) fn answer_repeated_create(
             let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };
             Ok(context.notice.report(&context.name, record, created))
         }
-        _ => Err(RouteError::Failed(crate::api::create::name_taken(&LogName::machine(
-            &context.name,
-        )))),
+        _ => Err(RouteError::Failed(crate::replica::name_taken(&LogName::machine(&context.name)))),
     }
 }

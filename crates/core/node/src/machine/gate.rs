@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::disks::{RootDisk, Spaces};
 use crate::REQUEST_DEADLINE;
-use crate::routing::RouteError;
+use crate::calls::RouteError;
 
 /// How long a guest may wait for the bucket with next to no progress.
 const STARVED_AFTER: Duration = Duration::from_secs(3);

@@ -21,8 +21,8 @@ use super::queued::{Charge, MAX_HOST_BYTES, MAX_MACHINE_BYTES, QueuedBytes};
 use super::registry::{MachineStatus, Reply};
 use super::sleeps::Sleep;
 use crate::CheckpointInfo;
+use crate::calls::RouteError;
 use crate::local::LocalIncarnation;
-use crate::routing::RouteError;
 
 /// Both are in the record, which is written at every sleep.
 const MAX_CHECKPOINTS: usize = 256;

@@ -10,7 +10,7 @@ use roost_types::Code;
 use tokio::sync::Notify;
 
 use super::registry::Message;
-use crate::routing::RouteError;
+use crate::calls::RouteError;
 
 /// How many messages of one urgency may wait, so that a flood of others cannot keep a delete out.
 const MAX_MESSAGE: usize = 4096;

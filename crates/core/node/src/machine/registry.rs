@@ -19,9 +19,8 @@ use super::queued::QueuedBytes;
 use super::sleeps::Sleeps;
 use super::turnstile::Turnstile;
 use crate::Config;
-use crate::calls::Answer;
+use crate::calls::{Answer, RouteError};
 use crate::local::LocalIncarnation;
-use crate::routing::RouteError;
 
 /// How many names a host may be working on beyond the machines that it has slots for.
 const MAX_ARRIVALS: usize = 2048;

@@ -10,11 +10,9 @@
 //!     ▲  │                    ├─► BackingOff ─────────────────────────────┤
 //!     │  │                    ├─► AwaitingOwnLease ─► BackingOff ─────────┤
 //!     │  │                    └─► AwaitingReplacedOwner ──────────────────┤
-//!     │  └─► AwaitingVerdict, AwaitingTurn, AwaitingSlot ─────────────────┤
+//!     │  └─► AwaitingVerdict, AwaitingRelease, AwaitingSlot ──────────────┤
 //!     └───────────────────────────────────────────────────────────────────┘
 //! ```
-
-use std::time::Duration;
 
 use roost_fence::watch::Verdict;
 use roost_gossip::Status;
@@ -23,18 +21,9 @@ use roost_types::{
 };
 
 use super::view::View;
-use super::{Route, RouteError};
-use crate::liveness::backlog::Held;
-
-/// How often one call may ask the bucket where its machine is.
-pub(super) const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
-/// How long a call waits for this host's lapsed lease before it tries again.
-const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
-/// How long a call for an orphan waits for a slot to come free.
-pub(super) const AWAIT_SLOT_FOR: Duration = Duration::from_secs(2);
-/// The first pause after a setback, and how many times it is doubled for later ones.
-const FIRST_BACKOFF: Duration = Duration::from_millis(2);
-const MAX_DOUBLINGS: u32 = 6;
+use crate::calls::{Route, RouteError};
+use crate::liveness::BacklogEntry;
+use crate::tuning::routing::{ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, FIRST_BACKOFF, LONGEST_BACKOFF};
 
 /// What the router is waiting for.
 #[derive(Debug, PartialEq)]
@@ -44,17 +33,16 @@ pub(super) enum State {
     /// The bucket's answer, because the replica lacks the machine or has been shown to be behind.
     /// If the bucket fails, the call goes by the row that was `known`.
     LookingUp { known: Option<Row> },
-    /// A row from gossip or a turn to ask the bucket, having neither.
+    /// A row from gossip, or else room in the lookup budget.
     AwaitingRow,
     /// The outcome of an attempt.
     Attempting(Hop),
     /// The failure detector's verdict on an owner that seems dead. A call that is sent to a dead
     /// host may have to be refused as perhaps done, while one that waits can still be served.
     AwaitingVerdict,
-    /// Its turn among the calls that waited for an owner whose lease has now ended. If all went at
-    /// once, their takeovers and wakes would hold up the survivors' own machines. It keeps its place
-    /// meanwhile, so that later calls count it as ahead of them.
-    AwaitingTurn(Held),
+    /// Its release from the backlog of calls that waited for an owner whose lease has now ended. It
+    /// keeps its entry meanwhile, so that later calls count it as ahead of them.
+    AwaitingRelease(BacklogEntry),
     /// A host that can take the machine, which has no owner.
     AwaitingSlot,
     /// The end of the lease of an `owner` at whose address another incarnation has answered. That incarnation reads
@@ -86,7 +74,7 @@ pub(super) enum Event {
     /// The bucket gave the machine's row and its owner, or failed to.
     LookedUp(Result<(Row, Option<Incarnation>)>),
     /// The attempt did not succeed. `may_repeat` says whether the call is safe to make twice.
-    Bounced { route_error: RouteError, may_repeat: bool },
+    AttemptFailed { error: RouteError, may_repeat: bool },
 }
 
 /// What the driver is to do next.
@@ -127,8 +115,8 @@ struct Location {
     /// The owner that the bucket named. Only this gives the address of one that gossip has not met.
     owner_in_bucket: Option<Incarnation>,
     /// Whether there is reason to think that the replica's row is out of date.
-    is_doubted: bool,
-    /// Whether the call has been let into the queue of those that wait for a turn to look up.
+    may_be_stale: bool,
+    /// Whether the call has been let into the queue of those that wait for the lookup budget.
     is_queued: bool,
     looked_up_at: Option<Instant>,
 }
@@ -137,7 +125,7 @@ struct Location {
 #[derive(Default)]
 struct SilentOwner {
     /// Its place among the calls that wait for that owner's lease to end.
-    held: Option<Held>,
+    backlog_entry: Option<BacklogEntry>,
     /// Whether the next attempt goes through a third host. Attempts take the two ways by turns.
     try_relay: bool,
 }
@@ -176,7 +164,7 @@ impl Hop {
 
 impl Location {
     fn may_look_up(&self, now: Instant) -> bool {
-        self.looked_up_at.is_none_or(|last| now - last > LOOK_UP_EVERY)
+        self.looked_up_at.is_none_or(|last| now - last > ASK_BUCKET_EVERY)
     }
 }
 
@@ -214,15 +202,15 @@ impl Router {
             (State::LookingUp { known }, Event::LookedUp(found)) => {
                 self.on_lookup(view, known, found)
             }
-            (State::Attempting(hop), Event::Bounced { route_error, may_repeat }) => {
-                self.on_bounce(view, hop, route_error, may_repeat)
+            (State::Attempting(hop), Event::AttemptFailed { error, may_repeat }) => {
+                self.on_failed_attempt(view, hop, error, may_repeat)
             }
             (State::AwaitingReplacedOwner { owner, until }, Event::Ready) => {
                 self.await_replaced_owner(view, owner, until)
             }
             (State::AwaitingOwnLease, Event::Ready) => self.pause(view, State::BackingOff),
-            (State::AwaitingTurn(place), Event::Ready) => {
-                drop(place);
+            (State::AwaitingRelease(entry), Event::Ready) => {
+                drop(entry);
                 self.choose(view)
             }
             (State::BackingOff, Event::Ready) => START_OVER,
@@ -246,20 +234,22 @@ impl Router {
             let error = self.setbacks.last_error.take().unwrap_or_else(late);
             return self.fail(error);
         }
-        if let Some(held) = self.owner.held.take_if(|held| view.has_ended(held.owner)) {
-            let turn = self.deadline.min(now + held.delay(now));
-            return (State::AwaitingTurn(held), Action::Sleep(turn));
+        if let Some(backlog_entry) =
+            self.owner.backlog_entry.take_if(|backlog_entry| view.has_ended(backlog_entry.owner))
+        {
+            let release = self.deadline.min(now + backlog_entry.delay(now));
+            return (State::AwaitingRelease(backlog_entry), Action::Sleep(release));
         }
         if view.owns(name) {
             return attempt(Hop::Here);
         }
         // The replica may lag by any amount, so only the bucket can say that there is no such machine.
         let known = view.row(&self.log);
-        if known.is_some() && !(self.location.is_doubted && self.location.may_look_up(now)) {
+        if known.is_some() && !(self.location.may_be_stale && self.location.may_look_up(now)) {
             return self.follow(view, known);
         }
         if view.spend_fleet_lookup() {
-            (self.location.looked_up_at, self.location.is_doubted) = (Some(now), false);
+            (self.location.looked_up_at, self.location.may_be_stale) = (Some(now), false);
             return (State::LookingUp { known }, Action::LookUp);
         }
         // Gossip may bring the row while the call waits. A flood is refused rather than held.
@@ -321,7 +311,7 @@ impl Router {
             (None, Some(named)) if named.id == owner => (named.address, false),
             (None, _) => {
                 view.suspect(owner);
-                self.location.is_doubted = true;
+                self.location.may_be_stale = true;
                 return (State::AwaitingVerdict, Action::AwaitDetector);
             }
         };
@@ -357,24 +347,24 @@ impl Router {
         (State::AwaitingSlot, Action::AwaitDetector)
     }
 
-    fn on_bounce(
+    fn on_failed_attempt(
         &mut self,
         view: &impl View,
         hop: Hop,
-        route_error: RouteError,
+        error: RouteError,
         may_repeat: bool,
     ) -> Transition {
-        if route_error == RouteError::Unanswered && !may_repeat {
+        if error == RouteError::Unanswered && !may_repeat {
             let what = format!("machine {} or its host failed during the request", self.log.name);
             return self.fail(Code::Interrupted.because(what));
         }
-        self.setbacks.may_have_acted |= route_error == RouteError::Unanswered;
-        match (route_error, hop) {
+        self.setbacks.may_have_acted |= error == RouteError::Unanswered;
+        match (error, hop) {
             (RouteError::Failed(error), _) => return self.fail(error),
             (RouteError::Later(error), _) => {
                 self.setbacks.last_error = Some(error);
                 hop.route().inspect(|route| view.suspect(route.incarnation));
-                let until = self.deadline.min(view.now() + OUTAGE_PAUSE);
+                let until = self.deadline.min(view.now() + ASK_BUCKET_EVERY);
                 return (State::AwaitingOwnLease, Action::AwaitOwnLease(until));
             }
             (RouteError::Moved(Some(row)), _) if Some(row.stamp) > self.location.followed => {
@@ -386,21 +376,21 @@ impl Router {
             {
                 view.suspect(owner);
                 self.hold(view, owner);
-                let until = self.deadline.min(view.now() + LOOK_UP_EVERY);
+                let until = self.deadline.min(view.now() + ASK_BUCKET_EVERY);
                 return self.await_replaced_owner(view, owner, until);
             }
             (RouteError::Moved(_) | RouteError::Full, Hop::Owner(route)) => {
                 // Another incarnation may have the owner's address by now.
                 view.suspect(route.incarnation);
-                self.location.is_doubted = true;
+                self.location.may_be_stale = true;
             }
-            (RouteError::Moved(_), Hop::Here | Hop::Taker(_)) => self.location.is_doubted = true,
+            (RouteError::Moved(_), Hop::Here | Hop::Taker(_)) => self.location.may_be_stale = true,
             (RouteError::Full, Hop::Here) => self.takeover.declined.push(view.me().id),
             (
-                route_error @ (RouteError::Full | RouteError::Unreachable | RouteError::Unanswered),
+                error @ (RouteError::Full | RouteError::Unreachable | RouteError::Unanswered),
                 Hop::Taker(to),
             ) => {
-                self.takeover.missed_one |= route_error != RouteError::Full;
+                self.takeover.missed_one |= error != RouteError::Full;
                 self.takeover.declined.push(to.incarnation);
                 return START_OVER;
             }
@@ -408,7 +398,7 @@ impl Router {
                 self.hold(view, route.incarnation);
                 self.owner.try_relay = route.via.is_none();
                 // If the owner lives, it may have handed the machine on without this host's hearing.
-                self.location.is_doubted = self.location.is_doubted
+                self.location.may_be_stale = self.location.may_be_stale
                     || view.verdict(route.incarnation) == Verdict::Renewing
                         && self.location.may_look_up(view.now())
                         && view.spend_recheck();
@@ -440,13 +430,16 @@ impl Router {
     fn hold(&mut self, view: &impl View, owner: IncarnationId) {
         // A call that was in the dead host's hands until its lease ended has waited enough.
         if !view.has_ended(owner) {
-            self.owner.held.get_or_insert_with(|| view.hold(owner));
+            self.owner.backlog_entry.get_or_insert_with(|| view.hold(owner));
         }
     }
 
     /// Waits in `state`, for longer after each setback.
     fn pause(&mut self, view: &impl View, state: State) -> Transition {
-        let pause = view.jitter(FIRST_BACKOFF * (1 << self.setbacks.count.min(MAX_DOUBLINGS)));
+        let pause = view.jitter(
+            LONGEST_BACKOFF
+                .min(FIRST_BACKOFF.saturating_mul(2_u32.saturating_pow(self.setbacks.count))),
+        );
         self.setbacks.count += 1;
         (state, Action::Sleep(self.deadline.min(view.now() + pause)))
     }

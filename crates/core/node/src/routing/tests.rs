@@ -11,17 +11,18 @@ use roost_types::{
     Row, Settings, Value,
 };
 
-use super::router::{AWAIT_SLOT_FOR, Action, Event, Hop, LOOK_UP_EVERY, Router, State};
-use super::view::{FailureDetector, View};
-use super::{Route, RouteError};
+use super::router::{Action, Event, Hop, Router, State};
+use super::view::{Liveness, View};
 use crate::REQUEST_DEADLINE;
-use crate::liveness::backlog::{Backlog, Held};
+use crate::calls::{Route, RouteError};
+use crate::liveness::{Backlog, BacklogEntry};
+use crate::tuning::routing::{ASK_BUCKET_EVERY, AWAIT_SLOT_FOR};
 
 const ME: u64 = 1;
 const OWNER: u64 = 2;
 const THIRD: u64 = 3;
 
-fn run(id: u64) -> Incarnation {
+fn incarnation(id: u64) -> Incarnation {
     let address = ([10, 0, 0, id as u8], 7).into();
     Incarnation { id: IncarnationId(id), host: format!("host-{id}").parse().unwrap(), address }
 }
@@ -56,13 +57,13 @@ struct Fleet {
 /// Three healthy hosts, of which another than this one owns the machine.
 fn fleet() -> (Fleet, Router) {
     let fleet = Fleet {
-        me: run(ME),
+        me: incarnation(ME),
         now: Instant::default(),
         row: Some(row(1, OWNER)).into(),
-        members: [ME, OWNER, THIRD].map(|id| (run(id), Status::Alive)).into(),
+        members: [ME, OWNER, THIRD].map(|id| (incarnation(id), Status::Alive)).into(),
         ended: Vec::new(),
         verdict: Verdict::Unknown,
-        takers: vec![run(THIRD), run(ME)],
+        takers: vec![incarnation(THIRD), incarnation(ME)],
         may_look_up: true,
         is_flooded: false,
         backlog: Backlog::default(),
@@ -91,12 +92,12 @@ impl View for Fleet {
         self.row.replace(Some(row));
     }
     fn taker(&self, _: &Name, declined: &[IncarnationId]) -> Option<Incarnation> {
-        self.takers.iter().find(|local| !declined.contains(&local.id)).cloned()
+        self.takers.iter().find(|host| !declined.contains(&host.id)).cloned()
     }
     fn why_no_taker(&self, _: &Name, missed_one: bool) -> &'static str {
         if missed_one { "unreachable" } else { "full" }
     }
-    fn hold(&self, owner: IncarnationId) -> Held {
+    fn hold(&self, owner: IncarnationId) -> BacklogEntry {
         self.backlog.hold(owner, self.now)
     }
     fn spend_fleet_lookup(&self) -> bool {
@@ -110,7 +111,7 @@ impl View for Fleet {
     }
 }
 
-impl FailureDetector for Fleet {
+impl Liveness for Fleet {
     fn member(&self, peer: IncarnationId) -> Option<Member> {
         let (incarnation, status) =
             self.members.iter().find(|(incarnation, _)| incarnation.id == peer)?.clone();
@@ -129,13 +130,11 @@ impl FailureDetector for Fleet {
         None
     }
     fn any_relay(&self, _: IncarnationId) -> Option<SocketAddr> {
-        Some(run(THIRD).address)
+        Some(incarnation(THIRD).address)
     }
     fn suspect(&self, peer: IncarnationId) {
         self.suspected.set(Some(peer));
     }
-    fn failed_to_reach(&self, _: IncarnationId) {}
-    fn reached(&self, _: IncarnationId, _: Option<SocketAddr>) {}
 }
 
 impl Router {
@@ -148,16 +147,16 @@ impl Router {
     }
 }
 
-fn bounced(route_error: RouteError) -> Event {
-    Event::Bounced { route_error, may_repeat: true }
+fn failed(error: RouteError) -> Event {
+    Event::AttemptFailed { error, may_repeat: true }
 }
 
 fn to_owner(id: u64) -> Action {
-    Action::Attempt(Hop::Owner(Route::to(&run(id))))
+    Action::Attempt(Hop::Owner(Route::to(&incarnation(id))))
 }
 
 fn to_taker(id: u64) -> Action {
-    Action::Attempt(Hop::Taker(Route::to(&run(id))))
+    Action::Attempt(Hop::Taker(Route::to(&incarnation(id))))
 }
 
 #[track_caller]
@@ -173,10 +172,10 @@ fn a_redirect_with_a_newer_row_is_followed_at_once() {
     let (fleet, mut router) = fleet();
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
     assert_eq!(
-        router.next(&fleet, bounced(RouteError::Moved(Some(row(2, THIRD))))),
+        router.next(&fleet, failed(RouteError::Moved(Some(row(2, THIRD))))),
         to_owner(THIRD)
     );
-    let moved_here = bounced(RouteError::Moved(Some(row(3, ME))));
+    let moved_here = failed(RouteError::Moved(Some(row(3, ME))));
     assert_eq!(router.next(&fleet, moved_here), Action::Attempt(Hop::Here));
 }
 
@@ -184,14 +183,14 @@ fn a_redirect_with_a_newer_row_is_followed_at_once() {
 fn a_redirect_to_nowhere_leads_to_the_bucket_but_only_once_a_second() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    router.next(&fleet, bounced(RouteError::Moved(None)));
+    router.next(&fleet, failed(RouteError::Moved(None)));
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
     let away = Event::LookedUp(Err(Code::Unavailable.because("away")));
     assert_eq!(router.next(&fleet, away), to_owner(OWNER));
-    router.next(&fleet, bounced(RouteError::Moved(None)));
+    router.next(&fleet, failed(RouteError::Moved(None)));
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
-    router.next(&fleet, bounced(RouteError::Moved(None)));
-    fleet.now = fleet.now + 2 * LOOK_UP_EVERY;
+    router.next(&fleet, failed(RouteError::Moved(None)));
+    fleet.now = fleet.now + 2 * ASK_BUCKET_EVERY;
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
 }
 
@@ -217,17 +216,20 @@ fn an_owner_that_gossip_has_not_met_is_called_at_the_address_in_the_bucket() {
     fleet.learn(row(1, 9));
     assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
-    assert_eq!(router.next(&fleet, Event::LookedUp(Ok((row(1, 9), Some(run(9)))))), to_owner(9));
+    assert_eq!(
+        router.next(&fleet, Event::LookedUp(Ok((row(1, 9), Some(incarnation(9)))))),
+        to_owner(9)
+    );
 }
 
 #[test]
 fn an_unreachable_owner_is_tried_directly_and_through_a_relay_by_turns_with_growing_pauses() {
     let (fleet, mut router) = fleet();
-    for (relay, pause_ms) in [(None, 2), (Some(run(THIRD).address), 4), (None, 8)] {
-        let route = Route { via: relay, ..Route::to(&run(OWNER)) };
+    for (relay, pause_ms) in [(None, 2), (Some(incarnation(THIRD).address), 4), (None, 8)] {
+        let route = Route { via: relay, ..Route::to(&incarnation(OWNER)) };
         assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Owner(route)));
         let pause = Action::Sleep(fleet.now + Duration::from_millis(pause_ms));
-        assert_eq!(router.next(&fleet, bounced(RouteError::Unreachable)), pause);
+        assert_eq!(router.next(&fleet, failed(RouteError::Unreachable)), pause);
     }
 }
 
@@ -241,19 +243,19 @@ fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_for_its_turn() {
     assert_eq!(fleet.suspected.get(), Some(IncarnationId(OWNER)));
     fleet.ended.push(IncarnationId(OWNER));
     assert!(matches!(router.next(&fleet, Event::Ready), Action::Sleep(until) if until > fleet.now));
-    assert!(matches!(router.state(), State::AwaitingTurn(_)));
+    assert!(matches!(router.state(), State::AwaitingRelease(_)));
     assert_eq!(router.next(&fleet, Event::Ready), to_taker(THIRD));
 }
 
 #[test]
 fn an_owner_that_gossip_calls_dead_is_tried_only_while_it_renews_its_lease() {
     let (mut fleet, mut router) = fleet();
-    fleet.members = vec![(run(OWNER), Status::Dead)];
+    fleet.members = vec![(incarnation(OWNER), Status::Dead)];
     assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
     fleet.verdict = Verdict::Renewing;
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
     // It may have handed the machine on.
-    router.next(&fleet, bounced(RouteError::Unreachable));
+    router.next(&fleet, failed(RouteError::Unreachable));
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
 }
 
@@ -261,10 +263,10 @@ fn an_owner_that_gossip_calls_dead_is_tried_only_while_it_renews_its_lease() {
 fn another_run_at_the_owners_address_is_not_asked_again_at_once() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    router.next(&fleet, bounced(RouteError::Moved(Some(row(1, OWNER)))));
+    router.next(&fleet, failed(RouteError::Moved(Some(row(1, OWNER)))));
     assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
     assert!(matches!(router.state(), State::AwaitingReplacedOwner { .. }));
-    fleet.now = fleet.now + LOOK_UP_EVERY;
+    fleet.now = fleet.now + ASK_BUCKET_EVERY;
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
 }
 
@@ -274,8 +276,8 @@ fn an_orphan_goes_down_its_ranking_and_is_refused_with_the_reason_of_the_last_pa
     fleet.ended.push(IncarnationId(OWNER));
     let mut pass = |fleet: &Fleet, first_answer| {
         assert_eq!(router.next(fleet, Event::Ready), to_taker(THIRD));
-        assert_eq!(router.next(fleet, bounced(first_answer)), Action::Attempt(Hop::Here));
-        router.next(fleet, bounced(RouteError::Full));
+        assert_eq!(router.next(fleet, failed(first_answer)), Action::Attempt(Hop::Here));
+        router.next(fleet, failed(RouteError::Full));
         router.next(fleet, Event::Ready)
     };
     assert_eq!(pass(&fleet, RouteError::Full), Action::AwaitDetector);
@@ -296,7 +298,7 @@ fn a_call_that_needs_no_slot_is_made_here_when_no_host_has_one() {
 fn a_call_that_is_put_off_waits_for_this_hosts_lease_and_ends_with_the_reason_it_was_given() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    let later = bounced(RouteError::Later(Code::Unavailable.because("no bucket")));
+    let later = failed(RouteError::Later(Code::Unavailable.because("no bucket")));
     assert!(matches!(router.next(&fleet, later), Action::AwaitOwnLease(_)));
     router.next(&fleet, Event::Ready);
     assert_eq!(*router.state(), State::BackingOff);
@@ -308,16 +310,16 @@ fn a_call_that_is_put_off_waits_for_this_hosts_lease_and_ends_with_the_reason_it
 fn after_an_unanswered_attempt_no_error_says_that_the_call_had_no_effect() {
     let (fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
-    router.next(&fleet, bounced(RouteError::Unanswered));
+    router.next(&fleet, failed(RouteError::Unanswered));
     router.next(&fleet, Event::Ready);
-    let gone = bounced(RouteError::Failed(Code::NotFound.because("gone")));
+    let gone = failed(RouteError::Failed(Code::NotFound.because("gone")));
     assert_eq!(failure(router.next(&fleet, gone)).0, Code::Interrupted);
 }
 
 #[test]
 fn a_call_that_is_not_safe_to_repeat_is_sent_again_only_if_it_was_never_delivered() {
     let (fleet, mut router) = fleet();
-    let once_only = |route_error| Event::Bounced { route_error, may_repeat: false };
+    let once_only = |error| Event::AttemptFailed { error, may_repeat: false };
     router.next(&fleet, Event::Ready);
     router.next(&fleet, once_only(RouteError::Unreachable));
     assert!(matches!(router.next(&fleet, Event::Ready), Action::Attempt(_)));

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_fence::watch::Verdict;
-use roost_gossip::{Member, Status};
+use roost_gossip::Member;
 use roost_types::{Incarnation, IncarnationId, Instant, LogName, Name, Result, Row};
 
-use crate::liveness::backlog::Held;
+use crate::liveness::BacklogEntry;
 use crate::local::LocalIncarnation;
 
 /// This host, its replica and its budgets for lookups.
-pub(super) trait View: FailureDetector {
+pub(super) trait View: Liveness {
     fn now(&self) -> Instant;
 
     /// A random duration of about `duration`.
@@ -37,7 +37,7 @@ pub(super) trait View: FailureDetector {
     fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str;
 
     /// Takes a place among the calls that wait for the lease of `owner` to end.
-    fn hold(&self, owner: IncarnationId) -> Held;
+    fn hold(&self, owner: IncarnationId) -> BacklogEntry;
 
     /// Spends this host's share of the lookups that the whole fleet may make, if any is left.
     fn spend_fleet_lookup(&self) -> bool;
@@ -51,7 +51,7 @@ pub(super) trait View: FailureDetector {
 
 /// All that routing needs of failure detection. Everything here is a hint: a wrong answer costs
 /// time or a refusal, and never gives a machine a second owner.
-pub(super) trait FailureDetector {
+pub(super) trait Liveness {
     /// What gossip says of `peer`, if it has heard of it.
     fn member(&self, peer: IncarnationId) -> Option<Member>;
 
@@ -72,12 +72,6 @@ pub(super) trait FailureDetector {
 
     /// Asks for `peer` to be looked into.
     fn suspect(&self, peer: IncarnationId);
-
-    /// Reports that a call could not be got to `peer`.
-    fn failed_to_reach(&self, peer: IncarnationId);
-
-    /// Reports that `peer` answered, through `via` if that is given.
-    fn reached(&self, peer: IncarnationId, via: Option<SocketAddr>);
 }
 
 /// The view that a real host has.
@@ -110,33 +104,34 @@ impl View for HostView<'_> {
 
     fn taker(&self, name: &Name, declined: &[IncarnationId]) -> Option<Incarnation> {
         self.0
+            .ranking()
             .takers(name)
             .map(|member| member.incarnation)
-            .find(|local| !declined.contains(&local.id))
+            .find(|host| !declined.contains(&host.id))
     }
 
     fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str {
-        self.0.why_no_taker(name, missed_one)
+        self.0.ranking().why_no_taker(name, missed_one)
     }
 
-    fn hold(&self, owner: IncarnationId) -> Held {
-        self.0.failure_detector.backlog.hold(owner, self.now())
+    fn hold(&self, owner: IncarnationId) -> BacklogEntry {
+        self.0.backlog.hold(owner, self.now())
     }
 
     fn spend_fleet_lookup(&self) -> bool {
-        self.0.fleet_lookups.spend_as_one_of(self.0.fleet_size(), self.now())
+        self.0.replica.budgets.spend_fleet_lookup(self.0.membership.fleet_size(), self.now())
     }
 
     fn spend_host_lookup(&self) -> Result<()> {
-        self.0.allow_lookup()
+        self.0.replica.budgets.spend_host_lookup(self.now())
     }
 
     fn spend_recheck(&self) -> bool {
-        self.0.second_thoughts.spend(self.now())
+        self.0.replica.budgets.spend_recheck(self.now())
     }
 }
 
-impl FailureDetector for HostView<'_> {
+impl Liveness for HostView<'_> {
     fn member(&self, peer: IncarnationId) -> Option<Member> {
         self.0.gossip().member(peer)
     }
@@ -146,48 +141,22 @@ impl FailureDetector for HostView<'_> {
     }
 
     fn is_unmet(&self, peer: IncarnationId) -> bool {
-        self.0.is_unmet(peer)
+        self.0.membership.is_unmet(peer)
     }
 
     fn verdict(&self, peer: IncarnationId) -> Verdict {
-        self.0.concern(peer).0
+        self.0.detector.verdict(peer)
     }
 
     fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
-        // A host that has left is about to exit, with whatever it is passing on.
-        self.0.concern(peer).1.filter(|relay| self.0.third_hosts(peer).contains(relay))
+        self.0.detector.working_relay(peer)
     }
 
     fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
-        self.0.third_host(peer)
+        self.0.detector.any_relay(peer)
     }
 
     fn suspect(&self, peer: IncarnationId) {
-        self.0.suspect(peer);
-    }
-
-    fn failed_to_reach(&self, peer: IncarnationId) {
-        self.0.failed_to_reach(peer);
-    }
-
-    fn reached(&self, peer: IncarnationId, via: Option<SocketAddr>) {
-        self.0.reached(peer, via);
-    }
-}
-
-impl LocalIncarnation {
-    /// The live hosts other than this one and `peer`.
-    fn third_hosts(&self, peer: IncarnationId) -> Vec<SocketAddr> {
-        let mut others = self.gossip().members();
-        others.retain(|m| {
-            m.status == Status::Alive && m.incarnation.id != peer && m.incarnation.id != self.id()
-        });
-        others.into_iter().map(|member| member.incarnation.address).collect()
-    }
-
-    /// A live host other than this one and `peer`, chosen at random.
-    pub fn third_host(&self, peer: IncarnationId) -> Option<SocketAddr> {
-        let others = self.third_hosts(peer);
-        Some(others[(self.env.random() as usize).checked_rem(others.len())?])
+        self.0.detector.suspect(peer);
     }
 }

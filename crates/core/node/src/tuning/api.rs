@@ -1,1 +1,27 @@
 //! Tunables of the API's calls.
+
+use std::time::Duration;
+
+use roost_types::tuning::{REQUEST_DEADLINE, is_shorter};
+
+/// How long a call may go on past its deadline while its machine's data is being uploaded.
+pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
+/// How long an owner is given to say how a machine is, before the bucket is asked instead.
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long listings show the effect of a call that this host answered, in place of gossip's news.
+pub const HINTS_LAST: Duration = Duration::from_secs(8);
+/// How many rows are copied out of the replica while it is locked.
+pub const PAGE_ROWS: usize = 500;
+
+// Placing a new machine.
+
+/// How many hosts that were last heard to be full are offered a machine all the same.
+pub const FULL_HOSTS_ASKED: usize = 4;
+/// The pause before the hosts are asked again, when one of them said to try later.
+pub const PLACE_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// The least time that a fork is given to find a host once its parent has been saved.
+pub const PLACE_WITHIN: Duration = Duration::from_millis(800);
+
+// Describing a machine may ask two owners, and must leave time to read the bucket between them.
+const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(2), REQUEST_DEADLINE));
+const _: () = assert!(is_shorter(PLACE_WITHIN, REQUEST_DEADLINE));

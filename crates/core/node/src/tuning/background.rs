@@ -1,1 +1,50 @@
 //! Tunables of the background tasks.
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// How often a host gossips which of its machines are awake.
+pub const AWAKE_REPORT_EVERY: Duration = Duration::from_secs(1);
+/// How often a host looks whether the fleet's format can be raised, while an upgrade is under way.
+pub const FORMAT_CHECK_EVERY: Duration = Duration::from_secs(2);
+
+/// The bounds on the pause between looks at a host's shares, which grows with their number. Two of
+/// the longest fit into the five minutes within which space is promised to be freed.
+pub const SHARE_ROUND: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(120);
+pub const SHARE_ROUND_PER_SHARE: Duration = Duration::from_millis(400);
+
+// Draining.
+
+/// How soon a host notices that it has been told to drain.
+pub const DRAIN_POLL: Duration = Duration::from_millis(200);
+/// How many machines a draining host hands over each second, and at once.
+pub const DRAIN_PER_S: u32 = 150;
+pub const DRAIN_AT_ONCE: usize = 64;
+
+// Leaving.
+
+/// How long a host that is leaving tries to hand its machines over before it saves the rest.
+pub const HAND_OVER_FOR: Duration = Duration::from_secs(30);
+/// How long it then waits for the bucket. For a guest that has not paused it waits without limit.
+pub const SAVE_FOR: Duration = Duration::from_secs(45);
+/// How long it waits for machines in transit, and for the disks of guests that it kills.
+pub const LEAVE_STEP_FOR: Duration = Duration::from_secs(5);
+/// How long it tries to end its lease.
+pub const RESIGN_FOR: Duration = Duration::from_secs(3);
+/// How long it then stays, so that gossip sends the news.
+pub const ANNOUNCE_FOR: Duration = Duration::from_millis(100);
+pub const LEAVE_POLL: Duration = Duration::from_millis(10);
+
+// Balancing.
+
+/// How many machines the whole fleet moves each second, and one host at once.
+pub const FLEET_MOVES_PER_S: usize = 40;
+pub const MOVES_AT_ONCE: usize = 8;
+/// In a large fleet a round is longer: as long as a host's share of the rate takes for one move.
+pub const SHORTEST_BALANCE_ROUND: Duration = Duration::from_secs(3);
+/// How long a new host waits to be given sleeping machines. At the upper bound it is given running
+/// ones too, if it still has less than half of its share.
+pub const SETTLE_FOR: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(60);
+/// The wait grows by this for each other new host. Many come at once after an outage or a
+/// partition, and then the fleet has takeovers to finish first.
+pub const SETTLE_PER_NEWCOMER: Duration = Duration::from_secs(1);

@@ -14,11 +14,11 @@ use roost_types::{Code, Instant};
 use tokio::sync::OwnedMutexGuard;
 
 use super::{Guest, Loss, Owner, Step};
+use crate::calls::RouteError;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Capture, Contents, Edit};
 use crate::machine::orders::{Report, Urgency};
 use crate::machine::registry::{Message, Reply};
-use crate::routing::RouteError;
 
 /// How long requests in flight are given to finish before a guest is asked to pause for a sleep.
 const GRACE: Duration = Duration::from_secs(3);

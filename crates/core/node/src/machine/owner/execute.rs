@@ -8,11 +8,11 @@ use roost_types::{Code, Instant};
 use super::capture::Uncaptured;
 use super::{Guest, Loss, Owner, Step, has_checkpoint, machine_of};
 use crate::Timeout;
+use crate::calls::RouteError;
 use crate::machine::arrival::answer_repeated_create;
 use crate::machine::log_writer::{self, Contents, Edit};
 use crate::machine::orders::{Command, Detail, Report, Urgency};
 use crate::machine::registry::{Reply, Terms};
-use crate::routing::RouteError;
 
 /// How long before a call's deadline the wait for its guest ends, so that the refusal is in time.
 const REFUSE_AHEAD: Duration = Duration::from_millis(250);

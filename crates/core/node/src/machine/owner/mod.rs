@@ -23,7 +23,7 @@ use super::gate::{Admission, EgressGate, Permit, RequestGate, Tenure};
 use super::log_writer::{self, Contents, Edit, LogWriter, Trouble};
 use super::orders::{Command, Detail, Report, Urgency};
 use super::registry::Message;
-use crate::routing::RouteError;
+use crate::calls::RouteError;
 
 /// How long an idle guest is given to pause. Requests that come meanwhile wait, and must still be in time.
 const IDLE_PAUSE_LIMIT: Duration = Duration::from_secs(6);

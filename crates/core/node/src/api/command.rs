@@ -1,0 +1,94 @@
+//! Sending a command to a machine's owner.
+
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{Code, Epoch, Instant, LogName, Result};
+
+use super::{Node, Target};
+use crate::calls::{Answer, Attempt, Call, Route, RouteError};
+use crate::handler::execute;
+use crate::machine::{Command, Report};
+use crate::routing::RoutedCall;
+use crate::tuning::api::LONGEST_UPLOAD;
+
+impl Node {
+    /// Has a machine's owner carry out `command`.
+    pub(crate) async fn command(&self, target: Target<'_>, command: Command) -> Result<Report> {
+        self.command_by(target, command, self.env().now() + REQUEST_DEADLINE).await
+    }
+
+    /// Like [`Node::command`], but by `deadline` unless data is moving.
+    pub(crate) async fn command_by(
+        &self,
+        target: Target<'_>,
+        command: Command,
+        deadline: Instant,
+    ) -> Result<Report> {
+        let (name, began) = (target.name, self.env().now());
+        let mut is_under_way = false;
+        let attempt = Attempt { call: self.env().random(), unanswered: 0, last_epoch: None };
+        let mut routed = RoutedCommand { node: self, target, command: &command, deadline, attempt };
+        while self.env().now() - began < LONGEST_UPLOAD {
+            match self.dispatch(name, routed.deadline, &mut routed).await {
+                Ok(Answer::Report(report)) => {
+                    self.host.gossip.learn(report.row.clone());
+                    return Ok(*report);
+                }
+                Ok(Answer::Working) => {
+                    (is_under_way, routed.deadline) = (true, self.env().now() + REQUEST_DEADLINE)
+                }
+                Ok(_) => return Err(strange_answer()),
+                Err(error) if is_under_way => return Err(error.after_possible_effect()),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Code::Interrupted.because(format!("machine {name} is still being uploaded")))
+    }
+}
+
+pub(crate) fn strange_answer() -> roost_types::Error {
+    Code::Interrupted.because("the machine's host gave an answer that does not fit the call")
+}
+
+/// A command on its way to a machine's owner.
+struct RoutedCommand<'a> {
+    node: &'a Node,
+    target: Target<'a>,
+    command: &'a Command,
+    deadline: Instant,
+    attempt: Attempt,
+}
+
+impl RoutedCommand<'_> {
+    fn call(&self, last_epoch: Option<Epoch>) -> Call {
+        let Target { name, if_epoch, life } = self.target;
+        let (name, command) = (name.clone(), self.command.clone());
+        let attempt = Some(Attempt { last_epoch, ..self.attempt });
+        Call::Command { name, command, if_epoch, life, attempt }
+    }
+}
+
+impl RoutedCall for RoutedCommand<'_> {
+    type Output = Answer;
+
+    async fn here(&mut self) -> Result<Answer, RouteError> {
+        execute(&self.node.local(), self.call(None), self.deadline).await
+    }
+
+    async fn there(&mut self, route: Route) -> Result<Answer, RouteError> {
+        let local = self.node.local();
+        let row = local.gossip().get(&LogName::machine(self.target.name));
+        let last_epoch = row.and_then(|row| Some(row.machine()?.epoch.next()));
+        let outcome = local.peers.call(route, self.call(last_epoch), self.deadline).await;
+        self.attempt.unanswered += u32::from(matches!(outcome, Err(RouteError::Unanswered)));
+        outcome
+    }
+
+    /// A second attempt under a new epoch would be told that it changed nothing, which may be untrue.
+    fn may_repeat(&self) -> bool {
+        self.command.may_repeat() && self.target.if_epoch.is_none()
+    }
+
+    fn needs_slot(&self) -> bool {
+        self.command.needs_slot(self.target.if_epoch)
+    }
+}

@@ -1,0 +1,114 @@
+//! The calls that change a machine. Each is a command that the machine's owner carries out.
+
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{Code, Epoch, LogName, Result};
+use serde::{Deserialize, Serialize};
+
+use super::command::strange_answer;
+use super::profiles::Timeout;
+use super::status::{MachineInfo, from_report};
+use super::{Node, Target};
+use crate::machine::{Command, Detail, Report};
+
+/// A checkpoint, as the API shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointInfo {
+    /// What to restore or fork from.
+    pub id: String,
+    /// When it was made, by the bucket's clock.
+    pub created_unix_ms: u64,
+    /// The epoch that it was made in.
+    pub epoch: Epoch,
+}
+
+impl Node {
+    /// Returns once the machine's guest runs.
+    pub async fn wake(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.command_and_describe(target, Command::Wake).await
+    }
+
+    /// Returns once memory and disks are durable and the guest is gone.
+    pub async fn suspend(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.command_and_describe(target, Command::Suspend).await
+    }
+
+    /// Returns once the root disk is durable.
+    pub async fn flush(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.command_and_describe(target, Command::Flush).await
+    }
+
+    /// Takes memory and root disk back to a checkpoint, in a new epoch.
+    pub async fn restore(&self, target: Target<'_>, checkpoint: String) -> Result<MachineInfo> {
+        self.command_and_describe(target, Command::Restore { id: checkpoint }).await
+    }
+
+    /// Ends the guest whatever it is doing, and begins a new epoch with its disks and fresh memory.
+    pub async fn reboot(&self, target: Target<'_>) -> Result<MachineInfo> {
+        self.command_and_describe(target, Command::Reboot).await
+    }
+
+    /// Deletes a machine. Its volume is detached and kept.
+    pub async fn delete(&self, target: Target<'_>) -> Result<Epoch> {
+        let deadline = self.env().now() + REQUEST_DEADLINE;
+        match self.command_by(target, Command::Delete, deadline).await {
+            // The epoch and life of a damaged machine are unknown, so only the operator can delete
+            // it, and only without a condition.
+            Err(error)
+                if error.code == Code::Damaged
+                    && target.if_epoch.is_none()
+                    && target.life.is_none() =>
+            {
+                self.delete_damaged(LogName::machine(target.name), deadline).await
+            }
+            deleted => Ok(deleted?.epoch),
+        }
+    }
+
+    /// Keeps memory and root disk as they are now.
+    pub async fn checkpoint(
+        &self,
+        target: Target<'_>,
+        idempotency_key: Option<&str>,
+    ) -> Result<CheckpointInfo> {
+        let request = self.request_id(idempotency_key, &("checkpoint", target.name));
+        let id = hex::encode(&request.0[..8]);
+        let (mut made, _) = self.command_checkpoints(target, Command::Checkpoint { id }).await?;
+        made.pop().ok_or_else(strange_answer)
+    }
+
+    /// A machine's checkpoints, oldest first.
+    pub async fn checkpoints(&self, target: Target<'_>) -> Result<(Vec<CheckpointInfo>, Epoch)> {
+        self.command_checkpoints(target, Command::ListCheckpoints).await
+    }
+
+    /// Drops a checkpoint. Forks that were made from it are unharmed.
+    pub async fn delete_checkpoint(&self, target: Target<'_>, id: String) -> Result<Epoch> {
+        Ok(self.command(target, Command::DropCheckpoint { id }).await?.epoch)
+    }
+
+    /// Changes a machine's timeout, durably. This wakes nothing, and writes no row.
+    pub async fn set_timeout(&self, target: Target<'_>, timeout: Timeout) -> Result<()> {
+        self.command(target, Command::SetTimeout(timeout)).await.map(drop)
+    }
+
+    async fn command_and_describe(
+        &self,
+        target: Target<'_>,
+        command: Command,
+    ) -> Result<MachineInfo> {
+        let report = self.command(target, command).await?;
+        self.state.awake_hints.insert(target.name.clone(), report.is_awake, self.env().now());
+        from_report(report).ok_or_else(strange_answer)
+    }
+
+    async fn command_checkpoints(
+        &self,
+        target: Target<'_>,
+        command: Command,
+    ) -> Result<(Vec<CheckpointInfo>, Epoch)> {
+        match self.command(target, command).await? {
+            Report { detail: Detail::Checkpoints(list), epoch, .. } => Ok((list, epoch)),
+            _ => Err(strange_answer()),
+        }
+    }
+}

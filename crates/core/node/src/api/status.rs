@@ -1,0 +1,241 @@
+//! Describing and listing machines. Nothing here counts as activity, or wakes or moves a machine.
+
+use std::sync::Arc;
+
+use roost_fence::watch::Verdict;
+use roost_gossip::{Gossip, Status};
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{
+    Code, Epoch, HostName, Instant, Kind, Life, LogName, Name, Profile, Result, Row, Settings,
+    Sketch,
+};
+
+use super::{Node, Target};
+use crate::calls::{Answer, Call};
+use crate::handler::call_on;
+use crate::local::LocalIncarnation;
+use crate::machine::{Detail, Report};
+use crate::replica::not_found;
+use crate::tuning::api::{PAGE_ROWS, STATUS_TIMEOUT};
+
+/// A machine, as the API shows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MachineInfo {
+    /// Its name.
+    pub name: Name,
+    /// What it was created with.
+    pub settings: Settings,
+    /// What it is doing.
+    pub state: MachineState,
+    /// Whether its owner says that a client has suspended it in this epoch. A machine is also asleep
+    /// after a crash or a move, though nobody wanted that.
+    pub was_suspended: bool,
+    /// Its owner, or its last one, if that is known.
+    pub host: Option<HostName>,
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// Which machine of its name it is, unless this comes from the replica, which does not say.
+    pub life: Option<Life>,
+    /// Its profile, if [`Node::machine`] could get it from the owner or the bucket.
+    pub profile: Option<Arc<Profile>>,
+}
+
+/// What a machine is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MachineState {
+    /// It has a guest, or its last one's state is still being uploaded.
+    Running,
+    /// Its guest is gone and its state is in the bucket.
+    Asleep,
+    /// It has no live owner.
+    Orphaned,
+    /// Its owner may be alive, but cannot be asked.
+    Unknown,
+}
+
+impl Node {
+    /// A machine, from its owner if that can be reached. This is not activity, and moves nothing.
+    pub async fn machine(&self, target: Target<'_>) -> Result<MachineInfo> {
+        let log = LogName::machine(target.name);
+        let info = self.status(&log).await?;
+        let info = info.ok_or_else(|| not_found(&log))?;
+        match info.life {
+            Some(life) => life.check(target.life)?,
+            None if target.life.is_some() => {
+                let why = format!("neither the host of {log} nor the bucket can be reached");
+                return Err(Code::Unavailable.because(why));
+            }
+            None => {}
+        }
+        if target.if_epoch.is_some_and(|expected| expected != info.epoch) {
+            return Err(Code::EpochMismatch.because(format!("{log} is in epoch {}", info.epoch)));
+        }
+        Ok(info)
+    }
+
+    /// Up to `limit` machines by name, from this host's replica.
+    pub fn machines(&self, after: Option<&Name>, limit: usize) -> Vec<MachineInfo> {
+        let local = self.local();
+        let rows = local.gossip().list(Kind::Machine, after, limit);
+        rows.iter().filter_map(|row| self.describe(&local, row)).collect()
+    }
+
+    /// Like [`Node::machines`], but only those whose names contain `text`.
+    pub async fn search(
+        &self,
+        text: String,
+        after: Option<Name>,
+        limit: usize,
+    ) -> Vec<MachineInfo> {
+        let (node, local) = (self.clone(), self.local());
+        let scan = move || {
+            let rows = machine_rows(local.gossip(), after)
+                .filter(|row| row.name().as_str().contains(&text));
+            rows.filter_map(|row| node.describe(&local, &row)).take(limit).collect()
+        };
+        self.env().offload(scan).await
+    }
+
+    /// How many machines this host's replica has, and a digest of their settings, owners and epochs.
+    pub fn replica(&self) -> (usize, String) {
+        self.host.gossip.digest()
+    }
+
+    /// Up to `limit` names of Linux machines, in order, that may have what `wanted` stands for.
+    /// This is from the replica: [`Node::machine`] tells which of them really do.
+    pub fn candidates(&self, wanted: Sketch, after: Option<&Name>, limit: usize) -> Vec<Name> {
+        let fits = |settings: &Settings| {
+            settings.sketch.may_match(wanted) && settings.image.as_str() != Settings::PROBE_IMAGE
+        };
+        let rows = machine_rows(&self.host.gossip, after.cloned());
+        let fitting = rows.filter(|row| row.machine().is_some_and(|it| fits(&it.settings)));
+        fitting.map(|row| row.name().clone()).take(limit).collect()
+    }
+
+    /// A machine as its owner describes it, or else as the bucket does.
+    async fn status(&self, log: &LogName) -> Result<Option<MachineInfo>> {
+        let local = &self.local();
+        let deadline = local.env.now() + REQUEST_DEADLINE - STATUS_TIMEOUT;
+        let known = local.gossip().get(log).filter(|row| row.machine().is_some());
+        let mut answer = ask_owner(local, known.as_ref()).await;
+        if let Some(Answer::Report(report)) = answer {
+            return Ok(from_report(*report));
+        }
+        let (row, stored) = match (local.replica.look_up(log, deadline).await, known.clone()) {
+            (Ok(record), _) => {
+                (record.row(log), record.machine().map(|it| (it.life(), it.profile.clone())))
+            }
+            (Err(error), Some(known)) if !matches!(error.code, Code::NotFound | Code::Damaged) => {
+                (known, None)
+            }
+            (Err(error), _) => return Err(error),
+        };
+        if known.is_none_or(|known| known.stamp != row.stamp) {
+            answer = ask_owner(local, Some(&row)).await;
+        }
+        let has_owner = row.machine().is_some_and(|machine| machine.owner.is_some());
+        let is_orphaned = match answer {
+            Some(Answer::Report(report)) => return Ok(from_report(*report)),
+            // The owner's lease is live, so the machine is just leaving it or just arriving.
+            Some(_) => false,
+            None => !has_owner || has_lost_its_owner(local, &row, deadline).await,
+        };
+        Ok(self.describe(local, &row).map(|info| {
+            let state = if is_orphaned { MachineState::Orphaned } else { MachineState::Unknown };
+            let (life, profile) = stored.unzip();
+            MachineInfo { life, profile, state, ..info }
+        }))
+    }
+
+    /// A machine as far as this host knows without asking.
+    fn describe(&self, local: &LocalIncarnation, row: &Row) -> Option<MachineInfo> {
+        let (name, machine) = (row.name(), row.machine()?);
+        // This host may have lost the machine and not know it yet.
+        if let Some(report) = local.machines.report(name).filter(|own| own.row.stamp >= row.stamp) {
+            let info = from_report(report)?;
+            let state = if local.lease.is_live() { info.state } else { MachineState::Unknown };
+            return Some(MachineInfo { state, ..info });
+        }
+        let owner = machine.owner.and_then(|owner| local.gossip().member(owner));
+        let is_lost = |id| local.gossip().has_ended(id) || local.detector.is_silent(id);
+        let state = match &owner {
+            _ if machine.owner.is_none_or(is_lost) => MachineState::Orphaned,
+            Some(owner) if owner.status == Status::Alive => {
+                match self.state.awake_hints.get(name, local.env.now()) {
+                    Some(true) => MachineState::Running,
+                    None if local.gossip().is_awake(owner.incarnation.id, name) => {
+                        MachineState::Running
+                    }
+                    _ => MachineState::Asleep,
+                }
+            }
+            _ => MachineState::Unknown,
+        };
+        let (name, settings) = (name.clone(), machine.settings.clone());
+        let host = owner.map(|owner| owner.incarnation.host);
+        Some(MachineInfo {
+            name,
+            settings,
+            state,
+            was_suspended: false,
+            host,
+            epoch: machine.epoch,
+            life: None,
+            profile: None,
+        })
+    }
+}
+
+async fn ask_owner(local: &Arc<LocalIncarnation>, row: Option<&Row>) -> Option<Answer> {
+    let (name, owner) = (row?.name().clone(), row?.machine()?.owner?);
+    let owner = local.gossip().member(owner).filter(|member| member.status != Status::Dead)?;
+    let deadline = local.env.now() + STATUS_TIMEOUT;
+    let answer = call_on(local, &owner.incarnation, Call::Status { name }, deadline).await;
+    match &answer {
+        Ok(Answer::Report(report)) => local.gossip().learn(report.row.clone()),
+        Ok(_) => {}
+        Err(_) => local.detector.suspect(owner.incarnation.id),
+    }
+    answer.ok()
+}
+
+/// Whether the owner in `row`, which has not answered, has stopped renewing its lease too.
+/// Gossip would call it alive for some seconds yet, and its machines asleep.
+async fn has_lost_its_owner(local: &Arc<LocalIncarnation>, row: &Row, deadline: Instant) -> bool {
+    let owner = row.machine().and_then(|machine| machine.owner);
+    let Some(owner) = owner.filter(|&owner| owner != local.id()) else { return false };
+    let give_up = deadline.min(local.env.now() + STATUS_TIMEOUT);
+    local.detector.suspect(owner);
+    while !local.gossip().has_ended(owner) {
+        match local.detector.verdict(owner) {
+            Verdict::Renewing => return false,
+            Verdict::Unknown if local.env.now() < give_up => local.detector.await_verdict().await,
+            // With the bucket away no lease is renewed, and none ends.
+            _ => return local.lease.is_live(),
+        }
+    }
+    true
+}
+
+/// Every machine in the replica, by name. The replica is locked for only a page at a time.
+pub(crate) fn machine_rows(gossip: &Gossip, mut after: Option<Name>) -> impl Iterator<Item = Row> {
+    let pages = std::iter::from_fn(move || {
+        let page = gossip.list(Kind::Machine, after.as_ref(), PAGE_ROWS);
+        after = Some(page.last()?.name().clone());
+        Some(page)
+    });
+    pages.flatten()
+}
+
+pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
+    Some(MachineInfo {
+        name: report.row.name().clone(),
+        settings: report.row.machine()?.settings.clone(),
+        state: if report.is_awake { MachineState::Running } else { MachineState::Asleep },
+        was_suspended: report.was_suspended,
+        host: report.host,
+        epoch: report.epoch,
+        life: report.life,
+        profile: if let Detail::Profile(profile) = report.detail { Some(profile) } else { None },
+    })
+}

@@ -1,0 +1,64 @@
+//! Moving machines between live hosts, with their memory.
+//!
+//! The new host reserves a slot first, and then asks the old one to release the machine.
+
+use std::sync::Arc;
+
+use roost_fence::record::Record;
+use roost_gossip::Member;
+use roost_types::Name;
+use roost_types::tuning::REQUEST_DEADLINE;
+
+use crate::calls::{Answer, Call, RouteError};
+use crate::handler::call_on;
+use crate::local::LocalIncarnation;
+use crate::machine::Command;
+use crate::rate_limit::RateLimit;
+use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S, DRAIN_POLL};
+
+/// Drains this host whenever an operator has asked for that.
+pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
+    while !local.machines.is_closing() {
+        if local.machines.summary().draining {
+            offer_all(&local, local.machines.owned()).await;
+        }
+        local.env.sleep_coarsely(DRAIN_POLL).await;
+    }
+}
+
+/// Offers each of these machines to the hosts that could take it, sleeping machines first.
+pub(super) async fn offer_all(
+    local: &Arc<LocalIncarnation>,
+    mut owned: Vec<(Name, Arc<Record>, bool)>,
+) {
+    owned.retain(|(name, ..)| local.ranking().takers(name).next().is_some());
+    owned.sort_by_key(|(_, _, is_awake)| *is_awake);
+    let hand_on = |(name, ..): (Name, _, _)| async move {
+        let takers: Vec<_> = local.ranking().takers(&name).collect();
+        for taker in takers {
+            if !local.machines.summary().draining || !local.owns(&name) {
+                break;
+            }
+            hand_over(local, &name, &taker, true).await;
+        }
+    };
+    RateLimit::new(DRAIN_PER_S, 1).for_each(&local.env, owned, DRAIN_AT_ONCE, hand_on).await;
+}
+
+/// Asks `taker` to take the machine `name` from this host.
+pub(super) async fn hand_over(
+    local: &Arc<LocalIncarnation>,
+    name: &Name,
+    taker: &Member,
+    even_if_awake: bool,
+) {
+    let deadline = local.env.now() + REQUEST_DEADLINE;
+    let command = Command::Take { from: Some(local.lease.incarnation().clone()), even_if_awake };
+    match call_on(local, &taker.incarnation, Call::command(name, command), deadline).await {
+        Ok(Answer::Report(report)) => local.gossip().learn(report.row),
+        Err(RouteError::Unreachable | RouteError::Unanswered) => {
+            local.detector.suspect(taker.incarnation.id)
+        }
+        outcome => tracing::debug!(machine = %name, ?outcome, "cannot hand over"),
+    }
+}

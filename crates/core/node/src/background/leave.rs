@@ -1,0 +1,143 @@
+//! How a host shuts down without losing what its guests hold.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture, join_all};
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{Instant, Name};
+
+use super::drain::offer_all;
+use crate::local::LocalIncarnation;
+use crate::machine::{Command, Epochs};
+use crate::tuning::background::{
+    ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_POLL, LEAVE_STEP_FOR, RESIGN_FOR, SAVE_FOR,
+};
+
+/// Why a host has left with guests whose state may not be in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsaved {
+    /// So many machines were still awake when time ran out.
+    #[error("the unsaved state of {0} machine(s) is lost: the bucket did not take it in time")]
+    OutOfTime(usize),
+    /// So many guests had not paused when the host was told to stop waiting.
+    #[error("the memory of {0} machine(s) is lost, but their disks are saved: they never paused")]
+    NeverPaused(usize),
+    /// The host's guests were killed before it had finished.
+    #[error("this host's lease was revoked as it left; its guests' unsaved state is lost")]
+    Revoked,
+}
+
+/// Hands over every machine that another host will take, saves the rest, and ends the lease.
+pub async fn leave(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
+    let had_guests = !awake(local).is_empty();
+    local.machines.begin_leaving();
+    local.advertise();
+    let _ = local.env.timeout(HAND_OVER_FOR, hand_over_all(local)).await;
+    local.machines.close();
+    await_transfers(local).await;
+    let has_stopped_waiting = save_all(local).await.is_break();
+    let never_paused = local.machines.summary().running as usize;
+    if has_stopped_waiting {
+        // Guests die with their host. One that is killed here first keeps what it wrote to disk.
+        command_each(local, &awake(local), Command::Kill, local.env.now() + LEAVE_STEP_FOR).await;
+    }
+    await_transfers(local).await;
+    let outcome = match awake(local).len() {
+        0 if had_guests && local.lease.over().now_or_never().is_some() => Err(Unsaved::Revoked),
+        0 if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
+        0 => Ok(()),
+        machines => Err(Unsaved::OutOfTime(machines)),
+    };
+    if local.env.timeout(RESIGN_FOR, local.lease.resign()).await.is_ok() {
+        local.gossip().announce_ended(local.id());
+        local.host.parts.env.sleep(ANNOUNCE_FOR).await;
+    }
+    outcome
+}
+
+/// Drains until a pass moves no machine.
+async fn hand_over_all(local: &Arc<LocalIncarnation>) {
+    loop {
+        let owned = local.machines.owned();
+        let before = owned.len();
+        offer_all(local, owned).await;
+        if local.machines.owned().len() >= before {
+            return;
+        }
+    }
+}
+
+/// Waits for the machines that are being created, taken over, released or deleted, so that their
+/// callers are answered. Each of those holds a slot, but is not counted as owned.
+async fn await_transfers(local: &LocalIncarnation) {
+    let transfers = async {
+        while local.machines.summary().machines as usize > local.machines.owned().len() {
+            local.env.sleep(LEAVE_POLL).await;
+        }
+    };
+    let _ = local.env.timeout(LEAVE_STEP_FOR, transfers).await;
+}
+
+/// Suspends every machine. Breaks if the operator has told the host to stop waiting for its guests.
+async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
+    let env = &local.env;
+    // The first round includes sleeping machines, to wait for any wake or commit that is under way.
+    let mut unsaved: Vec<_> = local.machines.owned().into_iter().map(|(name, ..)| name).collect();
+    let (mut give_up_at, mut warn_at) = (env.now() + SAVE_FOR, env.now() + REQUEST_DEADLINE / 2);
+    // A signal counts only once the host has said what it would cost.
+    let mut stop_waiting = std::pin::pin!(Fuse::terminated());
+    while !unsaved.is_empty() && env.now() < give_up_at {
+        let deadline = give_up_at.min(env.now() + REQUEST_DEADLINE);
+        let is_waiting = !stop_waiting.is_terminated();
+        let round = async {
+            command_each(local, &unsaved, Command::Suspend, deadline).await;
+            if is_waiting && !awake(local).is_empty() {
+                // No machine can wake here any more, so none should wait for another's guest.
+                let mut asleep = local.machines.owned();
+                asleep.retain(|(_, _, is_awake)| !*is_awake);
+                let _ = env.timeout(REQUEST_DEADLINE, offer_all(local, asleep)).await;
+            }
+            env.sleep(LEAVE_POLL).await;
+        };
+        tokio::select! {
+            biased;
+            () = &mut stop_waiting => return Break(()),
+            () = round => {}
+        }
+        unsaved = awake(local);
+        if local.lease.is_live() && local.machines.summary().running > 0 {
+            give_up_at = env.now() + SAVE_FOR;
+            if env.now() >= warn_at {
+                warn_at = env.now() + HAND_OVER_FOR;
+                if !is_waiting {
+                    stop_waiting.set(local.machines.stop_waiting.notified().fuse());
+                }
+                let machines: Vec<_> = unsaved.iter().map(Name::as_str).collect();
+                tracing::warn!(
+                    ?machines,
+                    "waiting for guests to pause. Reboot or delete a machine that has hung, or \
+                     signal this host again to save their disks and lose their memory"
+                );
+            }
+        }
+    }
+    Continue(())
+}
+
+/// The machines that have state which is not in the bucket.
+fn awake(local: &LocalIncarnation) -> Vec<Name> {
+    let awake = local.machines.owned().into_iter().filter(|(_, _, is_awake)| *is_awake);
+    awake.map(|(name, ..)| name).collect()
+}
+
+async fn command_each(
+    local: &Arc<LocalIncarnation>,
+    names: &[Name],
+    command: Command,
+    deadline: Instant,
+) {
+    let give = |name| local.order(name, command.clone(), Epochs::default(), deadline);
+    join_all(names.iter().map(give)).await;
+}

@@ -1,0 +1,208 @@
+//! The calls that hosts make on each other, and their answers.
+
+use std::net::SocketAddr;
+
+use roost_types::codec::Format;
+use roost_types::{Drivers, Epoch, IncarnationId, Instant, Life, Name, TraceId};
+use serde::{Deserialize, Serialize};
+
+use super::route::RouteError;
+use crate::machine::{Command, Report};
+use crate::recent::Recent;
+use crate::tuning::routing::REMEMBER_ATTEMPTS_FOR;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// Has the machine's owner, or its next owner, do something.
+    Command {
+        name: Name,
+        command: Command,
+        if_epoch: Option<Epoch>,
+        life: Option<Life>,
+        attempt: Option<Attempt>,
+    },
+    /// Asks the owner about a machine. Nobody becomes the owner for this.
+    Status {
+        name: Name,
+    },
+    Drain(bool),
+    Ping,
+    Console {
+        name: Name,
+        life: Life,
+    },
+    /// Asks an incarnation whether it has a slot to give.
+    Vacancy,
+    /// Tells one of a lease's watchers that its holder does not answer.
+    Watch(IncarnationId),
+}
+
+/// Tells one attempt at a client's call from the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub call: u64,
+    /// How many attempts before this one got no answer, and may yet arrive.
+    pub unanswered: u32,
+    /// The last epoch in which it may act: the next after the one that its sender knows. A host that
+    /// gets the machine any later may do so after another has answered the call.
+    pub last_epoch: Option<Epoch>,
+}
+
+/// For each call that has been tried again, [`Attempt::unanswered`] of its latest attempt.
+pub(crate) struct LatestAttempts(Recent<u64, u32>);
+
+impl LatestAttempts {
+    pub fn new() -> Self {
+        Self(Recent::new(REMEMBER_ATTEMPTS_FOR))
+    }
+
+    /// Whether a later attempt has come first. The client may have its answer and have moved on, so
+    /// this one must have no effect.
+    pub fn is_overtaken(&self, Attempt { call, unanswered, .. }: Attempt, now: Instant) -> bool {
+        let latest = self.0.get(&call, now).unwrap_or(0);
+        if unanswered > latest {
+            self.0.insert(call, unanswered, now);
+        }
+        unanswered < latest
+    }
+}
+
+impl Call {
+    /// A command for one incarnation, in whatever epoch, that is never tried again.
+    pub fn command(name: &Name, command: Command) -> Self {
+        Self::Command { name: name.clone(), command, if_epoch: None, life: None, attempt: None }
+    }
+
+    pub fn machine(&self) -> Option<&Name> {
+        match self {
+            Self::Command { name, .. } | Self::Status { name } | Self::Console { name, .. } => {
+                Some(name)
+            }
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Report(Box<Report>),
+    /// The command is not finished, but data is moving. The caller sends it again to go on waiting.
+    Working,
+    Done,
+    /// Whether the host's lease is live.
+    Pong(bool),
+    Console(Vec<u8>),
+    /// What the host can run, if it has a slot to give.
+    Vacancy(Option<Drivers>),
+    /// The host's lease is live, and it does not hold the machine.
+    NotHere,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Request {
+    /// The client's request that this is done for, if any.
+    pub trace: Option<TraceId>,
+    /// Only this incarnation may act on it. Its caller goes elsewhere once that has ended, and the next incarnation
+    /// at the same address must not then carry out a copy that was held up on the way.
+    pub to: IncarnationId,
+    /// The address of that incarnation, if the receiver is only to relay the call.
+    pub pass_on_to: Option<SocketAddr>,
+    pub call: Call,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Response(pub Result<Answer, RouteError>);
+
+impl Format for Request {
+    const NAME: &'static str = "a call between hosts";
+    const VERSION: u8 = 4;
+}
+
+impl Format for Response {
+    const NAME: &'static str = "an answer between hosts";
+    const VERSION: u8 = 4;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use roost_types::{LogName, MachineRow, Position, Row, Settings, Value};
+
+    use super::*;
+    use crate::machine::{Create, Detail, Offer};
+
+    /// The largest call and the largest answer.
+    fn samples() -> [Vec<u8>; 2] {
+        let (name, settings, epoch) = ("vole".parse().unwrap(), Settings::default(), Epoch(3));
+        let machine =
+            MachineRow { epoch, owner: Some(IncarnationId(7)), settings: settings.clone() };
+        let (key, value) = (LogName::machine(&name), Value::Machine(machine));
+        let row = Row { key, stamp: Position::default(), value };
+        let detail = Detail::Profile(Arc::default());
+        let life = Some(Life(epoch));
+        let report = Report {
+            row,
+            epoch,
+            life,
+            host: "host".parse().ok(),
+            is_awake: true,
+            was_suspended: false,
+            detail,
+        };
+        let request = roost_fence::record::RequestId([1; 16]);
+        let create =
+            Create { request, call: 1, life, settings, profile: Arc::default(), forked: None };
+        let attempt = Some(Attempt { call: 1, unanswered: 2, last_epoch: Some(epoch) });
+        let offer = Offer { create, since: Position::default() };
+        let call = Call::Command {
+            name,
+            command: Command::Create(offer.into()),
+            if_epoch: Some(epoch),
+            life,
+            attempt,
+        };
+        [
+            Request {
+                trace: None,
+                to: IncarnationId(7),
+                pass_on_to: "10.0.0.1:7".parse().ok(),
+                call,
+            }
+            .encode(),
+            Response(Ok(Answer::Report(report.into()))).encode(),
+        ]
+    }
+
+    fn is_refused_or_read_whole<T: Format>(bytes: &[u8]) -> bool {
+        let Ok(bytes) = T::decode(bytes).map(|value| value.encode()) else { return true };
+        T::decode(&bytes).is_ok_and(|again| again.encode() == bytes)
+    }
+
+    proptest! {
+        #[test]
+        fn junk_and_mutations_from_a_peer_never_panic(
+            junk in vec(prop_oneof![0..16u8, any::<u8>()], 0..100),
+            damage in vec((any::<prop::sample::Index>(), prop_oneof![0..16u8, any::<u8>()]), 1..4),
+        ) {
+            let mut samples = samples();
+            for bytes in &mut samples {
+                damage.iter().for_each(|(at, byte)| *at.get_mut(bytes) = *byte);
+            }
+            for bytes in samples.iter().chain([&[&[Request::VERSION], &junk[..]].concat()]) {
+                prop_assert!(is_refused_or_read_whole::<Request>(bytes));
+                prop_assert!(is_refused_or_read_whole::<Response>(bytes));
+            }
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<Request>("call", Kept::Sent);
+        check_format::<Response>("call-answer", Kept::Sent);
+    }
+}

@@ -1,0 +1,43 @@
+//! What hosts ask of each other, besides gossip and forwarded requests, and how a call is sent.
+//! The `handler` module carries out the calls that arrive.
+
+mod message;
+mod route;
+
+use std::sync::Arc;
+
+use roost_types::codec::Format;
+use roost_types::{CallError, Code, Instant, Network, Service, TraceId};
+
+pub(crate) use self::message::{Answer, Attempt, Call, LatestAttempts, Request, Response};
+pub use self::route::{Route, RouteError};
+
+/// Sends calls to other hosts.
+#[derive(Clone)]
+pub(crate) struct Peers(pub Arc<dyn Network>);
+
+impl Peers {
+    pub async fn call(
+        &self,
+        route: Route,
+        call: Call,
+        deadline: Instant,
+    ) -> Result<Answer, RouteError> {
+        let (trace, pass_on_to) = (TraceId::current(), route.via.map(|_| route.owner));
+        let request = Request { trace, to: route.incarnation, pass_on_to, call }.encode().into();
+        let to = route.via.unwrap_or(route.owner);
+        match self.0.call(to, Service::Node, request, deadline).await {
+            Ok(response) => match Response::decode(&response) {
+                Ok(Response(outcome)) => outcome,
+                Err(error) => Err(RouteError::Failed(Code::Interrupted.because(error))),
+            },
+            Err(CallError::NotDelivered) => Err(RouteError::Unreachable),
+            Err(CallError::Unanswered) => Err(RouteError::Unanswered),
+        }
+    }
+
+    /// Whether the host at the end of `route` answers, and has a live lease.
+    pub async fn ping(&self, route: Route, deadline: Instant) -> bool {
+        matches!(self.call(route, Call::Ping, deadline).await, Ok(Answer::Pong(true)))
+    }
+}

@@ -1,0 +1,99 @@
+//! Carries out the calls that are meant for this host, whether a peer made them or this host did.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_types::codec::Format;
+use roost_types::{Code, Incarnation, Instant, Name};
+
+use crate::calls::{Answer, Call, Request, Response, Route, RouteError};
+use crate::local::LocalIncarnation;
+use crate::machine::Epochs;
+use crate::tuning::routing::NETWORK_DELAY;
+
+/// Answers a call from another host.
+pub(crate) async fn answer(
+    local: &Arc<LocalIncarnation>,
+    request: &[u8],
+    deadline: Instant,
+) -> Bytes {
+    let outcome = match Request::decode(request) {
+        Ok(request @ Request { trace: Some(id), .. }) => {
+            let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
+            let outcome = id.follow(execute_or_relay(local, request, deadline)).await;
+            let (machine, error) = (machine.as_ref().map(Name::as_str), outcome.as_ref().err());
+            tracing::debug!(request = %id, machine, relays, ?error, "answered another host");
+            outcome
+        }
+        Ok(request) => execute_or_relay(local, request, deadline).await,
+        Err(error) => Err(RouteError::Failed(Code::Unavailable.because(error))),
+    };
+    Response(outcome).encode().into()
+}
+
+async fn execute_or_relay(
+    local: &Arc<LocalIncarnation>,
+    Request { to, pass_on_to, call, .. }: Request,
+    deadline: Instant,
+) -> Result<Answer, RouteError> {
+    match pass_on_to {
+        Some(owner) => {
+            local.peers.call(Route { owner, via: None, incarnation: to }, call, deadline).await
+        }
+        None if to == local.id() => execute(local, call, deadline - NETWORK_DELAY).await,
+        None => Err(RouteError::Moved(None)),
+    }
+}
+
+/// Makes a call on `host`, which may be this one.
+pub(crate) async fn call_on(
+    local: &Arc<LocalIncarnation>,
+    host: &Incarnation,
+    call: Call,
+    deadline: Instant,
+) -> Result<Answer, RouteError> {
+    if host.id == local.id() {
+        execute(local, call, deadline).await
+    } else {
+        local.detector.call(host, call, deadline).await
+    }
+}
+
+/// Carries out a call on this host.
+pub(crate) async fn execute(
+    local: &Arc<LocalIncarnation>,
+    call: Call,
+    deadline: Instant,
+) -> Result<Answer, RouteError> {
+    match call {
+        Call::Command { attempt: Some(attempt), .. }
+            if local.attempts.is_overtaken(attempt, local.env.now()) =>
+        {
+            Err(RouteError::Moved(None))
+        }
+        Call::Command { name, command, if_epoch, life, attempt } => {
+            let last = attempt.and_then(|attempt| attempt.last_epoch);
+            local.order(&name, command, Epochs { only: if_epoch, last, life }, deadline).await
+        }
+        Call::Status { name } => {
+            let report = local.machines.report(&name);
+            let answer = report.map_or(Answer::NotHere, |it| Answer::Report(Box::new(it)));
+            local.lease.is_live().then_some(answer).ok_or(RouteError::Moved(None))
+        }
+        Call::Console { name, life } => {
+            let console = local.machines.console(&name, life).filter(|_| local.lease.is_live());
+            console.map(Answer::Console).ok_or(RouteError::Moved(None))
+        }
+        Call::Drain(draining) => {
+            local.machines.set_draining(draining);
+            local.advertise();
+            Ok(Answer::Done)
+        }
+        Call::Vacancy => Ok(Answer::Vacancy(local.machines.vacancy())),
+        Call::Watch(peer) => {
+            local.detector.suspect(peer);
+            Ok(Answer::Done)
+        }
+        Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
+    }
+}

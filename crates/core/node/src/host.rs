@@ -1,0 +1,50 @@
+//! What a host is given when it starts, and what it keeps from one incarnation to the next.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use roost_chunks::Chunks;
+use roost_driver::Driver;
+use roost_fence::fleet::FleetMember;
+use roost_fence::gc::DeleteQueue;
+use roost_gossip::Gossip;
+use roost_store::Bucket;
+use roost_types::{Env, HostName, Network};
+
+/// What a host is told about itself.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its name.
+    pub host: HostName,
+    /// Where its peers reach it.
+    pub address: SocketAddr,
+    /// How many machines it may own.
+    pub slots: u32,
+    /// How many guests may be starting at once, apart from those that wait for the bucket.
+    pub starts_at_once: usize,
+}
+
+/// The world that a host acts on.
+#[derive(Clone)]
+pub struct Parts {
+    /// Time, tasks and chance.
+    pub env: Env,
+    /// The bucket.
+    pub bucket: Bucket,
+    /// Its membership of the fleet, which it has already joined.
+    pub fleet: FleetMember,
+    /// Its peers.
+    pub network: Arc<dyn Network>,
+    /// Its cache, and the way to the chunks in the bucket.
+    pub chunks: Chunks,
+    /// Runs its guests.
+    pub driver: Arc<dyn Driver>,
+}
+
+/// What all of a host's incarnations share.
+pub(crate) struct Host {
+    pub config: Config,
+    pub parts: Parts,
+    pub gossip: Gossip,
+    pub delete_queue: DeleteQueue,
+}

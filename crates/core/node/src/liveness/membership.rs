@@ -1,0 +1,107 @@
+//! Who is in the fleet. Gossip answers quickly but may lag; the leases in the bucket are the truth.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_fence::lease::{LeaseListing, LeaseState};
+use roost_fence::{Fence, FenceError};
+use roost_gossip::{Gossip, Status};
+use roost_store::Class;
+use roost_types::{Incarnation, IncarnationId};
+
+use crate::tuning::liveness::{ASSUMED_FLEET, WATCHERS};
+
+pub(crate) struct Membership {
+    me: IncarnationId,
+    gossip: Gossip,
+    fence: Fence,
+    listing: Mutex<Arc<LeaseListing>>,
+}
+
+impl Membership {
+    pub fn new(me: IncarnationId, gossip: Gossip, fence: Fence) -> Self {
+        Self { me, gossip, fence, listing: Mutex::default() }
+    }
+
+    /// The last listing of the leases.
+    pub fn listing(&self) -> Arc<LeaseListing> {
+        self.listing.lock().clone()
+    }
+
+    /// Lists the leases again.
+    pub async fn list_leases(&self, class: Class) -> Result<Arc<LeaseListing>, FenceError> {
+        let listing = Arc::new(self.fence.list_leases(&self.listing(), class).await?);
+        *self.listing.lock() = listing.clone();
+        Ok(listing)
+    }
+
+    /// How many incarnations there may be, living or lately dead. When a whole fleet starts, gossip
+    /// knows only a few of them, and by its count each host would take too much of the bucket.
+    pub fn fleet_size(&self) -> usize {
+        match self.listing.lock().len() {
+            0 if !self.gossip.is_caught_up() => ASSUMED_FLEET,
+            leases => leases.max(self.gossip.member_count()),
+        }
+    }
+
+    /// How many hosts gossip finds alive, which is at least this one.
+    pub fn live_hosts(&self) -> usize {
+        self.gossip.stats().live_members.max(1)
+    }
+
+    /// Whether `peer` had a lease when they were last listed, and gossip has not heard of it.
+    pub fn is_unmet(&self, peer: IncarnationId) -> bool {
+        self.gossip.member(peer).is_none() && self.listing.lock().contains_key(&peer)
+    }
+
+    /// The live hosts that are first in the ranking of `peer`, and so watch its lease.
+    pub(super) fn watchers_of(&self, peer: IncarnationId) -> impl Iterator<Item = Incarnation> {
+        let ranking = self.gossip.rank_top(&peer.to_string(), 8 * WATCHERS).into_iter();
+        let able =
+            ranking.filter(move |it| it.status == Status::Alive && it.incarnation.id != peer);
+        able.take(WATCHERS).map(|member| member.incarnation)
+    }
+
+    pub fn is_watcher_of(&self, peer: IncarnationId) -> bool {
+        peer != self.me && self.gossip.is_among_first(&peer.to_string(), WATCHERS, peer)
+    }
+
+    /// The hosts that could pass a call on to `peer`: the live ones other than it and this one.
+    pub(super) fn relays_to(&self, peer: IncarnationId) -> Vec<SocketAddr> {
+        let mut others = self.gossip.members();
+        others
+            .retain(|m| m.status == Status::Alive && ![peer, self.me].contains(&m.incarnation.id));
+        others.into_iter().map(|member| member.incarnation.address).collect()
+    }
+
+    /// Whether the bucket shows that the lease of `peer` has ended. If so, the fleet is told.
+    pub async fn confirm_ended(&self, peer: IncarnationId) -> Result<bool, FenceError> {
+        let end = self.fence.lease_end(peer, Class::Waiting).await?;
+        Ok(end.inspect(|end| self.gossip.announce_ended(end.incarnation())).is_some())
+    }
+
+    /// Every incarnation that may hold a lease: those in a fresh listing, and any known to gossip.
+    pub async fn lease_holders(&self) -> Result<BTreeSet<IncarnationId>, FenceError> {
+        let listed = self.fence.leases(Class::Waiting).await?;
+        let heard = self.gossip.members().into_iter().map(|member| member.incarnation.id);
+        Ok(listed.into_iter().chain(heard).collect())
+    }
+
+    /// Who holds the lease of `peer`, unless it is known to be revoked or ended.
+    pub async fn holder_of(&self, peer: IncarnationId) -> Result<Option<Incarnation>, FenceError> {
+        if self.gossip.has_ended(peer) {
+            return Ok(None);
+        }
+        if let Some(member) = self.gossip.member(peer) {
+            return Ok(Some(member.incarnation));
+        }
+        let lease = match self.fence.read_lease(peer, Class::Waiting).await {
+            // A damaged lease names nobody to call, so it has no vote. That does not end it.
+            Err(error) if error.is_damage() => None,
+            lease => lease?.map(|lease| lease.record),
+        };
+        Ok(lease.filter(|lease| lease.state == LeaseState::Held).map(|lease| lease.incarnation))
+    }
+}

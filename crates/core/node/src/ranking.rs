@@ -1,0 +1,99 @@
+//! Which hosts should take a machine: its name's rendezvous ranking, less the hosts that cannot.
+//!
+//! The ranking only says who should try. Hosts that rank differently race, and the bucket says who won.
+
+use roost_gossip::{Gossip, Member, Status, Summary};
+use roost_types::{Drivers, IncarnationId, LogName, Name};
+
+use crate::liveness::FailureDetector;
+use crate::machine::Machines;
+use crate::tuning::routing::FIRST_CHOICES;
+
+/// The fleet as this host sees it just now.
+#[derive(Clone, Copy)]
+pub(crate) struct Ranking<'a> {
+    pub me: IncarnationId,
+    pub gossip: &'a Gossip,
+    pub detector: &'a FailureDetector,
+    pub machines: &'a Machines,
+}
+
+impl Ranking<'_> {
+    /// The hosts that seem able to take the machine `name`, best first.
+    pub fn takers(self, name: &Name) -> impl Iterator<Item = Member> {
+        self.eligible(name).filter(|member| has_room(&member.summary))
+    }
+
+    /// The hosts that could run the machine `name` if they had room, best first.
+    pub fn eligible(self, name: &Name) -> impl Iterator<Item = Member> {
+        self.eligible_with(name, self.needs_of(name))
+    }
+
+    /// The hosts that seem alive, are not draining and have these drivers, best for `name` first.
+    pub fn eligible_with(self, name: &Name, needs: Drivers) -> impl Iterator<Item = Member> {
+        let rest = std::iter::once_with(move || self.gossip.rank(name.as_str()));
+        let first = self.gossip.rank_top(name.as_str(), FIRST_CHOICES);
+        let seen: Vec<_> = first.iter().map(|member| member.incarnation.id).collect();
+        let rest = rest.flatten().filter(move |member| !seen.contains(&member.incarnation.id));
+        first.into_iter().chain(rest).filter_map(move |mut member| {
+            let id = member.incarnation.id;
+            if id == self.me {
+                member.summary = self.machines.summary();
+            } else if member.status != Status::Alive || self.detector.is_silent(id) {
+                return None;
+            }
+            (!member.summary.draining && member.summary.drivers.covers(needs)).then_some(member)
+        })
+    }
+
+    /// Why no host takes the orphan `name`, for its client. `missed_one` says that a host which
+    /// seemed to have room could not be reached.
+    pub fn why_no_taker(self, name: &Name, missed_one: bool) -> &'static str {
+        let is_silent = |id| !self.gossip.has_ended(id) && self.detector.is_silent(id);
+        if self.machines.is_on_probation()
+            || missed_one
+            || !self.gossip.missing().is_empty()
+            || self.gossip.members().iter().any(|member| is_silent(member.incarnation.id))
+        {
+            self.why_out_of_reach()
+        } else {
+            self.why_no_room(self.needs_of(name))
+        }
+    }
+
+    /// Why this host cannot tell whether any host has a free slot.
+    pub fn why_out_of_reach(self) -> &'static str {
+        if self.machines.is_on_probation() {
+            "this host lost its lease, and takes no machine until it can reach a majority of the fleet"
+        } else {
+            "this host cannot reach the hosts that may have a free slot"
+        }
+    }
+
+    /// Why hosts that can all be reached have no slot for a machine that `needs` these drivers.
+    pub fn why_no_room(self, needs: Drivers) -> &'static str {
+        let mut roomy = self.gossip.members();
+        roomy.retain(|it| has_room(&it.summary) && !self.gossip.has_ended(it.incarnation.id));
+        let mut able = roomy.iter().filter(|it| it.summary.drivers.covers(needs)).peekable();
+        if roomy.is_empty() {
+            "no host has a free slot"
+        } else if able.peek().is_none() {
+            "no host with a free slot can run this machine's image"
+        } else if able.all(|member| member.summary.draining) {
+            "the only hosts with a free slot are draining"
+        } else {
+            // Gossip has yet to tell that they have filled up.
+            "no host has a free slot"
+        }
+    }
+
+    /// The drivers that the machine `name` needs, going by the replica.
+    fn needs_of(self, name: &Name) -> Drivers {
+        let row = self.gossip.get(&LogName::machine(name));
+        row.and_then(|row| Some(row.machine()?.settings.needs())).unwrap_or_default()
+    }
+}
+
+pub(crate) fn has_room(summary: &Summary) -> bool {
+    summary.machines < summary.slots
+}

@@ -1,0 +1,119 @@
+//! This host's replica of the fleet's rows, and lookups in the bucket for what the replica lacks.
+//!
+//! The replica is a CRDT that gossip keeps, and it may lag by any amount. So it says where to look,
+//! and only the bucket can say that a name does not exist.
+
+use roost_fence::Fence;
+use roost_fence::record::Record;
+use roost_gossip::Gossip;
+use roost_store::Class;
+use roost_types::{Code, Env, Error, Instant, LogName, Position, Result, Row, Value};
+
+use crate::rate_limit::RateLimit;
+use crate::tuning::routing::{ANONYMOUS_WAITS, FLEET_LOOKUPS, HOST_LOOKUPS, RECHECKS};
+
+pub(crate) struct Replica {
+    env: Env,
+    gossip: Gossip,
+    fence: Fence,
+    pub budgets: LookupBudgets,
+}
+
+/// Limits what calls for unknown or unreachable machines can cost. The tunables explain each limit.
+pub(crate) struct LookupBudgets {
+    host: RateLimit,
+    fleet: RateLimit,
+    rechecks: RateLimit,
+    anonymous_waits: RateLimit,
+}
+
+impl Replica {
+    pub fn new(env: Env, gossip: Gossip, fence: Fence) -> Self {
+        let budgets = LookupBudgets {
+            host: HOST_LOOKUPS.into(),
+            fleet: FLEET_LOOKUPS.into(),
+            rechecks: RECHECKS.into(),
+            anonymous_waits: ANONYMOUS_WAITS.into(),
+        };
+        Self { env, gossip, fence, budgets }
+    }
+
+    /// Whether the machine in `row` is known to be free for anyone to take.
+    pub fn is_orphan(&self, row: &Row) -> bool {
+        row.machine().is_some_and(|m| m.owner.is_none_or(|owner| self.gossip.has_ended(owner)))
+    }
+
+    /// How far `log` has got at the least.
+    pub fn known_position(&self, log: &LogName) -> Position {
+        self.gossip.get(log).map(|row| row.stamp).unwrap_or_default()
+    }
+
+    /// Brings the replica up to a record that was read from the bucket, and returns its row.
+    ///
+    /// A live owner publishes its own rows. Any other writer may have died before it could, so this
+    /// host publishes the row for it.
+    pub fn observe(&self, log: &LogName, record: &Record) -> Row {
+        let row = record.row(log);
+        let is_news = match (self.gossip.get(log), &row.value) {
+            (None, Value::Gone) => false,
+            (None, _) => true,
+            (Some(known), _) => known.stamp < row.stamp && known.value != row.value,
+        };
+        if is_news && row.machine().is_some() && !self.is_orphan(&row) {
+            self.gossip.learn(row.clone());
+        } else if is_news {
+            self.gossip.publish(row.clone());
+        }
+        row
+    }
+
+    /// Like [`Replica::read`], within this host's budget for lookups.
+    pub async fn look_up(&self, log: &LogName, deadline: Instant) -> Result<Record> {
+        self.budgets.spend_host_lookup(self.env.now())?;
+        metrics::counter!("roost_lookups_total").increment(1);
+        self.read(log, deadline).await
+    }
+
+    /// Reads what lives at `log` from the bucket, and brings the replica up to it.
+    pub async fn read(&self, log: &LogName, deadline: Instant) -> Result<Record> {
+        let (hint, log) = (self.known_position(log), self.fence.log(log.clone()));
+        let tail = self.env.timeout_at(deadline, log.tail_near(hint, Class::Waiting)).await;
+        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
+        let record = tail.map_err(late)??.map(|tail| tail.record);
+        if let Some(record) = &record {
+            self.observe(log.name(), record);
+        }
+        record.filter(|record| record.birth().is_some()).ok_or_else(|| not_found(log.name()))
+    }
+}
+
+impl LookupBudgets {
+    /// Spends this host's own budget, or refuses the call as part of a flood.
+    pub fn spend_host_lookup(&self, now: Instant) -> Result<()> {
+        let flood = || Code::Overloaded.because("too many requests for names that are not known");
+        self.host.spend(now).then_some(()).ok_or_else(flood)
+    }
+
+    /// Spends this host's share of the budget of a fleet of so many `hosts`.
+    pub fn spend_fleet_lookup(&self, hosts: usize, now: Instant) -> bool {
+        self.fleet.spend_as_one_of(hosts, now)
+    }
+
+    /// Spends the budget for looking up a machine whose owner is alive but out of reach.
+    pub fn spend_recheck(&self, now: Instant) -> bool {
+        self.rechecks.spend(now)
+    }
+
+    /// Spends the budget for holding a request with no token until gossip may have named its machine.
+    pub fn spend_anonymous_wait(&self, now: Instant) -> bool {
+        self.anonymous_waits.spend(now)
+    }
+}
+
+pub(crate) fn not_found(log: &LogName) -> Error {
+    Code::NotFound.because(format!("there is no {log}"))
+}
+
+pub(crate) fn name_taken(log: &LogName) -> Error {
+    Code::NameTaken.because(format!("there is already a {log}"))
+}
