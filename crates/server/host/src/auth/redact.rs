@@ -11,6 +11,9 @@ use http::{HeaderMap, HeaderValue};
 
 use super::{PREFIX, Tokens};
 
+/// No application's own header holds a given secret of this length by chance.
+const UNMISTAKABLE_BYTES: usize = 16;
+
 impl Tokens {
     /// Removes each header, and each cookie, that holds the operator's token or one made by Roost.
     pub fn redact(&self, headers: &mut HeaderMap) {
@@ -38,28 +41,30 @@ impl Tokens {
         let login = (value.split_at_checked("Basic ".len()))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"Basic "))
             .and_then(|(_, login)| BASE64_STANDARD.decode(login.trim_ascii()).ok());
-        self.is_a_word_of(value) || login.is_some_and(|login| self.is_a_word_of(&login))
+        let holds_one = |text: &[u8]| self.holds_operators(text) || self.holds_minted(text);
+        holds_one(value) || login.is_some_and(|login| holds_one(&login))
     }
 
-    /// Only whole words count, so that a short operator's token does not match by chance. That
-    /// token may itself hold separators, so it is compared with all that follows the start of a
-    /// word.
-    fn is_a_word_of(&self, text: &[u8]) -> bool {
-        let mut rest = text;
-        for word in text.split(is_separator) {
-            let is_operators = |(start, after): (&[u8], &[u8])| {
-                after.first().is_none_or(is_separator)
-                    && constant_time_eq(start, &self.operators_text)
-            };
-            // The tag is not checked, because a token outlives the cluster key that tagged it.
-            if rest.split_at_checked(self.operators_text.len()).is_some_and(is_operators)
-                || word.starts_with(PREFIX.as_bytes()) && self.read(word).is_some()
-            {
-                return true;
-            }
-            rest = rest.get(word.len() + 1..).unwrap_or_default();
-        }
-        false
+    /// A token that is short enough to match by chance counts only as a whole word.
+    fn holds_operators(&self, text: &[u8]) -> bool {
+        let token = &self.operators_text[..];
+        let is_a_word = |at: usize| {
+            text[..at].last().is_none_or(is_separator)
+                && text.get(at + token.len()).is_none_or(is_separator)
+        };
+        text.windows(token.len().max(1)).enumerate().any(|(at, window)| {
+            (token.len() >= UNMISTAKABLE_BYTES || is_a_word(at)) && constant_time_eq(window, token)
+        })
+    }
+
+    /// The tag is not checked, because a token outlives the cluster key that tagged it.
+    fn holds_minted(&self, text: &[u8]) -> bool {
+        let starts = text.windows(PREFIX.len()).enumerate().filter(|it| it.1 == PREFIX.as_bytes());
+        starts.map(|(at, _)| &text[at..]).any(|rest| {
+            let is_digit = |byte: &&u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+            let digits = rest[PREFIX.len()..].iter().take_while(is_digit).count();
+            self.read(&rest[..PREFIX.len() + digits]).is_some()
+        })
     }
 }
 
@@ -70,6 +75,19 @@ fn is_separator(byte: &u8) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_token_is_found_whatever_touches_it() {
+        let operators = "an-operators-long-token";
+        let tokens = Tokens::new(operators, "key", &[]);
+        let life = roost_types::Life(roost_types::Epoch(1));
+        let minted = tokens.for_sandbox(&"vole".parse().unwrap(), life, operators.as_bytes());
+        for token in [operators, &minted] {
+            for value in ["auth=Bearer%20{}", "%22{}%22", "token_{}", "{}_x"] {
+                assert!(tokens.is_in(value.replace("{}", token).as_bytes()), "{token} in {value}");
+            }
+        }
+    }
 
     #[test]
     fn the_operators_token_is_found_as_a_whole_word_whatever_it_is_made_of() {
