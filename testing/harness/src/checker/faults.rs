@@ -104,12 +104,12 @@ impl Fault {
         self.hosts.iter().any(|name| name == host)
     }
 
-    /// Whether a machine may be left without a live owner that can be reached, for as long as this
+    /// Whether `machine` may be left without a live owner that can be reached, for as long as this
     /// lasts, or without a guest that answers. A kill is not such a fault: the fleet has 10 s to
     /// get over it.
-    pub(crate) fn may_block(&self) -> bool {
+    pub(crate) fn may_block(&self, machine: Option<&str>) -> bool {
         use FaultKind::{BucketCut, BucketDown, BucketSlow, Partition, Pause, Unknown};
         matches!(self.kind, Pause | Partition | BucketCut | BucketDown | BucketSlow | Unknown)
-            || self.kind == FaultKind::StopGuest
+            || self.kind == FaultKind::StopGuest && self.machine.as_deref() == machine
     }
 }

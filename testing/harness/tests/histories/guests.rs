@@ -170,6 +170,19 @@ fn a_partition_excuses_a_slow_request_but_not_a_slow_call() {
 }
 
 #[test]
+fn a_stopped_guest_excuses_only_its_own_slow_requests() {
+    tells_apart(Promise::AnswerInTime, |bad| {
+        let mut s = machine();
+        s.fault(FaultKind::StopGuest, "a", 20);
+        s.history.faults[0].machine = Some(if bad { "another" } else { s.name }.into());
+        let slow = s.work(&[]);
+        slow.done_us += 12 * SECOND_US;
+        slow.outcome = Outcome::Lost("timed out".into());
+        s
+    });
+}
+
+#[test]
 fn a_dead_hosts_machine_may_be_refused_for_ten_seconds() {
     tells_apart(Promise::Failover, |bad| {
         let mut s = machine();

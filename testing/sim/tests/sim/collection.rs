@@ -129,6 +129,8 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
         let machine = populate(world, "m", 1, 0).await.remove(0);
         let log = LogName::machine(&machine);
         let tail = || world.oracle().tail(&log).expect("it lives").clone();
+        ask(world, Ask::Suspend, &machine).await;
+        let without = tail().encode().len();
         let mut ids = Vec::new();
         for number in 0..64 {
             ask(world, Ask::Request(Work::Disk), &machine).await;
@@ -151,6 +153,8 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
             assert_eq!((bare.checkpoints.len(), bare.shares.len()), (64, 64));
             (bare.checkpoints, bare.shares) = Default::default();
             assert_eq!(stored as usize, record.encode().len() + BASE_BYTES);
+            // Nothing else in the record has grown with the checkpoints either.
+            assert!(record.encode().len() < 2 * without, "it had {without} bytes without any");
 
             world.pass_ms(5000).await;
             world.oracle().check_bucket();

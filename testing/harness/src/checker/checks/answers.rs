@@ -138,6 +138,9 @@ fn may_be_slow(op: &Op<'_>, faults: &Faults<'_>) -> bool {
         FaultKind::Unknown => true,
         FaultKind::Pause | FaultKind::Kill if fault.hits(&op.exchange.via) => true,
         FaultKind::BucketSlow if moves_data => true,
-        _ => op.is_to_guest() && (fault.may_block() || fault.kind == FaultKind::Kill),
+        _ => {
+            op.is_to_guest()
+                && (fault.may_block(op.machine.as_deref()) || fault.kind == FaultKind::Kill)
+        }
     })
 }

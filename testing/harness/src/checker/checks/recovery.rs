@@ -12,9 +12,9 @@ use crate::history::{Fault, FaultKind, Healed, Outcome, seconds};
 pub(super) fn check(index: &Index<'_>, names: &[Name<'_>], report: &mut Report) {
     let faults = &index.faults;
     for kill in faults.0.iter().filter(|fault| fault.kind == FaultKind::Kill) {
-        let Some(due_us) = failover_due_us(kill, index) else { continue };
-        for name in names {
-            check_failover(kill, due_us, name, faults, report);
+        let Some(end_us) = failover_end_us(kill, index) else { continue };
+        for name in names.iter().filter(|name| !is_disturbed(kill, name, end_us, faults)) {
+            check_failover(kill, end_us.saturating_add(TRANSIT_US), name, faults, report);
         }
     }
     if let Some(healed) = index.healed {
@@ -23,19 +23,19 @@ pub(super) fn check(index: &Index<'_>, names: &[Name<'_>], report: &mut Report) 
     }
 }
 
-/// When a killed host's machines must have answered; none if the fleet did not have its 10 s
-/// undisturbed. They count only while some host is up, and start again if a rescuer dies too.
-fn failover_due_us(kill: &Fault, index: &Index<'_>) -> Option<u64> {
+/// When the 10 s end in which a killed host's machines must answer, unless another fault disturbs
+/// them. They count only while some host is up, and start again if a rescuer dies too.
+fn failover_end_us(kill: &Fault, index: &Index<'_>) -> Option<u64> {
     let mut later = index.ops.iter().filter(|op| op.sent_us() > kill.end_us);
     let up_us = later.find(|op| op.exchange.answer().is_some())?.sent_us();
-    let end_us = up_us.saturating_add(BOUND_US);
-    (!is_disturbed(kill, end_us, &index.faults)).then_some(end_us.saturating_add(TRANSIT_US))
+    Some(up_us.saturating_add(BOUND_US))
 }
 
-/// Whether another fault can have held up a rescue, between `kill` and `until_us`.
-fn is_disturbed(kill: &Fault, until_us: u64, faults: &Faults<'_>) -> bool {
+/// Whether another fault can have held up the rescue of `name`, between `kill` and `until_us`.
+fn is_disturbed(kill: &Fault, name: &Name<'_>, until_us: u64, faults: &Faults<'_>) -> bool {
     faults.during(kill.start_us, until_us).any(|other| {
-        other.may_block() || other.kind == FaultKind::Kill && other.start_us > kill.end_us
+        other.may_block(Some(name.name))
+            || other.kind == FaultKind::Kill && other.start_us > kill.end_us
     })
 }
 
@@ -63,7 +63,7 @@ fn check_failover(
         let had_until_us = op.sent_us().saturating_add(BOUND_US / 10).min(op.done_us());
         let turned_down = !op.is_done()
             && op.sent_us() < due_us.saturating_add(BOUND_US / 10)
-            && !is_disturbed(kill, had_until_us, faults);
+            && !is_disturbed(kill, name, had_until_us, faults);
         op.is_to_guest()
             && !op.exchange.request.anonymous
             && !matches!(op.exchange.outcome, Outcome::NotSent(_))
