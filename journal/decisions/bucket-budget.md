@@ -1,5 +1,7 @@
 # A host's budget for the bucket
 
+This is now the rate limit in [the limiter](limiter.md).
+
 ## The problem
 
 A host dies, 1,000 machines are asked for at once, and the bucket serves 1,000 calls a second. The

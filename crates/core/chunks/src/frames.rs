@@ -166,7 +166,8 @@ mod tests {
             let (stored, frames) = pack(plain.clone(), Offset { chunks: start, bytes: before });
             let object = [&vec![7; before], &stored[..]].concat();
             let id = PackId::parse("machines/vole/00000001-000000000001").unwrap();
-            let mut pack = Pack { id, start, count: plain.len() as u32, references: Default::default(), frames };
+            let (count, references) = (plain.len() as u32, Default::default());
+            let mut pack = Pack { id, start, count, references, frames };
             let [a, b] = ends.map(|end| end.index(plain.len()));
             let indexes = start + a.min(b) as u32..start + a.max(b) as u32 + 1;
             let Range { start: from, end: to } = pack.bytes_of(&indexes);

@@ -187,7 +187,12 @@ mod tests {
 
     proptest! {
         #[test]
-        fn keys_round_trip(generation: u32, index: u64, side: Option<u64>, kind in 0..Kind::ALL.len()) {
+        fn keys_round_trip(
+            generation: u32,
+            index: u64,
+            side: Option<u64>,
+            kind in 0..Kind::ALL.len(),
+        ) {
             let name = "brisk-vole".parse().unwrap();
             let log = LogName { kind: Kind::ALL[kind], name };
             let id = PackId { log, position: Position { generation, index }, side };
@@ -196,7 +201,8 @@ mod tests {
 
         #[test]
         fn only_exact_keys_parse(
-            key in "\\PC*|(machines|leases)/[a-cA./]{0,3}/0{7}[0-9+]-0{11}[a-fA]{1,2}(\\.[0-9a-fA]{15,17})?"
+            key in "\\PC*|(machines|leases)/[a-cA./]{0,3}/0{7}[0-9+]-\
+                    0{11}[a-fA]{1,2}(\\.[0-9a-fA]{15,17})?"
         ) {
             prop_assert!(PackId::parse(&key).is_none_or(|id| id.key() == key));
         }

@@ -160,8 +160,8 @@ impl Env {
 
     /// Completes at the tick that is nearest to `duration` from now.
     ///
-    /// It is for standing background tasks. To wake costs more than most of them do, so they wake
-    /// together.
+    /// It is for periodic background tasks. Waking a thread costs more than most of them do, so
+    /// they share their wake-ups.
     pub fn sleep_coarsely(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let due = nanos(self.now() + duration.max(TICK) + TICK / 2 - self.first_tick);
         self.sleep_until(self.first_tick + Duration::from_nanos(due - due % nanos(TICK)))

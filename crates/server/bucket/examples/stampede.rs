@@ -1,4 +1,4 @@
-//! Eight hosts' budgets, a thousand cold starts and eight leases, against a running bucket that
+//! Eight hosts' limiters, a thousand cold starts and eight leases, against a running bucket that
 //! was started with `--max-rps 1000 --get-ms 25 --put-ms 50`.
 //!
 //!     cargo run --release -p roost-bucket --example stampede -- http://127.0.0.1:9000

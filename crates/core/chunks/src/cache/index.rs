@@ -2,8 +2,8 @@
 //!
 //! It is a segmented LRU. Blocks are taken in this order: those of overwritten chunks; unused ones;
 //! those of probationary chunks, which came in bulk and were never read; and then the least
-//! recently used, which a clock hand finds. So neither a machine that
-//! rewrites its pages all day nor one long scan pushes out the working sets of those that sleep.
+//! recently used, which a clock hand finds. So neither a machine that rewrites its pages all day
+//! nor one long scan pushes out the working sets of those that sleep.
 //!
 //! Only the last use counts. One missing chunk makes a wake cold, so a working set should go all
 //! together, when its machine has slept the longest.

@@ -101,7 +101,8 @@ mod tests {
         fn any_runs_become_their_set_of_pages_and_round_trip(
             runs in vec((prop_oneof![0..9_000u64, 0..1u64 << 41], 0..6u32), 0..2500),
         ) {
-            let runs: Vec<_> = runs.iter().map(|&(first, count)| PageRun { first, count }).collect();
+            let runs: Vec<_> =
+                runs.iter().map(|&(first, count)| PageRun { first, count }).collect();
             let pages: BTreeSet<_> = runs.iter().flat_map(PageRun::pages).collect();
             let set = PageList::new(runs, 1 << 40);
             prop_assert!(set.pages().iter().eq(pages.range(..1 << 40)));

@@ -298,8 +298,9 @@ fn a_volume_written_page_by_page_keeps_few_packs_and_small_commits() {
             let stored = rig.stored_bytes() as f64 / (live.len() * PAGE_BYTES) as f64;
             let mean = rig.meter().written_bytes / COMMITS / 1024;
             println!(
-                "volume of {span} pages: at most {packs} packs and {manifest_bytes} bytes of manifest; \
-                 {stored:.2} stored per live; KiB a commit: mean {mean}, p50 {p50}, p99 {p99}, max {max}"
+                "volume of {span} pages: at most {packs} packs and {manifest_bytes} bytes of \
+                 manifest; {stored:.2} stored per live; \
+                 KiB a commit: mean {mean}, p50 {p50}, p99 {p99}, max {max}"
             );
             assert!(packs <= 68 && manifest_bytes <= 1200 && stored <= 2.2);
             assert!(p50 <= 16 && max <= 4200);

@@ -205,7 +205,9 @@ static SAMPLE: LazyLock<(Objects, Vec<u8>)> = LazyLock::new(|| {
 
 proptest! {
     #[test]
-    fn junk_never_panics_the_manifest_parser(junk in vec(prop_oneof![0..4u8, any::<u8>()], 0..200)) {
+    fn junk_never_panics_the_manifest_parser(
+        junk in vec(prop_oneof![0..4u8, any::<u8>()], 0..200),
+    ) {
         let _ = postcard::from_bytes::<Manifest>(&junk);
     }
 
@@ -216,7 +218,8 @@ proptest! {
         let manifest = postcard::from_bytes::<Manifest>(&SAMPLE.1).unwrap();
         run(async {
             let rig = Rig::new();
-            let store = async |key: &str, bytes| rig.store.put(key, vec![bytes], Condition::None).await;
+            let store =
+                async |key: &str, bytes| rig.store.put(key, vec![bytes], Condition::None).await;
             for (key, bytes) in &SAMPLE.0 {
                 store(key, bytes.clone()).await.unwrap();
             }

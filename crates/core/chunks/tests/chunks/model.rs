@@ -231,14 +231,15 @@ impl World {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..Default::default() })]
+    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 4))]
 
     #[test]
     fn spaces_read_as_a_plain_table_would(steps in vec(steps(), 1..80)) {
         run(async {
             let (rig, medium) = (Rig::new(), MemoryMedium::default());
             let host = rig.host_with(Cache::in_memory(medium.clone(), 1 << 30));
-            let first = Machine::open(&host, "first".into(), Default::default(), Default::default());
+            let first =
+                Machine::open(&host, "first".into(), Default::default(), Default::default());
             let mut world = World { rig, medium, host, machines: vec![first] };
             for step in steps {
                 world.take(step).await;

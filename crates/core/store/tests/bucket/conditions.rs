@@ -16,7 +16,7 @@ async fn a_store_with_broken_conditions_is_refused_and_cleaned_up() {
         (Fault::IgnoresStartAfter, "start-after"),
     ] {
         let store = Distant::new(1);
-        store.weather().fault = fault;
+        store.behaviour().fault = fault;
         let verdict = store.bucket().test_conditions().await;
         assert!(matches!(verdict, Err(ConditionsError::Unfit(why)) if why.contains(words)));
         assert_eq!(store.objects.contents(), []);
@@ -28,7 +28,7 @@ async fn a_store_that_is_away_is_not_called_unfit() {
     let denied = Fault::Answers(StoreError::Unreachable("denied".into()));
     for fault in [Fault::Hangs, Fault::LosesAnswers, Fault::Answers(StoreError::Busy), denied] {
         let store = Distant::new(1);
-        store.weather().fault = fault;
+        store.behaviour().fault = fault;
         let verdict = store.bucket().test_conditions().await;
         assert!(matches!(verdict, Err(ConditionsError::Unavailable(_))), "{verdict:?}");
     }
@@ -37,10 +37,10 @@ async fn a_store_that_is_away_is_not_called_unfit() {
 #[tokio::test(start_paused = true)]
 async fn a_good_store_passes_even_if_an_answer_is_lost() {
     let store = Distant::new(1);
-    store.weather().fault = Fault::LosesAnswers;
+    store.behaviour().fault = Fault::LosesAnswers;
     let mend = async {
         store.env.sleep(ms(1)).await;
-        store.weather().fault = Fault::None;
+        store.behaviour().fault = Fault::None;
     };
     assert_eq!(futures::future::join(store.bucket().test_conditions(), mend).await.0, Ok(()));
     assert_eq!(store.objects.contents(), []);

@@ -37,7 +37,7 @@ pub enum Fault {
 }
 
 #[derive(Default)]
-pub struct Weather {
+pub struct Behaviour {
     pub fault: Fault,
     /// The time that each call uses up, and how much of it can be saved.
     pub limit: Option<(Duration, Duration)>,
@@ -54,13 +54,13 @@ pub struct Weather {
 pub struct Distant {
     pub env: Env,
     pub objects: MemoryBackend,
-    weather: Arc<Mutex<Weather>>,
+    behaviour: Arc<Mutex<Behaviour>>,
 }
 
 impl Distant {
     pub fn new(seed: u64) -> Self {
         let env = Env::new(TokioTimeRuntime::seeded(seed));
-        Self { env, objects: MemoryBackend::default(), weather: Arc::default() }
+        Self { env, objects: MemoryBackend::default(), behaviour: Arc::default() }
     }
 
     /// One more host's handle.
@@ -68,22 +68,22 @@ impl Distant {
         Bucket::new(self.env.clone(), Arc::new(self.clone()))
     }
 
-    pub fn weather(&self) -> MutexGuard<'_, Weather> {
-        self.weather.lock()
+    pub fn behaviour(&self) -> MutexGuard<'_, Behaviour> {
+        self.behaviour.lock()
     }
 
     fn arrive(&self, key: &str) -> Fault {
-        let (mut weather, now) = (self.weather(), self.env.now());
-        weather.arrivals.push(key.into());
-        if let Some((cost, burst)) = weather.limit {
-            let until = weather.spent_until.max(now - burst) + cost;
+        let (mut behaviour, now) = (self.behaviour(), self.env.now());
+        behaviour.arrivals.push(key.into());
+        if let Some((cost, burst)) = behaviour.limit {
+            let until = behaviour.spent_until.max(now - burst) + cost;
             if until > now {
-                weather.slow_downs += 1;
+                behaviour.slow_downs += 1;
                 return Fault::Answers(StoreError::Busy);
             }
-            weather.spent_until = until;
+            behaviour.spent_until = until;
         }
-        weather.fault.clone()
+        behaviour.fault.clone()
     }
 
     async fn call<T>(
@@ -111,7 +111,7 @@ impl Distant {
         body: Vec<Bytes>,
         asked: Condition,
     ) -> Result<ETag, StoreError> {
-        let fault = self.weather().fault.clone();
+        let fault = self.behaviour().fault.clone();
         let condition = match (fault, asked) {
             (Fault::IgnoresAbsent, Condition::Absent)
             | (Fault::IgnoresMatches, Condition::Matches(_)) => Condition::None,
@@ -137,7 +137,7 @@ impl Distant {
 #[async_trait]
 impl Backend for Distant {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
-        let delay = ms(25) + self.weather().slower_reads;
+        let delay = ms(25) + self.behaviour().slower_reads;
         self.call(key, delay, self.objects.get(key, part)).await
     }
 
@@ -146,12 +146,12 @@ impl Backend for Distant {
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
-        let fault = self.weather().fault.clone();
+        let fault = self.behaviour().fault.clone();
         let after = after.filter(|_| !matches!(fault, Fault::IgnoresStartAfter));
         let mut page = self.call(prefix, ms(25), self.objects.list(prefix, after)).await?;
         match fault {
             Fault::CachesListings => {
-                page = self.weather().first_listings.entry(prefix.into()).or_insert(page).clone();
+                page = self.behaviour().first_listings.entry(prefix.into()).or_insert(page).clone();
             }
             Fault::ListsBackwards => page.objects.reverse(),
             _ => {}

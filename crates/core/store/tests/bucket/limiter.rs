@@ -20,7 +20,7 @@ fn flood(store: &Distant, bucket: &Bucket, class: Class, readers: usize) {
 }
 
 fn arrivals(store: &Distant, key: &str) -> usize {
-    store.weather().arrivals.iter().filter(|arrived| *arrived == key).count()
+    store.behaviour().arrivals.iter().filter(|arrived| *arrived == key).count()
 }
 
 #[tokio::test(start_paused = true)]
@@ -40,11 +40,11 @@ async fn a_write_sent_twice_is_quicker_and_is_sent_once_to_a_busy_store() {
     }
     assert!(env.now() - start - once < once.mul_f64(0.95));
 
-    distant.weather().fault = Fault::Answers(StoreError::Busy);
+    distant.behaviour().fault = Fault::Answers(StoreError::Busy);
     assert!(bucket.get("once/0", Part::Whole, Class::Lease).await.is_err());
-    distant.weather().fault = Fault::None;
+    distant.behaviour().fault = Fault::None;
     put_hedged("busy").await;
-    assert_eq!(distant.weather().arrivals.iter().filter(|key| *key == "busy").count(), 1);
+    assert_eq!(distant.behaviour().arrivals.iter().filter(|key| *key == "busy").count(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -53,13 +53,13 @@ async fn only_what_is_safe_is_repeated() {
     let bucket = store.bucket();
     let put = async |key, class| bucket.put(key, vec![], Condition::Absent, class).await;
     for (fault, keys) in [(Fault::LosesAnswers, ["a", "b"]), (Fault::Hangs, ["c", "d"])] {
-        store.weather().fault = fault;
+        store.behaviour().fault = fault;
         assert!(matches!(put(keys[0], Class::Waiting).await, Err(StoreError::Unknown(_))));
         bucket.list(keys[1], None, Class::Waiting).await.unwrap_err();
         assert_eq!(keys.map(|key| arrivals(&store, key)), [1, 3]);
     }
 
-    store.weather().fault = Fault::Answers(StoreError::Busy);
+    store.behaviour().fault = Fault::Answers(StoreError::Busy);
     assert_eq!(put("lease", Class::Lease).await, Err(StoreError::Busy));
     let start = store.env.now();
     assert_eq!(put("busy", Class::Waiting).await, Err(StoreError::Busy));
@@ -71,13 +71,13 @@ async fn only_what_is_safe_is_repeated() {
 #[tokio::test(start_paused = true)]
 async fn under_a_limit_waiting_calls_go_first_and_suspends_keep_a_share() {
     let store = Distant::new(1);
-    store.weather().limit = Some((ms(5), ms(100)));
+    store.behaviour().limit = Some((ms(5), ms(100)));
     let bucket = store.bucket();
     for class in [Class::Waiting, Class::Suspend, Class::Background] {
         flood(&store, &bucket, class, 100);
     }
     store.env.sleep(ms(1000)).await;
-    store.weather().arrivals.clear();
+    store.behaviour().arrivals.clear();
     store.env.sleep(ms(10_000)).await;
     let [waiting, suspend, background] =
         ["Waiting", "Suspend", "Background"].map(|key| arrivals(&store, key));
@@ -107,7 +107,7 @@ async fn full_queues_refuse_at_once_and_hold_up_no_lease() {
 async fn dropped_calls_give_their_places_back() {
     let store = Distant::new(1);
     let bucket = store.bucket();
-    store.weather().fault = Fault::Hangs;
+    store.behaviour().fault = Fault::Hangs;
     for round in 1..=3 {
         let calls = join_all((0..2000).map(|_| bucket.get("k", Part::Whole, Class::Suspend)));
         store.env.timeout(ms(10), calls).await.unwrap_err();
@@ -125,10 +125,10 @@ async fn service_is_back_soon_after_a_minute_of_any_outage() {
     ] {
         let store = Distant::new(1);
         let bucket = store.bucket();
-        store.weather().fault = fault;
+        store.behaviour().fault = fault;
         flood(&store, &bucket, Class::Waiting, 500);
         store.env.sleep(ms(60_100)).await;
-        store.weather().fault = Fault::None;
+        store.behaviour().fault = Fault::None;
         let start = store.env.now();
         for outcome in join_all((0..100).map(|_| bucket.list("k/", None, Class::Waiting))).await {
             outcome.unwrap();
@@ -149,7 +149,7 @@ async fn a_large_write_that_someone_waits_for_passes_the_suspends_that_are_queue
     };
     join_all([Class::Suspend; 30].into_iter().chain([Class::Waiting]).map(put)).await;
     // Four fill the initial limit.
-    assert_eq!(store.weather().arrivals.iter().position(|key| key == "Waiting"), Some(4));
+    assert_eq!(store.behaviour().arrivals.iter().position(|key| key == "Waiting"), Some(4));
 }
 
 #[tokio::test(start_paused = true)]
@@ -162,7 +162,7 @@ async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_overloaded
         if was_once_quick {
             read().await;
         }
-        store.weather().slower_reads = ms(500);
+        store.behaviour().slower_reads = ms(500);
         let wake = async |_| {
             let Ok(_permit) = bucket.limiter().admit(Work::Wake, 1 << 20).await else {
                 return false;
@@ -178,7 +178,7 @@ async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_overloaded
 #[tokio::test(start_paused = true)]
 async fn a_lease_is_renewed_though_the_other_calls_connections_hang() {
     let crowded = Distant::new(1);
-    crowded.weather().fault = Fault::Hangs;
+    crowded.behaviour().fault = Fault::Hangs;
     let bucket = crowded.bucket().with_leases_through(Arc::new(MemoryBackend::default()));
     bucket.put("lease", Vec::new(), Condition::Absent, Class::Lease).await.unwrap();
     bucket.get("lease", Part::Whole, Class::Lease).await.unwrap();

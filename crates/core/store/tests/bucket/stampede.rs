@@ -58,7 +58,7 @@ async fn call(store: &Distant, limiter: Option<&Bucket>) {
 
 async fn stampede(seed: u64, hosts: usize, burst: Duration, limited: bool) -> Outcome {
     let store = Distant::new(seed);
-    store.weather().limit = Some((ms(1), burst));
+    store.behaviour().limit = Some((ms(1), burst));
     let buckets: Vec<Bucket> = (0..hosts).map(|_| store.bucket()).collect();
     let outcome = Arc::new(Mutex::default());
     for bucket in &buckets {
@@ -73,7 +73,7 @@ async fn stampede(seed: u64, hosts: usize, burst: Duration, limited: bool) -> Ou
     };
     join_all((0..MACHINES).map(wake)).await;
     store.env.cancel();
-    let (slow_downs, last_wake) = (store.weather().slow_downs, store.env.now() - start);
+    let (slow_downs, last_wake) = (store.behaviour().slow_downs, store.env.now() - start);
     Outcome { slow_downs, last_wake, ..outcome.lock().clone() }
 }
 

@@ -110,14 +110,19 @@ fn a_sweep_of_memory_neither_swells_the_set_nor_displaces_it() {
 proptest! {
     #[test]
     fn any_saved_hints_give_a_sound_plan(
-        runs in vec((prop_oneof![0..600_u64, any::<u64>()], prop_oneof![0..9_u32, any::<u32>()]), 0..9),
+        runs in vec(
+            (prop_oneof![0..600_u64, any::<u64>()], prop_oneof![0..9_u32, any::<u32>()]),
+            0..9,
+        ),
         (wakes, drift_wakes) in any::<(u8, u8)>(),
         levels in vec(any::<u8>(), 0..20),
         used in vec(0..512_u64, 0..30),
     ) {
-        let runs: Vec<_> = runs.into_iter().map(|(first, count)| PageRun { first, count }).collect();
+        let runs: Vec<_> =
+            runs.into_iter().map(|(first, count)| PageRun { first, count }).collect();
         let fingerprint = WorkingSet::load(&runs, &History::default(), 512).save().1.fingerprint;
-        let set = WorkingSet::load(&runs, &History { wakes, drift_wakes, fingerprint, levels }, 512);
+        let history = History { wakes, drift_wakes, fingerprint, levels };
+        let set = WorkingSet::load(&runs, &history, 512);
         for set in [set.learn(&used.into_iter().collect(), 512), set] {
             let pages: Vec<u64> = set.plan().map(|(page, _)| page).collect();
             prop_assert!(pages.is_sorted_by(|a, b| a < b) && pages.iter().all(|&page| page < 512));
