@@ -37,13 +37,29 @@ pub use oracle::{Trouble, Violation};
 pub use workload::name;
 pub use world::{Fault, Host, Outcome, Setup, World, ways};
 
+/// Draws a fleet of 1 to 40 hosts. Most are small, because a small fleet is quick to simulate and
+/// its faults meet each other more often.
+fn draw_fleet_size(chance: &Chance) -> usize {
+    let hosts = match chance.within(0..100) {
+        0..90 => chance.one_of([1, 2, 2, 3, 3, 3, 4, 5]),
+        90..96 => chance.within(6..17),
+        _ => chance.within(17..41),
+    };
+    hosts as usize
+}
+
 /// Runs the simulation of `seed`: calls under faults, and then the demand that all comes right.
 /// A safeguard that is `removed` is a planted bug.
 pub fn simulate(seed: u64, removed: Option<Safeguard>) -> Outcome {
+    simulate_fleet(seed, None, removed)
+}
+
+/// As [`simulate`], but with this many `hosts` if that is given, whatever the seed draws.
+pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard>) -> Outcome {
     let chance = Chance::new(seed);
     let is_crowded = chance.percent(15);
     let setup = Setup {
-        hosts: chance.one_of([1, 2, 2, 3, 3, 3, 4, 5]),
+        hosts: hosts.unwrap_or(draw_fleet_size(&chance)),
         slots: if is_crowded { chance.within(1..5) as u32 } else { 1000 },
         is_crowded,
         cache_pages: chance.one_of([16, 256, 4096]),

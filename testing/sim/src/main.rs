@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, ValueEnum};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use roost_sim::{Outcome, simulate};
+use roost_sim::{Outcome, simulate_fleet};
 use roost_types::Safeguard;
 
 /// Run Roost's fleet under faults, in virtual time, and check every promise
@@ -35,6 +35,9 @@ struct Args {
     /// How many seeds to run at once [default: one for each core]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
+    /// Start every fleet with this many hosts [default: each seed draws 1 to 40]
+    #[arg(long, value_name = "N")]
+    hosts: Option<NonZero<usize>>,
     /// Plant a bug, to see it caught
     #[arg(long)]
     without: Option<Removed>,
@@ -99,7 +102,7 @@ fn main() -> ExitCode {
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|it| seeds.contains(it)) {
             SEED.set(seed);
-            let outcome = simulate(seed, removed);
+            let outcome = simulate_fleet(seed, args.hosts.map(NonZero::get), removed);
             if let Some(violation) = &outcome.violation {
                 bar.suspend(|| println!("seed {seed}: {violation}"));
             }

@@ -13,7 +13,8 @@ use crate::network::NetworkFault;
 use crate::oracle::Trouble;
 use crate::world::{Host, World, ways};
 
-const MAX_HOSTS: usize = 7;
+/// How many hosts may join a fleet, beyond those that it began with.
+const MAX_JOINED_HOSTS: usize = 4;
 
 /// Which faults one simulation has.
 #[derive(Clone, Debug)]
@@ -149,7 +150,7 @@ impl Striker<'_> {
             Blow::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),
             Blow::WallClock => host.process.jump_wall_clock(),
             Blow::Terminate | Blow::Drain => self.maintain(blow, &host).await?,
-            Blow::Join if world.hosts().len() < MAX_HOSTS => drop(world.add_host()),
+            Blow::Join if world.hosts().len() < world.setup.hosts + MAX_JOINED_HOSTS => drop(world.add_host()),
             Blow::Join => {}
         }
         tracing::info!(?blow, host = %host.name, "a fault is over");
