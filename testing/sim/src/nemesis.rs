@@ -150,7 +150,9 @@ impl Striker<'_> {
             Blow::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),
             Blow::WallClock => host.process.jump_wall_clock(),
             Blow::Terminate | Blow::Drain => self.maintain(blow, &host).await?,
-            Blow::Join if world.hosts().len() < world.setup.hosts + MAX_JOINED_HOSTS => drop(world.add_host()),
+            Blow::Join if world.hosts().len() < world.setup.hosts + MAX_JOINED_HOSTS => {
+                drop(world.add_host())
+            }
             Blow::Join => {}
         }
         tracing::info!(?blow, host = %host.name, "a fault is over");

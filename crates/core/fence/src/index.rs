@@ -7,8 +7,10 @@
 //! An intent record is empty at first, and is given a body once its birth has landed. That tells a
 //! creation which was cut short from a log which has been lost.
 
+use std::collections::BTreeSet;
+
 use roost_store::{Class, Condition, Part, StoreError};
-use roost_types::{Epoch, Kind, LogName, Position};
+use roost_types::{Epoch, Kind, LogName, Name, Position};
 
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Record, State, Tombstone};
@@ -28,6 +30,19 @@ pub struct Intent {
 pub struct Shard(pub u8);
 
 impl Shard {
+    /// How many shards there are.
+    pub const COUNT: usize = 1 << u8::BITS;
+
+    /// Every shard, in order.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..=u8::MAX).map(Self)
+    }
+
+    /// The shard that has every intent record of `name`.
+    pub fn of(name: &Name) -> Self {
+        Self(blake3::hash(name.as_str().as_bytes()).as_bytes()[0])
+    }
+
     /// What the keys of its intent records start with.
     pub fn prefix(self) -> String {
         format!("index/{:x}/{:x}/", self.0 >> 4, self.0 & 15)
@@ -37,7 +52,7 @@ impl Shard {
 impl Intent {
     /// The shard that has every intent record of this name.
     pub fn shard(&self) -> Shard {
-        Shard(blake3::hash(self.log.name.as_str().as_bytes()).as_bytes()[0])
+        Shard::of(&self.log.name)
     }
 
     /// Its key.
@@ -105,22 +120,39 @@ impl Fence {
         Ok(())
     }
 
-    /// The intent records of one shard, or of all.
+    /// The intent records of `shards`, sorted.
+    ///
+    /// Each page is asked for at the next of `shards` that has not been read to its end. So a small
+    /// index takes one call however many shards are wanted, and a large one about a call for each.
     pub async fn intents(
         &self,
-        shard: Option<Shard>,
+        shards: &BTreeSet<Shard>,
         class: Class,
     ) -> Result<Vec<Intent>, FenceError> {
-        let prefix = shard.map_or_else(|| "index/".to_owned(), Shard::prefix);
-        let listed = self.bucket.list_all(&prefix, class).await?;
-        let intents = listed.iter().filter_map(|object| {
-            let intent = Intent::parse(&object.key);
-            if intent.is_none() {
-                self.warn_of(&object.key, "it is not an intent record, and is skipped");
+        let (mut intents, mut after) = (Vec::new(), String::new());
+        'listing: for prefix in shards.iter().map(|shard| shard.prefix()) {
+            if after < prefix {
+                after.clone_from(&prefix);
             }
-            intent
-        });
-        Ok(intents.collect())
+            while after.starts_with(&prefix) {
+                let page = self.bucket.list("index/", Some(&after), class).await?;
+                for object in &page.objects {
+                    match Intent::parse(&object.key) {
+                        Some(intent) if shards.contains(&intent.shard()) => intents.push(intent),
+                        Some(_) => {}
+                        None => {
+                            self.warn_of(&object.key, "it is not an intent record, and is skipped")
+                        }
+                    }
+                }
+                match page.objects.last() {
+                    Some(last) if page.more => after.clone_from(&last.key),
+                    _ => break 'listing,
+                }
+            }
+        }
+        intents.sort();
+        Ok(intents)
     }
 
     /// What became of whichever birth was attempted at `intent`.

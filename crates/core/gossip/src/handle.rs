@@ -197,7 +197,7 @@ impl Gossip {
     /// for some seconds. Whoever retired the incarnation may never have seen it, say across a partition:
     /// look it up in the bucket, and publish what is there. The same goes for a row that was only
     /// learned, from an owner that has ended since, and for one whose successor has not come.
-    pub fn take_lost(&self) -> Option<LogName> {
+    pub fn take_doubtful(&self) -> Option<LogName> {
         self.0.step(|protocol, now| {
             let has_ended = |incarnation| protocol.fates.get(incarnation).is_some();
             protocol
@@ -271,8 +271,8 @@ impl Gossip {
 
     /// The rows of an `author` that has ended which perhaps only this host has, because earlier
     /// ones never came. Nobody else would know to take them over.
-    pub fn stranded_rows(&self, author: IncarnationId) -> Vec<Row> {
-        self.0.read().replica.stranded_rows(author)
+    pub fn rows_after_gap(&self, author: IncarnationId) -> Vec<Row> {
+        self.0.read().replica.rows_after_gap(author)
     }
 
     /// How many machines are in view, and a digest of their settings, owners and epochs.

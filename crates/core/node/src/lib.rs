@@ -8,7 +8,8 @@
 //! | `placement` | which host gets a new machine, and whether the fleet is full |
 //! | `failure_detector` | whether another host is dead, slow or cut off |
 //! | `api`, `console`, `create`, `damaged`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
-//! | `background` | what nobody is waiting for: rescue, balance, collection |
+//! | `reconcile` | which rows to read from the bucket again, which orphans to rescue, what is garbage |
+//! | `background` | what else nobody is waiting for: draining, balance, raising the format |
 
 mod api;
 mod background;
@@ -22,6 +23,7 @@ mod node;
 mod ranking;
 mod rate_limit;
 mod recent;
+mod reconcile;
 mod replica;
 mod routing;
 mod tuning;

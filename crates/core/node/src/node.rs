@@ -19,7 +19,7 @@ use crate::local::LocalIncarnation;
 use crate::machine::{Admission, Permit};
 use crate::tuning::liveness::LAST_ANSWERS;
 use crate::tuning::routing::NETWORK_DELAY;
-use crate::{background, handler};
+use crate::{background, handler, reconcile};
 
 impl Node {
     /// Takes a lease, however long the bucket is away, and begins to join the fleet.
@@ -41,7 +41,8 @@ impl Node {
     async fn rejoin_when_revoked(self) {
         loop {
             let local = self.local();
-            background::start(&self, &local);
+            reconcile::start(&self, &local);
+            background::start(&local);
             local.lease.over().await;
             local.end().await;
             if self.state.is_leaving.load(SeqCst) {

@@ -80,6 +80,39 @@ fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls
     });
 }
 
+/// A host reports ready only once it lists every machine, and reads few of their logs for that.
+#[test]
+fn a_small_fleet_that_is_wiped_rebuilds_from_shard_snapshots_before_it_is_ready() {
+    scenario_times(1, Setup { slots: 2000, ..steady(3) }, async |world| {
+        let names = create_many(world, 4000).await;
+        world.pass_ms(35_000).await;
+        let calls_before = world.oracle().counted("other calls");
+        restart_all(world);
+        let hosts = world.hosts();
+        let are_ready = || {
+            let ready = hosts.iter().filter_map(|host| host.node()).filter(|it| it.is_ready());
+            ready.inspect(|node| assert_eq!(node.replica().0, names.len())).count() == hosts.len()
+        };
+        assert!(world.until(seconds(10), are_ready).await);
+        let calls = world.oracle().counted("other calls") - calls_before;
+        assert!(calls < names.len() as u64, "{calls} calls are more than one a machine");
+    });
+}
+
+#[test]
+fn an_idle_fleet_with_a_small_index_reads_it_with_one_call_from_each_host() {
+    const HOSTS: u64 = 24;
+    scenario_times(1, steady(HOSTS as usize), async |world| {
+        create_many(world, 50).await;
+        world.pass_ms(35_000).await;
+        let calls_before = world.oracle().counted("other calls");
+        world.pass_ms(60_000).await;
+        // About three scans, each of which lists the index and the shard snapshots.
+        let calls = world.oracle().counted("other calls") - calls_before;
+        assert!(calls < HOSTS * 10, "{calls} calls in a minute");
+    });
+}
+
 #[test]
 fn a_wiped_fleet_lists_its_machines_from_registers_and_none_that_was_deleted() {
     scenario_times(1, steady(20), async |world| {

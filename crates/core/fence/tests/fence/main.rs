@@ -381,7 +381,8 @@ proptest! {
         block_on(async {
             let [host] = hosts();
             host.link.store.put(&key, Vec::new(), Condition::None).await.unwrap();
-            for intent in host.fence.intents(None, CLASS).await.unwrap() {
+            let shards = roost_fence::index::Shard::all().collect();
+            for intent in host.fence.intents(&shards, CLASS).await.unwrap() {
                 assert_eq!(intent.key().rsplit('/').next(), key.rsplit('/').next());
             }
         });

@@ -124,7 +124,7 @@ impl Replica {
     }
 
     /// The rows of `author` that came after entries which have not. They are not passed on.
-    pub fn stranded_rows(&self, author: IncarnationId) -> Vec<Row> {
+    pub fn rows_after_gap(&self, author: IncarnationId) -> Vec<Row> {
         let Some(stream) = self.streams.get(&author) else { return Vec::new() };
         let rows = stream.between(stream.version, Seq::MAX).filter_map(|(_, item)| match item {
             Item::Row(index) | Item::Gone(index) => Some(self.table.at(index).row()),

@@ -91,7 +91,7 @@ async fn a_superseded_row_does_not_win_again_when_the_winners_author_is_retired(
     stays_deleted(&world, 2..5).await;
     assert!(world.all(|gossip| gossip.stats().rows == 0));
     // Its author cannot tell what became of the machine, so it has the bucket asked.
-    assert_eq!(first.gossip.take_lost(), Some(key(1)));
+    assert_eq!(first.gossip.take_doubtful(), Some(key(1)));
     first.gossip.publish(gone(1, 2));
     assert!(world.agree_on(0));
 }
@@ -128,7 +128,7 @@ async fn a_row_that_its_authors_retirer_never_saw_is_reported_lost() {
     world.env.sleep(secs(10)).await;
     let lost = |number| {
         let gossip = world.host(number).gossip;
-        std::iter::from_fn(|| gossip.take_lost()).collect::<Vec<_>>()
+        std::iter::from_fn(|| gossip.take_doubtful()).collect::<Vec<_>>()
     };
     assert_eq!([lost(1), lost(2), lost(3)], [vec![key(2)], vec![], vec![]]);
 }

@@ -334,9 +334,9 @@ async fn a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_l
         world.env.sleep(secs(1)).await;
         assert_eq!(gossip.list(Kind::Machine, None, 9), [machine(1, 1, &world.host(0))]);
     }
-    assert_eq!(gossip.take_lost(), Some(key(1)));
+    assert_eq!(gossip.take_doubtful(), Some(key(1)));
     world.heal();
     world.until(secs(5), "agreement", || world.agree_on(1)).await;
     world.env.sleep(secs(30)).await;
-    assert_eq!((gossip.take_lost(), gossip.stats().hints), (None, 0));
+    assert_eq!((gossip.take_doubtful(), gossip.stats().hints), (None, 0));
 }

@@ -1,35 +1,27 @@
 //! Work that no request is waiting for. Where one host is enough, hashing picks it. Two hosts that
 //! pick differently only waste a little effort, because the bucket settles every race.
 
-mod audit;
 mod balance;
 mod drain;
 mod format;
 mod leave;
-mod registers;
-mod rescue;
-mod roster;
 mod shares;
+mod suspicion;
 
 use std::sync::Arc;
 
 pub use leave::Unsaved;
 pub(crate) use leave::leave;
 
-use crate::api::Node;
 use crate::local::LocalIncarnation;
 use crate::tuning::background::AWAKE_REPORT_EVERY;
 
 /// Starts the background tasks of `local`. They end with it.
-pub(crate) fn start(node: &Node, local: &Arc<LocalIncarnation>) {
-    local.env.spawn(roster::keep(local.clone()));
-    local.env.spawn(roster::serve_probation(local.clone()));
-    local.env.spawn(rescue::watch_the_missing(local.clone()));
-    local.env.spawn(rescue::find_the_lost(local.clone()));
-    local.env.spawn(rescue::adopt_orphans(node.clone(), local.clone()));
+pub(crate) fn start(local: &Arc<LocalIncarnation>) {
+    local.env.spawn(suspicion::serve_probation(local.clone()));
+    local.env.spawn(suspicion::watch_the_missing(local.clone()));
     local.env.spawn(drain::drain_when_told(local.clone()));
     local.env.spawn(balance::run(local.clone()));
-    local.env.spawn(audit::keep(local.clone()));
     local.env.spawn(shares::release_unused(local.clone()));
     local.env.spawn(format::raise(local.clone()));
     local.env.spawn(report_awake(local.clone()));

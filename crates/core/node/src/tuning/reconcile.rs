@@ -1,1 +1,78 @@
-//! Tunables of the replica's reconciliation with the bucket.
+//! The tunables of `reconcile`. No promise of safety rests on them: they trade calls to the bucket
+//! against how soon the replica is right again and garbage is gone.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
+
+// The reconciler.
+
+/// How often a task asks gossip whether there is work for it, which costs no call to the bucket.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a task that has work waits for a rate limit or a peer, or makes way for requests.
+pub const SHORT_PAUSE: Duration = Duration::from_millis(20);
+/// How many rows the whole fleet may look up in a second. A lookup is two or three bucket calls.
+pub const FLEET_LOOKUPS_PER_S: u32 = 3000;
+/// How many lookups one host may have under way. It may have half as many rescues.
+pub const LOOKUPS_AT_ONCE: usize = 64;
+
+// Index scans.
+
+/// How often a host compares its shards of the index with the replica.
+pub const SCAN_INTERVAL: Duration = Duration::from_secs(20);
+/// How soon the first scan comes, and the next after one that failed.
+pub const SCAN_RETRY_INTERVAL: Duration = fraction(SCAN_INTERVAL, 1, 5);
+/// Going through the replica takes longer the larger it is, so it is done less often in proportion.
+pub const REPLICA_WALK_INTERVAL_PER_ROW: Duration = Duration::from_millis(1);
+/// How many rows are read from the replica under one hold of its lock.
+pub const ROWS_PER_PAGE: usize = 200;
+/// A shard with fewer machines than this has no snapshot, since their logs are as quick to read.
+pub const MIN_SNAPSHOT_ROWS: usize = 8;
+
+// Rebuilding the replica when no host has one.
+
+/// How long hosts that start together take to hear of each other, for each host in the fleet.
+pub const MEETING_TIME_PER_HOST: Duration = Duration::from_millis(10);
+/// How many hosts check each shard. It bounds the fleet's listings, however many hosts there are.
+pub const REBUILDERS_PER_SHARD: usize = 16;
+/// How many lookups the fleet makes before its hosts report ready. Later scans make the rest.
+pub const FLEET_REBUILD_LOOKUPS: usize =
+    FLEET_LOOKUPS_PER_S as usize * SCAN_RETRY_INTERVAL.as_secs() as usize;
+
+// Garbage collection.
+
+/// How long a birth may be pending before it is made impossible.
+pub const BIRTH_TIMEOUT: Duration = fraction(PROMISED_WAIT, 3, 2);
+// A create that is within its deadline must not have to start again.
+const _: () = assert!(is_shorter(REQUEST_DEADLINE, BIRTH_TIMEOUT));
+/// How often a tombstone that forks pin is looked at. Normally the last of the forks clears it.
+pub const PINNED_RECHECK_INTERVAL: Duration = fraction(SCAN_INTERVAL, 6, 1);
+/// How far a chain of deleted parents is followed at once.
+pub const MAX_ANCESTORS: usize = 1000;
+/// How many expired tokens the fleet deletes in a second. Each is about a dozen bucket calls.
+pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
+
+// Rescue. A takeover is four or five bucket calls.
+
+/// How many orphans each host takes over in a second, within [`FLEET_RESCUES_PER_S`].
+pub const HOST_RESCUES_PER_S: usize = 5;
+/// The least and the most that the fleet as a whole takes over in a second.
+pub const FLEET_RESCUES_PER_S: RangeInclusive<usize> = 100..=720;
+/// A host that has far more than its share of orphans goes faster, so as to finish in this time.
+pub const RESCUE_DEADLINE: Duration = Duration::from_secs(180);
+/// Each round goes through all rows of dead authors, so rounds are spaced out in proportion.
+pub const RESCUE_INTERVAL_PER_ROW: Duration = fraction(REPLICA_WALK_INTERVAL_PER_ROW, 1, 10);
+
+// Membership.
+
+/// How often a host lists the leases while gossip knows of them all.
+pub const LEASE_LISTING_INTERVAL: Duration = Duration::from_secs(15);
+/// How long gossip is given to reach the holder of a lease, before the host carries on without it.
+pub const MEETING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Every host lists every lease, so a large fleet spaces its listings out to keep to this rate.
+pub const LEASES_LISTED_PER_S: usize = 100;
+/// How many unknown leases are read after one listing. A few lead into gossip, which knows the rest.
+pub const LEASE_READS_AT_ONCE: usize = 12;
+/// How long an ended lease stays in the bucket, and so its host among those that the API lists.
+pub const ENDED_LEASE_RETENTION: Duration = Duration::from_secs(60);

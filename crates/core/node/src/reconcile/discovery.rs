@@ -1,0 +1,161 @@
+//! Keeps gossip's membership in step with the leases in the bucket. A host finds its fleet by
+//! listing them, so there is no seed list and no first host.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_fence::FenceError;
+use roost_fence::lease::LeaseState;
+use roost_gossip::Status;
+use roost_store::Class;
+use roost_types::{Incarnation, IncarnationId, Instant};
+
+use super::index_scan;
+use super::reconciler::Reconciler;
+use crate::local::LocalIncarnation;
+use crate::tuning::reconcile::{
+    ENDED_LEASE_RETENTION, LEASE_LISTING_INTERVAL, LEASE_READS_AT_ONCE, LEASES_LISTED_PER_S,
+    MEETING_TIMEOUT, SHORT_PAUSE,
+};
+
+struct Discovery {
+    local: Arc<LocalIncarnation>,
+    started: Instant,
+    /// The incarnations that this host found in the bucket before gossip knew them.
+    introduced: BTreeMap<IncarnationId, Incarnation>,
+    /// When this host first saw that each lease had ended.
+    ended_since: BTreeMap<IncarnationId, Instant>,
+    /// The leases that could not be parsed. They have not ended, and they give no address.
+    unreadable: BTreeSet<IncarnationId>,
+}
+
+/// Joins the fleet, and then lists the leases again and again for as long as the incarnation lasts.
+pub(super) async fn run(local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
+    let mut discovery = Discovery {
+        local: local.clone(),
+        started: local.env.now(),
+        introduced: BTreeMap::new(),
+        ended_since: BTreeMap::new(),
+        unreadable: BTreeSet::new(),
+    };
+    loop {
+        let mut outcome = discovery.list_leases().await;
+        if outcome.is_ok() && !local.gossip().is_caught_up() {
+            outcome = discovery.catch_up(&reconciler).await.and(outcome);
+        }
+        let is_settled = outcome
+            .inspect_err(|error| tracing::debug!(%error, "cannot list the leases or catch up"));
+        let leases = local.membership.listing().len();
+        let shortest = Duration::from_secs((leases / LEASES_LISTED_PER_S) as u64);
+        let interval = match is_settled {
+            Ok(true) => LEASE_LISTING_INTERVAL.max(shortest),
+            _ if local.gossip().is_caught_up() => MEETING_TIMEOUT.max(shortest),
+            _ => MEETING_TIMEOUT,
+        };
+        local.env.sleep_coarsely(local.env.jitter(interval)).await;
+    }
+}
+
+impl Discovery {
+    /// Lists the leases, and tells gossip which have come and gone. Returns whether gossip already
+    /// knew of every one that can be read.
+    async fn list_leases(&mut self) -> Result<bool, FenceError> {
+        let local = self.local.clone();
+        let gossip = local.gossip();
+        // This is read first, because an incarnation that starts after the listing is not in it.
+        let authors = gossip.authors();
+        let leases = local.membership.list_leases(self.class()).await?;
+        // A listing is only a hint: each lease that it lacks is read before anyone is told.
+        for unlisted in authors.into_iter().filter(|author| !leases.contains_key(author)) {
+            match local.fence.read_lease(unlisted, self.class()).await {
+                Ok(None) => gossip.retire(unlisted),
+                Ok(Some(_)) | Err(FenceError::Unreadable { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.introduced.retain(|id, _| leases.contains_key(id) && !gossip.has_ended(*id));
+        self.ended_since.retain(|id, _| leases.contains_key(id));
+        self.unreadable.retain(|id| leases.contains_key(id));
+
+        let others = leases.keys().copied().filter(|&id| id != local.id());
+        let ended: Vec<_> = others.clone().filter(|&id| gossip.has_ended(id)).collect();
+        let is_settled = self.introduce(&gossip.strangers(others)).await?;
+        for id in ended {
+            self.remove_if_unused(id).await?;
+        }
+        Ok(is_settled)
+    }
+
+    fn class(&self) -> Class {
+        if self.local.gossip().is_caught_up() { Class::Background } else { Class::Waiting }
+    }
+
+    /// Reads some of the `unknown` leases and gives gossip their addresses. Returns whether there
+    /// were no new ones to read.
+    async fn introduce(&mut self, unknown: &[IncarnationId]) -> Result<bool, FenceError> {
+        let local = &self.local;
+        let mut unread: Vec<_> =
+            unknown.iter().filter(|id| !self.introduced.contains_key(id)).collect();
+        let is_settled = unread.iter().all(|id| self.unreadable.contains(id));
+        unread.sort_by_cached_key(|id| (self.unreadable.contains(id), local.env.random()));
+        unread.truncate(LEASE_READS_AT_ONCE);
+        let reads = unread.iter().map(|&&id| local.fence.read_lease(id, self.class()));
+        for (&id, lease) in unread.iter().zip(join_all(reads).await) {
+            if lease.as_ref().is_err_and(FenceError::is_damage) {
+                self.unreadable.insert(*id);
+                continue;
+            }
+            match lease?.map(|lease| lease.record) {
+                Some(lease) if lease.state != LeaseState::Ended => {
+                    drop(self.introduced.insert(*id, lease.incarnation))
+                }
+                _ => local.gossip().announce_ended(*id),
+            }
+        }
+        let found = unknown.iter().filter_map(|id| self.introduced.get(id).cloned());
+        local.gossip().introduce(&found.collect::<Vec<_>>());
+        Ok(is_settled)
+    }
+
+    /// Removes the lease of an ended incarnation once nothing in the replica rests on its rows.
+    async fn remove_if_unused(&mut self, id: IncarnationId) -> Result<(), FenceError> {
+        let (gossip, now) = (self.local.gossip(), self.local.env.now());
+        if now - *self.ended_since.entry(id).or_insert(now) > ENDED_LEASE_RETENTION
+            && gossip.is_first(&id.to_string())
+            && gossip.rows_by(id).is_empty()
+            && let Some(end) = self.local.fence.lease_end(id, Class::Background).await?
+        {
+            self.local.fence.remove_lease(end).await?;
+            gossip.retire(id);
+        }
+        Ok(())
+    }
+
+    /// Copies the replica from a peer, or else rebuilds it from the bucket.
+    async fn catch_up(&self, reconciler: &Reconciler) -> Result<(), FenceError> {
+        let (local, gossip) = (&self.local, self.local.gossip());
+        let mut peers: Vec<_> = self.introduced.values().cloned().collect();
+        peers.retain(|peer| peer.address != local.host.config.address);
+        if gossip.catch_up(&peers).await {
+            return Ok(());
+        }
+        let meet_by = local.env.now() + MEETING_TIMEOUT;
+        let is_met =
+            |peer: &Incarnation| gossip.member(peer.id).is_some_and(|m| m.summary.slots > 0);
+        while local.env.now() < meet_by && !peers.iter().all(is_met) {
+            local.env.sleep(SHORT_PAUSE).await;
+        }
+        // The leases that were read may all have been those of dead hosts, so the members that
+        // gossip has met since are asked too.
+        let members = gossip.members().into_iter().filter(|m| m.status == Status::Alive);
+        let members: Vec<_> =
+            members.map(|m| m.incarnation).filter(|peer| peer.id != local.id()).collect();
+        if !gossip.catch_up(&members).await {
+            index_scan::rebuild(local, reconciler, self.started).await?;
+            gossip.set_caught_up();
+        }
+        Ok(())
+    }
+}

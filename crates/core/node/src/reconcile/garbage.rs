@@ -1,0 +1,151 @@
+//! Garbage collection of what was deleted, of births that were cut short, and of expired tokens.
+//!
+//! The host that deletes something starts to collect it at once. The intent record goes last, so if
+//! that host fails, an index scan finds the record and the [`Collector`] finishes the work.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_fence::index::{BirthOutcome, Intent};
+use roost_fence::log::Tail;
+use roost_fence::record::{State, Tombstone};
+use roost_fence::{Fence, FenceError};
+use roost_store::Class;
+use roost_types::{Instant, Kind, LogName, Position, Row};
+
+use crate::local::LocalIncarnation;
+use crate::rate_limit::RateLimit;
+use crate::tuning::reconcile::{
+    BIRTH_TIMEOUT, FLEET_TOKEN_COLLECTIONS_PER_S, LOOKUPS_AT_ONCE, MAX_ANCESTORS,
+    PINNED_RECHECK_INTERVAL,
+};
+
+/// Why an intent record could not be removed.
+#[derive(Clone, Copy)]
+enum Obstacle {
+    /// Its birth has not landed, and still could.
+    Pending,
+    /// It was deleted, but forks still read its data.
+    Pinned,
+}
+
+/// Collects the intent records that have nothing alive behind them.
+pub(super) struct Collector {
+    local: Arc<LocalIncarnation>,
+    /// The records that had to be left, with the reason and the time at which it was found.
+    deferred: Mutex<BTreeMap<Intent, (Obstacle, Instant)>>,
+}
+
+impl Collector {
+    pub fn new(local: Arc<LocalIncarnation>) -> Self {
+        Self { local, deferred: Mutex::default() }
+    }
+
+    /// Forgets the intent records that are not among `listed`, which is sorted.
+    pub fn retain(&self, listed: &[Intent]) {
+        self.deferred.lock().retain(|intent, _| listed.binary_search(intent).is_ok());
+    }
+
+    /// Whether `intent` was found to be pinned so recently that a lookup would be wasted.
+    pub fn is_pinned(&self, intent: &Intent) -> bool {
+        let now = self.local.env.now();
+        matches!(self.deferred.lock().get(intent),
+            Some(&(Obstacle::Pinned, since)) if now - since <= PINNED_RECHECK_INTERVAL)
+    }
+
+    /// Makes a birth impossible if it has been pending for too long. A later scan then collects it.
+    pub async fn on_pending(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
+        let (fence, now) = (&self.local.fence, self.local.env.now());
+        let since =
+            self.deferred.lock().entry(intent.clone()).or_insert((Obstacle::Pending, now)).1;
+        if now - since > BIRTH_TIMEOUT {
+            fence.check_birth(intent, class).await?;
+            fence.abort_birth(intent, class).await?;
+        }
+        Ok(())
+    }
+
+    /// Collects what is left of the life that began at `intent`. Its log now ends in `tail`.
+    pub async fn on_over(&self, intent: &Intent, tail: Tail) -> Result<(), FenceError> {
+        let local = &self.local;
+        // A host that is rebuilding its replica is not ready yet, and must not wait for this.
+        if !local.gossip().is_caught_up() {
+            return Ok(());
+        }
+        if intent.log.kind != Kind::Machine {
+            collect_life_that_ended_at(&local.fence, intent).await?;
+        }
+        if !collect_with_ancestors(&local.fence, intent, &tail).await? {
+            self.deferred.lock().insert(intent.clone(), (Obstacle::Pinned, local.env.now()));
+        }
+        Ok(())
+    }
+}
+
+/// Deletes those of `rows` that are expired tokens. The next scan finds any that this fails on.
+pub(super) async fn collect_expired_tokens(local: &Arc<LocalIncarnation>, rows: Vec<Row>) {
+    let now_unix_ms = local.host.parts.bucket.unix_time_ms();
+    let has_expired = |row: &Row| {
+        crate::api::tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms)
+    };
+    let expired = rows.into_iter().filter(has_expired).map(|row| row.key).collect();
+    let collect = |log| async { drop(local.clone().revoke_token(log, Class::Background).await) };
+    let limit = RateLimit::share(FLEET_TOKEN_COLLECTIONS_PER_S, local.membership.live_hosts(), 1);
+    limit.for_each(&local.env, expired, LOOKUPS_AT_ONCE, collect).await;
+}
+
+impl LocalIncarnation {
+    /// Begins to collect what was just deleted. If that is cut short, an index scan finishes it.
+    pub fn collect_deleted(&self, log: LogName, birth: Position) {
+        let (fence, intent) = (self.fence.clone(), Intent { log, position: birth });
+        self.env.spawn(async move {
+            let Ok(BirthOutcome::Over(tail)) =
+                fence.birth_outcome(&intent, Class::Background).await
+            else {
+                return;
+            };
+            let is_pinned =
+                matches!(collect_with_ancestors(&fence, &intent, &tail).await, Ok(false));
+            // Forks keep the birth's intent record in the index. If it stood alone there, a scan
+            // would take a row from before the delete to be right, so the tombstone gets one too.
+            if is_pinned && tail.record.birth().is_none() {
+                let tombstone = Intent { log: intent.log, position: tail.record.position };
+                let _ = fence.write_intent(&tombstone, Class::Background).await;
+            }
+        });
+    }
+}
+
+/// If `intent` belongs to a delete, clears the life that the delete ended, with that life's intent
+/// record. That must go first: if it alone were left, a scan would take a stale row to be right.
+async fn collect_life_that_ended_at(fence: &Fence, intent: &Intent) -> Result<(), FenceError> {
+    let log = fence.log(intent.log.clone());
+    let entry = log.read_if_sound(intent.position, Class::Background).await?;
+    if let Some(State::Tombstone(Tombstone { birth: Some(birth), .. })) = entry.map(|it| it.state) {
+        let born = Intent { log: intent.log.clone(), position: birth.position };
+        if let BirthOutcome::Over(tail) = fence.birth_outcome(&born, Class::Background).await? {
+            fence.collect_life(&born, &tail).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Clears a tombstone, and then those of the ancestors that only it had pinned. Returns false if
+/// forks still pin the first one.
+async fn collect_with_ancestors(
+    fence: &Fence,
+    intent: &Intent,
+    tail: &Tail,
+) -> Result<bool, FenceError> {
+    let mut cleared = fence.collect_life(intent, tail).await?;
+    let is_done = cleared.done;
+    for _ in 0..MAX_ANCESTORS {
+        let Some(parent) = cleared.parent.take() else { break };
+        // The bucket is asked and not the replica, since the name may be another machine's by now.
+        if let BirthOutcome::Over(tail) = fence.birth_outcome(&parent, Class::Background).await? {
+            cleared = fence.collect_life(&parent, &tail).await?;
+        }
+    }
+    Ok(is_done)
+}

@@ -1,0 +1,188 @@
+//! The queue of rows that are in doubt, and the lookup that brings each one up to its log.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::stream::{self, Stream, StreamExt};
+use parking_lot::Mutex;
+use roost_fence::FenceError;
+use roost_fence::index::{BirthOutcome, Intent, Shard};
+use roost_store::Class;
+use roost_types::{LogName, Position};
+
+use super::garbage::Collector;
+use crate::local::LocalIncarnation;
+use crate::rate_limit::RateLimit;
+use crate::tuning::reconcile::{FLEET_LOOKUPS_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL, SHORT_PAUSE};
+
+/// A row to be checked against its log.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Lookup {
+    log: LogName,
+    /// The position in the intent record that raised the doubt, if one did.
+    intent: Option<Position>,
+}
+
+impl From<LogName> for Lookup {
+    fn from(log: LogName) -> Self {
+        Self { log, intent: None }
+    }
+}
+
+impl From<Intent> for Lookup {
+    fn from(intent: Intent) -> Self {
+        Self { log: intent.log, intent: Some(intent.position) }
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The oldest first, each with the stamp that its row had when it was queued.
+    waiting: VecDeque<(Lookup, Option<Position>)>,
+    /// The lookups that are waiting or under way. None is queued twice, which bounds the queue.
+    open: BTreeSet<Lookup>,
+}
+
+/// Reads rows from the bucket again, at a limited rate.
+///
+/// A lookup that fails is not repeated. Its source finds the row again, or the next index scan does.
+pub(super) struct Reconciler {
+    local: Arc<LocalIncarnation>,
+    queue: Mutex<Queue>,
+    /// The limit for the whole fleet. This host may use the part that goes with its shards.
+    rate_limit: RateLimit,
+    own_shards: AtomicUsize,
+    /// Is given the intent records that turn out to have nothing alive behind them.
+    pub collector: Collector,
+}
+
+impl Reconciler {
+    pub fn new(local: Arc<LocalIncarnation>) -> Self {
+        Self {
+            collector: Collector::new(local.clone()),
+            local,
+            queue: Mutex::default(),
+            // The burst is two lookups for each shard.
+            rate_limit: RateLimit::new(FLEET_LOOKUPS_PER_S, 2 * Shard::COUNT as u32),
+            own_shards: AtomicUsize::new(0),
+        }
+    }
+
+    /// Sets this host's part of the rate limit. That goes by shards and not by hosts, because
+    /// hashing gives some hosts of a large fleet four shards and others none.
+    pub fn set_own_shards(&self, count: usize) {
+        self.own_shards.store(count, Relaxed);
+    }
+
+    /// Queues `lookups`, except those that are open already.
+    pub fn enqueue(&self, lookups: impl IntoIterator<Item = impl Into<Lookup>>) {
+        for lookup in lookups.into_iter().map(Into::into) {
+            let stamp = self.stamp(&lookup);
+            let mut queue = self.queue.lock();
+            if queue.open.insert(lookup.clone()) {
+                queue.waiting.push_back((lookup, stamp));
+            }
+        }
+    }
+
+    /// Serves the queue for as long as the incarnation lasts, once the replica has caught up.
+    pub async fn run(self: Arc<Self>) {
+        let serve = |lookup| async {
+            if let Err(error) = self.serve(lookup, Class::Background).await {
+                tracing::debug!(%error, "cannot look a row up");
+            }
+        };
+        let lookups =
+            stream::repeat(()).then(|()| self.await_round()).flat_map(|()| self.admitted());
+        lookups.boxed().for_each_concurrent(LOOKUPS_AT_ONCE, serve).await;
+    }
+
+    /// Waits until this host may next do lookups, and queues the rows that gossip has come to doubt.
+    async fn await_round(&self) {
+        let local = &self.local;
+        loop {
+            local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
+            if local.gossip().is_caught_up()
+                && local.lease.is_live()
+                && !local.machines.is_closing()
+            {
+                return self.enqueue(std::iter::from_fn(|| local.gossip().take_doubtful()));
+            }
+        }
+    }
+
+    /// Serves the queue now, for a host that is not ready until this is done. It stops after
+    /// `limit` lookups, and returns how many it made. It fails if any of them did.
+    pub async fn drain(&self, limit: usize) -> Result<usize, FenceError> {
+        let lookups = self.admitted().take(limit).map(|it| self.serve(it, Class::Suspend));
+        let outcomes: Vec<_> = lookups.buffer_unordered(LOOKUPS_AT_ONCE).collect().await;
+        outcomes.into_iter().try_fold(0, |made, outcome| outcome.map(|()| made + 1))
+    }
+
+    /// Forgets the lookups that are waiting.
+    pub fn clear(&self) {
+        let Queue { waiting, open } = &mut *self.queue.lock();
+        for (lookup, _) in waiting.drain(..) {
+            open.remove(&lookup);
+        }
+    }
+
+    fn stamp(&self, lookup: &Lookup) -> Option<Position> {
+        self.local.gossip().get(&lookup.log).map(|row| row.stamp)
+    }
+
+    /// Yields lookups as fast as the rate limit admits them, and ends when the queue is empty.
+    fn admitted(&self) -> impl Stream<Item = Lookup> {
+        stream::unfold((), move |()| async move {
+            let (lookup, env) = (self.pop()?, &self.local.env);
+            let parts = Shard::COUNT / self.own_shards.load(Relaxed).max(1);
+            while !self.rate_limit.spend_as_one_of(parts, env.now()) {
+                env.sleep(SHORT_PAUSE).await;
+            }
+            Some((lookup, ()))
+        })
+    }
+
+    /// Takes the next lookup whose row has not changed while it waited. Many hosts often doubt the
+    /// same row, and the first to publish it spares the others their lookups.
+    fn pop(&self) -> Option<Lookup> {
+        loop {
+            let (lookup, stamp) = self.queue.lock().waiting.pop_front()?;
+            if self.stamp(&lookup) == stamp {
+                return Some(lookup);
+            }
+            self.queue.lock().open.remove(&lookup);
+        }
+    }
+
+    async fn serve(&self, lookup: Lookup, class: Class) -> Result<(), FenceError> {
+        let outcome = self.reconcile(&lookup, class).await;
+        let was_open = self.queue.lock().open.remove(&lookup);
+        assert!(was_open, "only a lookup that was queued is served");
+        // Trying again does not mend damage, and the fence has already logged it.
+        outcome.or_else(|error| if error.is_damage() { Ok(()) } else { Err(error) })
+    }
+
+    /// Brings one row up to the end of its log.
+    async fn reconcile(&self, lookup: &Lookup, class: Class) -> Result<(), FenceError> {
+        let (local, log) = (&self.local, &lookup.log);
+        let tail = match lookup.intent.map(|position| Intent { log: log.clone(), position }) {
+            None => local.fence.log(log.clone()).tail(class).await?,
+            Some(intent) => match local.fence.birth_outcome(&intent, class).await? {
+                BirthOutcome::Alive(tail) => Some(tail),
+                BirthOutcome::Pending => return self.collector.on_pending(&intent, class).await,
+                BirthOutcome::Over(tail) => {
+                    // This publishes a deletion only if the replica still has what was deleted.
+                    local.replica.observe(log, &tail.record);
+                    return self.collector.on_over(&intent, tail).await;
+                }
+            },
+        };
+        // If a live host has published the same row already, this changes nothing.
+        if let Some(tail) = tail {
+            local.gossip().publish(tail.record.row(log));
+        }
+        Ok(())
+    }
+}
