@@ -71,6 +71,13 @@ fn a_fleet_whose_hosts_are_all_leaving_is_not_called_full() {
         let leave = futures::future::join_all(hosts.iter().map(|host| world.terminate(host)));
         let (_, refused) = futures::join!(leave, async {
             world.pass_ms(1).await;
+            // The scheduler may hold a host up for some milliseconds before it handles its signal.
+            let is_leaving = |node: roost_node::Node| {
+                let own = node.hosts().into_iter().find(|it| it.name == *node.name());
+                own.is_some_and(|it| it.status == roost_node::HostStatus::Draining)
+            };
+            let are_leaving = || hosts.iter().all(|host| host.node().is_some_and(is_leaving));
+            assert!(world.until(seconds(1) / 100, are_leaving).await);
             world.call_at(&hosts[0], create(0).of(&name("more"))).await
         });
         assert!(refused.is_err() && code(&refused) != Some(Code::FleetFull), "{refused:?}");
