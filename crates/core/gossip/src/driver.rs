@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -16,17 +15,9 @@ use tokio::sync::Notify;
 use crate::message::{Fleet, Id, Reply, Request, Seq, size_of};
 use crate::meters::Meters;
 use crate::protocol::Protocol;
-
-/// How long a newcomer looks for a host to copy from, and how many it asks.
-const SEARCH_TIME: Duration = Duration::from_millis(1500);
-const MAX_ASKED: usize = 24;
-/// How long it waits for an answer before it asks another host as well.
-const ASK_NEXT_AFTER: Duration = Duration::from_millis(60);
-const MAX_SOURCES: usize = 3;
-const PAGE_BYTES: usize = 64 << 10;
-const PAGE_TIME: Duration = Duration::from_secs(2);
-/// Enough for ten million rows.
-const MAX_PAGES: usize = 4096;
+use crate::tuning::{
+    MAX_COPY_ATTEMPTS, MAX_HOSTS_ASKED, MAX_PAGES, PAGE_BYTES, PAGE_TIMEOUT, SEARCH_TIMEOUT,
+};
 
 struct State {
     protocol: Protocol,
@@ -34,7 +25,7 @@ struct State {
     wake_at: Instant,
 }
 
-/// The protocol, and the world around it.
+/// Owns the protocol, feeds it events and carries out its effects.
 pub struct Driver {
     env: Env,
     network: Arc<dyn Network>,
@@ -44,7 +35,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// The driver runs until `env` is cancelled.
+    /// Starts the driver, which runs until `env` is cancelled.
     pub fn start(env: Env, network: Arc<dyn Network>, incarnation: Incarnation) -> Arc<Self> {
         let protocol = Protocol::new(incarnation, env.random(), env.now());
         let state = RwLock::new(State { protocol, wake_at: env.now() });
@@ -55,11 +46,11 @@ impl Driver {
             sooner: Notify::new(),
             meters: Meters::register(),
         });
-        driver.env.spawn(driver.clone().keep_time());
+        driver.env.spawn(driver.clone().run_timers());
         driver
     }
 
-    async fn keep_time(self: Arc<Self>) {
+    async fn run_timers(self: Arc<Self>) {
         loop {
             self.step(Protocol::on_time);
             let wake_at = {
@@ -165,12 +156,12 @@ impl Driver {
             let protocol = self.read();
             let may_answer = |incarnation: &&Incarnation| {
                 incarnation.address != protocol.me.address
-                    && protocol.fates.get(incarnation.id).is_none()
+                    && protocol.departures.get(incarnation.id).is_none()
             };
             peers.iter().filter(may_answer).collect()
         };
         candidates.sort_by_cached_key(|_| self.env.random());
-        for _ in 0..MAX_SOURCES {
+        for _ in 0..MAX_COPY_ATTEMPTS {
             let Some((source, fleet)) = self.find_source(&mut candidates).await else { break };
             self.step(|protocol, now| protocol.on_fleet(fleet, now));
             if copy.rows_from(source).await {
@@ -183,15 +174,15 @@ impl Driver {
 
     /// Asks one candidate after another, without waiting long for any. Those asked are removed.
     async fn find_source(&self, candidates: &mut Vec<&Incarnation>) -> Option<(SocketAddr, Fleet)> {
-        let deadline = self.env.now() + SEARCH_TIME;
+        let deadline = self.env.now() + SEARCH_TIMEOUT;
         let (mut asking, mut asked) = (FuturesUnordered::new(), 0);
         loop {
             let (next, myself) = {
                 let protocol = self.read();
-                let status = |&index: &usize| protocol.roster.status(candidates[index].id);
+                let status = |&index: &usize| protocol.members.status(candidates[index].id);
                 ((0..candidates.len()).min_by_key(status), protocol.myself())
             };
-            let next = next.filter(|_| asked < MAX_ASKED && self.env.now() < deadline);
+            let next = next.filter(|_| asked < MAX_HOSTS_ASKED && self.env.now() < deadline);
             if let Some(index) = next {
                 let peer = candidates.swap_remove(index).address;
                 asked += 1;
@@ -199,8 +190,9 @@ impl Driver {
                     (peer, self.call(peer, Request::Join(myself), deadline).await)
                 });
             }
-            let patience = if next.is_some() { ASK_NEXT_AFTER } else { SEARCH_TIME };
-            match self.env.timeout(patience, asking.next()).await {
+            let wait =
+                if next.is_some() { SEARCH_TIMEOUT / MAX_HOSTS_ASKED } else { SEARCH_TIMEOUT };
+            match self.env.timeout(wait, asking.next()).await {
                 Ok(Some((peer, Some(Reply::Fleet(fleet))))) => return Some((peer, fleet)),
                 Ok(None) => return None,
                 Ok(Some(_)) | Err(_) => {}
@@ -227,7 +219,8 @@ impl Copying {
         for _ in 0..MAX_PAGES {
             let mut versions: Vec<_> = driver.read().versions().collect();
             versions.extend(refused.iter().map(|(&author, &all)| (author.into(), all)));
-            let request = driver.call(peer, Request::Page(versions), driver.env.now() + PAGE_TIME);
+            let request =
+                driver.call(peer, Request::Page(versions), driver.env.now() + PAGE_TIMEOUT);
             let Some(Reply::Page { deltas, more }) = request.await else { return false };
             for delta in &deltas {
                 let author = IncarnationId::from(delta.author);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_types::{Env, Incarnation, IncarnationId, Kind, LogName, Name, Network, Row, Value};
 
+use crate::departures::Stage;
 use crate::driver::Driver;
-use crate::fates::Fate;
 use crate::{Member, Status, Summary, hash};
 
 /// One host's part in gossip. It lasts as long as the process, through any number of incarnations.
@@ -23,7 +23,7 @@ pub struct Stats {
     pub rows: usize,
     /// Gone rows held.
     pub gone_rows: usize,
-    /// Rows that were learned, and that gossip has not brought yet.
+    /// Rows that came from [`Gossip::learn`], and that gossip has not brought yet.
     pub hints: usize,
     /// This host's rows that have not been sent yet.
     pub delayed_rows: usize,
@@ -56,7 +56,7 @@ impl Gossip {
         self.0.on_call(&request).await
     }
 
-    /// Calls on incarnations whose leases were found in the bucket. Those that were not known are dead
+    /// Contacts incarnations whose leases were found in the bucket. Those that were not known are dead
     /// members until they have been heard from.
     pub fn introduce(&self, incarnations: &[Incarnation]) {
         self.0.step(|protocol, now| protocol.introduce(incarnations, now));
@@ -81,42 +81,42 @@ impl Gossip {
     /// Every member: this host, the others, and the dead that have not been retired.
     pub fn members(&self) -> Vec<Member> {
         let protocol = self.0.read();
-        protocol.roster.all().map(|seat| protocol.member(seat)).collect()
+        protocol.members.all().map(|member| protocol.member(member)).collect()
     }
 
     /// The members that do not answer, and are not known to have ended.
     pub fn missing(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();
-        let doubted = protocol.roster.all().filter(|seat| seat.status != Status::Alive);
+        let doubted = protocol.members.all().filter(|member| member.status != Status::Alive);
         doubted
-            .map(|seat| seat.incarnation.id)
-            .filter(|&incarnation| protocol.fates.get(incarnation).is_none())
+            .map(|member| member.incarnation.id)
+            .filter(|&incarnation| protocol.departures.get(incarnation).is_none())
             .collect()
     }
 
     /// Those of `incarnations` that are not members, and are not known to have ended.
-    pub fn strangers(
+    pub fn unknown_among(
         &self,
         incarnations: impl Iterator<Item = IncarnationId>,
     ) -> Vec<IncarnationId> {
         let protocol = self.0.read();
         incarnations
             .filter(|&incarnation| {
-                protocol.roster.get(incarnation).is_none()
-                    && protocol.fates.get(incarnation).is_none()
+                protocol.members.get(incarnation).is_none()
+                    && protocol.departures.get(incarnation).is_none()
             })
             .collect()
     }
 
     /// How many [`Gossip::members`] there are.
     pub fn member_count(&self) -> usize {
-        self.0.read().roster.count()
+        self.0.read().members.count()
     }
 
     /// One member.
     pub fn member(&self, incarnation: IncarnationId) -> Option<Member> {
         let protocol = self.0.read();
-        protocol.roster.get(incarnation).map(|seat| protocol.member(seat))
+        protocol.members.get(incarnation).map(|member| protocol.member(member))
     }
 
     /// The members that are not dead, in the order in which they should try to act on `key`.
@@ -127,38 +127,39 @@ impl Gossip {
     /// The first `count` of [`Gossip::rank`], for much less work.
     pub fn rank_top(&self, key: &str, count: usize) -> Vec<Member> {
         let (protocol, key) = (self.0.read(), hash::text(key));
-        let mut places = Vec::with_capacity(protocol.roster.live_count());
-        places.extend(protocol.roster.live().map(|seat| (seat.place(key), seat)));
-        if count < places.len() {
-            places.select_nth_unstable_by_key(count, |&(place, _)| place);
-            places.truncate(count);
+        let mut scores = Vec::with_capacity(protocol.members.live_count());
+        scores.extend(protocol.members.live().map(|member| (member.score(key), member)));
+        if count < scores.len() {
+            scores.select_nth_unstable_by_key(count, |&(score, _)| score);
+            scores.truncate(count);
         }
-        places.sort_unstable_by_key(|&(place, _)| place);
-        places.into_iter().map(|(_, seat)| protocol.member(seat)).collect()
+        scores.sort_unstable_by_key(|&(score, _)| score);
+        scores.into_iter().map(|(_, member)| protocol.member(member)).collect()
     }
 
     /// Whether this host is the first of [`Gossip::rank`].
     pub fn is_first(&self, key: &str) -> bool {
         let (protocol, key) = (self.0.read(), hash::text(key));
-        let own = protocol.roster.get(protocol.me.id).filter(|seat| seat.status != Status::Dead);
-        let own = own.map(|seat| seat.place(key));
-        // Most keys are another's, which shows after a few seats.
-        own.is_some_and(|own| protocol.roster.live().all(|seat| seat.place(key) >= own))
+        let own =
+            protocol.members.get(protocol.me.id).filter(|member| member.status != Status::Dead);
+        let own = own.map(|member| member.score(key));
+        // Most keys are another's, which shows after a few members.
+        own.is_some_and(|own| protocol.members.live().all(|member| member.score(key) >= own))
     }
 
     /// Whether this host is among the first `count` of [`Gossip::rank`] that are alive, `but` aside.
     pub fn is_among_first(&self, key: &str, count: usize, but: IncarnationId) -> bool {
         let (protocol, key) = (self.0.read(), hash::text(key));
-        let Some(own) = protocol.roster.get(protocol.me.id) else { return false };
-        let own = own.place(key);
+        let Some(own) = protocol.members.get(protocol.me.id) else { return false };
+        let own = own.score(key);
         let rivals = protocol
-            .roster
+            .members
             .live()
             .filter(|it| it.status == Status::Alive && it.incarnation.id != but);
-        rivals.filter(|seat| seat.place(key) < own).take(count).count() < count
+        rivals.filter(|member| member.score(key) < own).take(count).count() < count
     }
 
-    /// Says how this host is. A change in whether it takes machines spreads at once, and any other
+    /// Sets the counts in this host's load report. A change in whether it takes machines spreads at once, and any other
     /// at a slow, fixed rate.
     pub fn set_summary(&self, summary: Summary) {
         self.0.step(|protocol, _| protocol.set_summary(summary));
@@ -178,28 +179,30 @@ impl Gossip {
     /// Tells the fleet that the bucket showed this incarnation's lease revoked and run out. For this
     /// host's own incarnation, that and all its rows have been sent by the time this returns.
     pub fn announce_ended(&self, incarnation: IncarnationId) {
-        self.0.step(|protocol, now| protocol.announce(incarnation, Fate::Ended, now));
+        self.0.step(|protocol, now| protocol.announce(incarnation, Stage::Ended, now));
     }
 
     /// Whether some host has said that the incarnation has ended, or is retired. This is a hint for routing:
     /// whoever takes one of its machines reads its lease first.
     pub fn has_ended(&self, incarnation: IncarnationId) -> bool {
-        self.0.read().fates.get(incarnation).is_some()
+        self.0.read().departures.get(incarnation).is_some()
     }
 
     /// Tells the fleet that this incarnation's lease is deleted: every host drops the member and its rows,
     /// and never takes them again.
     pub fn retire(&self, incarnation: IncarnationId) {
-        self.0.step(|protocol, now| protocol.announce(incarnation, Fate::Retired, now));
+        self.0.step(|protocol, now| protocol.announce(incarnation, Stage::Retired, now));
     }
 
-    /// Takes the next key whose row left with a retired author, and that no other row has replaced
-    /// for some seconds. Whoever retired the incarnation may never have seen it, say across a partition:
-    /// look it up in the bucket, and publish what is there. The same goes for a row that was only
-    /// learned, from an owner that has ended since, and for one whose successor has not come.
+    /// Takes the next key that gossip cannot settle. The caller should look it up in the bucket, and
+    /// publish what is there. A key is in doubt if no row has come for some seconds after
+    ///
+    /// - its row left with a retired author, perhaps unseen by the host that retired the author;
+    /// - a hint was learned whose owner has ended since;
+    /// - a peer showed that its row had been superseded.
     pub fn take_doubtful(&self) -> Option<LogName> {
         self.0.step(|protocol, now| {
-            let has_ended = |incarnation| protocol.fates.get(incarnation).is_some();
+            let has_ended = |incarnation| protocol.departures.get(incarnation).is_some();
             protocol
                 .replica
                 .take_lost(now)
@@ -210,22 +213,22 @@ impl Gossip {
     /// Every incarnation that is a member here or has written anything. Each stays until it is retired.
     pub fn authors(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();
-        let members = protocol.roster.all().map(|seat| seat.incarnation.id);
+        let members = protocol.members.all().map(|member| member.incarnation.id);
         members.chain(protocol.replica.authors()).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// The incarnations that have ended, and of whose writings some are still held.
+    /// The incarnations that have ended, and of whose entries some are still held.
     pub fn ended_authors(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();
         protocol
             .replica
             .authors()
-            .filter(|&incarnation| protocol.fates.get(incarnation).is_some())
+            .filter(|&incarnation| protocol.departures.get(incarnation).is_some())
             .collect()
     }
 
-    /// Writes one of this host's rows. It is seen here at once, and spreads as fast as the write
-    /// budget allows. A row that loses or is known already is not written, unless its author is
+    /// Writes one of this host's rows. It is seen here at once, and spreads as fast as the rate
+    /// limit allows. A row that loses or is known already is not written, unless its author is
     /// dead or this host owns the machine: then this host becomes its author.
     pub fn publish(&self, row: Row) {
         if self.0.step(|protocol, now| protocol.publish(row, now)) {
@@ -233,7 +236,8 @@ impl Gossip {
         }
     }
 
-    /// Shows a row that was heard in an answer or read from the bucket, on this host alone.
+    /// Keeps a row that was heard in an answer or read from the bucket as a *hint*: it is seen on this
+    /// host alone, until gossip brings it.
     pub fn learn(&self, row: Row) {
         self.0.step(|protocol, now| protocol.replica.learn(row, now));
     }
@@ -269,8 +273,8 @@ impl Gossip {
         replica.rows_by(me, is_anothers).chain(unsent.cloned()).collect()
     }
 
-    /// The rows of an `author` that has ended which perhaps only this host has, because earlier
-    /// ones never came. Nobody else would know to take them over.
+    /// The rows of `author` that arrived after a gap in its entries. Such rows are not passed on, so
+    /// if the author has ended, this may be the only host that has them.
     pub fn rows_after_gap(&self, author: IncarnationId) -> Vec<Row> {
         self.0.read().replica.rows_after_gap(author)
     }

@@ -19,7 +19,7 @@ pub fn pair(first: u64, second: u64) -> u64 {
     xxh3_64_with_seed(&second.to_le_bytes(), first)
 }
 
-/// Which of `parts` equal shares of all runs this one is in.
+/// Which of `parts` equal shares of all incarnations this one is in.
 pub fn part(incarnation: IncarnationId, parts: usize) -> usize {
     (pair(0, incarnation.0) % parts as u64) as usize
 }

@@ -5,14 +5,15 @@ use roost_types::codec::{DecodeError, Format};
 use roost_types::{FleetFormat, Incarnation, IncarnationId, MAX_DATAGRAM_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::fates::Fact;
+use crate::departures::Departure;
 use crate::hash::Sums;
-use crate::membership::Rumour;
+use crate::swim::MemberUpdate;
 
 /// What a datagram's contents may take, leaving room for the fields around them.
 pub const PAYLOAD_BYTES: usize = MAX_DATAGRAM_BYTES - 50;
 
-/// Counts one author's entries, from 1. A *version* is the last one of an unbroken row of them.
+/// Numbers one author's entries, from 1. A host's *version* of an author is the number up to which it
+/// has received every entry. Its versions of all authors are its version vector.
 pub type Seq = u64;
 
 /// An incarnation's id in eight bytes: as a varint, a random number takes nine or ten.
@@ -46,41 +47,43 @@ impl Format for Datagram {
 /// What a datagram says. None is acknowledged or sent again: the next round makes up for a loss.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// One of foca's own.
+    /// A packet of foca's.
     Swim(Bytes),
-    /// Entries, pushed or asked for.
+    /// Entries that a relay passes on, or that were asked for.
     Deltas(Vec<Delta>),
-    /// Fresh entries, which the receiver passes on to its own one of that many groups.
+    /// New entries from their author, which has divided the fleet into so many `groups`. The receiver
+    /// passes them on to the rest of its own group.
     Relay { groups: u16, deltas: Vec<Delta> },
-    /// Incarnations that are over. Fresh facts are passed on by whoever had not heard them.
-    Facts { fresh: bool, facts: Vec<Fact> },
-    /// Opens a round of repair. The receiver answers only where it differs.
+    /// Incarnations that are over. Fresh departures are passed on by whoever had not heard them.
+    Departures { fresh: bool, departures: Vec<Departure> },
+    /// Opens a round of anti-entropy. The receiver answers only where it differs.
     Digest(Box<Digest>),
     /// Members that the sender holds to be alive.
-    Members(Vec<Rumour>),
-    /// The sender's version of each author.
+    Members(Vec<MemberUpdate>),
+    /// The sender's version vector.
     Versions(Vec<(Id, Seq)>),
-    /// The same without the ids, for a host that follows the same authors: from the `first`.
+    /// The version vector without its ids, from the `first` author on, for a host that follows the
+    /// same `authors`.
     DenseVersions { authors: u64, first: u32, versions: Vec<Seq> },
-    /// Asks for stretches of authors' entries: after the first number, up to the second.
+    /// Asks for ranges of authors' entries: after the first number, up to the second.
     Want(Vec<(Id, Seq, Seq)>),
-    /// What the sender still holds of some authors. The receiver answers where it differs.
-    Audit(Vec<Holding>),
-    /// Answers an audit.
-    Survivors(Vec<Survivors>),
+    /// Sums of the entries that the sender still holds of some authors. The receiver answers where it differs.
+    Checksums(Vec<Checksum>),
+    /// Lists the entries behind the checksums that differed.
+    LiveEntries(Vec<LiveEntries>),
 }
 
 /// Everything that a host knows, in a few hashes.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub members: Sums,
-    pub facts: Sums,
+    pub departures: Sums,
     pub authors: u64,
     pub versions: u64,
-    pub holdings: u64,
+    pub checksums: u64,
 }
 
-/// All of an author's entries in `after + 1 ..= after + span` that nothing has superseded.
+/// A delta of the CRDT: all of an author's entries in `after + 1 ..= after + span` that nothing has superseded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delta {
     pub author: Id,
@@ -91,9 +94,9 @@ pub struct Delta {
     pub entries: Vec<(u64, Bytes)>,
 }
 
-/// The sum of one author's surviving rows, at one version.
+/// A sum over those of one author's rows that nothing has superseded, at one version.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Holding {
+pub struct Checksum {
     pub author: Id,
     pub version: Seq,
     pub sum: u32,
@@ -101,7 +104,7 @@ pub struct Holding {
 
 /// Which of an author's entries in `after + 1 ..= after + span` the sender still holds.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Survivors {
+pub struct LiveEntries {
     pub author: Id,
     pub after: Seq,
     pub span: u64,
@@ -112,7 +115,7 @@ pub struct Survivors {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// A newcomer asks who is in the fleet.
-    Join(Rumour),
+    Join(MemberUpdate),
     /// Asks for a page of what follows these versions.
     Page(Vec<(Id, Seq)>),
 }
@@ -175,9 +178,9 @@ impl Format for Reply {
 /// Who is in the fleet, and who has been.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fleet {
-    pub live: Vec<Rumour>,
+    pub live: Vec<MemberUpdate>,
     pub dead: Vec<Incarnation>,
-    pub facts: Vec<Fact>,
+    pub departures: Vec<Departure>,
 }
 
 /// How many bytes `value` takes when encoded.

@@ -3,7 +3,7 @@
 //!     cargo run --release -p roost-gossip --example scale -- --hosts 400 --machines 180000
 //!
 //! Every host holds a full replica, so that needs about 5 GB. Bytes are gossip's own, before the
-//! network seals them. Times marked "real" are of one core; all others are virtual.
+//! network encrypts them. Times marked "real" are of one core; all others are virtual.
 
 mod lanes;
 #[allow(dead_code, reason = "the tests use the rest")]

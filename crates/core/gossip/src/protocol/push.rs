@@ -1,8 +1,9 @@
-//! Sending fresh entries to everyone, once.
+//! Sends each new entry to every host, once.
 //!
-//! In a small fleet the author sends to each host. In a large one it sends to one host in each of
-//! about √n groups, which gathers what it is given and passes it on to its group. So an entry takes
-//! two hops, reaches each host once, and shares its datagrams with other authors' entries.
+//! The author hashes the other hosts into groups, and sends to one host in each. That host gathers
+//! what it is given and relays it to the rest of its group. So an entry takes at most two hops,
+//! reaches each host once, and shares its datagrams with other authors' entries. A large fleet has
+//! about √n groups. A small one has more groups than hosts, so most hosts hear from the author itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -11,49 +12,36 @@ use std::time::Duration;
 use roost_types::{IncarnationId, Instant, Name, Row};
 
 use super::Protocol;
-use crate::fates::Fact;
+use crate::departures::Departure;
 use crate::message::{Delta, Message, PAYLOAD_BYTES, Seq, batches, size_of};
-use crate::replica::{Pulse, is_owned_by};
+use crate::replica::{LoadReport, is_owned_by};
+use crate::tuning::{
+    BURST_ROWS, DEPARTURE_FANOUT, DEPARTURE_INTERVAL, DIRECT_FANOUT, FLEET_ROWS_PER_S,
+    LOAD_REPORT_INTERVAL_PER_HOST, MAX_FORWARDED_ITEMS, MAX_SCALED_HOSTS, PUSH_INTERVAL_PER_HOST,
+    QUIET_ROUND_INTERVAL,
+};
 use crate::{Status, Summary, hash};
 
-/// Up to this many hosts, each is sent to directly.
-pub const SMALL_FLEET: usize = 32;
-
-/// The first push goes at once. The next waits this long for each host in the fleet, up to a limit.
-const PUSH_GAP_A_HOST: Duration = Duration::from_micros(1250);
-const MAX_PUSH_GAP: Duration = Duration::from_millis(500);
-const MAX_RELAYED_DELTAS: usize = 4096;
-/// Each host hears at most 80 routine pulses a second, however large the fleet.
-const PULSE_GAP_A_HOST: Duration = Duration::from_micros(12_500);
-const MIN_PULSE_GAP: Duration = Duration::from_secs(1);
-/// A pulse must fit a datagram. That is room for about 1,200 awake machines.
+/// A load report must fit a datagram. That is room for about 1,200 awake machines.
 const MAX_AWAKE_BYTES: usize = PAYLOAD_BYTES - 80;
-/// Each host that hears a fact for the first time tells this many.
-const FACT_FANOUT: usize = 7;
-const FACT_GAP: Duration = Duration::from_millis(20);
-
-/// The write budget: a burst, then an equal share of what the whole fleet may write.
-const BURST_ROWS: f64 = 2000.0;
-const FLEET_ROWS_A_SECOND: f64 = 8000.0;
-const MIN_ROWS_A_SECOND: f64 = 20.0;
 
 /// What waits to be pushed.
 pub struct Outbox {
     pub summary: Summary,
     awake: BTreeSet<Name>,
-    /// Whether the pulse may have changed, and whether others must hear of that soon.
-    pulse_stale: bool,
-    pulse_urgent: bool,
-    next_pulse: Instant,
+    /// Whether the load report may have changed, and whether others must hear of that soon.
+    report_stale: bool,
+    report_urgent: bool,
+    next_report: Instant,
     next_entries: Instant,
-    /// How many rows the budget allowed at `budget_at`.
+    /// How many rows the rate limit allowed at `budget_at`.
     budget_rows: f64,
     budget_at: Instant,
     /// Others' deltas, by the number of groups that their authors split the fleet into.
     relayed: BTreeMap<u16, Vec<Delta>>,
     next_relay: Instant,
-    pub facts: Vec<Fact>,
-    next_facts: Instant,
+    pub departures: Vec<Departure>,
+    next_departures: Instant,
 }
 
 impl Outbox {
@@ -61,53 +49,61 @@ impl Outbox {
         Self {
             summary: Summary::default(),
             awake: BTreeSet::new(),
-            pulse_stale: false,
-            pulse_urgent: false,
-            next_pulse: now,
+            report_stale: false,
+            report_urgent: false,
+            next_report: now,
             next_entries: now,
             budget_rows: BURST_ROWS,
             budget_at: now,
             relayed: BTreeMap::new(),
             next_relay: now,
-            facts: Vec::new(),
-            next_facts: now,
+            departures: Vec::new(),
+            next_departures: now,
         }
     }
 
-    pub fn pulse_soon(&mut self) {
-        self.pulse_urgent = true;
+    pub fn report_soon(&mut self) {
+        self.report_urgent = true;
     }
 
-    /// A new incarnation owns nothing.
+    /// Resets the load report, since a new incarnation owns nothing.
     pub fn begin_incarnation(&mut self) {
         self.summary = Summary { machines: 0, running: 0, ..self.summary };
         self.awake.clear();
-        self.pulse_soon();
+        self.report_soon();
     }
+}
+
+/// Into how many groups an author divides a fleet of so many `hosts`. About √n groups cost the
+/// fewest datagrams. But a relay is one more hop and one more host that can fail, so there are more
+/// groups while the author can afford them. The count is a power of two, so that authors whose views
+/// differ a little still divide the fleet alike.
+fn group_count(hosts: usize) -> usize {
+    (hosts.isqrt() * 3 / 4).max(DIRECT_FANOUT.pow(2) / hosts).next_power_of_two()
 }
 
 impl Protocol {
     /// Writes one of this host's rows, and says whether it was news.
     pub fn publish(&mut self, row: Row, now: Instant) -> bool {
-        if self.fates.is_retired(self.me.id) {
+        if self.departures.is_retired(self.me.id) {
             self.replica.learn(row, now);
             return false;
         }
         let is_mine = is_owned_by(&row.value, self.me.id);
         let may_replace = |author| {
-            author != self.me.id && (is_mine || self.roster.status(author) == Status::Dead)
+            author != self.me.id && (is_mine || self.members.status(author) == Status::Dead)
         };
         self.replica.write(row, may_replace)
     }
 
     pub fn set_summary(&mut self, summary: Summary) {
-        self.outbox.pulse_stale |= summary != self.outbox.summary;
-        self.outbox.pulse_urgent |= summary.urgent() != self.outbox.summary.urgent();
+        self.outbox.report_stale |= summary != self.outbox.summary;
+        self.outbox.report_urgent |= summary.urgent() != self.outbox.summary.urgent();
         self.outbox.summary = summary;
     }
 
     pub fn set_awake(&mut self, names: BTreeSet<Name>) {
-        self.outbox.pulse_stale |= names != self.outbox.awake;
+        self.outbox.report_stale |= names != self.outbox.awake;
         self.outbox.awake = names;
     }
 
@@ -124,33 +120,35 @@ impl Protocol {
             self.on_delta(delta, now);
         }
         let queued: usize = self.outbox.relayed.values().map(Vec::len).sum();
-        if groups > 0 && queued < MAX_RELAYED_DELTAS {
+        if groups > 0 && queued < MAX_FORWARDED_ITEMS && self.rest_of_group(groups).next().is_some()
+        {
             self.outbox.relayed.entry(groups).or_default().extend(deltas);
         }
     }
 
     fn entries_due(&self) -> Option<Instant> {
         let outbox = &self.outbox;
-        if self.fates.is_retired(self.me.id) {
+        if self.departures.is_retired(self.me.id) {
             None
-        } else if outbox.pulse_urgent || self.replica.unsent_count() > 0 {
+        } else if outbox.report_urgent || self.replica.unsent_count() > 0 {
             Some(outbox.next_entries)
         } else {
-            outbox.pulse_stale.then_some(outbox.next_pulse.max(outbox.next_entries))
+            outbox.report_stale.then_some(outbox.next_report.max(outbox.next_entries))
         }
     }
 
     pub(super) fn next_push(&self) -> Option<Instant> {
         let relay = (!self.outbox.relayed.is_empty()).then_some(self.outbox.next_relay);
-        let facts = (!self.outbox.facts.is_empty()).then_some(self.outbox.next_facts);
-        [self.entries_due(), relay, facts].into_iter().flatten().min()
+        let departures =
+            (!self.outbox.departures.is_empty()).then_some(self.outbox.next_departures);
+        [self.entries_due(), relay, departures].into_iter().flatten().min()
     }
 
     /// Sends what is due.
     pub(super) fn push(&mut self, now: Instant) {
         if self.entries_due().is_some_and(|due| due <= now) {
-            let share = FLEET_ROWS_A_SECOND / self.fleet_size() as f64;
-            let earned = (now - self.outbox.budget_at).as_secs_f64() * share.max(MIN_ROWS_A_SECOND);
+            let share = FLEET_ROWS_PER_S / f64::from(self.fleet_size().min(MAX_SCALED_HOSTS));
+            let earned = (now - self.outbox.budget_at).as_secs_f64() * share;
             let allowed = (self.outbox.budget_rows + earned).min(BURST_ROWS);
             let spent = self.push_entries(allowed as usize, now);
             (self.outbox.budget_rows, self.outbox.budget_at) = (allowed - spent as f64, now);
@@ -158,48 +156,46 @@ impl Protocol {
         if !self.outbox.relayed.is_empty() && self.outbox.next_relay <= now {
             self.push_relayed(now);
         }
-        if !self.outbox.facts.is_empty() && self.outbox.next_facts <= now {
-            self.push_facts(now);
+        if !self.outbox.departures.is_empty() && self.outbox.next_departures <= now {
+            self.push_departures(now);
         }
     }
 
-    /// Sends all that this incarnation has written, whatever the budget: it will not get another chance.
+    /// Sends all that this incarnation has written, regardless of the rate limit, because it is ending.
     pub(super) fn flush_all(&mut self, now: Instant) {
-        if !self.fates.is_retired(self.me.id) {
+        if !self.departures.is_retired(self.me.id) {
             self.push_entries(usize::MAX, now);
         }
         self.push_relayed(now);
     }
 
     fn fleet_size(&self) -> u32 {
-        self.roster.live_count().max(1) as u32
+        self.members.live_count().max(1) as u32
     }
 
-    fn push_gap(&self) -> Duration {
-        (PUSH_GAP_A_HOST * self.fleet_size()).min(MAX_PUSH_GAP)
+    fn push_interval(&self) -> Duration {
+        PUSH_INTERVAL_PER_HOST * self.fleet_size().min(MAX_SCALED_HOSTS)
     }
 
     fn push_entries(&mut self, row_limit: usize, now: Instant) -> usize {
         let pushed = self.replica.version(self.me.id);
         let rows = self.replica.release(self.me.id, row_limit, now);
-        // The pulse names machines by their rows' numbers, which may just have changed.
-        self.outbox.pulse_stale |= rows > 0 && !self.outbox.awake.is_empty();
-        if self.outbox.pulse_urgent || (self.outbox.pulse_stale && self.outbox.next_pulse <= now) {
-            self.write_pulse(now);
+        // The load report names machines by their rows' numbers, which may just have changed.
+        self.outbox.report_stale |= rows > 0 && !self.outbox.awake.is_empty();
+        if self.outbox.report_urgent || (self.outbox.report_stale && self.outbox.next_report <= now)
+        {
+            self.write_report(now);
         }
-        self.outbox.next_entries = now + self.push_gap();
+        self.outbox.next_entries = now + self.push_interval();
         let (groups, targets) = self.first_hop();
         for deltas in batches(self.replica.deltas(self.me.id, pushed, Seq::MAX)).collect::<Vec<_>>()
         {
-            match groups {
-                None => self.send(&targets, Message::Deltas(deltas)),
-                Some(groups) => self.send(&targets, Message::Relay { groups, deltas }),
-            }
+            self.send(&targets, Message::Relay { groups, deltas });
         }
         rows
     }
 
-    fn write_pulse(&mut self, now: Instant) {
+    fn write_report(&mut self, now: Instant) {
         let seq_of = |name| self.replica.seq_of(self.me.id, name);
         let seqs: BTreeSet<_> = self.outbox.awake.iter().filter_map(seq_of).collect();
         let gaps = seqs.into_iter().scan((0, 0), |(previous, bytes), seq| {
@@ -207,55 +203,70 @@ impl Protocol {
             *bytes += size_of(&gap);
             (*bytes <= MAX_AWAKE_BYTES).then_some(gap)
         });
-        let pulse = Pulse { summary: self.outbox.summary, awake: gaps.collect() };
-        if self.outbox.pulse_urgent || self.replica.pulse(self.me.id) != Some(&pulse) {
-            self.replica.write_pulse(self.me.id, pulse);
+        let report = LoadReport { summary: self.outbox.summary, awake: gaps.collect() };
+        if self.outbox.report_urgent || self.replica.report(self.me.id) != Some(&report) {
+            self.replica.write_report(self.me.id, report);
         }
-        (self.outbox.pulse_stale, self.outbox.pulse_urgent) = (false, false);
-        self.outbox.next_pulse = now + (PULSE_GAP_A_HOST * self.fleet_size()).max(MIN_PULSE_GAP);
+        (self.outbox.report_stale, self.outbox.report_urgent) = (false, false);
+        self.outbox.next_report =
+            now + (LOAD_REPORT_INTERVAL_PER_HOST * self.fleet_size()).max(QUIET_ROUND_INTERVAL);
     }
 
-    /// Who this host's entries go to, and into how many groups that splits the fleet, if any.
-    fn first_hop(&self) -> (Option<u16>, Vec<SocketAddr>) {
-        if self.roster.live_count() <= SMALL_FLEET {
-            return (None, self.peers().map(|seat| seat.incarnation.address).collect());
-        }
-        // A power of two, so that hosts whose views differ a little still split alike.
-        let groups = (self.roster.live_count().isqrt() * 3 / 4).next_power_of_two();
-        // Each author has its own relays: that spreads the work, and keeps its entries in order.
-        let mut relays = vec![None; groups];
-        for seat in self.peers() {
+    /// Into how many groups this host divides the fleet, and its relay in each that has members.
+    fn first_hop(&self) -> (u16, Vec<SocketAddr>) {
+        let groups = group_count(self.fleet_size() as usize);
+        // Each author has its own relays, which spreads the work and keeps its entries in order.
+        let mut relays = BTreeMap::new();
+        for member in self.peers() {
             let merit = (
-                seat.status,
-                hash::pair(self.me.id.0, seat.incarnation.id.0),
-                seat.incarnation.address,
+                member.status,
+                hash::pair(self.me.id.0, member.incarnation.id.0),
+                member.incarnation.address,
             );
-            let relay = &mut relays[hash::part(seat.incarnation.id, groups)];
-            *relay = Some(relay.map_or(merit, |best| merit.min(best)));
+            let relay = relays.entry(hash::part(member.incarnation.id, groups)).or_insert(merit);
+            *relay = merit.min(*relay);
         }
-        (Some(groups as u16), relays.into_iter().flatten().map(|(.., address)| address).collect())
+        (groups as u16, relays.into_values().map(|(.., address)| address).collect())
+    }
+
+    /// The other hosts of this host's group, when the fleet is divided into so many `groups`.
+    fn rest_of_group(&self, groups: u16) -> impl Iterator<Item = SocketAddr> {
+        let group_of = move |incarnation| hash::part(incarnation, groups.into());
+        let own = group_of(self.me.id);
+        let group = self.peers().filter(move |member| group_of(member.incarnation.id) == own);
+        group.map(|member| member.incarnation.address)
     }
 
     fn push_relayed(&mut self, now: Instant) {
         for (groups, deltas) in std::mem::take(&mut self.outbox.relayed) {
-            let group_of = |incarnation| hash::part(incarnation, groups.into());
-            let mine = group_of(self.me.id);
-            let group = self.peers().filter(|seat| group_of(seat.incarnation.id) == mine);
-            let group: Vec<_> = group.map(|seat| seat.incarnation.address).collect();
+            let group: Vec<_> = self.rest_of_group(groups).collect();
             for deltas in batches(deltas) {
                 self.send(&group, Message::Deltas(deltas));
             }
         }
-        self.outbox.next_relay = now + self.push_gap() / 2;
+        self.outbox.next_relay = now + self.push_interval() / 2;
     }
 
-    /// Facts spread as rumours, not through relays: they come when hosts have just died, and many
-    /// hosts find the same one at once.
-    pub(super) fn push_facts(&mut self, now: Instant) {
-        let targets = self.random_peers(FACT_FANOUT);
-        for facts in batches(std::mem::take(&mut self.outbox.facts)) {
-            self.send(&targets, Message::Facts { fresh: true, facts });
+    /// Sends departures to random peers, which pass them on. Relays are not used, because a relay may
+    /// be among the hosts that have just died, and many hosts find the same departure at once.
+    pub(super) fn push_departures(&mut self, now: Instant) {
+        let targets = self.random_peers(DEPARTURE_FANOUT);
+        for departures in batches(std::mem::take(&mut self.outbox.departures)) {
+            self.send(&targets, Message::Departures { fresh: true, departures });
         }
-        self.outbox.next_facts = now + FACT_GAP;
+        self.outbox.next_departures = now + DEPARTURE_INTERVAL;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_author_sends_to_more_hosts_than_it_can_afford() {
+        for hosts in 1..=1000 {
+            assert!(group_count(hosts).min(hosts) <= 2 * DIRECT_FANOUT, "{hosts} hosts");
+        }
+        assert_eq!([3, 32, 400].map(group_count), [512, 32, 16]);
     }
 }

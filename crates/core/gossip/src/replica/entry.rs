@@ -9,17 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::Summary;
 
-/// How often a row has been written again, under the same stamp, by another author.
-pub type Claim = u16;
+/// How often a row has been published again, under the same stamp, by another author. It breaks
+/// the tie, so that the new author's copy wins.
+pub type Reissue = u16;
 
 /// One numbered item of an author's. Its version is that of the message that carries it. A host
 /// that cannot read an entry still hands it on, so new kinds may be added at the end.
 #[derive(Debug, Serialize, Deserialize)]
 enum Encoded {
-    Pulse(Pulse),
+    LoadReport(LoadReport),
     Row {
         row: Row,
-        claim: Claim,
+        reissue: Reissue,
     },
     /// Nearly every row is a machine that its author owns, so that has a short form.
     Owned {
@@ -38,7 +39,7 @@ enum Encoded {
 
 /// What a host says of itself now and then. Each replaces the one before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct LoadReport {
     pub summary: Summary,
     /// The gaps between the numbers of its awake machines' rows: about a byte a machine.
     pub awake: Vec<u64>,
@@ -46,8 +47,8 @@ pub struct Pulse {
 
 /// An entry that has been read.
 pub enum Entry {
-    Pulse(Pulse),
-    Row { row: Row, claim: Claim },
+    LoadReport(LoadReport),
+    Row { row: Row, reissue: Reissue },
 }
 
 fn fits_short_form(settings: &Settings) -> bool {
@@ -60,7 +61,7 @@ fn fits_short_form(settings: &Settings) -> bool {
 impl Entry {
     pub fn encode(self, author: IncarnationId) -> Bytes {
         let encoded = match self {
-            Self::Pulse(pulse) => Encoded::Pulse(pulse),
+            Self::LoadReport(report) => Encoded::LoadReport(report),
             Self::Row {
                 row:
                     Row {
@@ -68,7 +69,7 @@ impl Entry {
                         stamp,
                         value: Value::Machine(MachineRow { epoch, owner, settings }),
                     },
-                claim: 0,
+                reissue: 0,
             } if owner == Some(author) && fits_short_form(&settings) => Encoded::Owned {
                 name,
                 stamp,
@@ -80,7 +81,7 @@ impl Entry {
                 volume: settings.volume,
                 public: settings.public,
             },
-            Self::Row { row, claim } => Encoded::Row { row, claim },
+            Self::Row { row, reissue } => Encoded::Row { row, reissue },
         };
         postcard::to_extend(&encoded, Vec::with_capacity(48))
             .expect("encoding into memory cannot fail")
@@ -90,8 +91,8 @@ impl Entry {
     pub fn decode(bytes: &[u8], author: IncarnationId) -> Option<Self> {
         let (encoded, []) = postcard::take_from_bytes(bytes).ok()? else { return None };
         Some(match encoded {
-            Encoded::Pulse(pulse) => Self::Pulse(pulse),
-            Encoded::Row { row, claim } => Self::Row { row, claim },
+            Encoded::LoadReport(report) => Self::LoadReport(report),
+            Encoded::Row { row, reissue } => Self::Row { row, reissue },
             Encoded::Owned {
                 name,
                 stamp,
@@ -118,7 +119,7 @@ impl Entry {
                 };
                 let value = Value::Machine(MachineRow { epoch, owner: Some(author), settings });
                 let key = LogName { kind: Kind::Machine, name };
-                Self::Row { row: Row { key, stamp, value }, claim: 0 }
+                Self::Row { row: Row { key, stamp, value }, reissue: 0 }
             }
         })
     }

@@ -7,12 +7,11 @@ use super::Replica;
 use super::entry::Entry;
 use super::stream::{Item, Stream};
 use crate::hash;
-use crate::message::{Delta, Holding, PAYLOAD_BYTES, Seq, Survivors, follow_gaps, size_of};
+use crate::message::{Checksum, Delta, LiveEntries, PAYLOAD_BYTES, Seq, follow_gaps, size_of};
+use crate::tuning::{MAX_AUTHORS, MAX_FORWARDED_ITEMS};
 
-/// What a delta's or a list of survivors' own fields may take.
+/// What a delta's or a list of live entries' own fields may take.
 const HEADER_BYTES: usize = 32;
-const MAX_AUTHORS: usize = 1 << 14;
-const MAX_UNREADABLE: usize = 4096;
 
 impl Replica {
     pub fn version(&self, author: IncarnationId) -> Seq {
@@ -25,17 +24,18 @@ impl Replica {
 
     /// Hashes of which authors are followed, how far, and what still stands of them.
     pub fn hashes(&self) -> [u64; 3] {
-        self.streams.iter().fold([0; 3], |[authors, versions, holdings], (author, stream)| {
-            let holding = if stream.sum == 0 { 0 } else { hash::pair(author.0, stream.sum.into()) };
+        self.streams.iter().fold([0; 3], |[authors, versions, checksums], (author, stream)| {
+            let checksum =
+                if stream.sum == 0 { 0 } else { hash::pair(author.0, stream.sum.into()) };
             [
                 authors ^ hash::pair(0, author.0),
                 versions ^ hash::pair(author.0, stream.version),
-                holdings ^ holding,
+                checksums ^ checksum,
             ]
         })
     }
 
-    /// The stretches of one author's entries, up to `last`, that have not arrived here.
+    /// The ranges of one author's entries, up to `last`, that have not arrived here.
     pub fn gaps(&self, author: IncarnationId, last: Seq) -> Vec<(Seq, Seq)> {
         match self.streams.get(&author) {
             Some(stream) => stream.gaps(last).collect(),
@@ -54,8 +54,9 @@ impl Replica {
             let stream =
                 self.streams.get(&author).filter(|stream| stream.version.min(until) > after)?;
             let encode = |seq, item| self.encode(author, stream, seq, item);
-            let (entries, last) =
-                stretch(stream, after, until, |seq, gap, item| Some((gap, encode(seq, item)?)));
+            let (entries, last) = fill_datagram(stream, after, until, |seq, gap, item| {
+                Some((gap, encode(seq, item)?))
+            });
             let delta = Delta { author: author.into(), after, span: last - after, entries };
             after = last;
             Some(delta)
@@ -71,16 +72,16 @@ impl Replica {
     ) -> Option<Bytes> {
         let entry = match item {
             Item::Row(index) | Item::Gone(index) => {
-                let held = self.table.at(index);
-                Entry::Row { claim: held.claim(), row: held.row() }
+                let stored = self.table.at(index);
+                Entry::Row { reissue: stored.reissue(), row: stored.row() }
             }
-            Item::Pulse => Entry::Pulse(stream.pulse.clone()),
+            Item::LoadReport => Entry::LoadReport(stream.report.clone()),
             Item::Unreadable => return stream.unreadable.get(&seq).cloned(),
         };
         Some(entry.encode(author))
     }
 
-    /// Takes a delta in, also ahead of its turn, and says how much of it could not be read.
+    /// Merges a delta, even if earlier ones are missing, and says how much of it could not be read.
     pub fn apply(&mut self, delta: &Delta, now: Instant) -> u64 {
         let author = IncarnationId::from(delta.author);
         let Some(last) = delta.after.checked_add(delta.span) else { return 1 };
@@ -95,9 +96,9 @@ impl Replica {
                 continue;
             }
             match Entry::decode(bytes, author) {
-                Some(Entry::Row { row, claim }) => self.merge(row, claim, author, seq, now),
-                Some(Entry::Pulse(pulse)) => stream.set_pulse(seq, pulse),
-                None if stream.unreadable.len() >= MAX_UNREADABLE => return skipped + 1,
+                Some(Entry::Row { row, reissue }) => self.merge(row, reissue, author, seq, now),
+                Some(Entry::LoadReport(report)) => stream.set_report(seq, report),
+                None if stream.unreadable.len() >= MAX_FORWARDED_ITEMS => return skipped + 1,
                 None => {
                     stream.insert(seq, Item::Unreadable);
                     stream.unreadable.insert(seq, bytes.clone());
@@ -109,10 +110,10 @@ impl Replica {
         skipped
     }
 
-    /// What stands of each author, beginning after `cursor` and going round.
-    pub fn holdings(&self, cursor: IncarnationId) -> impl Iterator<Item = Holding> {
+    /// The checksum of each author, beginning after `cursor` and going round.
+    pub fn checksums(&self, cursor: IncarnationId) -> impl Iterator<Item = Checksum> {
         let later = self.streams.iter().filter(move |(author, _)| **author > cursor);
-        later.chain(self.streams.range(..=cursor)).map(|(&author, stream)| Holding {
+        later.chain(self.streams.range(..=cursor)).map(|(&author, stream)| Checksum {
             author: author.into(),
             version: stream.version,
             sum: stream.sum,
@@ -120,30 +121,31 @@ impl Replica {
     }
 
     /// The entries that stand here, if a peer that has seen just as many holds different ones.
-    pub fn survivors(&self, theirs: &Holding) -> impl Iterator<Item = Survivors> + use<'_> {
+    pub fn live_entries(&self, theirs: &Checksum) -> impl Iterator<Item = LiveEntries> + use<'_> {
         let (author, mut after) = (theirs.author, 0);
         let stream = self.streams.get(&author.into());
         let stream = stream.filter(|it| it.version == theirs.version && it.sum != theirs.sum);
         std::iter::from_fn(move || {
             let stream = stream.filter(|stream| stream.version > after)?;
-            let (gaps, last) =
-                stretch(stream, after, Seq::MAX, |_, gap, it| it.is_audited().then_some(gap));
-            let survivors = Survivors { author, after, span: last - after, gaps };
+            let (gaps, last) = fill_datagram(stream, after, Seq::MAX, |_, gap, it| {
+                it.is_checksummed().then_some(gap)
+            });
+            let live_entries = LiveEntries { author, after, span: last - after, gaps };
             after = last;
-            Some(survivors)
+            Some(live_entries)
         })
     }
 
-    /// Dooms the entries that a peer has seen and no longer holds.
-    pub fn doom(&mut self, survivors: &Survivors, now: Instant) {
-        let author = IncarnationId::from(survivors.author);
+    /// Marks as superseded the entries that a peer has seen and no longer holds.
+    pub fn mark_superseded(&mut self, live_entries: &LiveEntries, now: Instant) {
+        let author = IncarnationId::from(live_entries.author);
         let Some(stream) = self.streams.get(&author) else { return };
         let standing: Vec<Seq> =
-            follow_gaps(survivors.after, survivors.gaps.iter().copied()).collect();
-        let last = survivors.after.saturating_add(survivors.span);
-        for (seq, item) in stream.between(survivors.after, last) {
-            if item.is_audited() && standing.binary_search(&seq).is_err() {
-                self.doomed.entry((author, seq)).or_insert(now);
+            follow_gaps(live_entries.after, live_entries.gaps.iter().copied()).collect();
+        let last = live_entries.after.saturating_add(live_entries.span);
+        for (seq, item) in stream.between(live_entries.after, last) {
+            if item.is_checksummed() && standing.binary_search(&seq).is_err() {
+                self.superseded.entry((author, seq)).or_insert(now);
             }
         }
     }
@@ -151,7 +153,7 @@ impl Replica {
 
 /// Describes the items that follow `after`, as many as fit a datagram, and says up to which entry
 /// that is complete. `describe` is given each one's distance from the last that it described.
-fn stretch<T: serde::Serialize>(
+fn fill_datagram<T: serde::Serialize>(
     stream: &Stream,
     after: Seq,
     until: Seq,
@@ -183,20 +185,23 @@ mod tests {
         Instant::default() + Duration::from_secs(seconds)
     }
 
-    /// A replica of one row, which an audit has shown to be superseded.
-    fn with_doomed(key: &LogName, value: Value) -> Replica {
+    /// A replica of one row, which a peer has shown to be superseded.
+    fn with_superseded(key: &LogName, value: Value) -> Replica {
         let (author, mut replica) = (IncarnationId(1), Replica::default());
         replica.write(Row { key: key.clone(), stamp: Position::default(), value }, |_| true);
         replica.release(author, 1, at(0));
-        replica.doom(&Survivors { author: author.into(), after: 0, span: 1, gaps: vec![] }, at(1));
+        replica.mark_superseded(
+            &LiveEntries { author: author.into(), after: 0, span: 1, gaps: vec![] },
+            at(1),
+        );
         replica
     }
 
     #[test]
     fn a_superseded_token_leaves_the_view() {
         let key = LogName::token(&"id".parse().unwrap());
-        let mut replica = with_doomed(&key, Value::Token { expires_unix_ms: u64::MAX });
-        replica.note_level(at(21));
+        let mut replica = with_superseded(&key, Value::Token { expires_unix_ms: u64::MAX });
+        replica.note_in_sync(at(21));
         replica.sweep(at(0), at(21));
         assert_eq!(replica.get(&key), None);
     }
@@ -204,11 +209,11 @@ mod tests {
     #[test]
     fn a_superseded_row_stays_in_view_while_what_superseded_it_may_be_missing() {
         let key = LogName::volume(&"data".parse().unwrap());
-        let mut replica = with_doomed(&key, Value::Volume { size_mib: 1 });
+        let mut replica = with_superseded(&key, Value::Volume { size_mib: 1 });
         replica.sweep(at(0), at(20));
         assert!(replica.get(&key).is_some());
         assert_eq!((replica.sizes().0, replica.take_stale_hint(|_| false, at(20))), (1, None));
-        replica.note_level(at(21));
+        replica.note_in_sync(at(21));
         replica.sweep(at(0), at(21));
         assert_eq!(replica.sizes().0, 0, "it is passed on no more");
         assert!(replica.get(&key).is_some());

@@ -1,10 +1,13 @@
-//! The replica: one winning row for each key, and a version for each author.
+//! The replica, which is a CRDT: a last-write-wins map from keys to rows, with a version vector that
+//! says how far each author's entries have been received. `Replica::merge` is its merge.
 //!
-//! A row that loses is dropped at once and for good, whoever wrote it. The author's version
-//! remembers that it was seen, so no peer can hand it back, and that is what lets Gone rows expire.
-//! A host that slept through a Gone row's whole life finds out by an audit: a peer has seen the
-//! entry that it still holds, and no longer holds it. To any other host that shows only that a
-//! successor is late, so it keeps the row in view and has the bucket asked.
+//! A row that loses is dropped at once and for good, whoever wrote it. The version vector remembers
+//! that the row was seen, so no peer can hand it back, and that is what lets Gone rows expire.
+//!
+//! A host that was away for the whole life of a Gone row finds out by comparing checksums: a peer
+//! has seen an entry that the host still holds, and no longer holds it. The host then drops the
+//! row. For a host that was not away, the same finding shows only that a newer row is late, so it
+//! keeps the old one in view as a hint and has the bucket asked.
 
 mod arena;
 mod entry;
@@ -16,68 +19,52 @@ mod table;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
-use std::time::Duration;
 
 use roost_types::{IncarnationId, Instant, Kind, LogName, Name, Position, Row, Value};
 
 use self::arena::Index;
-use self::entry::Claim;
-pub use self::entry::Pulse;
+pub use self::entry::LoadReport;
+use self::entry::Reissue;
 use self::stream::{Item, Stream};
 pub use self::table::is_owned_by;
-use self::table::{Held, Table};
+use self::table::{StoredRow, Table};
 use crate::hash;
 use crate::message::{Seq, follow_gaps};
-
-/// How long a hint waits for gossip to catch up with it.
-const KEEP_HINTS: Duration = Duration::from_secs(600);
-const DOUBT_HINTS_AFTER: Duration = Duration::from_secs(15);
-const MAX_HINTS: usize = 1 << 18;
-/// Past this many, the oldest Gone rows expire early.
-const MAX_GONE: usize = 1 << 18;
-/// How long a key that left with its author waits for another author's row, before it is lost.
-const LOST_AFTER: Duration = Duration::from_secs(5);
-/// How long a row outlives the news that it was superseded: if this host has been level with a peer
-/// since, and if not. That peer may lack the successor too, so the first is no proof.
-const GRACE: Duration = Duration::from_secs(15);
-const LONGEST_GRACE: Duration = Duration::from_secs(60);
-/// A host that was out of touch for this long may have missed a Gone row's five minutes, and more of
-/// them than the bucket could be asked about. For a while it believes an audit, and sooner.
-const LONG_ABSENCE: Duration = Duration::from_secs(240);
-const JUST_BACK: Duration = Duration::from_secs(60);
-const GRACE_AFTER_ABSENCE: Duration = Duration::from_secs(3);
-const MAX_DROPPED: usize = 1 << 16;
-/// How many rows one step of housekeeping handles, to keep it short.
-const SWEEP_ROWS: usize = 4096;
+use crate::tuning::{
+    HINT_RETENTION, LATE_ROW_TIMEOUT, LONG_ABSENCE, LOST_ROW_TIMEOUT, MAX_LATE_ROW_TIMEOUT,
+    MAX_TRANSIENT_ROWS, SETTLING_TIME, SWEEP_ROWS,
+};
 
 /// A row that only this host sees. It hides the table's row for its key, which is never newer.
 struct Local {
     row: Row,
     /// This host wrote it, and it waits its turn to be sent. Otherwise it is a hint.
     unsent: bool,
-    /// It is a hint that is known to be out of date, and stands in for a successor that is late.
+    /// It is a hint that is known to be out of date, and stands in for a newer row that is late.
     superseded: bool,
 }
 
-/// Everything that this host knows of machines and volumes.
+/// This host's copy of the last-write-wins map, with the rows that only this host sees.
 #[derive(Default)]
 pub struct Replica {
     table: Table,
+    /// The version vector, with each author's entries that still stand.
     streams: BTreeMap<IncarnationId, Stream>,
     local: BTreeMap<LogName, Local>,
     unsent: VecDeque<LogName>,
     /// When hints were heard and Gone rows were first seen, the oldest first.
     hints: VecDeque<(Instant, LogName, Position)>,
     gone: VecDeque<(Instant, LogName, Position)>,
-    /// Entries that an audit showed to be superseded, and when.
-    doomed: BTreeMap<(IncarnationId, Seq), Instant>,
-    level_at: Instant,
+    /// Entries that a peer has shown to be superseded, and when it did.
+    superseded: BTreeMap<(IncarnationId, Seq), Instant>,
+    /// When [`Replica::note_in_sync`] and [`Replica::note_in_touch`] were last called.
+    in_sync_at: Instant,
     in_touch_at: Option<Instant>,
-    /// Until when it has lately been absent.
+    /// Until this time the host counts as just back from a long absence.
     just_back_until: Instant,
     /// Keys whose rows were dropped with a retired author, and when.
     dropped: VecDeque<(Instant, LogName)>,
-    /// Hints, and when each was last thought about.
+    /// Hints, and when each was last checked for being stale.
     unconfirmed: VecDeque<(Instant, LogName, Position)>,
     machines: usize,
     machines_sum: u64,
@@ -88,12 +75,12 @@ impl Replica {
     pub fn get(&self, key: &LogName) -> Option<Row> {
         match self.local.get(key) {
             Some(local) => Some(local.row.clone()),
-            None => self.table.get(key).map(|held| held.row_at(key.clone())),
+            None => self.table.get(key).map(|stored| stored.row_at(key.clone())),
         }
     }
 
     pub fn list(&self, kind: Kind, after: Option<&Name>, limit: usize) -> Vec<Row> {
-        let shared = self.table.after(kind, after).map(Held::row);
+        let shared = self.table.after(kind, after).map(StoredRow::row);
         let mut rows: Vec<Row> =
             shared.filter(|row| !self.local.contains_key(&row.key)).take(limit).collect();
         let start = after.map(|name| LogName { kind, name: name.clone() });
@@ -107,7 +94,7 @@ impl Replica {
         rows
     }
 
-    /// The rows that `author` has sent whose [`Held::outline`] is `wanted`, and that nothing here supersedes.
+    /// The rows that `author` has sent whose [`StoredRow::outline`] is `wanted`, and that nothing here supersedes.
     pub fn rows_by(
         &self,
         author: IncarnationId,
@@ -116,7 +103,7 @@ impl Replica {
         let items = self.streams.get(&author).into_iter().flat_map(Stream::items);
         let rows = items.filter_map(move |item| match item {
             Item::Row(index) => {
-                Some(self.table.at(index)).filter(|it| wanted(it.outline())).map(Held::row)
+                Some(self.table.at(index)).filter(|it| wanted(it.outline())).map(StoredRow::row)
             }
             _ => None,
         });
@@ -142,19 +129,19 @@ impl Replica {
         self.streams.keys().copied()
     }
 
-    pub fn pulse(&self, author: IncarnationId) -> Option<&Pulse> {
-        self.streams.get(&author).map(|stream| &stream.pulse)
+    pub fn report(&self, author: IncarnationId) -> Option<&LoadReport> {
+        self.streams.get(&author).map(|stream| &stream.report)
     }
 
     /// The number under which `author` wrote the winning row of a machine.
     pub fn seq_of(&self, author: IncarnationId, name: &Name) -> Option<Seq> {
-        let held = self.table.get(&LogName::machine(name))?;
-        (held.author() == author).then_some(held.seq())
+        let stored = self.table.get(&LogName::machine(name))?;
+        (stored.author() == author).then_some(stored.seq())
     }
 
     pub fn is_awake(&self, owner: IncarnationId, name: &Name) -> bool {
-        self.pulse(owner).zip(self.seq_of(owner, name)).is_some_and(|(pulse, seq)| {
-            follow_gaps(0, pulse.awake.iter().copied()).find(|&awake| awake >= seq) == Some(seq)
+        self.report(owner).zip(self.seq_of(owner, name)).is_some_and(|(report, seq)| {
+            follow_gaps(0, report.awake.iter().copied()).find(|&awake| awake >= seq) == Some(seq)
         })
     }
 
@@ -184,8 +171,8 @@ impl Replica {
             (Some(local), _) => {
                 row.stamp > local.row.stamp || (row.stamp == local.row.stamp && !queued)
             }
-            (None, Some(held)) if row.stamp == held.stamp() => may_replace(held.author()),
-            (None, Some(held)) => row.stamp > held.stamp(),
+            (None, Some(stored)) if row.stamp == stored.stamp() => may_replace(stored.author()),
+            (None, Some(stored)) => row.stamp > stored.stamp(),
             (None, None) => true,
         };
         if is_news {
@@ -207,13 +194,13 @@ impl Replica {
     fn set_hint(&mut self, row: Row, superseded: bool, now: Instant) {
         let (key, stamp) = (row.key.clone(), row.stamp);
         self.hints.push_back((now, key.clone(), stamp));
-        if self.unconfirmed.len() < MAX_HINTS && superseded {
-            self.unconfirmed.push_front((now - DOUBT_HINTS_AFTER, key, stamp));
-        } else if self.unconfirmed.len() < MAX_HINTS {
+        if self.unconfirmed.len() < MAX_TRANSIENT_ROWS && superseded {
+            self.unconfirmed.push_front((now - LATE_ROW_TIMEOUT, key, stamp));
+        } else if self.unconfirmed.len() < MAX_TRANSIENT_ROWS {
             self.unconfirmed.push_back((now, key, stamp));
         }
         self.set_local(Local { row, unsent: false, superseded });
-        if self.hints.len() > MAX_HINTS {
+        if self.hints.len() > MAX_TRANSIENT_ROWS {
             self.expire_hint(now);
         }
     }
@@ -234,18 +221,18 @@ impl Replica {
             };
             local.unsent = false;
             let row = local.row.clone();
-            let same = self.table.get(&key).filter(|held| held.stamp() == row.stamp);
-            let claim = same.map_or(0, |held| held.claim().saturating_add(1));
+            let same = self.table.get(&key).filter(|stored| stored.stamp() == row.stamp);
+            let reissue = same.map_or(0, |stored| stored.reissue().saturating_add(1));
             let seq = self.next_seq(me);
-            self.merge(row, claim, me, seq, now);
+            self.merge(row, reissue, me, seq, now);
             released += 1;
         }
         released
     }
 
-    pub fn write_pulse(&mut self, me: IncarnationId, pulse: Pulse) {
+    pub fn write_report(&mut self, me: IncarnationId, report: LoadReport) {
         let seq = self.next_seq(me);
-        self.streams.entry(me).or_default().set_pulse(seq, pulse);
+        self.streams.entry(me).or_default().set_report(seq, report);
     }
 
     fn next_seq(&mut self, me: IncarnationId) -> Seq {
@@ -254,19 +241,21 @@ impl Replica {
         stream.version
     }
 
-    /// Keeps whichever is the later of an author's row and the table's. The order is the same on
-    /// every host and at every time, or two hosts could each drop the row that the other kept.
-    fn merge(&mut self, row: Row, claim: Claim, author: IncarnationId, seq: Seq, now: Instant) {
+    /// The CRDT's merge: keeps whichever is the later of an author's row and the table's. The order is
+    /// total, and the same on every host at every time. Otherwise two hosts could each drop the row
+    /// that the other kept.
+    fn merge(&mut self, row: Row, reissue: Reissue, author: IncarnationId, seq: Seq, now: Instant) {
         let (key, stamp, is_gone) = (row.key.clone(), row.stamp, row.value == Value::Gone);
-        // Between equals the owner's copy stands, because its pulses name machines by its entries.
-        let order = |it: Held| (it.stamp(), it.claim(), it.is_by_owner(), it.author(), it.seq());
+        // Between equals the owner's copy stands, because its load reports name machines by its entries.
+        let order =
+            |it: StoredRow| (it.stamp(), it.reissue(), it.is_by_owner(), it.author(), it.seq());
         let by_owner = is_owned_by(&row.value, author);
-        if self.table.get(&key).map(order) >= Some((stamp, claim, by_owner, author, seq)) {
+        if self.table.get(&key).map(order) >= Some((stamp, reissue, by_owner, author, seq)) {
             return;
         }
         self.changing(&key, |replica| {
             replica.unlink(&key);
-            let index = replica.table.insert(row, claim, author, seq);
+            let index = replica.table.insert(row, reissue, author, seq);
             let item = if is_gone { Item::Gone(index) } else { Item::Row(index) };
             replica.streams.entry(author).or_default().insert(seq, item);
             let caught_up = |local: &Local| {
@@ -314,20 +303,19 @@ impl Replica {
         }
     }
 
-    /// Drops an author and its rows, but for the Gone ones: those see their time out, and are
-    /// returned.
+    /// Drops an author and its rows. Its Gone rows are kept until they expire, and are returned.
     pub fn retire(&mut self, author: IncarnationId, now: Instant) -> Vec<Row> {
         let mut gone = Vec::new();
         for item in self.streams.remove(&author).unwrap_or_default().items() {
             match item {
                 Item::Row(index) => {
                     let key = self.drop_at(index);
-                    if self.dropped.len() < MAX_DROPPED {
+                    if self.dropped.len() < MAX_TRANSIENT_ROWS {
                         self.dropped.push_back((now, key));
                     }
                 }
                 Item::Gone(index) => gone.push(self.table.at(index).row()),
-                Item::Pulse | Item::Unreadable => {}
+                Item::LoadReport | Item::Unreadable => {}
             }
         }
         gone
@@ -341,7 +329,7 @@ impl Replica {
 
     /// Takes the next key that was dropped with its author, and that no row has come for since.
     pub fn take_lost(&mut self, now: Instant) -> Option<LogName> {
-        while let Some((_, key)) = self.dropped.pop_front_if(|it| now - it.0 >= LOST_AFTER) {
+        while let Some((_, key)) = self.dropped.pop_front_if(|it| now - it.0 >= LOST_ROW_TIMEOUT) {
             if self.table.get(&key).is_none() && !self.local.get(&key).is_some_and(|it| it.unsent) {
                 return Some(key);
             }
@@ -349,19 +337,19 @@ impl Replica {
         None
     }
 
-    /// Takes the next key whose hint gossip has not caught up with, and may never: it is superseded,
-    /// or the machine's owner `has_ended` and what it last did may have died with it.
+    /// Takes the next key whose hint gossip has not replaced and perhaps never will. Either the hint
+    /// is known to be superseded, or its owner `has_ended` and may have died with a row unsent.
     pub fn take_stale_hint(
         &mut self,
         has_ended: impl Fn(IncarnationId) -> bool,
         now: Instant,
     ) -> Option<LogName> {
         while let Some((_, key, stamp)) =
-            self.unconfirmed.pop_front_if(|it| now - it.0 >= DOUBT_HINTS_AFTER)
+            self.unconfirmed.pop_front_if(|it| now - it.0 >= LATE_ROW_TIMEOUT)
         {
             let hint = self.local.get(&key).filter(|it| !it.unsent && it.row.stamp == stamp);
             // A deletion matters only while gossip still carries what was deleted.
-            let is_carried = self.table.get(&key).is_some_and(|held| !held.is_gone());
+            let is_carried = self.table.get(&key).is_some_and(|stored| !stored.is_gone());
             let hint = hint.filter(|it| it.row.value != Value::Gone || is_carried);
             let Some(hint) = hint else { continue };
             let owner = hint.row.machine().and_then(|it| it.owner);
@@ -374,34 +362,35 @@ impl Replica {
         None
     }
 
-    /// Notes that this host hears everyone, and has seen as much as some peer.
+    /// Notes that this host can reach every member, and has the same version vector as some peer.
     pub fn note_in_touch(&mut self, now: Instant) {
         if self.in_touch_at.replace(now).is_some_and(|last| now - last > LONG_ABSENCE) {
-            self.just_back_until = now + JUST_BACK;
+            self.just_back_until = now + MAX_LATE_ROW_TIMEOUT;
         }
     }
 
-    /// Notes that a peer has seen no entry that this host has not.
-    pub fn note_level(&mut self, now: Instant) {
-        self.level_at = now;
+    /// Notes that a peer which holds different rows has seen no entry that this host has not.
+    pub fn note_in_sync(&mut self, now: Instant) {
+        self.in_sync_at = now;
     }
 
-    /// Drops doomed entries, old hints, and the Gone rows first seen before `horizon`.
+    /// Drops superseded entries, old hints, and the Gone rows first seen before `horizon`.
     pub fn sweep(&mut self, horizon: Instant, now: Instant) {
-        // Whatever superseded an entry should arrive first, which spares the bucket a question.
+        // The row that superseded an entry is given time to arrive, which spares a lookup. A host that
+        // is just back waits less and keeps no hint, as it may have missed too many to look up.
         let is_just_back = now < self.just_back_until;
-        let grace = if is_just_back { GRACE_AFTER_ABSENCE } else { GRACE };
-        let is_due = |doomed: Instant| {
-            doomed < self.level_at && now - doomed >= grace || now - doomed >= LONGEST_GRACE
+        let grace = if is_just_back { SETTLING_TIME } else { LATE_ROW_TIMEOUT };
+        let is_due = |since: Instant| {
+            since < self.in_sync_at && now - since >= grace || now - since >= MAX_LATE_ROW_TIMEOUT
         };
-        let due = self.doomed.extract_if(.., |_, doomed| is_due(*doomed)).take(SWEEP_ROWS);
+        let due = self.superseded.extract_if(.., |_, since| is_due(*since)).take(SWEEP_ROWS);
         for ((author, seq), _) in due.collect::<Vec<_>>() {
             let Some(stream) = self.streams.get_mut(&author) else { continue };
             match stream.get(seq) {
                 Some(Item::Row(index)) => {
                     let row = self.table.at(index).row();
                     self.drop_row(&row.key);
-                    // A token that stayed in view would be accepted, though most likely revoked.
+                    // A token that stayed in view would be accepted, though it has most likely been revoked.
                     let may_stay = !is_just_back && row.key.kind != Kind::Token;
                     if may_stay && !self.local.contains_key(&row.key) {
                         self.set_hint(row, true, now);
@@ -412,17 +401,21 @@ impl Replica {
             }
         }
         for _ in 0..SWEEP_ROWS {
-            let crowded = self.gone.len() > MAX_GONE;
+            let crowded = self.gone.len() > MAX_TRANSIENT_ROWS;
             let Some((_, key, stamp)) = self.gone.pop_front_if(|it| crowded || it.0 < horizon)
             else {
                 break;
             };
-            if self.table.get(&key).is_some_and(|held| held.stamp() == stamp && held.is_gone()) {
+            if self
+                .table
+                .get(&key)
+                .is_some_and(|stored| stored.stamp() == stamp && stored.is_gone())
+            {
                 self.drop_row(&key);
             }
         }
         for _ in 0..SWEEP_ROWS {
-            if self.hints.front().is_none_or(|&(heard, ..)| now - heard < KEEP_HINTS) {
+            if self.hints.front().is_none_or(|&(heard, ..)| now - heard < HINT_RETENTION) {
                 break;
             }
             self.expire_hint(now);
@@ -435,7 +428,7 @@ impl Replica {
         if !self.local.get(&key).is_some_and(|local| !local.unsent && local.row.stamp == stamp) {
             return;
         }
-        if self.table.get(&key).is_some_and(|held| !held.is_gone()) {
+        if self.table.get(&key).is_some_and(|stored| !stored.is_gone()) {
             self.hints.push_back((now, key, stamp));
         } else {
             self.changing(&key, |replica| drop(replica.local.remove(&key)));

@@ -3,7 +3,7 @@
 use hashbrown::HashTable;
 use roost_types::{IncarnationId, Value};
 
-use super::entry::Claim;
+use super::entry::Reissue;
 use crate::hash;
 
 /// Names a shape for as long as some row has it.
@@ -13,7 +13,7 @@ pub type ShapeId = u32;
 #[derive(PartialEq)]
 pub struct Shape {
     pub author: IncarnationId,
-    pub claim: Claim,
+    pub reissue: Reissue,
     /// With whatever differs from row to row left blank.
     pub value: Value,
 }

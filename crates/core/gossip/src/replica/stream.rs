@@ -5,28 +5,26 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::arena::Index;
-use super::entry::Pulse;
+use super::entry::LoadReport;
 use super::sorted::Sorted;
 use crate::hash;
 use crate::message::Seq;
-
-/// How many stretches beyond a gap are remembered. Others are simply fetched again.
-const MAX_AHEAD: usize = 16;
+use crate::tuning::MAX_RANGES_AHEAD;
 
 /// What stands of an entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Item {
     Row(Index),
     Gone(Index),
-    Pulse,
-    /// Kept and handed on unread: to leave it out would tell others that it was superseded.
+    LoadReport,
+    /// It is kept and handed on unread, since leaving it out would say that it was superseded.
     Unreadable,
 }
 
 impl Item {
-    /// Whether audits cover it. Pulses replace each other, and each host expires Gone rows in its
+    /// Whether checksums cover it. Load reports replace each other, and each host expires Gone rows in its
     /// own time.
-    pub fn is_audited(self) -> bool {
+    pub fn is_checksummed(self) -> bool {
         matches!(self, Self::Row(_) | Self::Unreadable)
     }
 }
@@ -41,13 +39,13 @@ struct Numbered(Seq, Item);
 pub struct Stream {
     /// Every entry up to this one is either in `items`, or has been superseded.
     pub version: Seq,
-    /// Stretches that arrived ahead of their turn, as `after` to `last`.
+    /// Ranges that arrived ahead of their turn, as `after` to `last`.
     ahead: BTreeMap<Seq, Seq>,
     items: Sorted<Numbered>,
     pub unreadable: BTreeMap<Seq, Bytes>,
-    pub pulse: Pulse,
-    pulse_seq: Seq,
-    /// Over the audited items.
+    pub report: LoadReport,
+    report_seq: Seq,
+    /// The checksum of the items.
     pub sum: u32,
 }
 
@@ -84,20 +82,20 @@ impl Stream {
     }
 
     fn toggle(&mut self, seq: Seq, item: Item) {
-        if item.is_audited() {
+        if item.is_checksummed() {
             self.sum ^= hash::pair(0, seq) as u32;
         }
     }
 
-    pub fn set_pulse(&mut self, seq: Seq, pulse: Pulse) {
-        if seq > self.pulse_seq {
-            self.remove(self.pulse_seq);
-            self.insert(seq, Item::Pulse);
-            (self.pulse_seq, self.pulse) = (seq, pulse);
+    pub fn set_report(&mut self, seq: Seq, report: LoadReport) {
+        if seq > self.report_seq {
+            self.remove(self.report_seq);
+            self.insert(seq, Item::LoadReport);
+            (self.report_seq, self.report) = (seq, report);
         }
     }
 
-    /// The stretches up to `last` that have not arrived, each as `after` to `last`.
+    /// The ranges up to `last` that have not arrived, each as `after` to `last`.
     pub fn gaps(&self, last: Seq) -> impl Iterator<Item = (Seq, Seq)> {
         let arrived = self.ahead.iter().map(|(&after, &end)| (after, end)).chain([(last, last)]);
         let gaps = arrived.scan(self.version, move |seen, (after, end)| {
@@ -113,7 +111,7 @@ impl Stream {
                 Some((_, end)) if *end >= after => *end = last.max(*end),
                 _ => _ = self.ahead.insert(after, last),
             }
-            if self.ahead.len() > MAX_AHEAD {
+            if self.ahead.len() > MAX_RANGES_AHEAD {
                 self.ahead.pop_last();
             }
             return;

@@ -10,7 +10,7 @@ use roost_types::{Epoch, IncarnationId, Kind, LogName, Name, Position, Row, Sket
 use serde::{Deserialize, Serialize};
 
 use super::arena::{Arena, Index};
-use super::entry::Claim;
+use super::entry::Reissue;
 use super::shapes::{Shape, ShapeId, Shapes};
 use super::sorted::Sorted;
 use crate::message::Seq;
@@ -39,12 +39,12 @@ struct Record<'a> {
 }
 
 /// A row, and which entry of which author it came in.
-pub struct Held<'a> {
+pub struct StoredRow<'a> {
     record: Record<'a>,
     shape: &'a Shape,
 }
 
-impl Held<'_> {
+impl StoredRow<'_> {
     pub fn key(&self) -> LogName {
         LogName { kind: self.record.kind, name: name(self.record.name) }
     }
@@ -61,8 +61,8 @@ impl Held<'_> {
         self.record.seq
     }
 
-    pub fn claim(&self) -> Claim {
-        self.shape.claim
+    pub fn reissue(&self) -> Reissue {
+        self.shape.reissue
     }
 
     /// The value without a machine's epoch, volume and sketch, or a token's expiry.
@@ -135,12 +135,12 @@ impl Table {
     }
 
     /// The row at an index that [`Table::insert`] gave, and that has not been removed.
-    pub fn at(&self, index: Index) -> Held<'_> {
+    pub fn at(&self, index: Index) -> StoredRow<'_> {
         let (record, _) = read(&self.arena, index);
-        Held { shape: self.shapes.get(record.shape), record }
+        StoredRow { shape: self.shapes.get(record.shape), record }
     }
 
-    pub fn get(&self, key: &LogName) -> Option<Held<'_>> {
+    pub fn get(&self, key: &LogName) -> Option<StoredRow<'_>> {
         let key = key_of(key);
         let (table, hash) = place(key);
         let index = self.by_hash[table].find(hash, |&it| key_at(&self.arena, it) == key)?;
@@ -148,14 +148,14 @@ impl Table {
     }
 
     /// The rows of one kind that are not Gone, by name.
-    pub fn after(&self, kind: Kind, after: Option<&Name>) -> impl Iterator<Item = Held<'_>> {
+    pub fn after(&self, kind: Kind, after: Option<&Name>) -> impl Iterator<Item = StoredRow<'_>> {
         let start = (kind as u8, after.map_or("", Name::as_str).as_bytes());
         let later = self.by_key.from(move |it| key_at(&self.arena, it) <= start);
-        later.map(|index| self.at(index)).take_while(move |held| held.record.kind == kind)
+        later.map(|index| self.at(index)).take_while(move |stored| stored.record.kind == kind)
     }
 
     /// Adds a row whose key is not in the table.
-    pub fn insert(&mut self, row: Row, claim: Claim, author: IncarnationId, seq: Seq) -> Index {
+    pub fn insert(&mut self, row: Row, reissue: Reissue, author: IncarnationId, seq: Seq) -> Index {
         let Row { key, stamp, mut value } = row;
         let (number, sketch, volume) = match &mut value {
             Value::Machine(it) => {
@@ -165,7 +165,7 @@ impl Table {
             Value::Gone | Value::Volume { .. } | Value::Image => Default::default(),
         };
         let (is_gone, kind, key) = (value == Value::Gone, key.kind, key_of(&key));
-        let shape = self.shapes.hold(Shape { author, claim, value });
+        let shape = self.shapes.hold(Shape { author, reissue, value });
         let volume = volume.as_ref().map_or("", Name::as_str).as_bytes();
         let record = Record { kind, name: key.1, shape, seq, stamp, number, sketch, volume };
         let mut buffer = [0; MAX_RECORD_BYTES];
@@ -268,8 +268,8 @@ mod tests {
             let (row, author, seq) =
                 (any_row(&mut random), IncarnationId(step % 3), u64::MAX >> (step % 64));
             let key = row.key.clone();
-            let held = table.get(&key).map(|it| (it.author(), it.seq(), it.row()));
-            assert_eq!(held.map(|(author, seq, row)| (row, author, seq)).as_ref(), map.get(&key));
+            let stored = table.get(&key).map(|it| (it.author(), it.seq(), it.row()));
+            assert_eq!(stored.map(|(author, seq, row)| (row, author, seq)).as_ref(), map.get(&key));
             assert_eq!(table.remove(&key), map.remove(&key).map(|(_, author, seq)| (author, seq)));
             if step / 15_000 % 2 == 0 {
                 table.insert(row.clone(), 0, author, seq);
@@ -279,7 +279,7 @@ mod tests {
                 let listed = map.values().map(|it| &it.0).filter(|row| row.value != Value::Gone);
                 assert_eq!(table.len() - table.gone_count(), listed.clone().count());
                 let later = listed.filter(|row| row.key.kind == key.kind && row.key > key).cloned();
-                assert!(table.after(key.kind, Some(&key.name)).map(Held::row).eq(later));
+                assert!(table.after(key.kind, Some(&key.name)).map(StoredRow::row).eq(later));
             }
         }
     }

@@ -97,7 +97,7 @@ async fn a_superseded_row_does_not_win_again_when_the_winners_author_is_retired(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retired_runs_rows_are_never_taken_again() {
+async fn a_retired_incarnations_rows_are_never_taken_again() {
     let world = World::settled(5, 4).await;
     isolate(&world, 0);
     let away = world.host(0);
@@ -161,7 +161,7 @@ async fn memory_levels_off_while_machines_and_hosts_come_and_go() {
 }
 
 /// One random step in the life of a fleet. `truth` is what the bucket would hold.
-async fn stir(world: &Arc<World>, truth: &mut [(u32, bool)], may_fail: bool) {
+async fn random_step(world: &Arc<World>, truth: &mut [(u32, bool)], may_fail: bool) {
     let pick = |count: usize| world.env.random() as usize % count;
     let (number, host) = (pick(truth.len()), pick(6));
     match pick(100) {
@@ -191,7 +191,7 @@ async fn after_any_history_every_replica_shows_what_was_last_written() {
         world.set_loss(5);
         let mut truth = [(0, false); 40];
         for step in 0..300 {
-            stir(&world, &mut truth, step > 20).await;
+            random_step(&world, &mut truth, step > 20).await;
         }
         world.heal();
         let is_true = |gossip: &roost_gossip::Gossip| {

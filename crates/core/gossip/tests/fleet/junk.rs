@@ -16,7 +16,7 @@ fn on_paused_time<T>(test: impl Future<Output = T>) -> T {
 }
 
 /// A few of each kind of datagram and request that a fleet sends. The first three hosts of any
-/// world with this seed are the same runs, so these mean something to them.
+/// world with this seed are the same incarnations, so these mean something to them.
 static REAL: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
     on_paused_time(async {
         let (world, seen) = (World::settled(1, 34).await, Arc::new(Mutex::new(Vec::new())));
@@ -92,7 +92,7 @@ async fn an_unreadable_row_is_counted_and_spoils_no_other() {
     reader.on_datagram(b"\x09 from a later version");
     assert_eq!((reader.digest().0, reader.stats().skipped), (2, 2));
 
-    // Its audits do not take the row from the host that can read it.
+    // Its checksums do not take the row from the host that can read it.
     world.heal();
     world.env.sleep(secs(60)).await;
     assert_eq!(world.host(0).gossip.digest().0, 3);

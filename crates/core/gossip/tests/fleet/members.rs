@@ -68,7 +68,7 @@ async fn a_restarted_host_replaces_its_old_self_whose_rows_stay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_revoked_host_carries_on_as_a_new_run() {
+async fn a_revoked_host_carries_on_as_a_new_incarnation() {
     let world = World::settled(5, 5).await;
     let old = world.host(0);
     old.take(0..10, 1);
@@ -84,7 +84,7 @@ async fn a_revoked_host_carries_on_as_a_new_run() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_run_that_has_ended_stays_dead_although_it_speaks() {
+async fn an_incarnation_that_has_ended_stays_dead_although_it_speaks() {
     let world = World::settled(6, 40).await;
     let zombie = world.host(9).incarnation.id;
     // It hears nothing, so it does not know, and goes on talking.
@@ -115,7 +115,7 @@ async fn a_host_that_exits_at_once_has_still_been_heard() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn facts_reach_a_host_that_was_away() {
+async fn departures_reach_a_host_that_was_away() {
     let world = World::settled(8, 5).await;
     world.cut(|from, to| (from == 0) != (to == 0));
     let (ended, retired) = (world.host(3), world.host(4));

@@ -33,7 +33,7 @@ async fn rows_pass_through_relays_in_a_large_fleet_without_any_call() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repair_makes_up_for_heavy_loss() {
+async fn anti_entropy_makes_up_for_heavy_loss() {
     let world = World::settled(3, 50).await;
     world.set_loss(25);
     for number in 0..2000 {

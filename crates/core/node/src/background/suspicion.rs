@@ -16,7 +16,7 @@ pub async fn watch_the_missing(local: Arc<LocalIncarnation>) {
         local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
         let (gossip, listing) = (local.gossip(), local.membership.listing());
         let overdue = listing.iter().filter(|(_, seen)| local.env.now() - seen.since > grace);
-        let unmet = gossip.strangers(overdue.map(|(&peer, _)| peer));
+        let unmet = gossip.unknown_among(overdue.map(|(&peer, _)| peer));
         for peer in gossip.missing().into_iter().chain(unmet) {
             if local.membership.is_watcher_of(peer) {
                 local.detector.suspect(peer);

@@ -81,7 +81,7 @@ impl Discovery {
 
         let others = leases.keys().copied().filter(|&id| id != local.id());
         let ended: Vec<_> = others.clone().filter(|&id| gossip.has_ended(id)).collect();
-        let is_settled = self.introduce(&gossip.strangers(others)).await?;
+        let is_settled = self.introduce(&gossip.unknown_among(others)).await?;
         for id in ended {
             self.remove_if_unused(id).await?;
         }

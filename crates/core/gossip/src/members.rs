@@ -7,18 +7,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash;
 
-/// What this host makes of a member. It is a hint: healthy hosts are sometimes held to be dead.
+/// Whether a member seems to be there. It is a hint: healthy hosts are sometimes held to be dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Status {
     /// It answers.
     Alive,
-    /// It has missed a probe, and has a few seconds to speak up.
+    /// It has missed a probe, and has a few seconds to refute the suspicion.
     Suspect,
-    /// It did not speak up, has not been heard from yet, or has ended.
+    /// It did not refute a suspicion, has not been heard from yet, or has ended.
     Dead,
 }
 
-/// What a host says of itself. All zero until it has been heard.
+/// The counts in a host's load report. All are zero until its first report has arrived.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// How many machines it may own.
@@ -34,7 +34,7 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// What others place machines by, and so must hear of soon.
+    /// The parts that others place machines by, and so must hear of soon.
     pub(crate) fn urgent(&self) -> impl PartialEq + use<> {
         (self.slots, self.machines >= self.slots, self.draining, self.drivers)
     }
@@ -51,8 +51,8 @@ pub struct Member {
     pub summary: Summary,
 }
 
-/// A member's place in the roster.
-pub struct Seat {
+/// What this host records of one member.
+pub struct MemberState {
     pub incarnation: Incarnation,
     pub status: Status,
     /// When the status last changed.
@@ -60,70 +60,70 @@ pub struct Seat {
     name_hash: u64,
 }
 
-impl Seat {
-    /// Sorts first for the member that should act on the key. Only the host's name counts, so a
-    /// host that restarts is given the keys that its cache is warm for.
-    pub fn place(&self, key_hash: u64) -> (u64, IncarnationId) {
+impl MemberState {
+    /// The member's rendezvous score for a key. The member with the lowest should act on the key.
+    /// Only the host's name is hashed, so a host that restarts is given the keys that it has cached.
+    pub fn score(&self, key_hash: u64) -> (u64, IncarnationId) {
         (hash::pair(self.name_hash, key_hash), self.incarnation.id)
     }
 }
 
-/// Every known run that has not been retired, this host's among them.
+/// Every known incarnation that has not been retired, this host's among them.
 #[derive(Default)]
-pub struct Roster {
-    seats: BTreeMap<IncarnationId, Seat>,
+pub struct MemberList {
+    by_id: BTreeMap<IncarnationId, MemberState>,
     live: usize,
 }
 
-impl Roster {
-    pub fn get(&self, incarnation: IncarnationId) -> Option<&Seat> {
-        self.seats.get(&incarnation)
+impl MemberList {
+    pub fn get(&self, incarnation: IncarnationId) -> Option<&MemberState> {
+        self.by_id.get(&incarnation)
     }
 
     pub fn status(&self, incarnation: IncarnationId) -> Status {
-        self.get(incarnation).map_or(Status::Dead, |seat| seat.status)
+        self.get(incarnation).map_or(Status::Dead, |member| member.status)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Seat> {
-        self.seats.values()
+    pub fn all(&self) -> impl Iterator<Item = &MemberState> {
+        self.by_id.values()
     }
 
     /// The members that are not dead.
-    pub fn live(&self) -> impl Iterator<Item = &Seat> {
-        self.all().filter(|seat| seat.status != Status::Dead)
+    pub fn live(&self) -> impl Iterator<Item = &MemberState> {
+        self.all().filter(|member| member.status != Status::Dead)
     }
 
-    pub fn dead(&self) -> impl Iterator<Item = &Seat> {
-        self.all().filter(|seat| seat.status == Status::Dead)
+    pub fn dead(&self) -> impl Iterator<Item = &MemberState> {
+        self.all().filter(|member| member.status == Status::Dead)
     }
 
     pub fn count(&self) -> usize {
-        self.seats.len()
+        self.by_id.len()
     }
 
     pub fn live_count(&self) -> usize {
         self.live
     }
 
-    /// Records a status, and says whether that brought the member to life.
+    /// Records a status, and says whether the member was dead or unknown before and is live now.
     pub fn set(&mut self, incarnation: &Incarnation, status: Status, now: Instant) -> bool {
-        let seat = self.seats.entry(incarnation.id).or_insert_with(|| Seat {
+        let member = self.by_id.entry(incarnation.id).or_insert_with(|| MemberState {
             incarnation: incarnation.clone(),
             status: Status::Dead,
             since: now,
             name_hash: hash::text(incarnation.host.as_str()),
         });
-        let (was_live, is_live) = (seat.status != Status::Dead, status != Status::Dead);
-        if seat.status != status {
+        let (was_live, is_live) = (member.status != Status::Dead, status != Status::Dead);
+        if member.status != status {
             tracing::debug!(host = %incarnation.host, incarnation = %incarnation.id, ?status, "a member's status changed");
-            (seat.status, seat.since) = (status, now);
+            (member.status, member.since) = (status, now);
         }
         self.live = self.live + usize::from(is_live) - usize::from(was_live);
         is_live && !was_live
     }
 
     pub fn remove(&mut self, incarnation: IncarnationId) {
-        if self.seats.remove(&incarnation).is_some_and(|seat| seat.status != Status::Dead) {
+        if self.by_id.remove(&incarnation).is_some_and(|member| member.status != Status::Dead) {
             self.live -= 1;
         }
     }

@@ -1,4 +1,4 @@
-//! Failure detection: foca's SWIM, with its timers kept here and its effects handed back.
+//! Runs foca's SWIM without I/O: its timers are kept here, and its effects are handed to the caller.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,9 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Status;
 use crate::hash::{self, Sums};
 use crate::message::PAYLOAD_BYTES;
-
-/// How often news of members is sent on while there is any. An idle host sets no such timer.
-const GOSSIP_EVERY: Duration = Duration::from_millis(200);
+use crate::tuning::SWIM_GOSSIP_INTERVAL;
 
 const CONFIG: foca::Config = foca::Config {
     probe_period: Duration::from_millis(500),
@@ -35,20 +33,23 @@ const CONFIG: foca::Config = foca::Config {
     periodic_gossip: None,
 };
 
-/// Who a member is to foca. There, being declared down is final, so an incarnation that is wrongly declared
-/// down begins its next *life*. That costs it neither its lease nor its machines.
+/// Who a member is to foca. Foca never takes back that an identity is down, so an incarnation that
+/// is wrongly declared down rejoins with the next generation. It keeps its lease and its machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub incarnation: Incarnation,
-    life: u32,
+    generation: u32,
 }
 
 impl foca::Identity for Identity {
-    /// Not the address: nothing says which of two runs at one address is the later.
+    /// This is not the socket address, since nothing says which of two incarnations there is later.
     type Addr = IncarnationId;
 
     fn renew(&self) -> Option<Self> {
-        Some(Self { incarnation: self.incarnation.clone(), life: self.life.checked_add(1)? })
+        Some(Self {
+            incarnation: self.incarnation.clone(),
+            generation: self.generation.checked_add(1)?,
+        })
     }
 
     fn addr(&self) -> IncarnationId {
@@ -56,12 +57,12 @@ impl foca::Identity for Identity {
     }
 
     fn win_addr_conflict(&self, other: &Self) -> bool {
-        self.life > other.life
+        self.generation > other.generation
     }
 }
 
-/// What one host holds of a member.
-pub type Rumour = foca::Member<Identity>;
+/// A member's identity and state, as SWIM passes them between hosts.
+pub type MemberUpdate = foca::Member<Identity>;
 
 /// What foca has asked for.
 #[derive(Default)]
@@ -70,7 +71,7 @@ struct Requests {
     timers: BTreeMap<(Instant, u64), Timer<Identity>>,
     timers_set: u64,
     packets: Vec<(SocketAddr, Bytes)>,
-    verdicts: Vec<(Incarnation, Status)>,
+    status_changes: Vec<(Incarnation, Status)>,
     rejoins: u64,
 }
 
@@ -85,10 +86,10 @@ impl foca::Runtime<Identity> for Requests {
     fn notify(&mut self, notification: Notification<'_, Identity>) {
         match notification {
             Notification::MemberUp(who) => {
-                self.verdicts.push((who.incarnation.clone(), Status::Alive))
+                self.status_changes.push((who.incarnation.clone(), Status::Alive))
             }
             Notification::MemberDown(who) => {
-                self.verdicts.push((who.incarnation.clone(), Status::Dead))
+                self.status_changes.push((who.incarnation.clone(), Status::Dead))
             }
             Notification::Rejoin(_) => self.rejoins += 1,
             _ => {}
@@ -106,17 +107,17 @@ impl foca::Runtime<Identity> for Requests {
 }
 
 /// One incarnation's part in SWIM.
-pub struct Membership {
+pub struct Swim {
     foca: Foca<Identity, PostcardCodec, Xoshiro256PlusPlus, NoCustomBroadcast>,
     requests: Requests,
     next_gossip: Instant,
 }
 
-impl Membership {
+impl Swim {
     pub fn new(incarnation: Incarnation, seed: u64) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
-            foca: Foca::new(Identity { incarnation, life: 0 }, CONFIG, random, PostcardCodec),
+            foca: Foca::new(Identity { incarnation, generation: 0 }, CONFIG, random, PostcardCodec),
             requests: Requests::default(),
             next_gossip: Instant::default(),
         }
@@ -146,21 +147,22 @@ impl Membership {
                 _ => None,
             };
             note(self.foca.handle_timer(timer, self.requests.at(now)));
-            // Foca ignores timers from this host's earlier life, and would suspect for ever.
+            // Foca ignores timers from this host's earlier generation, and would suspect for ever.
             if let Some(who) =
                 suspect.filter(|who| self.foca.iter_members().any(|it| it.id() == who))
             {
-                let down = std::iter::once(Rumour::down(who));
+                let down = std::iter::once(MemberUpdate::down(who));
                 note(self.foca.apply_many(down, true, self.requests.at(now)));
             }
         }
         if self.has_news() && self.next_gossip <= now {
-            self.next_gossip = now + GOSSIP_EVERY;
+            self.next_gossip = now + SWIM_GOSSIP_INTERVAL;
             note(self.foca.gossip(self.requests.at(now)));
         }
     }
 
-    /// Foca would keep a member that refuted a suspicion, and yet tell it that it is down.
+    /// Whether `timer` is for a suspicion that the member has refuted. Given such a timer, foca
+    /// would keep the member and yet tell it that it is down.
     fn was_refuted(&self, timer: &Timer<Identity>) -> bool {
         let Timer::ChangeSuspectToDown { member_id, incarnation, .. } = timer else { return false };
         let mut active = self.foca.iter_members();
@@ -176,38 +178,40 @@ impl Membership {
         timer.into_iter().chain(self.has_news().then_some(self.next_gossip)).min()
     }
 
-    /// Calls on an incarnation that is held to be dead. If it is not, both soon know.
-    pub fn knock(&mut self, incarnation: Incarnation, now: Instant) {
-        note(self.foca.announce(Identity { incarnation, life: 0 }, self.requests.at(now)));
+    /// Announces this host to an incarnation that seems dead. If it is alive, both soon know.
+    pub fn contact(&mut self, incarnation: Incarnation, now: Instant) {
+        note(self.foca.announce(Identity { incarnation, generation: 0 }, self.requests.at(now)));
     }
 
     /// Takes in what another host holds, without sending it on.
-    pub fn adopt(&mut self, rumours: impl Iterator<Item = Rumour>, now: Instant) {
-        note(self.foca.apply_many(rumours, false, self.requests.at(now)));
+    pub fn adopt(&mut self, updates: impl Iterator<Item = MemberUpdate>, now: Instant) {
+        note(self.foca.apply_many(updates, false, self.requests.at(now)));
     }
 
-    /// Declares an incarnation down in every life that it could have.
-    pub fn bury(&mut self, incarnation: Incarnation, tell_others: bool, now: Instant) {
-        let down = std::iter::once(Rumour::down(Identity { incarnation, life: u32::MAX }));
+    /// Declares an incarnation down in every generation that it could have.
+    pub fn declare_down(&mut self, incarnation: Incarnation, tell_others: bool, now: Instant) {
+        let down =
+            std::iter::once(MemberUpdate::down(Identity { incarnation, generation: u32::MAX }));
         note(self.foca.apply_many(down, tell_others, self.requests.at(now)));
     }
 
-    pub fn myself(&self) -> Rumour {
-        Rumour::alive(self.foca.identity().clone())
+    pub fn myself(&self) -> MemberUpdate {
+        MemberUpdate::alive(self.foca.identity().clone())
     }
 
-    /// The others that are not down, as alive: a suspicion is left to those who hold it.
-    pub fn others(&self) -> impl Iterator<Item = Rumour> {
-        let alive =
-            |member: &Rumour| Rumour::new(member.id().clone(), member.incarnation(), State::Alive);
+    /// The other members that are not down. All are given as alive, so that no suspicion is copied.
+    pub fn others(&self) -> impl Iterator<Item = MemberUpdate> {
+        let alive = |member: &MemberUpdate| {
+            MemberUpdate::new(member.id().clone(), member.incarnation(), State::Alive)
+        };
         self.foca.iter_members().map(alive)
     }
 
-    /// Equal on two hosts that hold the same lives of the same runs to be up.
+    /// Sums that are equal on two hosts which hold the same identities to be up.
     pub fn sums(&self) -> Sums {
         let mut sums = Sums::default();
-        for who in self.foca.iter_members().map(Rumour::id).chain([self.foca.identity()]) {
-            hash::toggle(&mut sums, who.incarnation.id, who.life.into());
+        for who in self.foca.iter_members().map(MemberUpdate::id).chain([self.foca.identity()]) {
+            hash::toggle(&mut sums, who.incarnation.id, who.generation.into());
         }
         sums
     }
@@ -228,8 +232,8 @@ impl Membership {
         std::mem::take(&mut self.requests.packets)
     }
 
-    pub fn take_verdicts(&mut self) -> Vec<(Incarnation, Status)> {
-        std::mem::take(&mut self.requests.verdicts)
+    pub fn take_status_changes(&mut self) -> Vec<(Incarnation, Status)> {
+        std::mem::take(&mut self.requests.status_changes)
     }
 
     /// How often this host has been declared down and has come back.
@@ -238,7 +242,7 @@ impl Membership {
     }
 }
 
-/// Foca recovers by itself from every error that a timer or a well-formed call can meet.
+/// Logs an error. Foca recovers by itself from every error that a timer or a well-formed call can meet.
 fn note(outcome: Result<(), foca::Error>) {
     if let Err(error) = outcome {
         tracing::debug!(%error, "SWIM skipped a step");

@@ -1,11 +1,12 @@
-//! Fetching what the push missed.
+//! Anti-entropy: fetches what the push missed.
 //!
-//! Each round a host sends its digest to a random peer. If they agree, that is all. Otherwise the
-//! peer answers with the members and facts that may be missing, with its versions, from which the
-//! host works out what to ask for, and with an audit. Every answer is bounded.
+//! In each round a host sends its digest to a random peer. If they agree, that is all. Otherwise the
+//! peer answers with the members and departures that may be missing, with its version vector, from
+//! which the host works out what to ask for, and with checksums of the entries that it still holds.
+//! Every answer is bounded.
 //!
-//! That takes four datagrams in a row, and under heavy loss most rounds fail. So what a host has
-//! once found to be missing it asks for at once in each later round, which takes two.
+//! That takes four datagrams in a row, and under heavy loss most rounds fail. So once a host has
+//! found entries to be missing, it asks for them at the start of each later round, which takes two.
 
 use std::net::SocketAddr;
 
@@ -16,15 +17,7 @@ use super::Protocol;
 use crate::Status;
 use crate::hash::{self, PARTS, Sums};
 use crate::message::{Digest, Id, Message, Seq, batches};
-
-/// How many datagrams answer one question.
-const MAX_ANSWERS: usize = 24;
-/// How many datagrams of members or of facts answer one digest.
-const MAX_LISTS: usize = 8;
-/// A host that lacks more entries than this copies them by calls.
-const MAX_WANTED_ENTRIES: u64 = 1000;
-/// For how many authors a host remembers what it lacks.
-const MAX_WANTED_AUTHORS: usize = 128;
+use crate::tuning::{MAX_ANSWER_DATAGRAMS, MAX_WANTED_AUTHORS, MAX_WANTED_ENTRIES};
 
 impl Protocol {
     pub(super) fn open_round(&mut self, now: Instant) {
@@ -42,9 +35,9 @@ impl Protocol {
     }
 
     fn digest(&self) -> Digest {
-        let [authors, versions, holdings] = self.replica.hashes();
-        let (members, facts) = (self.membership.sums(), self.fates.sums());
-        Digest { members, facts, authors, versions, holdings }
+        let [authors, versions, checksums] = self.replica.hashes();
+        let (members, departures) = (self.swim.sums(), self.departures.sums());
+        Digest { members, departures, authors, versions, checksums }
     }
 
     /// Handles the messages that call for an answer.
@@ -64,11 +57,11 @@ impl Protocol {
                 let deltas = wants
                     .iter()
                     .flat_map(|&(id, after, last)| self.replica.deltas(id.into(), after, last));
-                batches(deltas).take(MAX_ANSWERS).map(Message::Deltas).collect()
+                batches(deltas).take(MAX_ANSWER_DATAGRAMS).map(Message::Deltas).collect()
             }
-            Message::Audit(holdings) => {
-                let lists = holdings.iter().flat_map(|theirs| self.replica.survivors(theirs));
-                batches(lists).take(MAX_ANSWERS).map(Message::Survivors).collect()
+            Message::Checksums(checksums) => {
+                let lists = checksums.iter().flat_map(|theirs| self.replica.live_entries(theirs));
+                batches(lists).take(MAX_ANSWER_DATAGRAMS).map(Message::LiveEntries).collect()
             }
             _ => Vec::new(),
         };
@@ -77,10 +70,13 @@ impl Protocol {
         }
     }
 
-    /// Behind a partition, a successor's author may be out of reach of all the peers on this side.
+    /// Whether every member is alive or has ended. If one is out of reach, it may have written rows
+    /// that no peer on this side of the partition has, and agreeing with such a peer proves nothing.
     fn hears_everyone(&self) -> bool {
-        let has_ended = |incarnation| self.fates.get(incarnation).is_some();
-        self.roster.all().all(|seat| seat.status == Status::Alive || has_ended(seat.incarnation.id))
+        let has_ended = |incarnation| self.departures.get(incarnation).is_some();
+        self.members
+            .all()
+            .all(|member| member.status == Status::Alive || has_ended(member.incarnation.id))
     }
 
     fn on_digest(&mut self, theirs: &Digest, now: Instant) -> Vec<Message> {
@@ -89,25 +85,29 @@ impl Protocol {
             && self.hears_everyone()
         {
             self.replica.note_in_touch(now);
-            // A peer that holds just what this host does may be missing the same successors.
-            if ours.holdings != theirs.holdings {
-                self.replica.note_level(now);
+            // A peer that holds exactly what this host does may be missing the same newer rows.
+            if ours.checksums != theirs.checksums {
+                self.replica.note_in_sync(now);
             }
         }
         if ours == *theirs {
             return answers;
         }
         self.stay_busy(now);
-        let parts = self.differing_parts(&ours.facts, &theirs.facts);
-        let facts = batches(parts.into_iter().flat_map(|part| self.fates.in_part(part)));
-        answers.extend(facts.take(MAX_LISTS).map(|facts| Message::Facts { fresh: false, facts }));
+        let parts = self.differing_parts(&ours.departures, &theirs.departures);
+        let departures = batches(parts.into_iter().flat_map(|part| self.departures.in_part(part)));
+        answers.extend(
+            departures
+                .take(MAX_ANSWER_DATAGRAMS / 3)
+                .map(|departures| Message::Departures { fresh: false, departures }),
+        );
 
         let parts = self.differing_parts(&ours.members, &theirs.members);
         let members = parts.into_iter().flat_map(|part| {
-            let everyone = self.membership.others().chain([self.myself()]);
+            let everyone = self.swim.others().chain([self.myself()]);
             everyone.filter(move |member| hash::part(member.id().incarnation.id, PARTS) == part)
         });
-        answers.extend(batches(members).take(MAX_LISTS).map(Message::Members));
+        answers.extend(batches(members).take(MAX_ANSWER_DATAGRAMS / 3).map(Message::Members));
 
         if ours.authors != theirs.authors {
             answers.extend(batches(self.versions()).map(Message::Versions));
@@ -119,16 +119,19 @@ impl Protocol {
                 answers.push(Message::DenseVersions { authors: ours.authors, first, versions });
             }
         }
-        if ours.holdings != theirs.holdings
-            && let Some(holdings) = { batches(self.replica.holdings(self.audit_cursor)).next() }
+        if ours.checksums != theirs.checksums
+            && let Some(checksums) =
+                { batches(self.replica.checksums(self.checksum_cursor)).next() }
         {
-            self.audit_cursor = holdings.last().map_or(IncarnationId(0), |last| last.author.into());
-            answers.push(Message::Audit(holdings));
+            self.checksum_cursor =
+                checksums.last().map_or(IncarnationId(0), |last| last.author.into());
+            answers.push(Message::Checksums(checksums));
         }
         answers
     }
 
-    /// From a random start, so that none is left out for ever when the answer has no room for all.
+    /// The parts whose sums differ. They begin at a random one, so that none is left out for ever
+    /// when the answer has no room for all.
     fn differing_parts(&mut self, ours: &Sums, theirs: &Sums) -> Vec<usize> {
         let start = self.random.random_range(0..PARTS);
         let parts = (start..start + PARTS).map(|part| part % PARTS);
@@ -146,7 +149,7 @@ impl Protocol {
         if lacking > MAX_WANTED_ENTRIES {
             self.effects.copy_from = Some(peer);
         }
-        // Asked for by datagram as well, so that repair goes on where calls do not get through.
+        // The entries are asked for by datagram as well, in case calls do not get through.
         wants
     }
 
@@ -157,7 +160,7 @@ impl Protocol {
     ) -> (Vec<Message>, u64) {
         let (mut wants, mut lacking) = (Vec::new(), 0u64);
         for (author, version) in versions {
-            if self.copying > 0 || author == self.me.id || self.fates.is_retired(author) {
+            if self.copying > 0 || author == self.me.id || self.departures.is_retired(author) {
                 continue;
             }
             for (after, last) in self.replica.gaps(author, version) {
