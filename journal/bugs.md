@@ -78,7 +78,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **And a successor that was later than that left the same gap.** No wait is long enough. The row now stays in view until its successor comes or the bucket has answered, for ten minutes at most. A host that is just back from four minutes away still drops it. In `crates/core/gossip`, `a_machine_stays_listed_and_is_looked_up_while_its_next_row_is_minutes_late`.
 - **Sleeps filled a host's memory while the bucket was slow.** Each machine's were bounded, but not the host's. Found by a heap profile: see [memory.md](decisions/memory.md). `guests::idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps`, in `testing/sim`.
 - **A guest that had started could be dropped, and another resumed in its place.** One limit of 30 s covered both its start and the fetch of its disks. Seed 7142732, with a paused host. No request had reached it. But a Linux guest writes to its disk unasked, and the next would have had the old memory with the new disk. The same went for a start that failed after the guest had run. Now each has its own limit, and a failed start that wrote to a disk goes back to saved state. `a_guest_that_has_started_is_kept_however_long_its_disks_take`, `memory_is_not_resumed_on_a_disk_that_a_failed_start_has_written_to`.
-- **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling`.
+- **A deleted volume stayed listed when both its deleter and its auditor died untold.** The audit removed the delete's marker and left the birth's, which vouched for the old row. Seed 7273309. The birth's marker now goes first. `a_volume_is_not_listed_after_its_deleter_and_then_its_collector_died_without_telling`.
 - **A SIGTERM could cost a create or a fork a 502,** if the leaving host had the offer in hand. Seed 7405958, at 00fa7ac; one in 118,000. It now waits up to 5 s for machines that are arriving. `slow_bucket::a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand`.
 - **`Roost-Wake` said `none` for a request that had woken a Linux machine** whose server was not listening yet, because the next try knew nothing of the first. Found by following the README. `linux::trouble::a_request_that_woke_a_guest_says_so_even_if_its_server_listens_only_later`.
 - **On a starved host, a slow capture was taken for a hung guest,** and the machine went back with no fault. Found by a benchmark; `ea8e327` does it too. A capture that is copying pages is no longer counted as hung (25bf8cd). `a_guest_that_is_copied_slowly_is_not_taken_for_hung`.

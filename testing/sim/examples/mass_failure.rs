@@ -13,7 +13,7 @@ use roost_sim::{Ask, Chance, Host, Setup, Trouble, Work, World, name};
 use roost_types::{LogName, Name, Settings};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Two audits of the index.
+/// Two scans of the index.
 const SETTLE_MS: u64 = 45_000;
 
 #[derive(Parser)]

@@ -20,7 +20,7 @@ const MANY_PAGES: usize = 16;
 pub struct BucketFault {
     /// The process that sees it, unless all do.
     pub process: Option<ProcessId>,
-    /// How many calls it strikes.
+    /// How many calls it affects.
     pub percent: u64,
     /// Whether lease calls get through all the same, as small ones may.
     pub spares_leases: bool,
@@ -159,7 +159,7 @@ impl Backend for Remote {
     ) -> Result<ETag, StoreError> {
         let (owned, writer) = (key.to_owned(), self.process);
         if !key.starts_with("leases/") {
-            self.world.ambush.lock().take().map(|ambush| ambush.send(writer));
+            self.world.next_writer.lock().take().map(|next_writer| next_writer.send(writer));
         }
         self.call(key, move |world| {
             let etag = at_once(world.store.put(&owned, body, condition))?;

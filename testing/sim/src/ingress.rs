@@ -28,17 +28,17 @@ pub struct Request {
 /// Takes a request in at `host`, and returns the epoch that answered it.
 pub async fn enter(host: Arc<Host>, node: &Node, request: Request) -> Result<Epoch> {
     let (name, deadline) = (request.name.clone(), host.env.now() + REQUEST_DEADLINE);
-    node.dispatch(&name, deadline, &mut Journey { host, node, request, deadline }).await
+    node.dispatch(&name, deadline, &mut RoutedRequest { host, node, request, deadline }).await
 }
 
-struct Journey<'a> {
+struct RoutedRequest<'a> {
     host: Arc<Host>,
     node: &'a Node,
     request: Request,
     deadline: Instant,
 }
 
-impl RoutedCall for Journey<'_> {
+impl RoutedCall for RoutedRequest<'_> {
     type Output = Epoch;
 
     async fn here(&mut self) -> Result<Epoch, RouteError> {

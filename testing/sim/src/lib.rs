@@ -2,12 +2,12 @@
 //! budget, on one thread in virtual time. A seed decides everything, and replays exactly.
 //!
 //! ```text
-//! workload ─► client ─► ingress ─► Node ─► guest          nemesis breaks any of these;
-//!                                  │  └──► network        the oracle sees all of them,
-//!                                  └─────► bucket         and `settle` has the last word
+//! workload ─► client ─► ingress ─► Node ─► guest          the nemesis injects faults anywhere;
+//!                                  │  └──► network        the oracle checks all that happens;
+//!                                  └─────► bucket         `settle` checks the final state
 //! ```
 //!
-//! [`simulate`] runs a seed. [`World::incarnation`] runs a script, under the same checks.
+//! [`simulate`] runs a seed. [`World::run`] runs a script, under the same checks.
 
 mod bucket;
 mod chance;

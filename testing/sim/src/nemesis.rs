@@ -21,11 +21,11 @@ const MAX_JOINED_HOSTS: usize = 4;
 pub struct Nemesis {
     /// The longest pause between two faults.
     pub gap_ms: u64,
-    mix: Vec<(Blow, u64)>,
+    mix: Vec<(FaultKind, u64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Blow {
+enum FaultKind {
     Kill,
     KillAll,
     Pause,
@@ -52,46 +52,46 @@ impl Nemesis {
     /// under which nothing may be refused.
     pub fn draw(chance: &Chance) -> Self {
         let unplanned = [
-            (Blow::Kill, 4),
-            (Blow::KillAll, 1),
-            (Blow::Pause, 6),
-            (Blow::Partition, 3),
-            (Blow::OneWay, 2),
-            (Blow::Partial, 2),
-            (Blow::Lossy, 2),
-            (Blow::BucketAway, 4),
-            (Blow::BucketFlaky, 6),
-            (Blow::UnlistedLeases, 2),
-            (Blow::CrashGuest, 2),
-            (Blow::HangGuest, 1),
-            (Blow::BusyGuest, 2),
+            (FaultKind::Kill, 4),
+            (FaultKind::KillAll, 1),
+            (FaultKind::Pause, 6),
+            (FaultKind::Partition, 3),
+            (FaultKind::OneWay, 2),
+            (FaultKind::Partial, 2),
+            (FaultKind::Lossy, 2),
+            (FaultKind::BucketAway, 4),
+            (FaultKind::BucketFlaky, 6),
+            (FaultKind::UnlistedLeases, 2),
+            (FaultKind::CrashGuest, 2),
+            (FaultKind::HangGuest, 1),
+            (FaultKind::BusyGuest, 2),
         ];
         let harmless = [
-            (Blow::Cache, 3),
-            (Blow::WallClock, 1),
-            (Blow::Descriptors, 1),
-            (Blow::Terminate, 3),
-            (Blow::Drain, 2),
-            (Blow::Join, 1),
+            (FaultKind::Cache, 3),
+            (FaultKind::WallClock, 1),
+            (FaultKind::Descriptors, 1),
+            (FaultKind::Terminate, 3),
+            (FaultKind::Drain, 2),
+            (FaultKind::Join, 1),
         ];
-        let is_gentle = chance.percent(10);
-        let blows = unplanned.into_iter().filter(|_| !is_gentle).chain(harmless);
-        let mix = blows.map(|(blow, weight)| (blow, weight * chance.one_of([0, 0, 1, 1, 3])));
+        let is_only_planned = chance.percent(10);
+        let kinds = unplanned.into_iter().filter(|_| !is_only_planned).chain(harmless);
+        let mix = kinds.map(|(kind, weight)| (kind, weight * chance.one_of([0, 0, 1, 1, 3])));
         Self { mix: mix.collect(), gap_ms: chance.one_of([2000, 6000, 20_000]) }
     }
 
-    /// Strikes until `end`, and returns once every fault is over.
+    /// Injects faults until `end`, and returns once every fault is over.
     pub async fn run(&self, world: &World, end: Duration) {
         let planned = tokio::sync::Mutex::new(());
         let mut faults = FuturesUnordered::new();
         let mut at = world.now() + world.chance.millis(0..self.gap_ms);
         while at < end
-            && let Some(blow) = world.chance.weighted(&self.mix)
+            && let Some(kind) = world.chance.weighted(&self.mix)
         {
             let planned = &planned;
             faults.push(async move {
                 world.executor.sleep_until(at).await;
-                Striker { world, chance: &world.chance, planned }.strike(blow).await;
+                Injector { world, chance: &world.chance, planned }.inject(kind).await;
             });
             at += world.chance.millis(0..self.gap_ms);
         }
@@ -99,63 +99,63 @@ impl Nemesis {
     }
 }
 
-struct Striker<'a> {
+struct Injector<'a> {
     world: &'a World,
     chance: &'a Chance,
     /// An operator drains or stops one host at a time.
     planned: &'a tokio::sync::Mutex<()>,
 }
 
-impl Striker<'_> {
-    async fn strike(&self, blow: Blow) -> Option<()> {
+impl Injector<'_> {
+    async fn inject(&self, kind: FaultKind) -> Option<()> {
         let Self { world, chance, .. } = self;
         let host = self.victim().await?;
-        tracing::info!(?blow, host = %host.name, "a fault");
+        tracing::info!(?kind, host = %host.name, "a fault");
         world.oracle().count("faults and changes");
-        match blow {
-            Blow::Kill => self.kill(&host).await,
-            Blow::KillAll => {
+        match kind {
+            FaultKind::Kill => self.kill(&host).await,
+            FaultKind::KillAll => {
                 let hosts = world.hosts();
                 futures::future::join_all(hosts.iter().map(|host| self.kill(host))).await;
             }
-            Blow::Pause => self.hold(world.pause(&host)).await,
-            Blow::Partition | Blow::OneWay | Blow::Partial | Blow::Lossy => {
-                self.hold(world.break_network(self.network_fault(blow, &host))).await;
+            FaultKind::Pause => self.hold(world.pause(&host)).await,
+            FaultKind::Partition | FaultKind::OneWay | FaultKind::Partial | FaultKind::Lossy => {
+                self.hold(world.break_network(self.network_fault(kind, &host))).await;
             }
-            Blow::BucketAway | Blow::BucketFlaky => {
-                self.hold(world.break_bucket(self.bucket_fault(blow, &host))).await;
+            FaultKind::BucketAway | FaultKind::BucketFlaky => {
+                self.hold(world.break_bucket(self.bucket_fault(kind, &host))).await;
             }
-            Blow::UnlistedLeases => {
+            FaultKind::UnlistedLeases => {
                 *world.unlisted_lease_percent.lock() = chance.within(5..50);
                 self.hold(()).await;
                 *world.unlisted_lease_percent.lock() = 0;
             }
-            Blow::Cache => self.spoil_cache(&host).await,
-            Blow::CrashGuest | Blow::HangGuest => {
+            FaultKind::Cache => self.spoil_cache(&host).await,
+            FaultKind::CrashGuest | FaultKind::HangGuest => {
                 let guest = chance.pick(world.guests())?;
                 let _trouble = world.trouble(Trouble::Guest);
-                if matches!(blow, Blow::HangGuest) {
+                if matches!(kind, FaultKind::HangGuest) {
                     guest.hang();
                     world.executor.within(chance.millis(0..30_000), guest.exited()).await;
                 }
                 guest.crash();
             }
-            Blow::BusyGuest => {
+            FaultKind::BusyGuest => {
                 let length = chance.millis(0..30_000);
                 chance.pick(world.guests())?.keep_busy(length);
                 // It excuses refusals, and no loss of state.
                 let _trouble = world.trouble(Trouble::Guest);
                 world.executor.sleep(length).await;
             }
-            Blow::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),
-            Blow::WallClock => host.process.jump_wall_clock(),
-            Blow::Terminate | Blow::Drain => self.maintain(blow, &host).await?,
-            Blow::Join if world.hosts().len() < world.setup.hosts + MAX_JOINED_HOSTS => {
+            FaultKind::Descriptors => chance.pick(world.guests())?.run_short(chance.within(1..10)),
+            FaultKind::WallClock => host.process.jump_wall_clock(),
+            FaultKind::Terminate | FaultKind::Drain => self.maintain(kind, &host).await?,
+            FaultKind::Join if world.hosts().len() < world.setup.hosts + MAX_JOINED_HOSTS => {
                 drop(world.add_host())
             }
-            Blow::Join => {}
+            FaultKind::Join => {}
         }
-        tracing::info!(?blow, host = %host.name, "a fault is over");
+        tracing::info!(?kind, host = %host.name, "a fault is over");
         Some(())
     }
 
@@ -163,9 +163,11 @@ impl Striker<'_> {
     async fn victim(&self) -> Option<Arc<Host>> {
         let Self { world, chance, .. } = self;
         if chance.percent(50) {
-            let (ambush, sprung) = tokio::sync::oneshot::channel();
-            *world.ambush.lock() = Some(ambush);
-            if let Some(Ok(writer)) = world.executor.within(Duration::from_secs(3), sprung).await {
+            let (next_writer, writer_seen) = tokio::sync::oneshot::channel();
+            *world.next_writer.lock() = Some(next_writer);
+            if let Some(Ok(writer)) =
+                world.executor.within(Duration::from_secs(3), writer_seen).await
+            {
                 let delay_ms = chance.one_of([1, 4 * world.setup.bucket_ms]);
                 world.executor.sleep(chance.millis(0..delay_ms)).await;
                 return world.hosts().into_iter().find(|host| host.process.id() == writer);
@@ -212,7 +214,7 @@ impl Striker<'_> {
         self.world.restart(host);
     }
 
-    async fn maintain(&self, blow: Blow, host: &Arc<Host>) -> Option<()> {
+    async fn maintain(&self, kind: FaultKind, host: &Arc<Host>) -> Option<()> {
         let world = self.world;
         let _turn = self.planned.try_lock().ok()?;
         let is_ready = |other: &Arc<Host>| other.node().is_some_and(|node| node.is_ready());
@@ -220,7 +222,7 @@ impl Striker<'_> {
         let has_help = world.hosts().iter().filter(is_other).any(is_ready);
         let is_calm = world.oracle().troubles.is_over();
         let _shortage = (!has_help || !is_calm).then(|| world.trouble(Trouble::Shortage));
-        if matches!(blow, Blow::Terminate) {
+        if matches!(kind, FaultKind::Terminate) {
             world.terminate(host).await.then_some(())?;
             self.hold(()).await;
             self.replace(host);
@@ -234,26 +236,26 @@ impl Striker<'_> {
         Some(())
     }
 
-    fn network_fault(&self, blow: Blow, host: &Arc<Host>) -> NetworkFault {
+    fn network_fault(&self, kind: FaultKind, host: &Arc<Host>) -> NetworkFault {
         let chance = self.chance;
         let is_near = |other: &Arc<Host>| other.address() == host.address() || chance.percent(25);
         let (near, far): (Vec<_>, Vec<_>) = self.world.hosts().into_iter().partition(is_near);
-        let mut cut = match blow {
-            Blow::Lossy => {
+        let mut cut = match kind {
+            FaultKind::Lossy => {
                 let (percent, delay_ms) = (chance.within(0..40), chance.one_of([5, 200, 3000]));
                 return NetworkFault::Lossy { percent, delay_ms };
             }
-            Blow::OneWay if chance.percent(50) => ways(&near, &far),
-            Blow::OneWay => ways(&far, &near),
+            FaultKind::OneWay if chance.percent(50) => ways(&near, &far),
+            FaultKind::OneWay => ways(&far, &near),
             _ => [ways(&near, &far), ways(&far, &near)].concat(),
         };
-        if matches!(blow, Blow::Partial) {
+        if matches!(kind, FaultKind::Partial) {
             cut.retain(|_| chance.percent(50));
         }
         if chance.percent(15) { NetworkFault::Deaf(cut) } else { NetworkFault::Cut(cut) }
     }
 
-    fn bucket_fault(&self, blow: Blow, host: &Host) -> BucketFault {
+    fn bucket_fault(&self, kind: FaultKind, host: &Host) -> BucketFault {
         let chance = self.chance;
         let (late, slow) = (chance.one_of([300, 5000, 40_000]), chance.one_of([300, 1500, 6000]));
         let symptom = chance.one_of([
@@ -267,7 +269,7 @@ impl Striker<'_> {
         ]);
         BucketFault {
             process: chance.percent(50).then(|| host.process.id()),
-            percent: if matches!(blow, Blow::BucketAway) { 100 } else { chance.within(5..70) },
+            percent: if matches!(kind, FaultKind::BucketAway) { 100 } else { chance.within(5..70) },
             spares_leases: chance.percent(30),
             symptom,
         }

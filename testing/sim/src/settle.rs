@@ -12,7 +12,7 @@ use crate::world::World;
 
 /// How long calls that were under way may still have effect, and faults still be felt.
 const AFTERMATH: Duration = Duration::from_secs(12);
-/// A machine that no replica has heard of is found by an audit, which comes every 30 s at the most.
+/// A machine that no replica has heard of is found by an index scan, which comes every 30 s at the most.
 const AGREE_WITHIN: Duration = Duration::from_secs(60);
 const COLLECT_WITHIN: Duration = Duration::from_secs(300);
 
@@ -110,7 +110,7 @@ impl World {
             left = oracle.secrets_kept(&self.store.contents());
         }
         if oracle.lease_count() > self.hosts().len() {
-            left.push("the lease of a run that is over".into());
+            left.push("the lease of an incarnation that is over".into());
         }
         if Kind::ALL.iter().all(|kind| oracle.living(*kind).next().is_none()) {
             let keys = self.store.contents().into_iter().map(|(key, _)| key);

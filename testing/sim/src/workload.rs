@@ -16,11 +16,11 @@ pub struct Workload {
     pub names: u64,
     /// The longest pause between two calls.
     pub gap_ms: u64,
-    mix: Vec<(Move, u64)>,
+    mix: Vec<(Operation, u64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Move {
+enum Operation {
     Request(Work),
     Create,
     Fork,
@@ -51,28 +51,29 @@ impl Workload {
     /// need, say, many forks and no deletes.
     pub fn draw(chance: &Chance) -> Self {
         let usual = [
-            (Move::Request(Work::Read), 10),
-            (Move::Request(Work::Count), 10),
-            (Move::Request(Work::Disk), 10),
-            (Move::Request(Work::Volume), 10),
-            (Move::Request(Work::VolumeUnsynced), 3),
-            (Move::Fork, 4),
-            (Move::Status, 2),
-            (Move::List, 4),
-            (Move::Wake, 1),
-            (Move::Suspend, 3),
-            (Move::Flush, 3),
-            (Move::Delete, 2),
-            (Move::Checkpoint, 3),
-            (Move::DropCheckpoint, 2),
-            (Move::Restore, 2),
-            (Move::DeleteVolume, 1),
-            (Move::Reboot, 1),
+            (Operation::Request(Work::Read), 10),
+            (Operation::Request(Work::Count), 10),
+            (Operation::Request(Work::Disk), 10),
+            (Operation::Request(Work::Volume), 10),
+            (Operation::Request(Work::VolumeUnsynced), 3),
+            (Operation::Fork, 4),
+            (Operation::Status, 2),
+            (Operation::List, 4),
+            (Operation::Wake, 1),
+            (Operation::Suspend, 3),
+            (Operation::Flush, 3),
+            (Operation::Delete, 2),
+            (Operation::Checkpoint, 3),
+            (Operation::DropCheckpoint, 2),
+            (Operation::Restore, 2),
+            (Operation::DeleteVolume, 1),
+            (Operation::Reboot, 1),
         ];
-        let vary = |(what, weight): (Move, u64)| (what, weight * chance.one_of([0, 1, 1, 1, 4]));
+        let vary =
+            |(what, weight): (Operation, u64)| (what, weight * chance.one_of([0, 1, 1, 1, 4]));
         let mut mix = usual.map(vary).to_vec();
-        mix.extend([(Move::Create, 6), (Move::CreateVolume, 2)]);
-        mix.push((Move::Request(Work::Bulk), u64::from(chance.percent(3))));
+        mix.extend([(Operation::Create, 6), (Operation::CreateVolume, 2)]);
+        mix.push((Operation::Request(Work::Bulk), u64::from(chance.percent(3))));
         Self {
             names: chance.one_of([1, 2, 4, 8, 16]),
             gap_ms: chance.one_of([150, 400, 1000]),
@@ -89,7 +90,7 @@ impl Workload {
             world.executor.sleep(world.chance.millis(0..gap_ms)).await;
             let chosen = world.chance.weighted(&self.mix).expect("creates always have weight");
             number += 1;
-            if matches!(chosen, Move::Request(Work::Bulk)) {
+            if matches!(chosen, Operation::Request(Work::Bulk)) {
                 bulk_writes += 1;
                 if bulk_writes > BULK_WRITES {
                     continue;
@@ -101,7 +102,7 @@ impl Workload {
         }
     }
 
-    fn call(&self, world: &World, chosen: Move, number: u32) -> Option<Call> {
+    fn call(&self, world: &World, chosen: Operation, number: u32) -> Option<Call> {
         let chance = &world.chance;
         let any_machine = || name(format!("m{}", chance.within(0..self.names)));
         let any_volume = || name(format!("v{}", chance.within(0..VOLUMES)));
@@ -112,9 +113,9 @@ impl Workload {
         let kept = record.iter().filter_map(|it| it.machine()).flat_map(|it| &it.checkpoints);
         let checkpoint = chance.pick(kept.map(|kept| kept.id.clone()));
         let ask = match chosen {
-            Move::List => return world.list_at(&*world.entrance()?).and(None),
-            Move::Request(work) => return Some(Ask::Request(work).of(&target)),
-            Move::Create => {
+            Operation::List => return world.list_at(&*world.entrance()?).and(None),
+            Operation::Request(work) => return Some(Ask::Request(work).of(&target)),
+            Operation::Create => {
                 target = any_machine();
                 let settings = Settings {
                     memory_mib: 8,
@@ -126,21 +127,21 @@ impl Workload {
                 };
                 Ask::Create { settings, is_named: chance.percent(96) }
             }
-            Move::Fork => Ask::Fork {
+            Operation::Fork => Ask::Fork {
                 child: any_machine(),
                 checkpoint: checkpoint.filter(|_| chance.percent(40)),
             },
-            Move::Status => Ask::Status,
-            Move::Wake => Ask::Wake,
-            Move::Suspend => Ask::Suspend,
-            Move::Flush => Ask::Flush,
-            Move::Reboot => Ask::Reboot,
-            Move::Delete => Ask::Delete,
-            Move::Checkpoint => Ask::Checkpoint,
-            Move::DropCheckpoint => Ask::DropCheckpoint(checkpoint?),
-            Move::Restore => Ask::Restore(checkpoint?),
-            Move::CreateVolume => Ask::CreateVolume,
-            Move::DeleteVolume => Ask::DeleteVolume,
+            Operation::Status => Ask::Status,
+            Operation::Wake => Ask::Wake,
+            Operation::Suspend => Ask::Suspend,
+            Operation::Flush => Ask::Flush,
+            Operation::Reboot => Ask::Reboot,
+            Operation::Delete => Ask::Delete,
+            Operation::Checkpoint => Ask::Checkpoint,
+            Operation::DropCheckpoint => Ask::DropCheckpoint(checkpoint?),
+            Operation::Restore => Ask::Restore(checkpoint?),
+            Operation::CreateVolume => Ask::CreateVolume,
+            Operation::DeleteVolume => Ask::DeleteVolume,
         };
         if matches!(ask, Ask::CreateVolume | Ask::DeleteVolume) {
             target = any_volume();

@@ -25,7 +25,7 @@ use crate::network::{NetworkFault, Port};
 use crate::oracle::{Oracle, Trouble, Violation};
 
 /// How long a real host answers its peers after it has left the fleet.
-const FAREWELL: Duration = Duration::from_millis(500);
+const LINGER_AFTER_LEAVING: Duration = Duration::from_millis(500);
 const TRUE_RATE_PPM: u64 = 1_000_000;
 
 /// What stays the same throughout a simulation.
@@ -130,8 +130,8 @@ pub struct Shared {
     pub unlisted_lease_percent: Mutex<u64>,
     pub(crate) bucket_faults: Mutex<BTreeMap<u64, BucketFault>>,
     pub(crate) network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
-    /// Told of the next process that sends a write other than a lease.
-    pub(crate) ambush: Mutex<Option<oneshot::Sender<ProcessId>>>,
+    /// Is told of the next process that sends a write other than a lease.
+    pub(crate) next_writer: Mutex<Option<oneshot::Sender<ProcessId>>>,
     /// Has the next guest write to its root disk, and then fail to start.
     pub next_start_fails: Mutex<bool>,
     /// Has the next guest do this work, and then take two seconds to finish starting.
@@ -185,7 +185,7 @@ impl World {
             unlisted_lease_percent: Mutex::default(),
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),
-            ambush: Mutex::default(),
+            next_writer: Mutex::default(),
             next_start_fails: Mutex::default(),
             next_start_lingers: Mutex::default(),
             guests: Mutex::default(),
@@ -327,7 +327,7 @@ impl World {
     }
 
     /// Has a bystander tell the fleet by gossip that the lease of `host` has ended, which is false.
-    pub async fn slander(&self, host: &Host) {
+    pub async fn announce_false_lease_end(&self, host: &Host) {
         let id = host.node().expect("it has a lease").incarnation_id();
         let victim = Incarnation { id, host: host.name.clone(), address: host.address() };
         let address = SocketAddr::from((Ipv4Addr::BROADCAST, 7000));
@@ -360,7 +360,7 @@ impl World {
             if let Err(error) = node.shut_down().await {
                 tracing::info!(%error, "a host leaves");
             }
-            env.sleep(FAREWELL).await;
+            env.sleep(LINGER_AFTER_LEAVING).await;
         });
         let has_left = leave.await.is_some() && !host.process.is_dead();
         if has_left {

@@ -95,7 +95,7 @@ impl Oracle {
         self.leases.values().filter(|seen| !seen.is_removed).count()
     }
 
-    /// The process that `incarnation` is a run of, unless its lease has been revoked.
+    /// The process that `incarnation` is an incarnation of, unless its lease has been revoked.
     pub fn holder(&self, incarnation: IncarnationId) -> Option<ProcessId> {
         self.leases
             .get(&incarnation)

@@ -7,16 +7,16 @@ use roost_types::Safeguard;
 
 #[test]
 fn a_seed_replays_exactly_and_no_two_are_alike() {
-    let incarnation = |seed| {
+    let run = |seed| {
         let outcome = simulate(seed, None);
         (outcome.fingerprint, outcome.simulated, outcome.counts)
     };
-    let first: Vec<_> = (0..12).map(incarnation).collect();
+    let first: Vec<_> = (0..12).map(run).collect();
     // Backwards, so that nothing that one run leaves behind in the process goes unnoticed.
-    let mut again: Vec<_> = (0..12).rev().map(incarnation).collect();
+    let mut again: Vec<_> = (0..12).rev().map(run).collect();
     again.reverse();
     assert_eq!(first, again);
-    assert_eq!(first.iter().map(|incarnation| incarnation.0).collect::<BTreeSet<_>>().len(), 12);
+    assert_eq!(first.iter().map(|run| run.0).collect::<BTreeSet<_>>().len(), 12);
 }
 
 /// Demands that seeds which pass with the safeguard break one of `promises` without it.

@@ -51,7 +51,7 @@ fn one_request_at_any_host_starts_the_term_of_a_lost_one() {
     });
 }
 
-/// Each new run has a dead one's address. When requests were sent there again and again, and every
+/// Each new incarnation has a dead one's address. When requests were sent there again and again, and every
 /// host took itself for one of a small fleet, the calls kept new leases from being renewed.
 #[test]
 fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls() {
@@ -114,14 +114,14 @@ fn an_idle_fleet_with_a_small_index_reads_it_with_one_call_from_each_host() {
 }
 
 #[test]
-fn a_wiped_fleet_lists_its_machines_from_registers_and_none_that_was_deleted() {
+fn a_wiped_fleet_lists_its_machines_from_shard_snapshots_and_none_that_was_deleted() {
     scenario_times(1, steady(20), async |world| {
         let names = create_many(world, 4000).await;
         let fork = Ask::Fork { child: name("child"), checkpoint: None };
         count(world, &names[0]).await.expect("nothing is wrong yet");
         world.call(fork.of(&names[0])).await.expect("nothing is wrong yet");
         world.pass_ms(35_000).await;
-        // Too late for the registers. The first has a fork, which keeps its intent record.
+        // These come too late for the shard snapshots. The first has a fork, which keeps its intent record.
         for name in &names[..20] {
             world.call(Ask::Delete.of(name)).await.expect("nothing is wrong yet");
         }

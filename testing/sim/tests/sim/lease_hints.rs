@@ -25,7 +25,7 @@ fn a_false_rumour_that_a_lease_has_ended_gives_nobody_its_machines() {
         let before = epochs(world, &names);
         // Those who believe the rumour may refuse requests for the machine.
         let _refusals = world.trouble(Trouble::Network);
-        world.slander(&owner).await;
+        world.announce_false_lease_end(&owner).await;
         let is_believed = || {
             let hosts = others[0].node().expect("it has started").hosts();
             !hosts.iter().any(|it| it.name == owner.name && it.status != HostStatus::Dead)

@@ -151,7 +151,7 @@ fn a_chain_of_deleted_forks_is_collected_at_once_though_their_names_are_in_use_a
             world.call(Ask::Delete.of(&pair[0])).await.expect("all is well");
             world.call(create(0).of(&pair[0])).await.expect("the name is free");
         }
-        // Audits have by now found each tombstone pinned, and will not look again for minutes.
+        // Index scans have by now found each tombstone pinned, and will not look again for minutes.
         world.pass_ms(35_000).await;
         world.call(Ask::Delete.of(&names[5])).await.expect("all is well");
         assert!(world.until(seconds(20), || world.oracle().garbage().is_empty()).await);
@@ -346,7 +346,7 @@ fn a_stray_copy_of_an_answered_checkpoint_does_not_bring_it_back() {
         let (owner, others) = owner_and_others(world, name);
         let cut = NetworkFault::Cut(ways(&others[..1], std::slice::from_ref(&owner)));
         let cut = world.break_network(cut);
-        // Its lease is ended, and it comes back as a new run at the same address.
+        // Its lease is ended, and it comes back as a new incarnation at the same address.
         let outage = world.break_bucket(bucket(Some(&owner), Symptom::Refused));
         let made = world.call_at(&others[0], Ask::Checkpoint.of(name)).await;
         drop(outage);
@@ -445,7 +445,7 @@ fn a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back() {
 }
 
 #[test]
-fn a_volume_is_not_listed_after_its_deleter_and_then_its_auditor_died_without_telling() {
+fn a_volume_is_not_listed_after_its_deleter_and_then_its_collector_died_without_telling() {
     scenario_times(16, hosts(3), async |world| {
         let (hosts, volume) = (world.hosts(), name("v"));
         world.call_at(&hosts[0], Ask::CreateVolume.of(&volume)).await.expect("all is well");
