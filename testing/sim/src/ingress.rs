@@ -119,7 +119,7 @@ async fn visit(
     let done = tokio::select! {
         biased;
         done = answered => done,
-        () = pass.hopeless(|| false) => None,
+        () = pass.expired(|| false) => None,
     };
     let done = done.ok_or(RouteError::Unanswered)?;
     host.port.world.oracle().answer_released(done, pass.epoch());

@@ -8,7 +8,7 @@ use roost_types::{Code, Incarnation, Instant, Name};
 
 use crate::calls::{Answer, Call, Request, Response, Route, RouteError};
 use crate::local::LocalIncarnation;
-use crate::machine::Epochs;
+use crate::machine::Preconditions;
 use crate::tuning::routing::NETWORK_DELAY;
 
 /// Answers a call from another host.
@@ -73,7 +73,14 @@ pub(crate) async fn execute(
         }
         Call::Command { name, command, if_epoch, life, attempt } => {
             let last = attempt.and_then(|attempt| attempt.last_epoch);
-            local.order(&name, command, Epochs { only: if_epoch, last, life }, deadline).await
+            local
+                .send_command(
+                    &name,
+                    command,
+                    Preconditions { only: if_epoch, last, life },
+                    deadline,
+                )
+                .await
         }
         Call::Status { name } => {
             let report = local.machines.report(&name);

@@ -12,11 +12,12 @@ use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
+use crate::admission::Admission;
 use crate::api::Node;
 use crate::calls::RouteError;
 use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
-use crate::machine::{Admission, Permit};
+use crate::machine::Permit;
 use crate::tuning::liveness::LAST_ANSWERS;
 use crate::tuning::routing::NETWORK_DELAY;
 use crate::{background, handler, reconcile};

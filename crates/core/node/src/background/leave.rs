@@ -10,7 +10,7 @@ use roost_types::{Instant, Name};
 
 use super::drain::offer_all;
 use crate::local::LocalIncarnation;
-use crate::machine::{Command, Epochs};
+use crate::machine::{Command, Preconditions};
 use crate::tuning::background::{
     ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_POLL, LEAVE_STEP_FOR, RESIGN_FOR, SAVE_FOR,
 };
@@ -138,6 +138,6 @@ async fn command_each(
     command: Command,
     deadline: Instant,
 ) {
-    let give = |name| local.order(name, command.clone(), Epochs::default(), deadline);
+    let give = |name| local.send_command(name, command.clone(), Preconditions::default(), deadline);
     join_all(names.iter().map(give)).await;
 }

@@ -10,7 +10,7 @@ use roost_types::{LogName, Name};
 
 use crate::calls::Answer;
 use crate::local::LocalIncarnation;
-use crate::machine::{Command, Epochs, Tidy};
+use crate::machine::{Command, ForkCleanup, Preconditions};
 use crate::tuning::background::{SHARE_ROUND, SHARE_ROUND_PER_SHARE};
 
 pub async fn release_unused(local: Arc<LocalIncarnation>) {
@@ -38,7 +38,12 @@ async fn tidy(
 ) -> Result<(), FenceError> {
     let commit = async |step| {
         let outcome = local
-            .order(name, Command::Tidy(step), Epochs::default(), local.env.now() + REQUEST_DEADLINE)
+            .send_command(
+                name,
+                Command::ForkCleanup(step),
+                Preconditions::default(),
+                local.env.now() + REQUEST_DEADLINE,
+            )
             .await;
         matches!(outcome, Ok(Answer::Report(_)))
     };
@@ -47,16 +52,16 @@ async fn tidy(
         // Only a listing made after the share was closed shows every pin that it will ever have.
         let is_closed = !share.open
             || !local.fence.is_pinned(&log, share.id).await?
-                && commit(Tidy::CloseShare(share.id)).await;
+                && commit(ForkCleanup::CloseShare(share.id)).await;
         if is_closed && !local.fence.is_pinned(&log, share.id).await? {
-            commit(Tidy::DropShare(share.id)).await;
+            commit(ForkCleanup::DropShare(share.id)).await;
         }
     }
     if let Some(origin) = &machine.origin
         && !machine.inherits(&log)
     {
         local.fence.unpin(origin, name, machine.birth).await?;
-        commit(Tidy::ForgetOrigin(machine.birth.position)).await;
+        commit(ForkCleanup::ForgetOrigin(machine.birth.position)).await;
     }
     Ok(())
 }

@@ -1,80 +1,27 @@
 //! How requests get to a running guest, and how its answers get out.
 
 use std::any::Any;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use parking_lot::Mutex;
-use roost_chunks::Chunks;
-use roost_driver::{Gate, Guest};
-use roost_fence::lease::Lease;
-use roost_types::{Code, Env, Epoch, HostName, Instant, Life, Pairs, Profile, Result, Settings};
+use roost_driver::Guest;
+use roost_types::{Code, Epoch, HostName, Instant, Pairs, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::disks::{RootDisk, Spaces};
+use super::disks::Spaces;
+use super::ownership::Ownership;
 use crate::REQUEST_DEADLINE;
+use crate::admission::Admission;
 use crate::calls::RouteError;
-
-/// How long a guest may wait for the bucket with next to no progress.
-const STARVED_AFTER: Duration = Duration::from_secs(3);
-/// The same just after a request's deadline, while a refusal would still be in time.
-const STARVED_WHEN_DUE_AFTER: Duration = Duration::from_millis(500);
-const DUE_FOR: Duration = Duration::from_millis(750);
-/// A healthy bucket serves thirty times as many in that time, even one after another.
-const FEW_READS: u64 = 4;
-
-/// How often an answer that is held for a late flush looks again.
-const FLUSH_POLL: Duration = Duration::from_millis(50);
-/// How often a request that is past its deadline checks that an answer could still be released.
-const OVERDUE_CHECK: Duration = Duration::from_millis(500);
-const BUSY_POLL: Duration = Duration::from_secs(1);
-/// An overloaded host refuses nothing to a machine whose requests are this far apart.
-const QUIET_AFTER: Duration = Duration::from_millis(250);
-
-/// The terms on which a request asks for a machine.
-#[derive(Clone, Copy, Debug)]
-pub struct Admission {
-    /// After this the request must not reach the guest.
-    pub deadline: Instant,
-    /// The port that it asks for, unless that is the default one.
-    pub port: Option<u16>,
-    /// What its token is good for.
-    pub credential: Credential,
-}
-
-/// What a request's token says about the name that it asks for. Only the machine's owner can tell
-/// whether that is enough, since a replica may show an earlier machine of the name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Credential {
-    /// Nothing: the request may reach only a public port.
-    None,
-    /// It is good for one of the machines that have had the name.
-    For(Life),
-    /// It is the operator's, and good for any.
-    Operator,
-}
-
-impl Credential {
-    /// The life that it is limited to, if it is limited to one.
-    pub fn life(self) -> Option<Life> {
-        if let Self::For(life) = self { Some(life) } else { None }
-    }
-}
-
-impl Admission {
-    /// Whether the request may reach the machine that has these `settings`, and this `life`.
-    pub(super) fn check(self, settings: &Settings, life: Life) -> Result<(), RouteError> {
-        match self.credential {
-            _ if settings.is_public_on(self.port) => Ok(()),
-            Credential::None => Err(Code::Unauthorized.because("this port needs a Roost-Token"))?,
-            credential => Ok(life.check(credential.life())?),
-        }
-    }
-}
+use crate::tuning::admission::QUIET_AFTER;
+use crate::tuning::machine::{
+    BUSY_GUEST_INTERVAL, MIN_PROGRESS_READS, OVERDUE_CHECK_INTERVAL, OVERDUE_WINDOW, STARVED_AFTER,
+};
 
 /// What a request waited for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,110 +48,76 @@ impl Wake {
     }
 }
 
-/// This host's right to answer for a machine in one epoch.
-pub(super) struct Tenure {
-    pub env: Env,
-    pub lease: Lease,
-    pub chunks: Chunks,
-    pub epoch: Epoch,
-    pub life: Life,
-    pub settings: Settings,
-    /// As the epoch began: only what never changes may be read from it.
-    pub profile: Arc<Profile>,
-    /// Set *before* the write that ends the epoch is sent.
-    pub is_over: AtomicBool,
-}
-
-impl Tenure {
-    /// Whether bytes that a guest with this root disk has *already* produced may leave the host now.
-    fn is_clear(&self, disk: &RootDisk) -> bool {
-        !self.is_over.load(SeqCst) && self.lease.is_live() && !disk.is_overdue(self.env.now())
-    }
-
-    /// Waits until then, through a lapse of the lease or a late flush. False if that is never.
-    async fn cleared(&self, disk: &RootDisk) -> bool {
-        while !self.is_clear(disk) {
-            if self.is_over.load(SeqCst) || !self.lease.until_live().await {
-                return false;
-            }
-            if !self.is_clear(disk) {
-                self.env.sleep(FLUSH_POLL).await;
-            }
-        }
-        true
-    }
-}
-
-/// Holds a guest's own connections to the rule that its answers execute.
-pub(super) struct EgressGate(pub Arc<Tenure>, pub Arc<RootDisk>);
-
-#[async_trait]
-impl Gate for EgressGate {
-    async fn cleared(&self) -> bool {
-        self.0.cleared(&self.1).await
-    }
-}
-
 /// One guest, from its wake to its end.
 pub(super) struct RequestGate {
     pub guest: Arc<dyn Guest>,
     pub opened: Instant,
     /// Locked while the guest is being paused, captured or resumed.
     pub pauses: Arc<tokio::sync::Mutex<()>>,
-    tenure: Arc<Tenure>,
+    ownership: Arc<Ownership>,
     spaces: Spaces,
     /// How many bucket reads the spaces had made before the wake; none for a boot.
     fetches_before: Option<u64>,
     activity: Mutex<Activity>,
-    went_quiet: Notify,
+    drained: Notify,
     closed: CancellationToken,
     attachment: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
 struct Activity {
     is_open: bool,
-    passes: u32,
-    /// Passes that may never end by themselves, such as a WebSocket's.
-    lingering: u32,
+    permits: u32,
+    /// How many of the permits may never end by themselves, such as a WebSocket's.
+    long_lived: u32,
     last: Instant,
 }
 
 impl RequestGate {
     pub fn open(
         guest: Arc<dyn Guest>,
-        tenure: Arc<Tenure>,
+        ownership: Arc<Ownership>,
         spaces: Spaces,
         fetches_before: Option<u64>,
     ) -> Arc<Self> {
-        let opened = tenure.env.now();
+        let opened = ownership.env.now();
         Arc::new(Self {
             guest,
             opened,
             pauses: Arc::default(),
-            tenure,
+            ownership,
             spaces,
             fetches_before,
-            activity: Mutex::new(Activity { is_open: true, passes: 0, lingering: 0, last: opened }),
-            went_quiet: Notify::new(),
+            activity: Mutex::new(Activity {
+                is_open: true,
+                permits: 0,
+                long_lived: 0,
+                last: opened,
+            }),
+            drained: Notify::new(),
             closed: CancellationToken::new(),
             attachment: OnceLock::new(),
         })
     }
 
-    /// Lets in a request that `waited` for the wake or not, unless the gate has been shut.
+    /// Lets in a request that `waited` for the wake or not, unless the gate has been closed.
     pub fn enter(
         self: &Arc<Self>,
         admission: Admission,
         waited: Option<Duration>,
     ) -> Option<Result<Permit, RouteError>> {
-        if let Err(route_error) = admission.check(&self.tenure.settings, self.tenure.life) {
-            return Some(Err(route_error));
+        if let Err(error) = admission.check(&self.ownership.settings, self.ownership.life) {
+            return Some(Err(error));
         }
         let mut activity = self.activity.lock();
         activity.is_open.then(|| {
-            activity.passes += 1;
+            activity.permits += 1;
             let deadline = admission.deadline;
-            Ok(Permit { gate: self.clone(), deadline, waited, lingers: AtomicBool::new(false) })
+            Ok(Permit {
+                gate: self.clone(),
+                deadline,
+                waited,
+                is_long_lived: AtomicBool::new(false),
+            })
         })
     }
 
@@ -213,22 +126,22 @@ impl RequestGate {
         now - self.activity.lock().last > QUIET_AFTER
     }
 
-    /// Counts as activity.
+    /// Restarts the idle timeout.
     pub fn touch(&self) {
-        self.activity.lock().last = self.tenure.env.now();
+        self.activity.lock().last = self.ownership.env.now();
     }
 
-    /// Shuts the gate if nothing has happened for `timeout`, or else says when that could next be.
+    /// Closes the gate if nothing has happened for `timeout`, or else says when that could next be.
     /// A guest that says that it is busy is asked again later.
-    pub async fn shut_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
-        let now = self.tenure.env.now();
+    pub async fn close_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
+        let now = self.ownership.env.now();
         let check = |activity: &Activity| {
-            let idle_at = if activity.passes > 0 { now } else { activity.last } + timeout;
-            if idle_at > now || activity.passes > 0 { Err(idle_at) } else { Ok(()) }
+            let idle_at = if activity.permits > 0 { now } else { activity.last } + timeout;
+            if idle_at > now || activity.permits > 0 { Err(idle_at) } else { Ok(()) }
         };
         check(&self.activity.lock())?;
         if self.guest.is_busy().await {
-            return Err(now + BUSY_POLL);
+            return Err(now + BUSY_GUEST_INTERVAL);
         }
         let mut activity = self.activity.lock();
         check(&activity)?;
@@ -236,19 +149,19 @@ impl RequestGate {
         Ok(())
     }
 
-    /// Shuts the gate, and gives the requests inside up to `grace` to finish.
-    pub async fn shut(&self, grace: Duration) {
+    /// Closes the gate, and gives the requests inside up to `grace` to finish.
+    pub async fn close(&self, grace: Duration) {
         self.activity.lock().is_open = false;
         let quiet = async {
             loop {
-                let went_quiet = self.went_quiet.notified();
-                if self.activity.lock().is_vacant() {
+                let drained = self.drained.notified();
+                if self.activity.lock().is_drained() {
                     break;
                 }
-                went_quiet.await;
+                drained.await;
             }
         };
-        let _ = self.tenure.env.timeout(grace, quiet).await;
+        let _ = self.ownership.env.timeout(grace, quiet).await;
     }
 
     /// Lets requests in again, after a sleep that was abandoned.
@@ -259,11 +172,11 @@ impl RequestGate {
 
     /// Whether any request is inside.
     pub fn is_in_use(&self) -> bool {
-        self.activity.lock().passes > 0
+        self.activity.lock().permits > 0
     }
 
     /// Ends the guest and everything that is talking to it.
-    pub async fn slam(&self) {
+    pub async fn kill_guest(&self) {
         self.closed.cancel();
         self.activity.lock().is_open = false;
         self.guest.kill().await;
@@ -272,16 +185,16 @@ impl RequestGate {
     fn change_activity(&self, change: impl FnOnce(&mut Activity)) {
         let mut activity = self.activity.lock();
         change(&mut activity);
-        activity.last = self.tenure.env.now();
-        if !activity.is_open && activity.is_vacant() {
-            self.went_quiet.notify_waiters();
+        activity.last = self.ownership.env.now();
+        if !activity.is_open && activity.is_drained() {
+            self.drained.notify_waiters();
         }
     }
 }
 
 impl Activity {
-    fn is_vacant(&self) -> bool {
-        self.passes == self.lingering
+    fn is_drained(&self) -> bool {
+        self.permits == self.long_lived
     }
 }
 
@@ -290,7 +203,7 @@ pub struct Permit {
     gate: Arc<RequestGate>,
     deadline: Instant,
     waited: Option<Duration>,
-    lingers: AtomicBool,
+    is_long_lived: AtomicBool,
 }
 
 impl Permit {
@@ -307,17 +220,17 @@ impl Permit {
 
     /// The epoch that answers.
     pub fn epoch(&self) -> Epoch {
-        self.gate.tenure.epoch
+        self.gate.ownership.epoch
     }
 
-    /// What every command in the machine is given.
+    /// The environment variables of every process that is started in the machine.
     pub fn environment(&self) -> &Pairs {
-        &self.gate.tenure.profile.environment
+        &self.gate.ownership.profile.environment
     }
 
     /// The host that answers.
     pub fn host(&self) -> &HostName {
-        &self.gate.tenure.lease.incarnation().host
+        &self.gate.ownership.lease.incarnation().host
     }
 
     /// What the request waited for. Ask once the guest has answered: pages are fetched lazily.
@@ -335,39 +248,40 @@ impl Permit {
         self.waited.unwrap_or_default()
     }
 
-    /// Says that this may never end by itself, as a WebSocket: a suspend will not wait for it.
-    pub fn linger(&self) {
-        if !self.lingers.swap(true, SeqCst) {
-            self.gate.change_activity(|activity| activity.lingering += 1);
+    /// Says that this request may never end by itself, as with a WebSocket. A suspend then does not
+    /// wait for it.
+    pub fn mark_long_lived(&self) {
+        if !self.is_long_lived.swap(true, SeqCst) {
+            self.gate.change_activity(|activity| activity.long_lived += 1);
         }
     }
 
     /// Whether bytes that the guest has *already* produced may leave the host now.
     fn is_clear(&self) -> bool {
-        self.gate.tenure.is_clear(&self.gate.spaces.disk)
+        self.gate.ownership.is_clear(&self.gate.spaces.disk)
     }
 
     /// Completes when the guest's answer is no longer worth waiting for.
     ///
-    /// A guest may think for as long as it likes, but its client is not kept past the deadline for an
-    /// answer that could not be released, or that waits for a bucket which is not keeping up.
+    /// A guest may think for as long as it likes, but its client is not kept past the deadline for
+    /// an answer that could not be released, or that waits for a bucket which is not keeping up.
     /// Nor may a request that `is_unread` by then be left for the guest to find later.
-    pub async fn hopeless(&self, is_unread: impl Fn() -> bool) {
-        let env = &self.gate.tenure.env;
+    pub async fn expired(&self, is_unread: impl Fn() -> bool) {
+        let env = &self.gate.ownership.env;
         let unclear = async {
             env.sleep_until(self.deadline).await;
-            // A look may catch an upload between two of the guest's reads.
+            // One check may catch an upload between two of the guest's reads, so there are two.
             if is_unread() {
-                env.sleep(OVERDUE_CHECK / 2).await;
+                env.sleep(OVERDUE_CHECK_INTERVAL / 2).await;
                 if is_unread() {
                     return;
                 }
             }
             while self.is_clear() {
-                env.sleep(OVERDUE_CHECK).await;
+                env.sleep(OVERDUE_CHECK_INTERVAL).await;
             }
         };
-        // Most requests are answered long before, and so pay for one timer only.
+        // Most requests are answered long before their deadline, and so pay for one timer only.
         let overdue = async {
             env.sleep_until(self.deadline - STARVED_AFTER).await;
             tokio::select! {
@@ -385,33 +299,34 @@ impl Permit {
 
     /// Completes once the guest has spent too long waiting for the bucket, and got hardly anything.
     async fn starved(&self) {
-        let RequestGate { tenure, spaces, .. } = &*self.gate;
-        let (env, due) = (&tenure.env, self.deadline..self.deadline + DUE_FOR);
-        let (mut since, mut was_fed) = (env.now(), false);
+        let RequestGate { ownership, spaces, .. } = &*self.gate;
+        let (env, due) = (&ownership.env, self.deadline..self.deadline + OVERDUE_WINDOW);
+        let (mut since, mut had_progress) = (env.now(), false);
         let (mut fetches, mut commit) = (spaces.fetches(), spaces.awaited_volume_commit());
         loop {
-            env.sleep(STARVED_WHEN_DUE_AFTER / 4).await;
-            let (now, is_fed) = (env.now(), spaces.fetches() >= fetches + FEW_READS);
+            env.sleep(OVERDUE_CHECK_INTERVAL / 4).await;
+            let (now, has_progress) = (env.now(), spaces.fetches() >= fetches + MIN_PROGRESS_READS);
             let before = std::mem::replace(&mut commit, spaces.awaited_volume_commit());
-            if is_fed || !(spaces.is_being_read() || commit.is_some() && commit == before) {
+            if has_progress || !(spaces.is_being_read() || commit.is_some() && commit == before) {
                 (since, fetches) = (now, spaces.fetches());
             }
-            was_fed |= is_fed;
+            had_progress |= has_progress;
             // A long read from a healthy bucket may pause between its large fetches.
-            let is_due = due.contains(&now) && !(was_fed && tenure.chunks.has_headroom());
-            if now - since >= if is_due { STARVED_WHEN_DUE_AFTER } else { STARVED_AFTER } {
+            let is_due = due.contains(&now) && !(had_progress && ownership.chunks.has_headroom());
+            if now - since >= if is_due { OVERDUE_CHECK_INTERVAL } else { STARVED_AFTER } {
                 return;
             }
         }
     }
 
-    /// Waits until [`Permit::is_clear`], through a short lapse of the lease or a late flush.
+    /// Waits until bytes that the guest has already produced may leave the host, through a short
+    /// lapse of the lease or a late flush.
     pub async fn cleared(&self) -> Result<()> {
-        let RequestGate { tenure, spaces, .. } = &*self.gate;
-        let env = &tenure.env;
+        let RequestGate { ownership, spaces, .. } = &*self.gate;
+        let env = &ownership.env;
         let wait = async {
             let moved = || Code::Interrupted.because("the machine has moved on meanwhile");
-            tenure.cleared(&spaces.disk).await.then_some(()).ok_or_else(moved)
+            ownership.cleared(&spaces.disk).await.then_some(()).ok_or_else(moved)
         };
         let now = env.now();
         let deadline = if now < self.deadline { self.deadline } else { now + REQUEST_DEADLINE };
@@ -427,10 +342,10 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let lingered = *self.lingers.get_mut();
+        let was_long_lived = *self.is_long_lived.get_mut();
         self.gate.change_activity(|activity| {
-            activity.passes -= 1;
-            activity.lingering -= u32::from(lingered);
+            activity.permits -= 1;
+            activity.long_lived -= u32::from(was_long_lived);
         });
     }
 }

@@ -1,6 +1,7 @@
-//! The queue of requests and orders that wait for a machine's actor.
+//! The queue of requests and commands that wait for a machine's actor.
 //!
-//! The most urgent come first, and the actor may leave any of them waiting while it takes later ones.
+//! Messages are ordered by priority. The actor may leave any of them waiting while it takes later
+//! ones.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,11 +10,9 @@ use parking_lot::Mutex;
 use roost_types::Code;
 use tokio::sync::Notify;
 
-use super::registry::Message;
+use super::message::Message;
 use crate::calls::RouteError;
-
-/// How many messages of one urgency may wait, so that a flood of others cannot keep a delete out.
-const MAX_MESSAGE: usize = 4096;
+use crate::tuning::admission::MAX_WAITING_MESSAGES;
 
 /// The actor's end. Dropping it drops all that is waiting, which tells the senders.
 #[derive(Default)]
@@ -30,20 +29,20 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    /// By falling urgency, and then in the order of arrival.
+    /// Ordered by falling priority, and then by arrival.
     queue: VecDeque<Box<Message>>,
     is_closed: bool,
 }
 
 impl Sender {
     pub fn post(&self, message: Box<Message>) -> Result<(), RouteError> {
-        let (mut state, urgency) = (self.0.state.lock(), message.urgency());
+        let (mut state, priority) = (self.0.state.lock(), message.priority());
         if state.is_closed {
             return Err(RouteError::Moved(None));
         }
-        let first = state.queue.partition_point(|other| other.urgency() > urgency);
-        let end = state.queue.partition_point(|other| other.urgency() >= urgency);
-        if end - first >= MAX_MESSAGE {
+        let first = state.queue.partition_point(|other| other.priority() > priority);
+        let end = state.queue.partition_point(|other| other.priority() >= priority);
+        if end - first >= MAX_WAITING_MESSAGES {
             let full = Code::Overloaded.because("too much is waiting for the machine");
             return Err(RouteError::Failed(full));
         }
@@ -72,16 +71,16 @@ impl Mailbox {
         let queue = &mut self.0.state.lock().queue;
         let message = queue.remove(queue.iter().position(|message| wanted(message))?);
         if queue.is_empty() {
-            // A machine that sleeps should not keep the room that a herd once needed.
+            // A sleeping machine should not keep the memory that a burst of requests once needed.
             queue.shrink_to(1);
         }
         message
     }
 
-    /// Returns a message that was taken, ahead of the others of its urgency.
+    /// Puts back a message that was taken, ahead of the others of its priority.
     pub fn put_back(&self, message: Box<Message>) {
         let queue = &mut self.0.state.lock().queue;
-        queue.insert(queue.partition_point(|other| other.urgency() > message.urgency()), message);
+        queue.insert(queue.partition_point(|other| other.priority() > message.priority()), message);
     }
 
     /// Completes if a message has been posted since this last completed.

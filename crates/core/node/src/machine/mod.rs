@@ -1,24 +1,31 @@
-//! The machines that this host owns. Each has one task that owns its state, the *actor*:
+//! The machines that this host owns. Each has one task that owns its state, its *actor*.
 //!
 //! ```text
-//!             arrival                  owner                     log writer
-//! mailbox ─► create it, or  ─►  wake, sleep, execute orders  ─►  commit, in order
-//!            take it over                │
-//! requests for a running guest ──────► gate  (they never touch the mailbox)
+//! dispatch ─► mailbox ─► actor: `create` or `takeover` ─► `owner` ─► `log_writer` ─► bucket
+//!     │                                                      │ starts and ends guests
+//!     └── a request for a running guest ───────────────► `gate` ─► guest ─► `disks`
 //! ```
+//!
+//! A wake is in `owner/wake.rs`, a sleep in `owner/capture.rs`, and the claim that ends a failover
+//! in `takeover.rs`. `table` lists the actors, and `status` is what each shows to other tasks.
 
-mod arrival;
+mod actor;
+mod command;
+mod context;
+mod create;
 mod disks;
+mod dispatch;
 mod gate;
 mod log_writer;
 mod mailbox;
-mod orders;
+mod message;
 mod owner;
-mod queued;
-mod registry;
-mod sleeps;
-mod turnstile;
+mod ownership;
+mod status;
+mod table;
+mod takeover;
 
-pub use gate::{Admission, Credential, Permit, Wake};
-pub(crate) use orders::{Command, Create, Detail, Forked, Offer, Report, Tidy};
-pub(crate) use registry::{Epochs, Machines};
+pub(crate) use command::{Command, Create, Detail, ForkCleanup, Forked, Offer, Report};
+pub use gate::{Permit, Wake};
+pub(crate) use message::Preconditions;
+pub(crate) use table::Machines;

@@ -1,1 +1,61 @@
 //! Tunables of admission control.
+
+use std::time::Duration;
+
+use roost_types::PAGE_BYTES;
+use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
+
+use super::machine::COMMIT_AT_PAGES;
+
+// The queue of wakes.
+
+/// How often the queue's length is sampled.
+pub const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// A host is overloaded if its queue has not shrunk in this many samples in a row. It counts as
+/// overloaded for as many intervals after its last refusal.
+pub const STANDING_QUEUE_SAMPLES: u8 = 3;
+/// How long a wake may wait in the queue of an overloaded host.
+pub const TARGET_WAIT: Duration = Duration::from_millis(50);
+/// Chance alone does not make the queue longer than this, so a longer queue is a burst.
+pub const BURST_QUEUE_LENGTH: usize = 32;
+/// The share of wakes that are admitted is an average over about this many. The requests that are
+/// admitted may run as far ahead of that share, or behind it.
+pub const SHEDDING_WINDOW: u32 = 64;
+/// For each guest that may start at once, this many requests a second are never shed. So few
+/// cannot be what delays the wakes.
+pub const EXEMPT_REQUESTS_PER_S_PER_PERMIT: u32 = 400;
+/// An overloaded host sheds no request for a machine whose requests are this far apart.
+pub const QUIET_AFTER: Duration = Duration::from_millis(250);
+
+// A host must notice an overload while the first wakes in its queue can still be refused in time.
+const _: () = assert!(is_shorter(
+    fraction(QUEUE_SAMPLE_INTERVAL, STANDING_QUEUE_SAMPLES as u64, 1),
+    REQUEST_DEADLINE
+));
+
+// The queue of commits.
+
+/// A machine's next save waits while this much of its state is waiting for the bucket.
+pub const MAX_MACHINE_BYTES: usize = COMMIT_AT_PAGES * PAGE_BYTES;
+/// Saves that copy pages also wait while this much of all the host's machines is waiting.
+pub const MAX_HOST_BYTES: usize = 16 * MAX_MACHINE_BYTES;
+/// Ordinary commands are refused while a machine has this many commits waiting.
+pub const MAX_MACHINE_COMMITS: usize = 1024;
+/// An idle guest is left running while its machine has this many sleeps waiting.
+pub const MAX_MACHINE_SLEEPS: usize = 2;
+/// All idle guests are left running while this many sleeps have waited for [`BEHIND_AFTER`]. A
+/// few large machines may rightly take longer than that, and a burst may rightly be more.
+pub const BEHIND_SLEEPS: usize = 16;
+pub const BEHIND_AFTER: Duration = Duration::from_secs(1);
+
+// Actors.
+
+/// How many messages of one priority may wait for an actor. Each priority is counted apart, so
+/// that a flood of requests cannot keep a delete out.
+pub const MAX_WAITING_MESSAGES: usize = 4096;
+/// How many actors a host may have beyond its slots. The others are for names that it is asked
+/// about, and may yet create or take over.
+pub const MAX_SPARE_ACTORS: usize = 2048;
+/// A claim that gets no answer is repeated for ever, so a takeover gives its permit back after
+/// this.
+pub const MAX_TAKEOVER_PERMIT_TIME: Duration = Duration::from_secs(4);

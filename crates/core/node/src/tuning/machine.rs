@@ -1,1 +1,82 @@
 //! Tunables of a machine's life on its owner.
+
+use std::time::Duration;
+
+use roost_types::PAGES_PER_MIB;
+use roost_types::tuning::{
+    PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
+};
+
+// Waiting.
+
+/// How often a task checks a condition that sends no notification and seldom lasts.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a read of a guest's pages waits before it asks a bucket that is away again.
+pub const BUCKET_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long an answer that has been given needs to reach whoever asked.
+pub const ANSWER_TIME: Duration = Duration::from_millis(250);
+/// How often a claim is tried again after another host has written its position first.
+pub const CLAIM_ATTEMPTS: usize = 4;
+
+// Guests.
+
+/// How long a guest has to start, unless giving up on it would lose something.
+pub const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long an idle guest has to pause. For any sleep, requests in flight have half as long to end.
+pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
+/// How long a guest has to write its caches to its disks before a reboot. A hung one never does.
+pub const REBOOT_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest and the shortest time between two checks of a running machine.
+pub const MAX_TICK_INTERVAL: Duration = Duration::from_secs(4);
+pub const MIN_TICK_INTERVAL: Duration = Duration::from_millis(5);
+/// How often an owner checks on a guest that is busy.
+pub const BUSY_GUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a machine must have been idle to sleep when its timeout comes. A client in the middle
+/// of a series of calls would only wake it again.
+pub const IDLE_BEFORE_TIMEOUT: Duration = Duration::from_millis(500);
+
+// A request that arrives while an idle guest is pausing must still reach it in time.
+const _: () = assert!(is_shorter(IDLE_PAUSE_TIMEOUT, REQUEST_DEADLINE));
+const _: () = assert!(is_shorter(REBOOT_SYNC_TIMEOUT, REQUEST_DEADLINE));
+
+// Requests that are past their deadline.
+
+/// A guest counts as starved after waiting this long for the bucket with almost no progress.
+pub const STARVED_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
+/// Fewer reads than this are almost no progress. A healthy bucket serves thirty times as many in
+/// [`STARVED_AFTER`], even one after another.
+pub const MIN_PROGRESS_READS: u64 = 4;
+/// For this long after a request's deadline, a refusal still reaches its client in time.
+pub const OVERDUE_WINDOW: Duration =
+    PROMISED_WAIT.saturating_sub(REQUEST_DEADLINE).saturating_sub(ANSWER_TIME);
+/// How often an overdue request checks that its answer could still be released. Within
+/// [`OVERDUE_WINDOW`], a guest counts as starved after this long already.
+pub const OVERDUE_CHECK_INTERVAL: Duration = fraction(OVERDUE_WINDOW, 2, 3);
+
+// Disks.
+
+/// How old a write to the root disk may get before a flush begins.
+pub const FLUSH_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 3);
+/// How old such a write may get before its machine stops answering. The rest of the promised age is
+/// slack for clocks that run at different rates.
+pub const OVERDUE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 11, 12);
+/// A commit begins early once this many pages of a disk are held in memory.
+pub const COMMIT_AT_PAGES: usize = 64 * PAGES_PER_MIB as usize;
+/// A guest's writes to its root disk wait once this many of its pages are held in memory.
+pub const MAX_UNSAVED_PAGES: usize = 4 * COMMIT_AT_PAGES;
+/// A commit of this many pages may rightly take longer than a call is given.
+pub const LARGE_COMMIT_PAGES: usize = COMMIT_AT_PAGES / 8;
+/// A volume's commits are hurried for this long after a write has had to wait for one.
+pub const HURRY_FOR: Duration = Duration::from_secs(1);
+
+// A machine stops answering before the promise would be broken, and a flush begins well before
+// that.
+const _: () = assert!(is_shorter(OVERDUE_AFTER, PROMISED_DISK_AGE));
+const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), OVERDUE_AFTER));
+
+// A machine's record, which is written whole at every sleep.
+
+pub const MAX_CHECKPOINTS: usize = 256;
+pub const MAX_SHARES: usize = 4096;
+/// A driver's device state goes in the record up to this size, and in pages beyond it.
+pub const MAX_INLINE_DEVICE_BYTES: usize = 1024;

@@ -50,7 +50,7 @@ pub async fn call_guest(
         admitted = admitted + permit.wake_time();
     };
     match head.switches {
-        Some(true) if request.framing == Framing::Tunnel => permit.linger(),
+        Some(true) if request.framing == Framing::Tunnel => permit.mark_long_lived(),
         Some(_) => return Err(interrupted("the guest switched protocols unasked")),
         None => {}
     }
@@ -124,7 +124,7 @@ async fn send_request(
         let outcome = tokio::select! {
             biased;
             outcome = answered => outcome,
-            () = permit.hopeless(is_unread) => Err(Failure::Unanswered),
+            () = permit.expired(is_unread) => Err(Failure::Unanswered),
         };
         match outcome {
             Ok(head) => return Ok(Ok((connection, head))),

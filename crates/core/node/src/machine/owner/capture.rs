@@ -1,11 +1,10 @@
 //! Saving a running guest's state, to put it to sleep or to keep a snapshot of it.
 //!
-//! No time limit ends a guest. If one has not paused in time, the capture is abandoned and the guest
-//! carries on with all that it had.
+//! No time limit ends a guest. If one has not paused in time, the capture is abandoned and the
+//! guest carries on with all that it had.
 
 use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use roost_driver::GuestError;
@@ -13,18 +12,14 @@ use roost_fence::record::Resume;
 use roost_types::{Code, Instant};
 use tokio::sync::OwnedMutexGuard;
 
-use super::{Guest, Loss, Owner, Step};
+use super::roll_back::Loss;
+use super::{Guest, Owner, Step};
 use crate::calls::RouteError;
+use crate::machine::command::{Command, Priority, Report};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Capture, Contents, Edit};
-use crate::machine::orders::{Report, Urgency};
-use crate::machine::registry::{Message, Reply};
-
-/// How long requests in flight are given to finish before a guest is asked to pause for a sleep.
-const GRACE: Duration = Duration::from_secs(3);
-/// How long the answers that a guest gave just before it paused have to be read.
-const LAST_ANSWERS: Duration = Duration::from_millis(250);
-const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
+use crate::machine::message::{Message, Reply};
+use crate::tuning::machine::{ANSWER_TIME, IDLE_PAUSE_TIMEOUT, POLL_INTERVAL};
 
 /// Why a guest's state was not taken.
 pub(super) enum Uncaptured {
@@ -42,10 +37,10 @@ impl Owner<'_> {
         let Guest::Running { gate, .. } = &self.guest else { return Ok(()) };
         let (gate, local) = (gate.clone(), self.context.local.clone());
         // The guest is left at least as long to pause as its requests had to finish.
-        let grace = gate.shut(GRACE.min((by - local.env.now()) / 2));
-        if let Err(overtaken) = self.unless_overtaken(Urgency::Ordinary, grace).await {
+        let grace = gate.close(IDLE_PAUSE_TIMEOUT.min(by - local.env.now()) / 2);
+        if let Err(preempted) = self.unless_preempted(Priority::Ordinary, grace).await {
             gate.reopen();
-            return Err(Uncaptured::Refused(overtaken));
+            return Err(Uncaptured::Refused(preempted));
         }
         let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();
         let (mut capture, _pause) = self.capture(&gate, by).await.map_err(|why| {
@@ -57,12 +52,13 @@ impl Owner<'_> {
                 why => why,
             }
         })?;
-        gate.shut(LAST_ANSWERS).await;
-        capture.sleep = Some(local.machines.sleeps.begin(&self.context.notice, local.env.now()));
+        gate.close(ANSWER_TIME).await;
+        capture.is_sleep = true;
         self.guest = Guest::Gone(Some(capture.resume.clone()));
-        gate.slam().await;
-        local.machines.set_gate(&self.context.notice, None);
+        gate.kill_guest().await;
+        // The commit is counted first, so that the machine never seems asleep before it is saved.
         self.log_writer.submit(Contents::All(capture), Edit::None, None);
+        local.machines.set_gate(&self.context.status, None);
         metrics::counter!("roost_sleeps_total").increment(1);
         Ok(())
     }
@@ -83,15 +79,15 @@ impl Owner<'_> {
 
         // The capture serves every call that was already waiting for one.
         let shares_it = |message: &Message| {
-            matches!(message, Message::Command { order, terms, .. }
-                if terms.arrived < began && order.snapshot_edit().is_some())
+            matches!(message, Message::Command { command, envelope, .. }
+                if envelope.arrived < began && snapshot_edit(command).is_some())
         };
         while let Some(message) = self.context.mailbox.take_if(shares_it) {
-            let Message::Command { order, terms, reply } = *message else {
-                unreachable!("it is an order")
+            let Message::Command { command, envelope, reply } = *message else {
+                unreachable!("it is a command")
             };
-            let edit = order.snapshot_edit().expect("it asks for a snapshot");
-            match self.vet(&order, &terms).and_then(|()| self.begin(&terms)) {
+            let edit = snapshot_edit(&command).expect("it asks for a snapshot");
+            match self.validate(&command, &envelope).and_then(|()| self.begin(&envelope)) {
                 Ok(()) => self.log_writer.submit(Contents::None, edit, Some(reply)),
                 Err(refusal) => drop(reply.send(Err(refusal))),
             }
@@ -122,8 +118,8 @@ impl Owner<'_> {
     ) -> Result<(Box<Capture>, Pause), Uncaptured> {
         let mut pause = None;
         let capturing = self.while_flushing(self.pause_and_copy(gate, &mut pause, by));
-        let devices = self.unless_overtaken(Urgency::Ordinary, capturing).await;
-        let devices = devices.unwrap_or_else(|overtaken| Err(Uncaptured::Refused(overtaken)));
+        let devices = self.unless_preempted(Priority::Ordinary, capturing).await;
+        let devices = devices.unwrap_or_else(|preempted| Err(Uncaptured::Refused(preempted)));
         let too_large = || Uncaptured::Refused(self.not_saved("its device state is too large"));
         match devices.and_then(|it| self.spaces.store_devices(it).ok_or_else(too_large)) {
             Ok(devices) => {
@@ -157,7 +153,7 @@ impl Owner<'_> {
             loop {
                 match gate.guest.capture().await {
                     Err(error) if error.is_retryable() && env.now() < by => {
-                        env.sleep(SHORTAGE_PAUSE).await;
+                        env.sleep(POLL_INTERVAL).await;
                     }
                     captured => return captured,
                 }
@@ -197,5 +193,14 @@ impl Owner<'_> {
         let why =
             format!("machine {} was not saved, and is still running: {why}", self.context.name);
         RouteError::Failed(Code::Unavailable.because(why))
+    }
+}
+
+/// What to commit with the machine's present state, if this command asks for that state to be kept.
+fn snapshot_edit(command: &Command) -> Option<Edit> {
+    match command {
+        Command::Checkpoint { id } => Some(Edit::Checkpoint(id.clone())),
+        Command::Share { checkpoint: None } => Some(Edit::Share(None)),
+        _ => None,
     }
 }

@@ -1,37 +1,32 @@
-//! What an owner does for each order.
+//! What an owner does for each command.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::time::Duration;
 
 use roost_types::{Code, Instant};
 
 use super::capture::Uncaptured;
-use super::{Guest, Loss, Owner, Step, has_checkpoint, machine_of};
+use super::roll_back::Loss;
+use super::{Guest, Owner, Step, has_checkpoint, machine_of};
 use crate::Timeout;
 use crate::calls::RouteError;
-use crate::machine::arrival::answer_repeated_create;
+use crate::machine::command::{Command, Detail, Priority, Report};
+use crate::machine::context::answer_repeated_create;
 use crate::machine::log_writer::{self, Contents, Edit};
-use crate::machine::orders::{Command, Detail, Report, Urgency};
-use crate::machine::registry::{Reply, Terms};
-
-/// How long before a call's deadline the wait for its guest ends, so that the refusal is in time.
-const REFUSE_AHEAD: Duration = Duration::from_millis(250);
-
-/// How long a guest has to write its caches to its disks before a reboot. A hung one never does.
-const SYNC_BEFORE_REBOOT: Duration = Duration::from_secs(2);
+use crate::machine::message::{Envelope, Reply};
+use crate::tuning::machine::{ANSWER_TIME, REBOOT_SYNC_TIMEOUT};
 
 impl Owner<'_> {
     pub(super) async fn execute(
         &mut self,
-        order: Command,
-        terms: Terms,
+        command: Command,
+        envelope: Envelope,
         reply: Reply<Report>,
     ) -> Step {
-        if let Err(refusal) = self.accept(&order, &terms).await {
+        if let Err(refusal) = self.accept(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }
-        let by = terms.deadline - REFUSE_AHEAD;
-        let edit = match order {
+        let by = envelope.deadline - ANSWER_TIME;
+        let edit = match command {
             Command::Create(offer) => {
                 let record = self.record();
                 return answer(reply, answer_repeated_create(self.context, &record, &offer.create));
@@ -42,7 +37,7 @@ impl Owner<'_> {
                 return answer(reply, woken.map(|()| self.report()));
             }
             Command::Restore { id } => {
-                let restored = self.go_back(Contents::None, Edit::GoBack(Some(id))).await;
+                let restored = self.roll_back(Contents::None, Edit::RollBack(Some(id))).await;
                 let step = if restored.is_ok() { Continue(()) } else { Break(()) };
                 drop(reply.send(restored));
                 return step;
@@ -58,7 +53,7 @@ impl Owner<'_> {
             }
             Command::Suspend => match self.sleep(by).await {
                 Ok(()) => {
-                    *self.context.notice.suspended_in.lock() = Some(self.tenure.epoch);
+                    *self.context.status.suspended_in.lock() = Some(self.ownership.epoch);
                     Edit::None
                 }
                 Err(why) => return self.fail_to_save(why, reply).await,
@@ -74,43 +69,51 @@ impl Owner<'_> {
             Command::Share { checkpoint } => Edit::Share(checkpoint),
             Command::ListCheckpoints => Edit::ListCheckpoints,
             Command::DropCheckpoint { id } => Edit::DropCheckpoint(id),
-            Command::Tidy(step) => Edit::Tidy(step),
+            Command::ForkCleanup(step) => Edit::ForkCleanup(step),
             Command::SetTimeout(timeout) => self.set_timeout(timeout),
         };
         self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
     }
 
-    /// Refuses an order while that still has no effect, or else begins it.
-    async fn accept(&self, order: &Command, terms: &Terms) -> Result<(), RouteError> {
-        self.vet(order, terms)?;
-        if let Command::Restore { id } = order {
-            // The guest is about to be killed, so earlier orders on checkpoints must be done.
-            let _ =
-                self.unless_overtaken(Urgency::Restore, self.log_writer.commit(Edit::None)).await?;
+    /// Refuses a command while that still has no effect, or else begins it.
+    async fn accept(&self, command: &Command, envelope: &Envelope) -> Result<(), RouteError> {
+        self.validate(command, envelope)?;
+        if let Command::Restore { id } = command {
+            // The guest is about to be killed, so earlier commands on checkpoints must be done.
+            let _ = self
+                .unless_preempted(Priority::Restore, self.log_writer.commit(Edit::None))
+                .await?;
             log_writer::checkpoint(machine_of(&self.record()), id).map_err(RouteError::Failed)?;
         }
-        self.begin(terms)
+        self.begin(envelope)
     }
 
-    /// Whether an order can be carried out as things stand.
-    pub(super) fn vet(&self, order: &Command, terms: &Terms) -> Result<(), RouteError> {
+    /// Whether a command can be carried out as things stand.
+    pub(super) fn validate(
+        &self,
+        command: &Command,
+        envelope: &Envelope,
+    ) -> Result<(), RouteError> {
         let refuse = |code: Code, why: String| Err(RouteError::Failed(code.because(why)));
-        let (name, epoch) = (&self.context.name, self.tenure.epoch);
-        self.tenure.life.check(terms.epochs.life)?;
-        if terms.epochs.last.is_some_and(|last| epoch > last) {
+        let (name, epoch) = (&self.context.name, self.ownership.epoch);
+        self.ownership.life.check(envelope.preconditions.life)?;
+        if envelope.preconditions.last.is_some_and(|last| epoch > last) {
             return Err(RouteError::Moved(Some(self.report().row)));
         }
         // A repeat gets the first answer again, whatever has become of the epoch since.
         let is_repeat =
-            matches!(order, Command::Checkpoint { id } if has_checkpoint(self.context, id));
-        if !is_repeat && terms.epochs.only.is_some_and(|expected| expected != epoch) {
+            matches!(command, Command::Checkpoint { id } if has_checkpoint(self.context, id));
+        if !is_repeat && envelope.preconditions.only.is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }
-        if self.log_writer.is_swamped() && order.urgency() < Urgency::Reboot && !terms.has_begun() {
+        if self.context.status.commits.is_full()
+            && command.priority() < Priority::Reboot
+            && !envelope.has_begun()
+        {
             return refuse(Code::Overloaded, format!("machine {name} has too much to commit"));
         }
-        match order {
+        match command {
             Command::Release { even_if_awake: false } if self.report().is_awake => {
                 refuse(Code::Unavailable, format!("machine {name} is awake"))
             }
@@ -118,35 +121,36 @@ impl Owner<'_> {
         }
     }
 
-    /// From here on the order may have effect, unless its caller has been told that it had none.
-    pub(super) fn begin(&self, terms: &Terms) -> Result<(), RouteError> {
-        if terms.begin(self.context.local.env.now()) {
+    /// Marks the command as begun, unless its caller has been told that it had no effect.
+    pub(super) fn begin(&self, envelope: &Envelope) -> Result<(), RouteError> {
+        if envelope.begin(self.context.local.env.now()) {
             return Ok(());
         }
         let why = format!("machine {} was busy for too long", self.context.name);
         Err(RouteError::Failed(Code::Unavailable.because(why)))
     }
 
-    /// The new timeout counts at once, so that the old one cannot strike while this is committed.
+    /// Applies a new timeout at once, so that the old one cannot fire while the new one is
+    /// committed.
     fn set_timeout(&mut self, timeout: Timeout) -> Edit {
         let local = &self.context.local;
-        self.alarm.change(local, timeout);
-        if let Guest::Running { look_at, .. } = &mut self.guest {
-            *look_at = local.env.now();
+        self.timer.change(local, timeout);
+        if let Guest::Running { tick_at, .. } = &mut self.guest {
+            *tick_at = local.env.now();
         }
-        Edit::Timeout(self.alarm.unix_ms)
+        Edit::Timeout(self.timer.unix_ms)
     }
 
     async fn flush(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         if let Guest::Running { gate, .. } = &self.guest {
             let writing = self.context.local.env.timeout_at(by, gate.guest.flush_caches());
             let written =
-                self.unless_overtaken(Urgency::Ordinary, self.while_flushing(writing)).await;
+                self.unless_preempted(Priority::Ordinary, self.while_flushing(writing)).await;
             match written {
                 Ok(Ok(Ok(()))) => {}
                 Ok(Ok(Err(_gone))) => return self.fail_to_save(Uncaptured::Crashed, reply).await,
                 Ok(Err(_late)) => return answer(reply, Err(self.too_busy())),
-                Err(overtaken) => return answer(reply, Err(overtaken)),
+                Err(preempted) => return answer(reply, Err(preempted)),
             }
         }
         self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, Some(reply));
@@ -155,15 +159,16 @@ impl Owner<'_> {
 
     async fn reboot(&mut self, reply: Reply<Report>) -> Step {
         if let Guest::Running { gate, .. } = &self.guest {
-            // Whatever comes of this, the reboot goes ahead.
+            // The reboot goes ahead whether or not the guest writes its caches out.
             let writing =
-                self.context.local.env.timeout(SYNC_BEFORE_REBOOT, gate.guest.flush_caches());
-            let _ = self.unless_overtaken(Urgency::Reboot, writing).await;
+                self.context.local.env.timeout(REBOOT_SYNC_TIMEOUT, gate.guest.flush_caches());
+            let _ = self.unless_preempted(Priority::Reboot, writing).await;
         }
         self.stop_answering().await;
-        // The reboot's own commit has every page of the root disk that these would have saved.
+        // The reboot's own commit has every page of the root disk that the queued ones would have
+        // saved.
         self.log_writer.cancel_waiting();
-        self.context.notice.console.note("rebooting, as asked");
+        self.context.status.console.note("rebooting, as asked");
         let rebooted = self.keep_disk_and(Edit::ForgetMemory).await;
         let has_failed = rebooted.is_err();
         drop(reply.send(rebooted));

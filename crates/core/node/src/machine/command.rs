@@ -6,7 +6,6 @@ use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
 use roost_types::{HostName, Incarnation, Life, Position, Profile, Row, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::log_writer::Edit;
 use crate::{CheckpointInfo, Timeout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +39,7 @@ pub(crate) enum Command {
     Share {
         checkpoint: Option<String>,
     },
-    Tidy(Tidy),
+    ForkCleanup(ForkCleanup),
     SetTimeout(Timeout),
     /// End the guest, keep its disks, and forget its memory.
     Reboot,
@@ -48,9 +47,10 @@ pub(crate) enum Command {
     Kill,
 }
 
-/// An order goes ahead of all that is less urgent, and ends any wait for the guest on its behalf.
+/// A command goes ahead of every message of lower priority, and preempts the actor if that is
+/// waiting for the guest on behalf of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
+pub(super) enum Priority {
     Ordinary,
     Restore,
     Reboot,
@@ -59,7 +59,7 @@ pub(super) enum Urgency {
 
 /// A step in letting go of what was kept for forks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Tidy {
+pub(crate) enum ForkCleanup {
     CloseShare(Position),
     DropShare(Position),
     /// The machine born at this position has removed its pin.
@@ -69,7 +69,8 @@ pub(crate) enum Tidy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Create {
     pub request: RequestId,
-    /// The same in each host's copy of one call, but unlike `request`, not in a client's repeat.
+    /// Identifies one call. Every host that is offered the call sees the same number. Unlike
+    /// `request`, it differs when the client repeats the call.
     pub call: u32,
     /// The only life of the name that the caller's token may begin.
     pub life: Option<Life>,
@@ -95,7 +96,7 @@ pub(crate) struct Forked {
 }
 
 impl Command {
-    /// Whether doing it twice is as good as doing it once, and answers the same.
+    /// Whether the command is idempotent: a repeat has no more effect, and gets the same answer.
     pub fn may_repeat(&self) -> bool {
         !matches!(
             self,
@@ -103,21 +104,12 @@ impl Command {
         )
     }
 
-    pub(super) fn urgency(&self) -> Urgency {
+    pub(super) fn priority(&self) -> Priority {
         match self {
-            Self::Delete => Urgency::Delete,
-            Self::Reboot | Self::Kill => Urgency::Reboot,
-            Self::Restore { .. } => Urgency::Restore,
-            _ => Urgency::Ordinary,
-        }
-    }
-
-    /// What to commit with the machine's present state, if this order asks for that state to be kept.
-    pub(super) fn snapshot_edit(&self) -> Option<Edit> {
-        match self {
-            Self::Checkpoint { id } => Some(Edit::Checkpoint(id.clone())),
-            Self::Share { checkpoint: None } => Some(Edit::Share(None)),
-            _ => None,
+            Self::Delete => Priority::Delete,
+            Self::Reboot | Self::Kill => Priority::Reboot,
+            Self::Restore { .. } => Priority::Restore,
+            _ => Priority::Ordinary,
         }
     }
 
@@ -128,12 +120,12 @@ impl Command {
     }
 }
 
-/// A machine as its owner sees it, after an order.
+/// A machine as its owner sees it, after a command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub row: Row,
     pub epoch: roost_types::Epoch,
-    /// None once it has been deleted.
+    /// None once the machine has been deleted.
     pub life: Option<Life>,
     pub host: Option<HostName>,
     /// False only if the guest is gone and its state is in the bucket.
@@ -142,7 +134,7 @@ pub(crate) struct Report {
     pub detail: Detail,
 }
 
-/// What some orders answer besides.
+/// The part of an answer that depends on the command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Detail {
     None,
@@ -154,6 +146,6 @@ pub(crate) enum Detail {
     Checkpoints(Vec<CheckpointInfo>),
     Shared(Box<Forked>, Arc<Profile>),
     Profile(Arc<Profile>),
-    /// It was released while it ran, and is meant never to sleep: no request may come to wake it.
+    /// The machine was running and has no idle timeout, so its new owner should wake it unasked.
     WakeIt,
 }

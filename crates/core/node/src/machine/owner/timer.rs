@@ -6,24 +6,22 @@ use roost_types::{Env, Instant, OnTimeout, Profile};
 
 use crate::Timeout;
 use crate::local::LocalIncarnation;
+use crate::tuning::machine::IDLE_BEFORE_TIMEOUT;
 
-/// How long a machine must have been quiet to sleep at its timeout. A client in the middle of a row
-/// of calls would only wake it again.
-const QUIET: Duration = Duration::from_millis(500);
-
-/// The bucket's clock is read once, when the timeout is set or the machine arrives.
+/// Fires at a machine's timeout. The bucket's clock is read only once, when the timeout is set or
+/// the machine is acquired.
 #[derive(Clone, Copy)]
-pub(super) struct Alarm {
+pub(super) struct Timer {
     pub unix_ms: Option<u64>,
     at: Option<Instant>,
     action: OnTimeout,
 }
 
-impl Alarm {
+impl Timer {
     pub fn new(local: &LocalIncarnation, profile: &Profile) -> Self {
-        let mut alarm = Self { unix_ms: None, at: None, action: profile.on_timeout };
-        alarm.set(&local.env, profile.timeout_unix_ms, local.host.parts.bucket.unix_time_ms());
-        alarm
+        let mut timer = Self { unix_ms: None, at: None, action: profile.on_timeout };
+        timer.set(&local.env, profile.timeout_unix_ms, local.host.parts.bucket.unix_time_ms());
+        timer
     }
 
     pub fn change(&mut self, local: &LocalIncarnation, timeout: Timeout) {
@@ -36,9 +34,9 @@ impl Alarm {
         (self.unix_ms, self.at) = (unix_ms, unix_ms.map(|at| env.now() + left(at)));
     }
 
-    /// The end of a `nap` that begins `now`, and is cut short if the timeout comes first.
-    pub fn no_later(&self, now: Instant, nap: Duration) -> Instant {
-        self.at.filter(|at| now < *at).map_or(now + nap, |at| at.min(now + nap))
+    /// The end of an `interval` that begins `now`, or the timeout if that comes first.
+    pub fn next_tick(&self, now: Instant, interval: Duration) -> Instant {
+        self.at.filter(|at| now < *at).map_or(now + interval, |at| at.min(now + interval))
     }
 
     /// How long a guest that started at `woken` may be idle just now, unless that is for ever.
@@ -50,13 +48,13 @@ impl Alarm {
     ) -> Option<Duration> {
         match self.at {
             Some(at) if now < at => None,
-            Some(at) if woken < at => Some(QUIET),
+            Some(at) if woken < at => Some(IDLE_BEFORE_TIMEOUT),
             _ => usual,
         }
     }
 
     /// Completes when the machine is to be deleted.
-    pub async fn doom(&self, env: &Env) {
+    pub async fn deletion_due(&self, env: &Env) {
         match self.at.filter(|_| self.action == OnTimeout::Delete) {
             Some(at) => env.sleep_until(at).await,
             None => std::future::pending().await,

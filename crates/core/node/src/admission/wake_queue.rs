@@ -1,42 +1,30 @@
-//! Admission control. Only a few guests start at once, and the queue of the rest tells how the host is doing.
+//! The queue of wakes. Only a few guests start at once, and the queue shows how loaded the host is.
 //!
-//! A herd makes a long queue that then shrinks. It is served whole, and later wakes go ahead of it.
-//! A queue that does not shrink means more load than the host can serve. Then a wake that would have
-//! to wait long is refused at once, and so is the same share of the requests to busy machines, which
-//! would otherwise leave no time for any wake. `journal/decisions/overload.md` says why.
+//! A burst makes a long queue that then shrinks. The host serves all of it, and lets later wakes go
+//! first. A queue that does not shrink means that there is more load than the host can serve. The
+//! host then refuses at once any wake that would wait long. It also refuses the same share of the
+//! requests to busy machines, which would otherwise leave no time for any wake.
+//! `journal/decisions/overload.md` gives the reasons.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_types::{Code, Env, Instant, Result};
 use tokio::sync::oneshot;
 
 use crate::RateLimit;
+use crate::tuning::admission::{
+    BURST_QUEUE_LENGTH, EXEMPT_REQUESTS_PER_S_PER_PERMIT, QUEUE_SAMPLE_INTERVAL, SHEDDING_WINDOW,
+    STANDING_QUEUE_SAMPLES, TARGET_WAIT,
+};
 
-/// A queue that has not shrunk at so many looks in a row, this far apart, is not a herd.
-const LOOKS: u8 = 3;
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// How long after its last refusal a host still counts as overloaded.
-const OVERLOAD_LASTS: Duration = Duration::from_millis(1500);
-/// How long a wake may wait for its turn on an overloaded host.
-const TOLERABLE_WAIT: Duration = Duration::from_millis(50);
-/// Chance alone does not make a queue longer than this.
-const HERD: usize = 32;
-/// The share of wakes that are admitted is an average over about this many.
-const SHARE_OVER_WAKES: f32 = 64.0;
-/// So few requests cannot be what holds the wakes up, and are never refused.
-const HARMLESS_REQUESTS_PER_S_PER_TURN: u32 = 400;
-/// How far the requests that are admitted may run ahead of their share, or behind it.
-const REQUEST_BURST: u32 = 64;
-
-pub(super) struct Turnstile {
+pub(crate) struct WakeQueue {
     state: Mutex<State>,
-    harmless: RateLimit,
+    exempt_requests: RateLimit,
 }
 
 struct State {
-    free_turns: usize,
+    free_permits: usize,
     /// Who is waiting and since when, oldest first.
     queue: VecDeque<(oneshot::Sender<()>, Instant)>,
     trend: Trend,
@@ -49,34 +37,37 @@ struct State {
 /// Which way the queue has gone since it was last empty.
 #[derive(Default)]
 struct Trend {
-    looked: Instant,
+    sampled_at: Instant,
     length: usize,
-    looks_without_shrinking: u8,
+    samples_without_shrinking: u8,
 }
 
 /// The right to start a guest, or a place in the queue for it. Either is passed on when dropped.
-pub(super) struct Turn<'a> {
-    turnstile: &'a Turnstile,
+pub(crate) struct StartPermit<'a> {
+    wake_queue: &'a WakeQueue,
     env: &'a Env,
     awaited: Option<oneshot::Receiver<()>>,
 }
 
-impl Turnstile {
+impl WakeQueue {
     pub fn new(starts_at_once: usize) -> Self {
         let state = State {
-            free_turns: starts_at_once,
+            free_permits: starts_at_once,
             queue: VecDeque::new(),
             trend: Trend::default(),
             last_refusal: None,
             admitted_share: 1.0,
             requests_due: 0.0,
         };
-        let harmless_per_s = HARMLESS_REQUESTS_PER_S_PER_TURN * starts_at_once as u32;
-        Self { state: Mutex::new(state), harmless: RateLimit::new(harmless_per_s, REQUEST_BURST) }
+        let exempt_per_s = EXEMPT_REQUESTS_PER_S_PER_PERMIT * starts_at_once as u32;
+        Self {
+            state: Mutex::new(state),
+            exempt_requests: RateLimit::new(exempt_per_s, SHEDDING_WINDOW),
+        }
     }
 
-    /// Waits for a turn to start a guest, unless the host is overloaded.
-    pub async fn turn<'a>(&'a self, env: &'a Env) -> Result<Turn<'a>> {
+    /// Waits for a permit to start a guest, unless the host is overloaded.
+    pub async fn admit<'a>(&'a self, env: &'a Env) -> Result<StartPermit<'a>> {
         let refused = || {
             metrics::counter!("roost_wakes_refused_total").increment(1);
             Code::Overloaded.because("this host has too many machines to wake")
@@ -86,32 +77,32 @@ impl Turnstile {
             let (mut state, now) = (self.state.lock(), env.now());
             if state.refuses(now) {
                 return Err(refused());
-            } else if state.free_turns > 0 {
-                state.free_turns -= 1;
+            } else if state.free_permits > 0 {
+                state.free_permits -= 1;
             } else {
-                let (waiter, turn) = oneshot::channel();
+                let (waiter, permit) = oneshot::channel();
                 state.queue.push_back((waiter, now));
-                awaited = Some(turn);
+                awaited = Some(permit);
             }
         }
-        let mut turn = Turn { turnstile: self, env, awaited };
-        if let Some(awaited) = &mut turn.awaited {
+        let mut permit = StartPermit { wake_queue: self, env, awaited };
+        if let Some(awaited) = &mut permit.awaited {
             awaited.await.map_err(|_| refused())?;
-            turn.awaited = None;
+            permit.awaited = None;
         }
-        Ok(turn)
+        Ok(permit)
     }
 
-    /// Whether a request may go to a running machine. One for a machine that `is_quiet` always
-    /// may, so it is the busy ones that pay.
+    /// Decides whether a request may go to a running machine. A request for a machine that
+    /// `is_quiet` always may, so only busy machines lose requests.
     pub fn check_request(&self, now: Instant, is_quiet: impl FnOnce() -> bool) -> Result<()> {
         let mut state = self.state.lock();
         if !state.is_overloaded(now) {
             return Ok(());
         }
-        let burst = REQUEST_BURST as f32;
+        let burst = SHEDDING_WINDOW as f32;
         state.requests_due = (state.requests_due + state.admitted_share).clamp(-burst, burst);
-        if self.harmless.spend(now) || state.requests_due >= 1.0 || is_quiet() {
+        if self.exempt_requests.spend(now) || state.requests_due >= 1.0 || is_quiet() {
             state.requests_due -= 1.0;
             return Ok(());
         }
@@ -123,25 +114,27 @@ impl Turnstile {
 impl State {
     /// Whether a wake that comes now is to be refused.
     fn refuses(&mut self, now: Instant) -> bool {
-        let is_overdue = |(_, since): &mut (_, Instant)| now - *since > TOLERABLE_WAIT;
+        let is_overdue = |(_, since): &mut (_, Instant)| now - *since > TARGET_WAIT;
         while self.queue.pop_front_if(|(waiter, _)| waiter.is_closed()).is_some() {}
-        let stands = self.trend.stands(self.queue.len(), now);
-        let is_refused =
-            (stands || self.is_overloaded(now)) && self.queue.front_mut().is_some_and(is_overdue);
+        let is_standing = self.trend.is_standing(self.queue.len(), now);
+        let is_refused = (is_standing || self.is_overloaded(now))
+            && self.queue.front_mut().is_some_and(is_overdue);
         if is_refused && !self.is_overloaded(now) {
-            // What gathered while the host was finding out would shut all others out for seconds.
+            // The wakes that queued before the overload was noticed would keep all others out for
+            // seconds.
             while self.queue.pop_front_if(is_overdue).is_some() {}
         }
         self.last_refusal = is_refused.then_some(now).or(self.last_refusal);
-        self.admitted_share += (f32::from(!is_refused) - self.admitted_share) / SHARE_OVER_WAKES;
+        self.admitted_share +=
+            (f32::from(!is_refused) - self.admitted_share) / SHEDDING_WINDOW as f32;
         is_refused
     }
 
-    fn pass_turn_on(&mut self, now: Instant) {
+    fn release_permit(&mut self, now: Instant) {
         loop {
-            let is_herd = self.queue.len() > HERD && !self.is_overloaded(now);
-            let next = if is_herd { self.queue.pop_back() } else { self.queue.pop_front() };
-            let Some((waiter, _)) = next else { return self.free_turns += 1 };
+            let is_burst = self.queue.len() > BURST_QUEUE_LENGTH && !self.is_overloaded(now);
+            let next = if is_burst { self.queue.pop_back() } else { self.queue.pop_front() };
+            let Some((waiter, _)) = next else { return self.free_permits += 1 };
             if waiter.send(()).is_ok() {
                 return;
             }
@@ -149,34 +142,39 @@ impl State {
     }
 
     fn is_overloaded(&self, now: Instant) -> bool {
-        self.last_refusal.is_some_and(|last| now - last < OVERLOAD_LASTS)
+        self.last_refusal.is_some_and(|last| {
+            now - last < QUEUE_SAMPLE_INTERVAL * u32::from(STANDING_QUEUE_SAMPLES)
+        })
     }
 }
 
 impl Trend {
-    fn stands(&mut self, length: usize, now: Instant) -> bool {
-        if length == 0 || now - self.looked >= LOOK_EVERY {
-            // At any slower pace, the last in the queue would be past their deadlines.
+    fn is_standing(&mut self, length: usize, now: Instant) -> bool {
+        if length == 0 || now - self.sampled_at >= QUEUE_SAMPLE_INTERVAL {
+            // If the queue shrank more slowly than this, its last wakes would miss their deadlines.
             let has_shrunk = length <= self.length * 15 / 16;
-            let looks = if has_shrunk { 0 } else { self.looks_without_shrinking.saturating_add(1) };
-            *self = Self { looked: now, length, looks_without_shrinking: looks };
+            let samples =
+                if has_shrunk { 0 } else { self.samples_without_shrinking.saturating_add(1) };
+            *self = Self { sampled_at: now, length, samples_without_shrinking: samples };
         }
-        self.looks_without_shrinking >= LOOKS
+        self.samples_without_shrinking >= STANDING_QUEUE_SAMPLES
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for StartPermit<'_> {
     fn drop(&mut self) {
-        let mut state = self.turnstile.state.lock();
-        // Under the lock, no turn can be on its way.
+        let mut state = self.wake_queue.state.lock();
+        // While the lock is held, no permit can be on its way to this waiter.
         if self.awaited.take().is_none_or(|mut awaited| awaited.try_recv().is_ok()) {
-            state.pass_turn_on(self.env.now());
+            state.release_permit(self.env.now());
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
     use futures::future::join_all;
     use roost_types::TokioTimeRuntime;
@@ -184,20 +182,20 @@ mod tests {
     use super::*;
 
     /// A host whose starts take 8 ms each, so that it can do 1,000 a second.
-    struct Host(Env, Turnstile);
+    struct Host(Env, WakeQueue);
 
     impl Host {
         fn new() -> Self {
-            Self(Env::new(TokioTimeRuntime::seeded(0)), Turnstile::new(8))
+            Self(Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(8))
         }
 
         /// Gives each wait, or None for a refusal.
         async fn wake_at(&self, arrivals_ms: impl Iterator<Item = u64>) -> Vec<Option<Duration>> {
-            let Self(env, turnstile) = self;
+            let Self(env, wake_queue) = self;
             let wake = async |after_ms| {
                 env.sleep(Duration::from_millis(after_ms)).await;
                 let arrived = env.now();
-                let _turn = turnstile.turn(env).await.ok()?;
+                let _permit = wake_queue.admit(env).await.ok()?;
                 let waited = env.now() - arrived;
                 env.sleep(Duration::from_millis(8)).await;
                 Some(waited)
@@ -210,11 +208,11 @@ mod tests {
         async fn overloaded_share(per_ms: u32, is_quiet: bool) -> f64 {
             let host = Self::new();
             let requests = async {
-                let Self(env, turnstile) = &host;
+                let Self(env, wake_queue) = &host;
                 env.sleep(Duration::from_secs(5)).await;
                 let mut admitted = 0;
                 for _ in 0..5000 {
-                    let check = |_: &u32| turnstile.check_request(env.now(), || is_quiet).is_ok();
+                    let check = |_: &u32| wake_queue.check_request(env.now(), || is_quiet).is_ok();
                     admitted += (0..per_ms).filter(check).count();
                     env.sleep(Duration::from_millis(1)).await;
                 }
@@ -225,11 +223,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_herd_is_served_whole_and_later_wakes_do_not_wait_for_it() {
-        let herd = std::iter::repeat_n(0, 4000);
-        let waits = Host::new().wake_at(herd.chain((1..500).map(|n| n * 10))).await;
+    async fn a_burst_is_served_whole_and_later_wakes_do_not_wait_for_it() {
+        let burst = std::iter::repeat_n(0, 4000);
+        let waits = Host::new().wake_at(burst.chain((1..500).map(|n| n * 10))).await;
         assert!(waits.iter().all(Option::is_some));
-        assert!(waits[4000..].iter().flatten().all(|wait| *wait < TOLERABLE_WAIT));
+        assert!(waits[4000..].iter().flatten().all(|wait| *wait < TARGET_WAIT));
     }
 
     #[tokio::test(start_paused = true)]
@@ -237,7 +235,7 @@ mod tests {
         let waits = Host::new().wake_at((0..20_000).map(|n| n / 2)).await;
         let last_five_seconds: Vec<_> = waits[10_000..].iter().flatten().collect();
         assert!(last_five_seconds.len() > 4500, "{} served", last_five_seconds.len());
-        assert!(last_five_seconds.iter().all(|wait| **wait < 3 * TOLERABLE_WAIT));
+        assert!(last_five_seconds.iter().all(|wait| **wait < 3 * TARGET_WAIT));
     }
 
     #[tokio::test(start_paused = true)]
@@ -256,13 +254,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_waiter_that_gives_up_loses_no_turn() {
-        let (env, turnstile) = (Env::new(TokioTimeRuntime::seeded(0)), Turnstile::new(1));
-        let first = turnstile.turn(&env).await.unwrap();
-        let [mut gone, mut chosen] = [(); 2].map(|()| Box::pin(turnstile.turn(&env)));
+    async fn a_waiter_that_gives_up_loses_no_permit() {
+        let (env, wake_queue) = (Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(1));
+        let first = wake_queue.admit(&env).await.unwrap();
+        let [mut gone, mut chosen] = [(); 2].map(|()| Box::pin(wake_queue.admit(&env)));
         assert!((&mut gone).now_or_never().is_none() && (&mut chosen).now_or_never().is_none());
         drop((gone, first, chosen));
-        let next = turnstile.turn(&env).now_or_never();
-        assert!(next.is_some() && turnstile.turn(&env).now_or_never().is_none());
+        let next = wake_queue.admit(&env).now_or_never();
+        assert!(next.is_some() && wake_queue.admit(&env).now_or_never().is_none());
     }
 }

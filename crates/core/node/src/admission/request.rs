@@ -1,0 +1,47 @@
+//! Whether a request's token lets it reach a machine.
+
+use roost_types::{Code, Instant, Life, Result, Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::RouteError;
+
+/// What admission control knows of a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Admission {
+    /// After this the request must not reach the guest.
+    pub deadline: Instant,
+    /// The port that it asks for, unless that is the default one.
+    pub port: Option<u16>,
+    /// What its token is good for.
+    pub credential: Credential,
+}
+
+/// What a request's token says about the name that it asks for. Only the machine's owner can tell
+/// whether that is enough, since a replica may show an earlier machine of the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Credential {
+    /// Nothing: the request may reach only a public port.
+    None,
+    /// It is good for one of the machines that have had the name.
+    For(Life),
+    /// It is the operator's, and good for any.
+    Operator,
+}
+
+impl Credential {
+    /// The life that it is limited to, if it is limited to one.
+    pub fn life(self) -> Option<Life> {
+        if let Self::For(life) = self { Some(life) } else { None }
+    }
+}
+
+impl Admission {
+    /// Whether the request may reach the machine that has these `settings`, and this `life`.
+    pub(crate) fn check(self, settings: &Settings, life: Life) -> Result<(), RouteError> {
+        match self.credential {
+            _ if settings.is_public_on(self.port) => Ok(()),
+            Credential::None => Err(Code::Unauthorized.because("this port needs a Roost-Token"))?,
+            credential => Ok(life.check(credential.life())?),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The task of one name. It acquires the machine, serves it, and ends when it has nothing to do.
+
+use roost_types::LogName;
+
+use super::command::Command;
+use super::context::{Acquired, ActorContext};
+use super::message::Message;
+use super::owner::Owner;
+use crate::calls::RouteError;
+use crate::tuning::machine::CLAIM_ATTEMPTS;
+
+impl ActorContext {
+    /// Handles `message` and all that follow it. Returns when the actor owns no machine and has no
+    /// message.
+    pub async fn run(mut self, mut message: Box<Message>) {
+        loop {
+            if !message.is_abandoned() {
+                self.acquire_and_serve(message).await;
+                self.slot = None;
+            }
+            match self.local.machines.next_or_retire(&self.name, &self.mailbox) {
+                Some(next) => message = next,
+                None => return,
+            }
+        }
+    }
+
+    async fn acquire_and_serve(&mut self, message: Box<Message>) {
+        let is_create = matches!(*message, Message::Command { command: Command::Create(_), .. });
+        let class = self.class_for(&message);
+        match (Box::pin(self.acquire(&message)).await, *message) {
+            (Ok(Acquired::Claimed { machine, volume, wakes }), message) => {
+                let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
+                // If this fails, the first wake tries again.
+                let _ = Box::pin(owner.claim_volume(class)).await;
+                // The wake comes before any message, since one of those may be a command to
+                // suspend.
+                if wakes {
+                    let _ = Box::pin(owner.wake()).await;
+                }
+                owner.serve(Box::new(message)).await;
+            }
+            (Ok(Acquired::Repeated(report)), Message::Command { reply, .. }) => {
+                drop(reply.send(Ok(report)))
+            }
+            (Ok(Acquired::Repeated(_)), Message::Request { .. }) => {
+                unreachable!("requests create nothing")
+            }
+            (Err(error), message) => {
+                // When many messages have come to the wrong host, one read of the bucket redirects
+                // them all.
+                let is_for_all = !is_create && matches!(error, RouteError::Moved(Some(_)));
+                while is_for_all && let Some(queued) = self.mailbox.take() {
+                    queued.refuse(error.clone());
+                }
+                message.refuse(error);
+            }
+        }
+    }
+
+    async fn acquire(&mut self, message: &Message) -> Result<Acquired, RouteError> {
+        let log = self.local.fence.log(LogName::machine(&self.name));
+        let mut wake_in = None;
+        let needs_slot = match message {
+            Message::Command { command: Command::Create(offer), envelope, .. } => {
+                return self.create(&log, offer, envelope).await;
+            }
+            Message::Command {
+                command: Command::Release { .. } | Command::ForkCleanup(_), ..
+            } => {
+                return Err(RouteError::Moved(None));
+            }
+            Message::Command {
+                command: Command::Take { from: Some(from), even_if_awake },
+                envelope,
+                ..
+            } => {
+                wake_in = self.request_release(from, *even_if_awake, envelope.deadline).await?;
+                true
+            }
+            Message::Command { command, envelope, .. } => {
+                command.needs_slot(envelope.preconditions.only)
+            }
+            Message::Request { .. } => true,
+        };
+        for _ in 0..CLAIM_ATTEMPTS {
+            if let Ok(machine) = self.take_over_when_admitted(&log, message, needs_slot).await? {
+                let wakes = wake_in == Some(machine.last().epoch);
+                return Ok(Acquired::Claimed { machine, volume: None, wakes });
+            }
+        }
+        Err(RouteError::Moved(None))
+    }
+}

@@ -1,0 +1,79 @@
+//! The state that an actor has both while it acquires a machine and while it owns one.
+
+use std::sync::Arc;
+
+use roost_fence::log::Writer;
+use roost_fence::record::{Machine, Record};
+use roost_store::Class;
+use roost_types::{Code, LogName, Name};
+
+use super::command::{Command, Create, Detail, Report};
+use super::disks::Spaces;
+use super::mailbox::Mailbox;
+use super::message::Message;
+use super::status::MachineStatus;
+use super::table::Slot;
+use crate::calls::RouteError;
+use crate::local::LocalIncarnation;
+
+/// What the actor of one name works with, whether or not it owns a machine of that name.
+pub(super) struct ActorContext {
+    pub local: Arc<LocalIncarnation>,
+    pub name: Name,
+    pub status: Arc<MachineStatus>,
+    pub mailbox: Mailbox,
+    pub slot: Option<Slot>,
+    /// The spaces of the machine just claimed, if they have been prefetched for its first wake.
+    pub prefetched: Option<Spaces>,
+    /// Whether the machine just claimed lacks part of its saved state.
+    pub is_damaged: bool,
+}
+
+impl ActorContext {
+    pub(super) fn class_for(&self, message: &Message) -> Class {
+        match message {
+            Message::Command {
+                command: Command::Take { from: None, .. } | Command::ForkCleanup(_),
+                ..
+            } if self.mailbox.is_empty() => Class::Background,
+            _ => Class::Waiting,
+        }
+    }
+
+    pub(super) fn take_slot(&mut self, is_needed: bool) -> Result<(), RouteError> {
+        if self.slot.is_none() {
+            self.slot = Some(Slot::take(&self.local, is_needed)?);
+        }
+        Ok(())
+    }
+}
+
+/// The outcome of a create or a takeover that has not been refused.
+pub(super) enum Acquired {
+    /// The machine is now this host's.
+    Claimed { machine: Writer, volume: Option<Box<Writer>>, wakes: bool },
+    /// An earlier copy of this very request created the machine.
+    Repeated(Report),
+}
+
+pub(super) fn lapsed() -> RouteError {
+    RouteError::Later(Code::Unavailable.because("the new host's lease has lapsed"))
+}
+
+/// The first answer again if `create` is what made the machine in `record`, or else a refusal.
+pub(super) fn answer_repeated_create(
+    context: &ActorContext,
+    record: &Record,
+    create: &Create,
+) -> Result<Report, RouteError> {
+    if let Some(machine) = record.machine() {
+        machine.life().check(create.life)?;
+    }
+    match record.machine() {
+        Some(Machine { receipt, birth, .. }) if receipt.request == create.request => {
+            let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };
+            Ok(context.status.report(&context.name, record, created))
+        }
+        _ => Err(RouteError::Failed(crate::replica::name_taken(&LogName::machine(&context.name)))),
+    }
+}

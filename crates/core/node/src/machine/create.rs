@@ -1,0 +1,128 @@
+//! Creating a machine on this host.
+
+use roost_fence::index::Intent;
+use roost_fence::log::{Fenced, Log};
+use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
+use roost_store::Class;
+use roost_types::{Code, Life};
+
+use super::command::{Create, Offer};
+use super::context::{Acquired, ActorContext, answer_repeated_create, lapsed};
+use super::message::Envelope;
+use crate::calls::RouteError;
+use crate::tuning::machine::CLAIM_ATTEMPTS;
+
+impl ActorContext {
+    pub(super) async fn create(
+        &mut self,
+        log: &Log,
+        Offer { create, since }: &Offer,
+        envelope: &Envelope,
+    ) -> Result<Acquired, RouteError> {
+        if self.local.machines.is_on_probation() {
+            // The answer is not `Full`, because this host has room and will soon be allowed to use
+            // it.
+            return Err(RouteError::Moved(None));
+        }
+        let has_slot = self.take_slot(true);
+        // Most names are new, so the first attempt skips reading the log. If that guess is wrong,
+        // only an intent record is written.
+        let mut is_guessing = has_slot.is_ok()
+            && create.settings.volume.is_none()
+            && create.life.is_none()
+            && self.local.gossip().get(log.name()).is_none();
+        let mut volume_refusal = None;
+        for _ in 0..CLAIM_ATTEMPTS {
+            let tail = match std::mem::take(&mut is_guessing) {
+                true => None,
+                false => log.tail_near(*since, Class::Waiting).await?,
+            };
+            let last = tail.as_ref().map(|tail| &tail.record);
+            if let Some(last) = last.filter(|last| last.machine().is_some()) {
+                self.local.replica.observe(log.name(), last);
+                return answer_repeated_create(self, last, create).map(Acquired::Repeated);
+            }
+            if let Some(tail) = &tail
+                && log.has_tombstone_of(create.call, tail, *since).await?
+            {
+                let why = format!("{} was created, and has been deleted since", log.name());
+                return Err(RouteError::Failed(Code::Interrupted.because(why)));
+            }
+            Record::next_life(last).check(create.life)?;
+            volume_refusal.take().map_or(has_slot.clone(), Err)?;
+            match self.write_birth(log, last, create, envelope).await {
+                Ok(Ok(arrival)) => return Ok(arrival),
+                Ok(Err(Fenced)) => {}
+                // The volume may have gone to an earlier copy of this very request.
+                Err(RouteError::Failed(error)) if error.code == Code::VolumeAttached => {
+                    volume_refusal = Some(RouteError::Failed(error));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(RouteError::Later(Code::Unavailable.because(format!("{} is contended", log.name()))))
+    }
+
+    /// Writes all that must exist before a birth, and then the birth.
+    async fn write_birth(
+        &self,
+        log: &Log,
+        last: Option<&Record>,
+        create: &Create,
+        envelope: &Envelope,
+    ) -> Result<Result<Acquired, Fenced>, RouteError> {
+        let (local, class) = (&self.local, Class::Waiting);
+        let position = last.map(Record::next).unwrap_or_default();
+        let birth = Birth::attempt(position, create.call, local.env.random());
+        let Life(epoch) = Record::next_life(last);
+
+        let intent = Intent { log: log.name().clone(), position };
+        let marked = async { Ok(local.fence.write_intent(&intent, class).await?) };
+        let pinned = async {
+            match &create.forked {
+                Some(fork) if !local.fence.pin(&fork.origin, &self.name, birth, class).await? => {
+                    Err(RouteError::Failed(
+                        Code::Unavailable.because("the parent changed during the fork"),
+                    ))
+                }
+                _ => Ok(()),
+            }
+        };
+        futures::try_join!(marked, pinned)?;
+        let mut volume = None;
+        if let Some(name) = &create.settings.volume {
+            let holder = Holder { machine: self.name.clone(), birth };
+            volume = Some(Box::new(local.reserve_volume(name, holder, epoch).await?));
+        }
+        // The deadline is checked on every attempt. Once the caller has given up, it may create the
+        // machine elsewhere and delete it again. A birth whose position was chosen before then will
+        // find that position taken.
+        if !local.lease.is_live() {
+            return Err(lapsed());
+        }
+        let now = local.env.now();
+        if now >= envelope.deadline || !envelope.begin(now) {
+            return Err(RouteError::Failed(Code::Unavailable.because("the bucket was too slow")));
+        }
+
+        let owner = local.lease.incarnation().clone();
+        let machine = Machine {
+            birth,
+            receipt: Receipt {
+                request: create.request,
+                epoch,
+                host: owner.host.clone(),
+                parent_epoch: create.forked.as_ref().map(|fork| fork.parent_epoch),
+            },
+            owner: Some(owner),
+            settings: create.settings.clone(),
+            profile: create.profile.clone(),
+            saved: create.forked.as_ref().map(|fork| fork.snapshot.clone()).unwrap_or_default(),
+            checkpoints: Vec::new(),
+            shares: Vec::new(),
+            origin: create.forked.as_ref().map(|fork| fork.origin.clone()),
+        };
+        let claimed = log.claim(last, epoch, State::Machine(Box::new(machine)), class).await;
+        Ok(claimed.map(|machine| Acquired::Claimed { machine, volume, wakes: false }))
+    }
+}

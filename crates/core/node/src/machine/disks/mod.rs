@@ -1,0 +1,135 @@
+//! What a guest reads and writes: its memory, its root disk and its volume.
+
+mod loan;
+mod retry;
+mod root;
+mod volume;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_chunks::{Manifest, PageRun, Space};
+use roost_driver::DiskError;
+use roost_fence::record::{DeviceState, Snapshot};
+use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings};
+
+pub use self::loan::Loan;
+use self::retry::read;
+pub use self::retry::{CommitError, draft};
+pub use self::root::{FrozenDisk, RootDisk};
+pub use self::volume::Volume;
+use crate::local::LocalIncarnation;
+use crate::tuning::machine::MAX_INLINE_DEVICE_BYTES;
+
+/// The room for a driver's device state.
+const DEVICE_PAGES: u64 = 16 * PAGES_PER_MIB;
+
+/// A machine's spaces, as of one saved state and whatever has been written since.
+#[derive(Clone)]
+pub struct Spaces {
+    pub memory: Space,
+    pub devices: Space,
+    pub disk: Arc<RootDisk>,
+    pub volume: Option<Arc<Volume>>,
+}
+
+impl Spaces {
+    pub fn open(local: &LocalIncarnation, settings: &Settings, saved: &Snapshot) -> Self {
+        let open = |manifest: &Manifest, pages| {
+            Space::open(&local.host.parts.chunks, manifest.clone(), pages)
+        };
+        let disk_pages = u64::from(settings.disk_mib) * PAGES_PER_MIB;
+        let disk = RootDisk::new(local.env.clone(), open(&saved.disk, disk_pages));
+        Self {
+            memory: open(&saved.memory, u64::from(settings.memory_mib) * PAGES_PER_MIB),
+            devices: open(&saved.devices, DEVICE_PAGES),
+            disk: Arc::new(disk),
+            volume: None,
+        }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Space> {
+        let volume = self.volume.iter().map(|volume| &volume.space);
+        [&self.memory, &self.devices, &self.disk.space].into_iter().chain(volume)
+    }
+
+    /// Prefetches all that a wake is likely to need, in one round of reads.
+    pub async fn prefetch(self) {
+        futures::future::join_all(self.all().map(Space::prefetch)).await;
+    }
+
+    /// Prefetches the disks' maps, in one round of reads. Whatever this misses is fetched when the
+    /// guest reads it.
+    pub async fn prefetch_disks(&self) {
+        futures::future::join_all(self.all().skip(2).map(Space::prefetch)).await;
+    }
+
+    /// Puts a captured device state where the next commit will save it, unless it is too large.
+    pub fn store_devices(&self, state: Bytes) -> Option<DeviceState> {
+        if state.len() <= MAX_INLINE_DEVICE_BYTES {
+            return Some(DeviceState::Inline(state));
+        }
+        let bytes = u32::try_from(state.len()).ok()?;
+        let mut pages = Vec::from(state);
+        pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+        ((pages.len() / PAGE_BYTES) as u64 <= DEVICE_PAGES).then(|| {
+            self.devices.write(0, &pages);
+            DeviceState::Paged { bytes }
+        })
+    }
+
+    pub async fn load_devices(&self, env: &Env, state: &DeviceState) -> Result<Bytes, DiskError> {
+        let length = match state {
+            DeviceState::Inline(state) => return Ok(state.clone()),
+            DeviceState::Paged { bytes } => *bytes as usize,
+        };
+        let runs = [PageRun { first: 0, count: length.div_ceil(PAGE_BYTES) as u32 }];
+        let mut pages = vec![0; length.next_multiple_of(PAGE_BYTES)];
+        // The driver would fetch the working set next, so that is fetched at the same time.
+        futures::join!(read(env, &self.devices, &runs, &mut pages), self.memory.prefetch()).0?;
+        pages.truncate(length);
+        Ok(pages.into())
+    }
+
+    /// How many bucket reads have been made for the guest so far.
+    pub fn fetches(&self) -> u64 {
+        self.all().map(Space::fetches).sum()
+    }
+
+    /// Whether the guest is waiting for a page just now.
+    pub fn is_being_read(&self) -> bool {
+        self.all().any(Space::is_being_read)
+    }
+
+    /// See [`Volume::awaited_commit`].
+    pub fn awaited_volume_commit(&self) -> Option<u64> {
+        self.volume.as_ref()?.awaited_commit()
+    }
+
+    /// How many pages of memory and root disk are not in the bucket yet.
+    pub fn unsaved_pages(&self) -> usize {
+        self.all().take(3).map(Space::unsaved_pages).sum()
+    }
+
+    pub fn rest(&self) {
+        self.all().for_each(Space::rest);
+    }
+
+    /// Commits what an ended guest wrote to the volume, so that the next guest reads only what is
+    /// durable. If that fails, the volume is claimed afresh.
+    pub async fn settle_volume(&self) {
+        if let Some(volume) = &self.volume {
+            let _ = volume.until_durable(self.volume_writes()).await;
+        }
+    }
+
+    /// A number that rises with every write to the root disk or the volume.
+    pub fn disk_writes(&self) -> u64 {
+        self.disk.space.writes() + self.volume_writes()
+    }
+
+    /// The count that tells the volume's present state from every other.
+    pub fn volume_writes(&self) -> u64 {
+        self.volume.as_ref().map_or(0, |volume| volume.writes())
+    }
+}

@@ -1,0 +1,66 @@
+//! Reading and packing pages, for as long as the bucket is merely away.
+
+use bytes::Bytes;
+use roost_chunks::{Draft, Frozen, PageRun, Space};
+use roost_driver::DiskError;
+use roost_fence::log::{Fenced, Writer};
+use roost_store::Class;
+use roost_types::Env;
+
+use crate::local::LocalIncarnation;
+use crate::tuning::machine::BUCKET_RETRY_INTERVAL;
+
+/// Reads for a guest. While the bucket is away the guest stalls, rather than being lost.
+pub(super) async fn read(
+    env: &Env,
+    space: &Space,
+    runs: &[PageRun],
+    out: &mut [u8],
+) -> Result<(), DiskError> {
+    loop {
+        match space.read(runs, out).await {
+            Err(error) if error.is_retryable() => {
+                env.sleep(env.jitter(BUCKET_RETRY_INTERVAL)).await
+            }
+            outcome => return outcome.map_err(|error| DiskError(error.to_string())),
+        }
+    }
+}
+
+/// Why a commit will never succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum CommitError {
+    #[error(transparent)]
+    Fenced(#[from] Fenced),
+    #[error("its earlier state cannot be read: {0}")]
+    Damaged(#[from] roost_chunks::DraftError),
+    #[error(transparent)]
+    Volume(#[from] DiskError),
+}
+
+/// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away.
+pub async fn draft(
+    local: &LocalIncarnation,
+    writer: &Writer,
+    spaces: &[&Frozen],
+    class: Class,
+) -> Result<(Vec<roost_chunks::Added>, Vec<Bytes>, roost_chunks::Staged), CommitError> {
+    loop {
+        let attempt = async {
+            let log = writer.log().name().clone();
+            let mut draft = Draft::new(&local.host.parts.chunks, log, writer.last().next(), class);
+            let mut added = Vec::new();
+            for frozen in spaces {
+                added.push(draft.add(frozen).await?);
+            }
+            let (pack, staged) = draft.finish().await?;
+            Ok::<_, roost_chunks::DraftError>((added, pack, staged))
+        };
+        match attempt.await {
+            Err(error) if error.is_retryable() => {
+                local.env.sleep(local.env.jitter(BUCKET_RETRY_INTERVAL)).await
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}

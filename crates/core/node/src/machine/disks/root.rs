@@ -1,0 +1,127 @@
+//! The root disk, and how much of it a crash would lose.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use roost_chunks::{Frozen, PageRun, Space};
+use roost_driver::{Disk, DiskError};
+use roost_types::{Env, Instant};
+use tokio::sync::Notify;
+
+use super::retry::read;
+use crate::tuning::machine::{COMMIT_AT_PAGES, FLUSH_AFTER, MAX_UNSAVED_PAGES, OVERDUE_AFTER};
+
+/// The root disk. Writes are acknowledged at once, and become durable with the next commit.
+pub struct RootDisk {
+    env: Env,
+    pub(super) space: Space,
+    unflushed: Mutex<Unflushed>,
+    is_filling: Notify,
+    flushed: Notify,
+}
+
+/// What a crash would lose of a root disk.
+#[derive(Default)]
+struct Unflushed {
+    writes: u64,
+    /// No write older than this is missing from the bucket.
+    since: Option<Instant>,
+}
+
+/// A root disk at one moment.
+pub struct FrozenDisk {
+    pub frozen: Frozen,
+    disk: Arc<RootDisk>,
+    writes: u64,
+    at: Instant,
+}
+
+impl RootDisk {
+    pub(super) fn new(env: Env, space: Space) -> Self {
+        Self {
+            env,
+            space,
+            unflushed: Mutex::default(),
+            is_filling: Notify::new(),
+            flushed: Notify::new(),
+        }
+    }
+
+    pub fn freeze(self: &Arc<Self>) -> FrozenDisk {
+        let unflushed = self.unflushed.lock();
+        let (writes, at) = (unflushed.writes, self.env.now());
+        FrozenDisk { frozen: self.space.freeze(), disk: self.clone(), writes, at }
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        self.unflushed.lock().since.is_some()
+    }
+
+    pub fn needs_flush(&self, now: Instant) -> bool {
+        let since = self.unflushed.lock().since;
+        since.is_some_and(|since| {
+            now - since >= FLUSH_AFTER || self.space.unsaved_pages() >= COMMIT_AT_PAGES
+        })
+    }
+
+    /// Whether an answer given now could be followed by a loss of more than was promised.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.unflushed.lock().since.is_some_and(|since| now - since >= OVERDUE_AFTER)
+    }
+
+    /// Completes when a guest has written enough for an early flush.
+    pub async fn filling(&self) {
+        self.is_filling.notified().await;
+    }
+}
+
+impl FrozenDisk {
+    pub fn unsaved_pages(&self) -> usize {
+        self.disk.space.unsaved_pages()
+    }
+
+    /// Notes that this moment's contents are in the bucket.
+    pub fn mark_durable(&self) {
+        let mut unflushed = self.disk.unflushed.lock();
+        unflushed.since = unflushed
+            .since
+            .filter(|_| unflushed.writes > self.writes)
+            .map(|since| since.max(self.at));
+        self.disk.flushed.notify_waiters();
+    }
+}
+
+#[async_trait]
+impl Disk for RootDisk {
+    fn pages(&self) -> u64 {
+        self.space.pages()
+    }
+
+    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        read(&self.env, &self.space, runs, out).await
+    }
+
+    async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
+        loop {
+            let flushed = self.flushed.notified();
+            let unsaved = self.space.unsaved_pages();
+            if unsaved >= COMMIT_AT_PAGES {
+                self.is_filling.notify_one();
+            }
+            if unsaved < MAX_UNSAVED_PAGES {
+                break;
+            }
+            flushed.await;
+        }
+        let mut unflushed = self.unflushed.lock();
+        unflushed.writes += 1;
+        unflushed.since.get_or_insert(self.env.now());
+        self.space.write(first, data);
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), DiskError> {
+        Ok(())
+    }
+}

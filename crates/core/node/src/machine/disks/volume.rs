@@ -1,0 +1,175 @@
+//! An attached volume, and the task that commits its writes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use roost_chunks::{PageRun, Space};
+use roost_driver::{Disk, DiskError};
+use roost_fence::log::Writer;
+use roost_fence::record::State;
+use roost_store::Class;
+use roost_types::{Env, Instant, PAGES_PER_MIB, Safeguard, Task};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use super::retry::{CommitError, draft, read};
+use crate::local::LocalIncarnation;
+use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR};
+
+/// An attached volume. Whatever is written while one commit is under way goes into the next.
+pub struct Volume {
+    env: Env,
+    pub(super) space: Space,
+    progress: Mutex<Progress>,
+    wanted: Notify,
+    committed: Notify,
+    /// No commit will succeed any more.
+    failed: CancellationToken,
+}
+
+/// Counts of writes, as in the volume's record.
+struct Progress {
+    written: u64,
+    wanted: u64,
+    durable: u64,
+}
+
+impl Progress {
+    /// Asks for the first `writes` writes to be durable, and says whether they are.
+    fn want(&mut self, writes: u64) -> bool {
+        self.wanted = self.wanted.max(writes);
+        self.durable >= writes
+    }
+}
+
+impl Volume {
+    /// Opens the volume that `writer` has claimed. It commits until the task is dropped.
+    pub fn open(local: &Arc<LocalIncarnation>, writer: Writer) -> (Arc<Self>, Task) {
+        let record = writer.last().volume().expect("a volume's writer holds a volume");
+        let pages = u64::from(record.size_mib) * PAGES_PER_MIB;
+        let volume = Arc::new(Self {
+            env: local.env.clone(),
+            space: Space::open(&local.host.parts.chunks, record.data.clone(), pages),
+            progress: Mutex::new(Progress {
+                written: record.writes,
+                wanted: 0,
+                durable: record.writes,
+            }),
+            wanted: Notify::new(),
+            committed: Notify::new(),
+            failed: CancellationToken::new(),
+        });
+        let task = local.env.spawn_owned(volume.clone().commit_on_demand(local.clone(), writer));
+        (volume, task)
+    }
+
+    /// Waits until the first `writes` writes are in the bucket.
+    pub async fn until_durable(&self, writes: u64) -> Result<(), DiskError> {
+        loop {
+            let committed = self.committed.notified();
+            if self.progress.lock().want(writes) {
+                return Ok(());
+            }
+            self.wanted.notify_one();
+            tokio::select! {
+                biased;
+                () = committed => {}
+                () = self.failed.cancelled() => return Err(DiskError("the volume was lost".into())),
+            }
+        }
+    }
+
+    /// How many writes it has ever had.
+    pub fn writes(&self) -> u64 {
+        self.progress.lock().written
+    }
+
+    /// How many writes are committed, if the guest is waiting for more to be. A large commit may
+    /// rightly be slow, and does not count.
+    pub fn awaited_commit(&self) -> Option<u64> {
+        let Progress { wanted, durable, .. } = *self.progress.lock();
+        (durable < wanted && self.space.unsaved_pages() as u64 <= PAGES_PER_MIB).then_some(durable)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failed.is_cancelled()
+    }
+
+    async fn commit_on_demand(self: Arc<Self>, local: Arc<LocalIncarnation>, mut writer: Writer) {
+        let _failed_when_dropped = self.failed.drop_guard_ref();
+        let mut hurry_until = Instant::default();
+        loop {
+            self.wanted.notified().await;
+            writer.set_hedged(self.env.now() < hurry_until);
+            if !self.env.upholds(Safeguard::DurableAck) {
+                self.env.sleep(Duration::from_secs(1)).await;
+            }
+            if let Err(error) = Box::pin(self.commit(&local, &mut writer)).await {
+                tracing::error!(volume = %writer.log().name().name, %error, "cannot commit");
+                return;
+            }
+            let Progress { written, durable, .. } = *self.progress.lock();
+            if written > durable {
+                hurry_until = self.env.now() + HURRY_FOR;
+            }
+        }
+    }
+
+    async fn commit(
+        &self,
+        local: &LocalIncarnation,
+        writer: &mut Writer,
+    ) -> Result<(), CommitError> {
+        let (frozen, writes) = {
+            let progress = self.progress.lock();
+            if progress.durable == progress.written {
+                return Ok(());
+            }
+            (self.space.freeze(), progress.written)
+        };
+        let class = Class::Waiting;
+        let (added, pack, staged) = draft(local, writer, &[&frozen], class).await?;
+        let mut record = writer.last().volume().expect("a volume's writer holds a volume").clone();
+        assert!(writes > record.writes, "a volume's count of writes must rise with each commit");
+        (record.data, record.writes) = (added[0].manifest.clone(), writes);
+        let state = State::Volume(Box::new(record));
+        let dropped = writer.append(pack, writer.last().epoch, state, class).await?;
+        staged.committed();
+        local.host.delete_queue.discard(dropped);
+        metrics::counter!("roost_commits_total", "of" => "volume").increment(1);
+        self.progress.lock().durable = writes;
+        self.committed.notify_waiters();
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Disk for Volume {
+    fn pages(&self) -> u64 {
+        self.space.pages()
+    }
+
+    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
+        read(&self.env, &self.space, runs, out).await
+    }
+
+    async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
+        if self.space.unsaved_pages() >= COMMIT_AT_PAGES {
+            self.sync().await?;
+        }
+        let mut progress = self.progress.lock();
+        progress.written += 1;
+        self.space.write(first, data);
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), DiskError> {
+        if !self.env.upholds(Safeguard::DurableAck) {
+            self.wanted.notify_one();
+            return Ok(());
+        }
+        self.until_durable(self.writes()).await
+    }
+}

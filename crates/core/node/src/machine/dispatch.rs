@@ -1,0 +1,119 @@
+//! Delivers requests and commands to the machines' actors, and starts an actor for a new name.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+
+use roost_types::{Code, Instant, LogName, Name, Safeguard};
+use tokio::sync::oneshot;
+
+use super::command::Command;
+use super::context::ActorContext;
+use super::gate::Permit;
+use super::message::{Envelope, Message, Preconditions};
+use super::table::NewActor;
+use crate::admission::Admission;
+use crate::calls::{Answer, RouteError};
+use crate::local::LocalIncarnation;
+
+impl LocalIncarnation {
+    pub fn owns(&self, name: &Name) -> bool {
+        let status = self.machines.status(name);
+        status.is_some_and(|status| status.record.lock().is_some())
+    }
+
+    pub async fn admit(
+        self: &Arc<Self>,
+        name: &Name,
+        admission: Admission,
+    ) -> Result<Permit, RouteError> {
+        let arrived = self.env.now();
+        self.check_lease()?;
+        if !self.env.upholds(Safeguard::QuietActivity) {
+            self.gossip_activity(name);
+        }
+        let gate = self.machines.status(name).and_then(|status| status.gate.lock().clone());
+        if let Some(gate) = gate
+            && let Some(permit) = gate.enter(admission, None)
+        {
+            // A request that is shed still counts as activity, because a later wake would cost
+            // more.
+            let permit = permit?;
+            let is_quiet = || gate.is_quiet(arrived);
+            self.machines
+                .wake_queue
+                .check_request(arrived, is_quiet)
+                .map_err(RouteError::Failed)?;
+            return Ok(permit);
+        }
+        let (reply, replied) = oneshot::channel();
+        self.post(name, Message::Request { admission, arrived, reply })?;
+        match self.env.timeout_at(admission.deadline, replied).await {
+            Ok(reply) => reply.unwrap_or(Err(RouteError::Moved(None))),
+            Err(_) => {
+                let late = format!("machine {name} did not wake in time");
+                Err(RouteError::Failed(Code::Unavailable.because(late)))
+            }
+        }
+    }
+
+    /// Writes a row for each request. Only a test build does this, to show why Roost must not.
+    fn gossip_activity(&self, name: &Name) {
+        if let Some(mut row) = self.gossip().get(&LogName::machine(name)) {
+            row.stamp.index += 1;
+            self.gossip().publish(row);
+        }
+    }
+
+    pub async fn send_command(
+        self: &Arc<Self>,
+        name: &Name,
+        command: Command,
+        preconditions: Preconditions,
+        deadline: Instant,
+    ) -> Result<Answer, RouteError> {
+        self.check_lease()?;
+        let may_repeat = command.may_repeat();
+        let decided = Arc::new(OnceLock::new());
+        let envelope =
+            Envelope { preconditions, arrived: self.env.now(), deadline, decided: decided.clone() };
+        let (reply, replied) = oneshot::channel();
+        self.post(name, Message::Command { command, envelope, reply })?;
+
+        let outcome = self.env.timeout_at(deadline, replied).await;
+        let has_begun = *decided.get_or_init(|| false);
+        let is_uploading =
+            || self.machines.status(name).is_some_and(|n| n.is_uploading.load(SeqCst));
+        let late = || format!("machine {name} is waiting for the bucket or for its guest");
+        match outcome {
+            Ok(Ok(Ok(report))) if self.await_lease(deadline).await => {
+                Ok(Answer::Report(Box::new(report)))
+            }
+            Ok(Ok(Err(error))) => Err(error),
+            Ok(Err(_)) if !has_begun => Err(RouteError::Moved(None)),
+            Ok(_) => Err(RouteError::Unanswered),
+            Err(_) if (may_repeat || !has_begun) && self.lease.is_live() && is_uploading() => {
+                Ok(Answer::Working)
+            }
+            Err(_) if has_begun => Err(RouteError::Failed(Code::Interrupted.because(late()))),
+            Err(_) => Err(RouteError::Failed(Code::Unavailable.because(late()))),
+        }
+    }
+
+    /// Posts to the actor of `name`, starting one if there is none.
+    fn post(self: &Arc<Self>, name: &Name, message: Message) -> Result<(), RouteError> {
+        let new = self.machines.post(name, Box::new(message))?;
+        if let Some(NewActor { status, mailbox, first }) = new {
+            let context = ActorContext {
+                local: self.clone(),
+                name: name.clone(),
+                status,
+                mailbox,
+                slot: None,
+                prefetched: None,
+                is_damaged: false,
+            };
+            self.env.spawn(context.run(first));
+        }
+        Ok(())
+    }
+}

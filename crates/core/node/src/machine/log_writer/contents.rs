@@ -1,0 +1,102 @@
+//! The pages that an entry of a machine's log saves.
+
+use roost_chunks::{Added, Frozen};
+use roost_fence::record::{Resume, Snapshot};
+
+use crate::machine::disks::{FrozenDisk, Spaces};
+
+/// The pages that an entry saves.
+pub enum Contents {
+    None,
+    Disk(FrozenDisk),
+    All(Box<Capture>),
+}
+
+/// A paused guest's memory and disks, at one moment.
+pub struct Capture {
+    memory: Frozen,
+    devices: Frozen,
+    disk: FrozenDisk,
+    pub resume: Resume,
+    pub(super) spaces: Spaces,
+    /// Whether this is the first capture since the guest booted.
+    pub(super) is_first: bool,
+    /// Whether the guest ends with this capture. The machine is asleep once that is committed.
+    pub is_sleep: bool,
+}
+
+impl Capture {
+    pub fn new(spaces: &Spaces, resume: Resume, is_first: bool) -> Box<Self> {
+        let (memory, devices) = (spaces.memory.freeze(), spaces.devices.freeze());
+        let disk = spaces.disk.freeze();
+        Box::new(Self {
+            memory,
+            devices,
+            disk,
+            resume,
+            spaces: spaces.clone(),
+            is_first,
+            is_sleep: false,
+        })
+    }
+}
+
+impl Contents {
+    /// How many pages of its spaces are not in the bucket just now.
+    pub(super) fn unsaved_pages(&self) -> usize {
+        match self {
+            Self::None => 0,
+            Self::Disk(disk) => disk.unsaved_pages(),
+            Self::All(capture) => capture.spaces.unsaved_pages(),
+        }
+    }
+
+    /// The spaces to pack. A sleep is packed even if it has no new page, to save its working set.
+    /// So is the first capture after a boot, which must replace the old memory.
+    pub(super) fn to_pack(&self) -> Vec<&Frozen> {
+        match self {
+            Self::Disk(disk) if disk.unsaved_pages() > 0 => vec![&disk.frozen],
+            Self::All(all) if all.is_sleep || all.is_first || all.spaces.unsaved_pages() > 0 => {
+                vec![&all.memory, &all.devices, &all.disk.frozen]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn apply(&self, saved: &mut Snapshot, added: Vec<Added>) {
+        let mut added = added.into_iter();
+        if let Self::All(capture) = self {
+            saved.resume = Some(capture.resume.clone());
+            for (manifest, added) in
+                [&mut saved.memory, &mut saved.devices, &mut saved.disk].into_iter().zip(added)
+            {
+                *manifest = added.manifest;
+            }
+        } else if let Some(disk) = added.next() {
+            saved.disk = disk.manifest;
+            saved.resume.take_if(|_| disk.changed);
+        }
+    }
+
+    pub(super) fn label(&self) -> &'static str {
+        match self {
+            Self::None => "record",
+            Self::Disk(_) => "flush",
+            Self::All(capture) if capture.is_sleep => "sleep",
+            Self::All(_) => "snapshot",
+        }
+    }
+
+    pub(super) fn mark_durable(&self) {
+        match self {
+            Self::None => {}
+            Self::Disk(disk) => disk.mark_durable(),
+            Self::All(capture) => {
+                capture.disk.mark_durable();
+                if capture.is_sleep {
+                    capture.spaces.rest();
+                }
+            }
+        }
+    }
+}

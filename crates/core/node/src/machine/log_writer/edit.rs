@@ -1,0 +1,119 @@
+//! What an entry of a machine's log changes in its record, apart from pages.
+
+use std::sync::Arc;
+
+use roost_fence::fork::share_of;
+use roost_fence::log::Writer;
+use roost_fence::record::{Checkpoint, Machine, Origin};
+use roost_types::{Code, Error};
+
+use crate::CheckpointInfo;
+use crate::machine::command::{Detail, ForkCleanup, Forked};
+use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
+
+/// What an entry changes besides pages.
+#[derive(Debug)]
+pub enum Edit {
+    None,
+    Checkpoint(String),
+    ListCheckpoints,
+    DropCheckpoint(String),
+    Share(Option<String>),
+    ForkCleanup(ForkCleanup),
+    Timeout(Option<u64>),
+    /// Begin a new epoch, from a checkpoint or else from the saved state.
+    RollBack(Option<String>),
+    /// Begin a new epoch from the saved root disk alone.
+    ForgetMemory,
+    Release,
+    Delete,
+}
+
+impl Edit {
+    pub(super) fn apply(
+        &self,
+        machine: &mut Machine,
+        writer: &Writer,
+        now_unix_ms: u64,
+    ) -> Result<Detail, Error> {
+        match self {
+            Self::Checkpoint(id) => {
+                if checkpoint(machine, id).is_err() {
+                    if machine.checkpoints.len() >= MAX_CHECKPOINTS {
+                        let why = format!("a machine may have {MAX_CHECKPOINTS} checkpoints");
+                        return Err(Code::Unprocessable.because(why));
+                    }
+                    let snapshot = machine.saved.usable();
+                    machine.checkpoints.push(Checkpoint {
+                        id: id.clone(),
+                        created_unix_ms: now_unix_ms,
+                        epoch: writer.last().epoch,
+                        snapshot,
+                    });
+                }
+                return Ok(Detail::Checkpoints(vec![describe(checkpoint(machine, id)?)]));
+            }
+            Self::ListCheckpoints => {
+                return Ok(Detail::Checkpoints(machine.checkpoints.iter().map(describe).collect()));
+            }
+            Self::DropCheckpoint(id) => {
+                checkpoint(machine, id)?;
+                machine.checkpoints.retain(|kept| kept.id != *id);
+            }
+            Self::Share(id) => return Self::share(machine, id.as_deref(), writer),
+            Self::ForkCleanup(ForkCleanup::CloseShare(id)) => {
+                machine.shares.iter_mut().filter(|s| s.id == *id).for_each(|s| s.open = false);
+            }
+            Self::ForkCleanup(ForkCleanup::DropShare(id)) => machine.shares.retain(|s| s.id != *id),
+            Self::ForkCleanup(ForkCleanup::ForgetOrigin(birth)) => {
+                machine.origin.take_if(|_| machine.birth.position == *birth);
+            }
+            Self::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
+            Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
+            Self::RollBack(None) => machine.saved = machine.saved.usable(),
+            Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
+            Self::None | Self::Release | Self::Delete => {}
+        }
+        Ok(Detail::None)
+    }
+
+    fn share(machine: &mut Machine, id: Option<&str>, writer: &Writer) -> Result<Detail, Error> {
+        let snapshot = match id {
+            Some(id) => &checkpoint(machine, id)?.snapshot,
+            None => &machine.saved,
+        };
+        // A fork has no volume, so memory that was saved with one is of no use to it.
+        let has_volume = machine.settings.volume.is_some();
+        let snapshot = if has_volume { snapshot.without_memory() } else { snapshot.usable() };
+        let new = share_of(&snapshot, machine.birth, writer.log().name(), writer.last().next());
+        let same = machine
+            .shares
+            .iter()
+            .find(|old| old.open && old.packs == new.packs && old.inherits == new.inherits);
+        let share = same.unwrap_or(&new).id;
+        if same.is_none() {
+            if machine.shares.len() >= MAX_SHARES {
+                let why = format!("a machine's forks may come from {MAX_SHARES} different moments");
+                return Err(Code::Unprocessable.because(why));
+            }
+            machine.shares.push(new);
+        }
+        let origin = Origin {
+            parent: writer.log().name().clone(),
+            parent_birth: machine.birth.position,
+            share,
+        };
+        let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
+        Ok(Detail::Shared(Box::new(forked), machine.profile.clone()))
+    }
+}
+
+pub fn checkpoint<'a>(machine: &'a Machine, id: &str) -> Result<&'a Checkpoint, Error> {
+    let found = machine.checkpoints.iter().find(|kept| kept.id == id);
+    found.ok_or_else(|| Code::NotFound.because(format!("there is no checkpoint {id:?}")))
+}
+
+fn describe(checkpoint: &Checkpoint) -> CheckpointInfo {
+    let Checkpoint { id, created_unix_ms, epoch, .. } = checkpoint;
+    CheckpointInfo { id: id.clone(), created_unix_ms: *created_unix_ms, epoch: *epoch }
+}

@@ -1,0 +1,302 @@
+//! The task that writes a machine's log, one entry at a time and in the order asked.
+//!
+//! It is apart from the actor so that a machine can be woken while its last sleep is uploading.
+
+mod contents;
+mod edit;
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use roost_fence::log::Writer;
+use roost_fence::record::{Machine, Record, State};
+use roost_store::Class;
+use roost_types::{Code, Env, Error, Name, PAGE_BYTES, Task};
+use tokio::sync::{mpsc, oneshot};
+
+pub use self::contents::{Capture, Contents};
+pub use self::edit::{Edit, checkpoint};
+use super::command::{Detail, Report};
+use super::disks::{self, CommitError};
+use super::message::Reply;
+use super::status::MachineStatus;
+use crate::admission::{CommitQueue, QueuedCommit};
+use crate::calls::RouteError;
+use crate::local::LocalIncarnation;
+use crate::tuning::machine::LARGE_COMMIT_PAGES;
+
+struct Job {
+    contents: Contents,
+    edit: Edit,
+    class: Class,
+    reply: Option<Reply<Report>>,
+    is_cancelled: Arc<AtomicBool>,
+    queued: QueuedCommit,
+    /// The id of the checkpoint that this job drops, if it drops one.
+    _dropped: Option<Arc<str>>,
+}
+
+/// Why the commits that the actor has queued will not be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriterFailure {
+    /// Another host has the machine.
+    Fenced,
+    /// Some pages cannot be saved, so the machine has to go back.
+    Unsaved,
+}
+
+/// The actor's end of the log writer.
+pub struct LogWriter {
+    jobs: mpsc::UnboundedSender<Box<Job>>,
+    env: Env,
+    queue: CommitQueue,
+    /// The ids of the checkpoints that jobs not yet done will drop. Each job keeps its own alive.
+    drops: Mutex<Vec<Weak<str>>>,
+    /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
+    is_cancelled: Arc<AtomicBool>,
+    failure: mpsc::Receiver<WriterFailure>,
+    _task: Task,
+}
+
+impl LogWriter {
+    pub fn start(
+        local: &Arc<LocalIncarnation>,
+        status: Arc<MachineStatus>,
+        writer: Writer,
+    ) -> Self {
+        let (jobs, queue) = mpsc::unbounded_channel();
+        let (failures, failure) = mpsc::channel(1);
+        let name = writer.log().name().name.clone();
+        let commits = status.commits.clone();
+        let context = WriterTask { local: local.clone(), name, status, failures };
+        context.publish(writer.last(), true);
+        let task = local.env.spawn_aside(context.work(writer, queue));
+        Self {
+            jobs,
+            env: local.env.clone(),
+            queue: commits,
+            drops: Mutex::default(),
+            is_cancelled: Arc::default(),
+            failure,
+            _task: task,
+        }
+    }
+
+    /// Refuses every job that has not begun. Their pages go unsaved, so the next job must end the
+    /// epoch.
+    pub fn cancel_waiting(&mut self) {
+        std::mem::take(&mut self.is_cancelled).store(true, SeqCst);
+    }
+
+    /// Whether some job that is not done yet will drop the checkpoint `id`.
+    pub fn is_dropping(&self, id: &str) -> bool {
+        self.drops.lock().iter().filter_map(Weak::upgrade).any(|dropped| *dropped == *id)
+    }
+
+    /// Queues an entry. One that would change nothing is not written, but is still answered only
+    /// after all earlier ones.
+    pub fn submit(&self, contents: Contents, edit: Edit, reply: Option<Reply<Report>>) {
+        let class = match (&reply, &edit) {
+            (_, Edit::ForkCleanup(_)) => Class::Background,
+            (Some(_), _) => Class::Waiting,
+            (None, _) => Class::Suspend,
+        };
+        let bytes =
+            (!matches!(contents, Contents::None)).then(|| contents.unsaved_pages() * PAGE_BYTES);
+        let is_sleep = matches!(&contents, Contents::All(capture) if capture.is_sleep);
+        let queued = self.queue.push(bytes, is_sleep.then(|| self.env.now()));
+        let is_cancelled = self.is_cancelled.clone();
+        let mut dropped = None;
+        if let Edit::DropCheckpoint(id) = &edit {
+            let mut drops = self.drops.lock();
+            drops.retain(|id| id.strong_count() > 0);
+            drops.push(Arc::downgrade(dropped.insert(Arc::from(id.as_str()))));
+        }
+        let job = Job { contents, edit, class, reply, is_cancelled, queued, _dropped: dropped };
+        // If the log writer has stopped, dropping the reply says so.
+        drop(self.jobs.send(Box::new(job)));
+    }
+
+    /// Queues an entry and waits for it.
+    pub async fn commit(&self, edit: Edit) -> Result<Report, RouteError> {
+        self.commit_with(Contents::None, edit).await
+    }
+
+    /// Queues an entry that saves pages, and waits for it.
+    pub async fn commit_with(&self, contents: Contents, edit: Edit) -> Result<Report, RouteError> {
+        let (reply, replied) = oneshot::channel();
+        self.submit(contents, edit, Some(reply));
+        replied.await.unwrap_or(Err(RouteError::Unanswered))
+    }
+
+    pub async fn failure(&mut self) -> WriterFailure {
+        self.failure.recv().await.unwrap_or(WriterFailure::Fenced)
+    }
+
+    /// Forgets failures that concerned spaces which the actor has since replaced.
+    pub fn clear_failures(&mut self) {
+        while self.failure.try_recv().is_ok() {}
+    }
+}
+
+/// The task that takes jobs from the queue and writes them.
+struct WriterTask {
+    local: Arc<LocalIncarnation>,
+    name: Name,
+    status: Arc<MachineStatus>,
+    failures: mpsc::Sender<WriterFailure>,
+}
+
+impl WriterTask {
+    async fn work(self, mut writer: Writer, mut queue: mpsc::UnboundedReceiver<Box<Job>>) {
+        // Once a commit has failed, nothing that builds on its pages may be saved or acknowledged.
+        let mut must_roll_back = false;
+        let mut waiting = VecDeque::new();
+        while let Some(job) = next_job(&mut queue, &mut waiting).await {
+            let Job { contents, edit, class, reply, is_cancelled, queued, _dropped } = *job;
+            let answer = |outcome| {
+                if let Some(reply) = reply {
+                    drop(reply.send(outcome));
+                }
+            };
+            if is_cancelled.load(SeqCst) {
+                answer(Err(preempted(&self.name)));
+                continue;
+            }
+            if matches!(edit, Edit::Release | Edit::Delete) {
+                return answer(Box::pin(self.resign(writer, &edit)).await);
+            }
+            if must_roll_back && !matches!(edit, Edit::RollBack(_) | Edit::ForgetMemory) {
+                answer(Err(RouteError::Failed(self.lost_state("an earlier commit failed"))));
+                continue;
+            }
+            must_roll_back = false;
+            let outcome = Box::pin(self.commit(&mut writer, &contents, edit, class)).await;
+            // A sleep that was not saved must not be shown as one that was.
+            self.status.is_epoch_ending.fetch_or(outcome.is_err(), SeqCst);
+            drop((contents, queued));
+            self.status.is_uploading.store(false, SeqCst);
+            match outcome {
+                Ok(detail) => answer(match detail {
+                    Ok(detail) => Ok(self.status.report(&self.name, writer.last(), detail)),
+                    Err(refusal) => Err(RouteError::Failed(refusal)),
+                }),
+                Err(CommitError::Fenced(_)) => {
+                    tracing::error!(machine = %self.name, "the bucket refused a commit");
+                    return answer(Err(RouteError::Unanswered));
+                }
+                Err(error) => {
+                    tracing::error!(machine = %self.name, %error, "cannot save");
+                    must_roll_back = true;
+                    let _ = self.failures.try_send(WriterFailure::Unsaved);
+                    answer(Err(RouteError::Failed(self.lost_state(error))));
+                }
+            }
+        }
+    }
+
+    fn lost_state(&self, why: impl std::fmt::Display) -> Error {
+        Code::Interrupted.because(format!("machine {} goes back to saved state: {why}", self.name))
+    }
+
+    /// Writes one entry. The contents are saved even if the edit is refused.
+    async fn commit(
+        &self,
+        writer: &mut Writer,
+        contents: &Contents,
+        edit: Edit,
+        class: Class,
+    ) -> Result<Result<Detail, Error>, CommitError> {
+        self.status.is_uploading.store(contents.unsaved_pages() >= LARGE_COMMIT_PAGES, SeqCst);
+        if let Contents::All(capture) = contents {
+            // The memory is tied to the volume by its count of writes. If those writes were lost,
+            // later ones could reach the same count with other contents.
+            if let Some(volume) = &capture.spaces.volume {
+                volume.until_durable(capture.resume.volume_writes).await?;
+            }
+        }
+        let frozen = contents.to_pack();
+        let (added, pack, staged) = match frozen.is_empty() {
+            true => (Vec::new(), Vec::new(), None),
+            false => {
+                let (added, pack, staged) =
+                    disks::draft(&self.local, writer, &frozen, class).await?;
+                (added, pack, Some(staged))
+            }
+        };
+
+        let before = writer.last().machine().expect("a machine's writer holds a machine");
+        let mut machine = before.clone();
+        contents.apply(&mut machine.saved, added);
+        let detail = edit.apply(&mut machine, writer, self.local.host.parts.bucket.unix_time_ms());
+        let rolls_back = matches!(edit, Edit::RollBack(_) | Edit::ForgetMemory) && detail.is_ok();
+        if staged.is_some() || rolls_back || machine != *before {
+            let epoch = if rolls_back { writer.last().epoch.next() } else { writer.last().epoch };
+            let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
+            staged.into_iter().for_each(roost_chunks::Staged::committed);
+            self.local.host.delete_queue.discard(dropped);
+            self.publish(writer.last(), rolls_back);
+            metrics::counter!("roost_commits_total", "of" => contents.label()).increment(1);
+        }
+        contents.mark_durable();
+        Ok(detail)
+    }
+
+    async fn resign(&self, writer: Writer, edit: &Edit) -> Result<Report, RouteError> {
+        let machine = writer.last().machine().expect("a machine's writer holds a machine");
+        let state = match edit {
+            Edit::Delete => State::Tombstone(machine.tombstone()),
+            _ => State::Machine(Box::new(Machine { owner: None, ..machine.clone() })),
+        };
+        // Other hosts act on the entry as soon as it lands, however late this host hears of that.
+        // So this host stops showing the machine as its own first.
+        *self.status.record.lock() = None;
+        let record =
+            writer.resign(state, Class::Waiting).await.map_err(|_| RouteError::Unanswered)?;
+        let report = self.status.report(&self.name, &record, Detail::None);
+        self.local.gossip().publish(report.row.clone());
+        Ok(report)
+    }
+
+    fn publish(&self, record: &Record, is_new_epoch: bool) {
+        *self.status.record.lock() = Some(Arc::new(record.clone()));
+        if is_new_epoch {
+            self.status.is_epoch_ending.store(false, SeqCst);
+            self.local.gossip().publish(record.row(&roost_types::LogName::machine(&self.name)));
+        }
+    }
+}
+
+/// The next job. Forks of the present that are waiting in a row all take the last one's moment,
+/// which came after each was asked for, so that they cost one entry between them.
+async fn next_job(
+    queue: &mut mpsc::UnboundedReceiver<Box<Job>>,
+    waiting: &mut VecDeque<Box<Job>>,
+) -> Option<Box<Job>> {
+    let mut job = match waiting.pop_front() {
+        Some(job) => job,
+        None => queue.recv().await?,
+    };
+    if let (Contents::All(capture), Edit::Share(None)) = (&mut job.contents, &job.edit) {
+        waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        for later in waiting.iter_mut().take_while(|later| matches!(later.edit, Edit::Share(None)))
+        {
+            if let Contents::All(mut newer) = std::mem::replace(&mut later.contents, Contents::None)
+            {
+                newer.is_first |= capture.is_first;
+                *capture = newer;
+            }
+        }
+    }
+    Some(job)
+}
+
+/// The answer to a call that a command of higher priority has preempted. The router tries the call
+/// again later.
+pub fn preempted(name: &Name) -> RouteError {
+    let why = format!("machine {name} is being deleted, rebooted or restored");
+    RouteError::Later(Code::Unavailable.because(why))
+}

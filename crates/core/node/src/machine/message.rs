@@ -1,0 +1,86 @@
+//! The requests and commands that are sent to a machine's actor.
+
+use std::sync::{Arc, OnceLock};
+
+use roost_fence::record::Machine;
+use roost_types::{Epoch, Instant, Life};
+use tokio::sync::oneshot;
+
+use super::command::{Command, Priority, Report};
+use super::gate::Permit;
+use crate::admission::Admission;
+use crate::calls::RouteError;
+
+pub(super) type Reply<T> = oneshot::Sender<Result<T, RouteError>>;
+
+pub(super) enum Message {
+    Request { admission: Admission, arrived: Instant, reply: Reply<Permit> },
+    Command { command: Command, envelope: Envelope, reply: Reply<Report> },
+}
+
+/// The epochs, and the life of the name, in which a command may be carried out.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Preconditions {
+    /// The client's `Roost-If-Epoch`. In any other epoch the command is refused.
+    pub only: Option<Epoch>,
+    /// In an epoch after this one the command is sent back, for its sender to send again if it is
+    /// still wanted.
+    pub last: Option<Epoch>,
+    /// The machine that the caller's token is for. Another of the same name refuses the command.
+    pub life: Option<Life>,
+}
+
+/// What comes with a command: its preconditions, its deadline, and whether it has begun.
+pub(super) struct Envelope {
+    pub preconditions: Preconditions,
+    pub arrived: Instant,
+    pub deadline: Instant,
+    /// Whether the command has begun. The actor sets this to true before the command has any
+    /// effect, and the caller sets it to false as it gives up. The first to do so decides.
+    pub decided: Arc<OnceLock<bool>>,
+}
+
+impl Envelope {
+    /// Marks the command as begun. Returns false if it is too late for that, because the caller may
+    /// have been told that the command had no effect.
+    pub fn begin(&self, now: Instant) -> bool {
+        *self.decided.get_or_init(|| now < self.deadline)
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.decided.get() == Some(&true)
+    }
+}
+
+impl Message {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Request { .. } => Priority::Ordinary,
+            Self::Command { command, .. } => command.priority(),
+        }
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        match self {
+            Self::Request { reply, .. } => reply.is_closed(),
+            Self::Command { reply, envelope, .. } => reply.is_closed() && !envelope.has_begun(),
+        }
+    }
+
+    /// Refuses a caller whose token is not good for `machine`.
+    pub fn check_token(&self, machine: &Machine) -> Result<(), RouteError> {
+        match self {
+            Self::Request { admission, .. } => admission.check(&machine.settings, machine.life()),
+            Self::Command { envelope, .. } => {
+                Ok(machine.life().check(envelope.preconditions.life)?)
+            }
+        }
+    }
+
+    pub fn refuse(self, error: RouteError) {
+        match self {
+            Self::Request { reply, .. } => drop(reply.send(Err(error))),
+            Self::Command { reply, .. } => drop(reply.send(Err(error))),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Ending an epoch on this host, and beginning the next one from saved state.
+
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::timer::Timer;
+use super::{Guest, Owner, Step, machine_of, ownership};
+use crate::calls::RouteError;
+use crate::machine::command::Report;
+use crate::machine::disks::Spaces;
+use crate::machine::log_writer::{Contents, Edit};
+
+/// Why a guest's memory has been lost.
+#[derive(Clone, Copy)]
+pub(super) enum Loss {
+    Crashed,
+    /// The guest had not paused when the operator told its host to stop waiting.
+    Killed,
+    /// A commit has failed for good.
+    Unsaved,
+    /// The guest wrote to its disks and then failed to start. No client has seen those writes.
+    Unstarted,
+}
+
+impl Owner<'_> {
+    /// Ends the guest, and lets nothing more leave this host in the present epoch.
+    pub(super) async fn stop_answering(&mut self) {
+        self.ownership.is_over.store(true, SeqCst);
+        self.context.status.is_epoch_ending.store(true, SeqCst);
+        if let Guest::Running { gate, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
+            gate.kill_guest().await;
+            self.context.local.machines.set_gate(&self.context.status, None);
+        }
+    }
+
+    /// Begins a new epoch after a guest has been lost. What it wrote to its root disk is kept if it
+    /// can be.
+    pub(super) async fn recover(&mut self, loss: Loss) -> Step {
+        let (why, keeps_disk) = match loss {
+            Loss::Crashed => ("crashed", true),
+            Loss::Killed => ("killed", true),
+            Loss::Unsaved => ("unsaved", false),
+            Loss::Unstarted => ("unstarted", false),
+        };
+        tracing::warn!(machine = %self.context.name, why, "lost a guest; going back to saved state");
+        metrics::counter!("roost_guests_lost_total", "why" => why).increment(1);
+        let console = &self.context.status.console;
+        console.note(format_args!("the guest was lost ({why}); going back to saved state"));
+        let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()
+            || self.roll_back(Contents::None, Edit::RollBack(None)).await.is_ok();
+        if has_recovered { Continue(()) } else { Break(()) }
+    }
+
+    /// Begins a new epoch with every write that the guest has made to its root disk. If there are
+    /// any since memory was saved, the commit drops that memory.
+    pub(super) async fn keep_disk_and(&mut self, edit: Edit) -> Result<Report, RouteError> {
+        // Only a guest that is gone has made its last write.
+        self.stop_answering().await;
+        self.roll_back(Contents::Disk(self.spaces.disk.freeze()), edit).await
+    }
+
+    /// Begins a new epoch, from a checkpoint or else from the last commit and `contents`.
+    pub(super) async fn roll_back(
+        &mut self,
+        contents: Contents,
+        edit: Edit,
+    ) -> Result<Report, RouteError> {
+        self.stop_answering().await;
+        let committing = self.log_writer.commit_with(contents, edit);
+        let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
+        let report = report?;
+        self.log_writer.clear_failures();
+        self.has_unstarted_writes = false;
+        let record = self.record();
+        let saved = &machine_of(&record).saved;
+        let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
+        self.spaces = Spaces { volume, ..Spaces::open(&self.context.local, &self.settings, saved) };
+        self.guest = Guest::Gone(saved.resume.clone());
+        self.ownership = ownership(self.context, &record);
+        self.timer = Timer::new(&self.context.local, &machine_of(&record).profile);
+        Ok(report)
+    }
+}

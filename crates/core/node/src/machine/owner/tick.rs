@@ -1,0 +1,83 @@
+//! What an owner does by itself for a running guest: putting it to sleep, and flushing its disk.
+
+use std::ops::ControlFlow::Continue;
+
+use super::capture::Uncaptured;
+use super::roll_back::Loss;
+use super::{Guest, Owner, Step};
+use crate::machine::log_writer::{Contents, Edit};
+use crate::tuning::machine::{
+    BUSY_GUEST_INTERVAL, IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
+};
+
+impl Owner<'_> {
+    /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
+    pub(super) async fn tick(&mut self) -> Step {
+        let local = &self.context.local;
+        let Guest::Running { gate, tick_at, .. } = &mut self.guest else { return Continue(()) };
+        let now = local.env.now();
+        *tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
+        // With the bucket away, a sleep would only move the guest's pages into this process.
+        let can_sleep = local.lease.is_live() && self.context.status.commits.admits_idle_sleep(now);
+        match self.timer.idle_timeout(self.settings.idle_timeout(), gate.opened, now) {
+            Some(timeout) if can_sleep => match gate.close_if_idle(timeout).await {
+                Ok(()) => return self.sleep_for_idleness().await,
+                Err(idle_at) => *tick_at = idle_at.clamp(now + MIN_TICK_INTERVAL, *tick_at),
+            },
+            Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
+            None => {}
+        }
+        // If the bucket delays one flush, the next may be overdue as soon as that one lands.
+        if self.spaces.disk.needs_flush(now) {
+            *tick_at = (*tick_at).min(now + MAX_TICK_INTERVAL / 32);
+        }
+        self.flush_if_due();
+        Continue(())
+    }
+
+    async fn sleep_for_idleness(&mut self) -> Step {
+        match self.sleep(self.context.local.env.now() + IDLE_PAUSE_TIMEOUT).await {
+            Ok(()) => {}
+            Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
+            // The guest is still at work, perhaps on a request whose client has given up.
+            Err(Uncaptured::Refused(_)) => {
+                if let Guest::Running { tick_at, .. } = &mut self.guest {
+                    *tick_at =
+                        self.timer.next_tick(self.context.local.env.now(), MAX_TICK_INTERVAL);
+                }
+            }
+        }
+        Continue(())
+    }
+
+    fn flush_if_due(&self) {
+        if self.spaces.disk.needs_flush(self.context.local.env.now()) {
+            self.start_flush();
+        }
+    }
+
+    fn start_flush(&self) {
+        if !self.context.status.commits.has_pages() {
+            self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
+        }
+    }
+
+    /// Waits for the guest to do `work`, for which it may first need room on its root disk.
+    pub(super) async fn while_flushing<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return done,
+                () = self.spaces.disk.filling() => {}
+                () = self.context.local.env.sleep(BUSY_GUEST_INTERVAL) => {}
+            }
+            // A host that is leaving may be killed while it waits, and should then lose least.
+            if self.context.local.machines.is_leaving() && self.spaces.disk.is_dirty() {
+                self.start_flush();
+            } else {
+                self.flush_if_due();
+            }
+        }
+    }
+}

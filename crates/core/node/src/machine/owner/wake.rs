@@ -1,0 +1,218 @@
+//! Starting a machine's guest, from its saved memory if that goes with its disks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use roost_driver::{GuestError, Launch};
+use roost_fence::log::Writer;
+use roost_fence::record::Resume;
+use roost_store::Class;
+use roost_types::{Code, Drivers, Error, Instant};
+
+use super::roll_back::Loss;
+use super::{Guest, Owner, machine_of};
+use crate::admission::Admission;
+use crate::calls::RouteError;
+use crate::machine::command::Priority;
+use crate::machine::disks::{Loan, Spaces, Volume};
+use crate::machine::gate::{Permit, RequestGate};
+use crate::machine::log_writer::{Contents, Edit};
+use crate::machine::ownership::EgressGate;
+use crate::tuning::machine::{MAX_TICK_INTERVAL, START_TIMEOUT};
+
+impl Owner<'_> {
+    pub(super) async fn admit(
+        &mut self,
+        admission: Admission,
+        arrived: Instant,
+    ) -> Result<Permit, RouteError> {
+        admission.check(&self.settings, self.ownership.life)?;
+        let gate = self.wake().await?;
+        let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
+        // The end of the incarnation closes the gate, perhaps before it has stopped this task.
+        gate.enter(admission, waited).unwrap_or(Err(RouteError::Moved(None)))
+    }
+
+    pub async fn wake(&mut self) -> Result<Arc<RequestGate>, RouteError> {
+        // The last guest's writes may be lost in these cases, and nothing may be lost within an
+        // epoch.
+        let has_lost_volume = self.spaces.volume.as_ref().is_some_and(|volume| volume.has_failed());
+        if has_lost_volume || self.has_unstarted_writes {
+            Box::pin(self.roll_back(Contents::None, Edit::RollBack(None)))
+                .await
+                .map_err(|_| RouteError::Moved(None))?;
+        }
+        let resume = match &self.guest {
+            Guest::Running { gate, .. } => return Ok(gate.clone()),
+            Guest::Gone(resume) => resume.clone(),
+        };
+        let local = self.context.local.clone();
+        if local.machines.is_closing() {
+            return Err(RouteError::Later(Code::Unavailable.because("its host is shutting down")));
+        }
+        self.claim_volume(Class::Waiting).await?;
+        let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
+        if resume.is_none() {
+            let fresh = Spaces::open(&local, &self.settings, &Default::default());
+            (self.spaces.memory, self.spaces.devices) = (fresh.memory, fresh.devices);
+            self.guest = Guest::Gone(None);
+        }
+        let fetches =
+            if std::mem::take(&mut self.was_prefetched) { 0 } else { self.spaces.fetches() };
+        let fetches_before = resume.as_ref().map(|_| fetches);
+        let disk_writes = self.spaces.disk_writes();
+        self.context.status.is_starting.store(true, SeqCst);
+        let loan = Loan::new();
+        let starting = self.start_when_admitted(resume.as_ref(), &loan);
+        let started = self.unless_preempted(Priority::Ordinary, starting).await;
+        let was_preempted = started.is_err();
+        let started = started.flatten();
+        if !matches!(started, Ok(Some(_))) {
+            // A driver ends an abandoned guest in the background, and until then it can still
+            // write.
+            loan.returned().await;
+        }
+        let gate = started.map(|guest| {
+            let (ownership, spaces) = (self.ownership.clone(), self.spaces.clone());
+            let gate =
+                guest.map(|guest| RequestGate::open(guest, ownership, spaces, fetches_before));
+            local.machines.set_gate(&self.context.status, gate.clone());
+            gate
+        });
+        self.context.status.is_starting.store(false, SeqCst);
+        // The guest ran before it failed, and its disks no longer go with the saved memory.
+        if gate.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
+            self.has_unstarted_writes = true;
+            // The command that preempted it is next, and ends the epoch that its caller may have
+            // named.
+            if !was_preempted {
+                let _ = Box::pin(self.recover(Loss::Unstarted)).await;
+            }
+        }
+        let Some(gate) = gate? else {
+            metrics::counter!("roost_guests_lost_total", "why" => "unresumable").increment(1);
+            self.roll_back(Contents::None, Edit::ForgetMemory).await?;
+            return Box::pin(self.wake()).await;
+        };
+
+        let first_tick =
+            self.settings.idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
+        let (tick_at, has_new_memory) =
+            (self.timer.next_tick(gate.opened, first_tick), resume.is_none());
+        self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory };
+        Ok(gate)
+    }
+
+    /// Starts the guest once admission control allows. A start that has to wait for the bucket
+    /// gives its permit back, since it is using no CPU.
+    async fn start_when_admitted(
+        &self,
+        resume: Option<&Resume>,
+        loan: &Loan,
+    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
+        let local = &self.context.local;
+        // The queue is for starts that keep the host's own threads busy. A microVM waits in its
+        // driver instead.
+        if self.settings.needs() != Drivers::NONE {
+            return self.start_guest(resume, loan).await;
+        }
+        let mut permit =
+            Some(local.machines.wake_queue.admit(&local.env).await.map_err(RouteError::Failed)?);
+        let fetches = self.spaces.fetches();
+        let mut starting = std::pin::pin!(self.start_guest(resume, loan));
+        std::future::poll_fn(|context| {
+            let progress = starting.as_mut().poll(context);
+            permit.take_if(|_| self.spaces.fetches() != fetches);
+            progress
+        })
+        .await
+    }
+
+    /// Starts the guest. Returns None if the saved memory cannot be resumed on this host.
+    async fn start_guest(
+        &self,
+        resume: Option<&Resume>,
+        loan: &Loan,
+    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
+        let local = &self.context.local;
+        let (env, deadline) = (&local.env, local.env.now() + START_TIMEOUT);
+        let too_late = |late| RouteError::Later(self.cannot_start(late));
+        let resume = match resume {
+            Some(resume) => {
+                let loading = self.spaces.load_devices(env, &resume.devices);
+                Some(env.timeout_at(deadline, loading).await.map_err(too_late)?)
+            }
+            None => None,
+        };
+        let resume =
+            resume.transpose().map_err(|error| RouteError::Failed(self.cannot_start(error)))?;
+        let (console, is_resuming) = (&self.context.status.console, resume.is_some());
+        if resume.is_none() {
+            console.note(format_args!("booting, in epoch {}", self.ownership.epoch));
+        }
+        let launch = Launch {
+            console: console.clone(),
+            name: self.context.name.clone(),
+            settings: self.settings.clone(),
+            memory: self.spaces.memory.clone(),
+            disk: loan.lend(self.spaces.disk.clone()),
+            volume: self.spaces.volume.clone().map(|volume| loan.lend(volume)),
+            resume,
+            outbound: self.settings.outbound.then(|| {
+                Arc::new(EgressGate(self.ownership.clone(), self.spaces.disk.clone())) as _
+            }),
+        };
+        let disk_writes = self.spaces.disk_writes();
+        let starting = async {
+            let mut starting = local.host.parts.driver.start(launch);
+            match env.timeout_at(deadline, &mut starting).await {
+                // The guest has written to its disks, so the saved memory no longer goes with them
+                // and this guest has the only copy.
+                Err(_) if is_resuming && disk_writes != self.spaces.disk_writes() => {
+                    Ok(starting.await)
+                }
+                started => started,
+            }
+        };
+        // The two have separate timeouts, so that a slow prefetch never ends a guest that has
+        // started.
+        let (started, _) =
+            futures::join!(starting, env.timeout_at(deadline, self.spaces.prefetch_disks()));
+        let error = match started.map_err(too_late)? {
+            Ok(guest) => return Ok(Some(guest)),
+            Err(error) => error,
+        };
+        if let GuestError::Overloaded(why) = error {
+            return Err(RouteError::Failed(Code::Overloaded.because(why)));
+        }
+        tracing::warn!(machine = %self.context.name, %error, "cannot start a guest");
+        console.note(&error);
+        match error {
+            GuestError::CannotResume(_) => Ok(None),
+            error if error.is_retryable() => Err(RouteError::Later(self.cannot_start(error))),
+            error => Err(RouteError::Failed(self.cannot_start(error))),
+        }
+    }
+
+    fn cannot_start(&self, why: impl std::fmt::Display) -> Error {
+        Code::Unavailable.because(format!("machine {} cannot start: {why}", self.context.name))
+    }
+
+    /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
+    pub async fn claim_volume(&mut self, class: Class) -> Result<(), RouteError> {
+        let is_held = self.spaces.volume.is_some();
+        if let Some(volume) = self.settings.volume.as_ref().filter(|_| !is_held) {
+            let record = self.record();
+            let machine = machine_of(&record);
+            let writer =
+                self.context.local.claim_volume(volume, machine, record.epoch, class).await?;
+            self.attach(writer);
+        }
+        Ok(())
+    }
+
+    pub(super) fn attach(&mut self, writer: Writer) {
+        let (volume, task) = Volume::open(&self.context.local, writer);
+        (self.spaces.volume, self.volume_task) = (Some(volume), Some(task));
+    }
+}

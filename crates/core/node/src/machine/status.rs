@@ -1,0 +1,70 @@
+//! What a machine's actor shows to the rest of the host.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::Mutex;
+use roost_driver::Console;
+use roost_fence::record::{Machine, Record};
+use roost_types::{Epoch, LogName, Name};
+
+use super::command::{Detail, Report};
+use super::gate::RequestGate;
+use crate::admission::CommitQueue;
+
+/// What an actor shows to the rest of the host.
+pub(super) struct MachineStatus {
+    /// The last commit, for as long as this host owns the machine.
+    pub record: Mutex<Option<Arc<Record>>>,
+    pub gate: Mutex<Option<Arc<RequestGate>>>,
+    pub commits: CommitQueue,
+    /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
+    pub is_epoch_ending: AtomicBool,
+    /// Whether a guest is being started. Its process may exist, though it has no gate yet.
+    pub is_starting: AtomicBool,
+    /// Whether a large commit is being uploaded.
+    pub is_uploading: AtomicBool,
+    /// The last epoch in which a client asked for a suspend.
+    pub suspended_in: Mutex<Option<Epoch>>,
+    pub console: Console,
+}
+
+impl MachineStatus {
+    pub fn new(commits: CommitQueue) -> Self {
+        Self {
+            record: Mutex::default(),
+            gate: Mutex::default(),
+            commits,
+            is_epoch_ending: AtomicBool::new(false),
+            is_starting: AtomicBool::new(false),
+            is_uploading: AtomicBool::new(false),
+            suspended_in: Mutex::default(),
+            console: Console::default(),
+        }
+    }
+
+    /// Whether the machine has state that is not in the bucket.
+    pub fn is_awake(&self) -> bool {
+        // These are read in this order because the actor sets each one before it clears the one
+        // before.
+        let has_guest = self.gate.lock().is_some();
+        has_guest || self.commits.has_sleeps() || self.is_epoch_ending.load(SeqCst)
+    }
+
+    pub fn is_asleep(&self) -> bool {
+        !self.is_starting.load(SeqCst) && !self.is_awake()
+    }
+
+    pub fn report(&self, name: &Name, record: &Record, detail: Detail) -> Report {
+        Report {
+            row: record.row(&LogName::machine(name)),
+            epoch: record.epoch,
+            life: record.machine().map(Machine::life),
+            host: record.machine().and_then(|m| m.owner.as_ref()).map(|owner| owner.host.clone()),
+            is_awake: !self.is_asleep(),
+            was_suspended: *self.suspended_in.lock() == Some(record.epoch),
+            detail,
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The table of this host's actors, and the slots that their machines take up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_fence::record::Record;
+use roost_gossip::Summary;
+use roost_types::{Code, Drivers, Life, Name};
+
+use super::command::{Detail, Report};
+use super::gate::RequestGate;
+use super::mailbox::{self, Mailbox};
+use super::message::Message;
+use super::status::MachineStatus;
+use crate::Config;
+use crate::admission::{CommitQueue, HostCommits, WakeQueue};
+use crate::calls::RouteError;
+use crate::local::LocalIncarnation;
+use crate::tuning::admission::MAX_SPARE_ACTORS;
+
+pub(crate) struct Machines {
+    slots: u32,
+    drivers: Drivers,
+    inner: Mutex<Inner>,
+    pub(super) wake_queue: WakeQueue,
+    commits: HostCommits,
+    /// Tells a host that is leaving to wait no longer for its busy guests.
+    pub stop_waiting: tokio::sync::Notify,
+}
+
+#[derive(Default)]
+struct Inner {
+    actors: BTreeMap<Name, Handle>,
+    slots_taken: u32,
+    running: u32,
+    on_probation: bool,
+    draining: bool,
+    /// The host is draining so as to exit, and its slots will probably be back soon.
+    leaving: bool,
+    /// The process is about to exit: nothing may be woken.
+    closing: bool,
+}
+
+/// An actor that is in the table, and has yet to be started.
+pub(super) struct NewActor {
+    pub status: Arc<MachineStatus>,
+    pub mailbox: Mailbox,
+    pub first: Box<Message>,
+}
+
+struct Handle {
+    mailbox: mailbox::Sender,
+    status: Arc<MachineStatus>,
+}
+
+/// One of this host's slots, until it is dropped.
+pub(super) struct Slot(Arc<LocalIncarnation>);
+
+impl Slot {
+    /// Takes a slot. If the caller is about to delete the machine, a slot is not `is_needed`, and
+    /// the host may briefly go over its limit.
+    pub fn take(local: &Arc<LocalIncarnation>, is_needed: bool) -> Result<Self, RouteError> {
+        let mut inner = local.machines.inner.lock();
+        let has_room = inner.slots_taken < local.machines.slots && !inner.draining;
+        if inner.on_probation || inner.closing || (is_needed && !has_room) {
+            return Err(RouteError::Full);
+        }
+        inner.slots_taken += 1;
+        drop(inner);
+        local.advertise();
+        Ok(Self(local.clone()))
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.0.machines.inner.lock().slots_taken -= 1;
+        if self.0.lease.is_live() {
+            self.0.advertise();
+        }
+    }
+}
+
+impl Machines {
+    pub fn new(config: &Config, drivers: Drivers, on_probation: bool) -> Self {
+        let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
+        Self {
+            slots: config.slots,
+            drivers,
+            inner,
+            commits: HostCommits::default(),
+            stop_waiting: Default::default(),
+            wake_queue: WakeQueue::new(config.starts_at_once),
+        }
+    }
+
+    pub fn summary(&self) -> Summary {
+        let inner = self.inner.lock();
+        Summary {
+            slots: if inner.on_probation { 0 } else { self.slots },
+            machines: inner.slots_taken,
+            running: inner.running,
+            draining: inner.draining,
+            drivers: self.drivers,
+        }
+    }
+
+    /// What this host can run, if it has a slot to give. A slot that is held for a create or a
+    /// takeover may yet come free, and a host that is being restarted does not make the fleet full.
+    pub fn vacancy(&self) -> Option<Drivers> {
+        let has_room = self.owned().len() < self.slots as usize;
+        let inner = self.inner.lock();
+        (has_room && (inner.leaving || !inner.draining)).then_some(self.drivers)
+    }
+
+    pub fn is_on_probation(&self) -> bool {
+        self.inner.lock().on_probation
+    }
+
+    pub fn end_probation(&self) {
+        self.inner.lock().on_probation = false;
+    }
+
+    pub fn set_draining(&self, draining: bool) {
+        let mut inner = self.inner.lock();
+        inner.draining = draining || inner.leaving;
+    }
+
+    pub fn begin_leaving(&self) {
+        let mut inner = self.inner.lock();
+        (inner.draining, inner.leaving) = (true, true);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.inner.lock().leaving
+    }
+
+    pub fn close(&self) {
+        self.inner.lock().closing = true;
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.inner.lock().closing
+    }
+
+    pub(super) fn status(&self, name: &Name) -> Option<Arc<MachineStatus>> {
+        self.inner.lock().actors.get(name).map(|handle| handle.status.clone())
+    }
+
+    /// The machine, if this host owns it.
+    pub fn report(&self, name: &Name) -> Option<Report> {
+        let status = self.status(name)?;
+        // This is read before the record, or an epoch that ends meanwhile could be shown as asleep.
+        let was_asleep = status.is_asleep();
+        let record = status.record.lock().clone()?;
+        let report =
+            status.report(name, &record, Detail::Profile(record.machine()?.profile.clone()));
+        Some(Report { is_awake: report.is_awake || !was_asleep, ..report })
+    }
+
+    /// What the machine has printed, if this host owns it.
+    pub fn console(&self, name: &Name, life: Life) -> Option<Vec<u8>> {
+        let status = self.status(name)?;
+        let record = status.record.lock();
+        (record.as_ref()?.machine()?.life() == life).then(|| status.console.read())
+    }
+
+    /// Each machine that this host owns: its name, its last commit, and whether it is awake.
+    pub fn owned(&self) -> Vec<(Name, Arc<Record>, bool)> {
+        let inner = self.inner.lock();
+        let owned = inner.actors.iter().filter_map(|(name, Handle { status, .. })| {
+            let record = status.record.lock().clone()?;
+            Some((name.clone(), record, status.is_awake()))
+        });
+        owned.collect()
+    }
+
+    /// Shows or withdraws a machine's running guest.
+    pub(super) fn set_gate(&self, status: &MachineStatus, gate: Option<Arc<RequestGate>>) {
+        let is_running = gate.is_some();
+        let was_running = std::mem::replace(&mut *status.gate.lock(), gate).is_some();
+        let mut inner = self.inner.lock();
+        inner.running = inner.running + u32::from(is_running) - u32::from(was_running);
+    }
+
+    /// Posts to the actor of `name`. If there is none, this enters one in the table, and returns
+    /// what the caller must start it with.
+    pub(super) fn post(
+        &self,
+        name: &Name,
+        message: Box<Message>,
+    ) -> Result<Option<NewActor>, RouteError> {
+        let mut inner = self.inner.lock();
+        if let Some(handle) = inner.actors.get(name) {
+            return handle.mailbox.post(message).map(|()| None);
+        }
+        if inner.actors.len() >= self.slots as usize + MAX_SPARE_ACTORS {
+            return Err(Code::Overloaded.because("too many machines are arriving at this host"))?;
+        }
+        let status = Arc::new(MachineStatus::new(CommitQueue::new(self.commits.clone())));
+        let mailbox = Mailbox::default();
+        inner
+            .actors
+            .insert(name.clone(), Handle { mailbox: mailbox.sender(), status: status.clone() });
+        Ok(Some(NewActor { status, mailbox, first: message }))
+    }
+
+    /// The actor's next message. If there is none, the actor leaves the table, so that none can
+    /// come any more.
+    pub(super) fn next_or_retire(&self, name: &Name, mailbox: &Mailbox) -> Option<Box<Message>> {
+        let mut inner = self.inner.lock();
+        let message = mailbox.take();
+        if message.is_none() {
+            inner.actors.remove(name);
+        }
+        message
+    }
+
+    /// Kills every guest, once the actors have been stopped.
+    pub async fn abandon(&self) {
+        let actors = std::mem::take(&mut self.inner.lock().actors);
+        let gates = actors.values().filter_map(|handle| handle.status.gate.lock().clone());
+        futures::future::join_all(gates.map(|gate| async move { gate.kill_guest().await })).await;
+    }
+}
