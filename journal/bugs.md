@@ -142,3 +142,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A reboot, restore or delete with the right `Roost-If-Epoch` got 409** if it cut short a resume whose guest had written to a disk: recovering from that start raised the epoch first. The call now ends the epoch itself. `a_conditional_call_that_cuts_a_start_short_is_not_refused_for_that`.
 - **A restore cut a start short and was then refused,** because its checkpoint's drop was queued, and a second guest started in the same epoch. A command now overtakes only once it has been accepted. Reading the drivers showed a second gap: both end an abandoned guest in the background, and a microVM could write to its disks until then. The owner now waits until the driver has let go of them. `a_restore_whose_checkpoint_is_being_dropped_does_not_cut_a_start_short`.
 - **A token reached the guest when a letter or a digit touched it,** as in `Bearer%20e2b_…`. Only whole words were compared. Found by a check made separately, without sight of the code. Now only an operator's token of under 16 bytes has to be a whole word. `a_long_token_is_found_whatever_touches_it`.
+- **Unread TCP buffers left a Linux guest `running` and unreachable for a minute or more,** and other commands were then killed. Init's killer counted the inodes of open sockets as reclaimable, and blamed nobody for memory that the kernel held; see [guest-limits.md](decisions/guest-limits.md). e2e `linux::exhaustion::unread_sockets_leave_a_machine_reachable`.

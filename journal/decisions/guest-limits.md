@@ -42,3 +42,30 @@ was then woken only by the kernel's own kills. The Pythons had not all started a
 
 Init first sent SIGKILL and no more. Among sixty busy processes a victim did not run for a while, so it was chosen again:
 66 signals ended 40 processes. Init now frees its memory with `process_mrelease`.
+
+## Memory that the kernel holds for sockets
+
+A command that opened loopback connections without end, and filled them, made a guest unreachable for 45 to 110 s, until
+the kernel's own killer acted. Its process stayed small, because the memory was in sockets and their buffers. Init's
+killer had two blind spots. It counted all of `slab_reclaimable` as memory to spare, though that includes the inode and
+the directory entry of every open socket. And it sized a process by its own pages, so it found nobody worth killing.
+
+Init now subtracts 1 KiB from the reclaimable slab for each open file. It also divides the commands' socket and kernel
+memory among the processes whose tables of descriptors have grown past 256, in proportion to those tables. After killing
+such a process it waits for the exit, since the buffers are freed only then. The test's command used not to end before
+the test's timeout. The whole test now takes 13 s, and the server beside that command survives. The two changes were not
+measured apart.
+
+The division is an estimate. A server with thousands of idle connections is blamed for part of another command's
+buffers, and a process that fills memory through fewer than 256 descriptors is left to the kernel's killer.
+
+The first guess was that the guest-wide `tcp_mem` starved the agent's sockets. It is unchanged. These were weighed and
+not built:
+
+| option | what is wrong with it |
+| --- | --- |
+| raising `tcp_mem`, so that only the cgroup limits buffers | a server with many slow clients would be killed, where now it is slowed |
+| matching `/proc/net/tcp` against each process's descriptors | it is exact, but takes a system call for each of tens of thousands of sockets, when memory is shortest |
+
+With the change, commands that filled TCP connections, Unix sockets and pipes were killed by init after 11, 4 and 4 s. No
+other command took more than 340 ms meanwhile, and the kernel killed nothing. These are single runs.

@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
@@ -68,13 +68,14 @@ fn lock_memory(which: libc::c_int) -> io::Result<()> {
     }
 }
 
-/// Kills a process and frees its memory now. Among many busy ones it might not run, and exit, for long.
-pub fn kill_and_free(pid: Pid) -> io::Result<()> {
+/// Kills a process and frees its memory now, since among many busy ones it might not get to exit
+/// for a long time. Returns its pidfd.
+pub fn kill_and_free(pid: Pid) -> io::Result<OwnedFd> {
     let process = pidfd_open(pid, PidfdFlags::empty())?;
     pidfd_send_signal(&process, Signal::KILL)?;
     // SAFETY: it takes a descriptor and flags. If it fails, the memory is freed when the process exits.
     unsafe { libc::syscall(libc::SYS_process_mrelease, process.as_raw_fd(), 0) };
-    Ok(())
+    Ok(process)
 }
 
 /// Grows the mounted ext4 filesystem that `directory` is on.

@@ -10,8 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use roost_types::PAGE_BYTES;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::Pid;
 
 use crate::kernel;
@@ -23,6 +22,13 @@ const CACHE_SHARE: u64 = 12;
 const MAX_CACHE_BYTES: u64 = 64 << 20;
 /// The pause after each look. Commands that only read or write large files reach their limit all the time.
 const PAUSE: Duration = Duration::from_millis(50);
+/// The inode and the directory entry of an open socket or pipe, which the kernel counts as
+/// reclaimable although it cannot drop them.
+const PINNED_BYTES_PER_FILE: u64 = 1 << 10;
+/// A shell's table of descriptors has this size even when nearly all of it is unused.
+const USUAL_DESCRIPTORS: u64 = 256;
+/// How long a killed process is given to close its sockets.
+const EXIT_TIMEOUT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
 
 /// Starts to watch the commands, which may use `limit_bytes`.
 pub fn watch(limit_bytes: u64) -> io::Result<()> {
@@ -44,49 +50,94 @@ pub fn watch(limit_bytes: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// How much more the commands could allocate if their page cache were dropped.
+/// The number in one of a cgroup's `memory.*` files.
+fn memory_number(cgroup: &str, name: &str) -> Option<u64> {
+    fs::read_to_string(format!("{cgroup}/memory.{name}")).ok()?.trim().parse().ok()
+}
+
+/// How much more the commands could allocate if their caches were dropped.
 fn spare_bytes() -> Option<u64> {
+    let files = fs::read_to_string("/proc/sys/fs/file-nr").ok()?;
+    let pinned = files.split_whitespace().next()?.parse::<u64>().ok()? * PINNED_BYTES_PER_FILE;
     let spare = |cgroup| {
-        let read = |name| fs::read_to_string(format!("{cgroup}/memory.{name}")).ok();
-        let number = |name| read(name)?.trim().parse::<u64>().ok();
-        let stat = read("stat")?;
-        let droppable = ["active_file", "inactive_file", "slab_reclaimable"];
-        let droppable = droppable.iter().map(|name| field(&stat, name)).sum::<Option<u64>>()?;
-        Some(number("max")?.saturating_sub(number("current")?) + droppable)
+        let stat = fs::read_to_string(format!("{cgroup}/memory.stat")).ok()?;
+        let page_cache = field(&stat, "active_file")? + field(&stat, "inactive_file")?;
+        let slab = field(&stat, "slab_reclaimable")?.saturating_sub(pinned);
+        // The kernel lets socket buffers take a cgroup past its limit.
+        let room = memory_number(cgroup, "max")? + page_cache + slab;
+        Some(room.saturating_sub(memory_number(cgroup, "current")?))
     };
     [MACHINE, COMMANDS].into_iter().filter_map(spare).min()
 }
 
-/// Kills the largest processes of the command that uses the most memory, until `bytes` are free. The
-/// kernel would choose the largest process of all, which is often a server that did nothing wrong.
+/// Kills the largest processes of the command that uses the most memory, until `bytes` are free.
+/// The kernel would choose the largest process of all, which is often a server that did nothing
+/// wrong.
 fn free(mut bytes: u64) {
-    let total = |processes: &[(u64, Pid)]| processes.iter().map(|(size, _)| size).sum::<u64>();
-    let commands: Vec<_> = command_cgroups().map(|cgroup| processes(&cgroup)).collect();
-    // The memory is then in a tmpfs or in the kernel, and killing every process might not free it.
+    let mut commands: Vec<_> = command_cgroups().map(|cgroup| processes(&cgroup)).collect();
+    attribute_kernel_memory(&mut commands);
+    let total = |processes: &[Process]| processes.iter().map(Process::bytes).sum::<u64>();
+    // The memory is then in a tmpfs or the like, and killing every process might not free it.
     if commands.iter().map(|it| total(it)).sum::<u64>() < bytes {
         return;
     }
     let mut processes = commands.into_iter().max_by_key(|it| total(it)).unwrap_or_default();
-    processes.sort_by_key(|(size, _)| *size);
+    processes.sort_by_key(Process::bytes);
     while bytes > 0
-        && let Some((size, pid)) = processes.pop()
+        && let Some(process) = processes.pop().filter(|it| it.bytes() > 0)
     {
-        if kernel::kill_and_free(pid).is_ok() {
-            eprintln!("roost-init: out of memory: killed process {pid}, of {} KiB", size >> 10);
+        if let Ok(pidfd) = kernel::kill_and_free(process.pid) {
+            let (pid, kib) = (process.pid, process.bytes() >> 10);
+            eprintln!("roost-init: out of memory: killed process {pid}, of {kib} KiB");
+            // Its buffers are freed only as it exits. Until then another would be blamed for them.
+            if process.kernel_bytes > 0 {
+                let _ = poll(&mut [PollFd::new(&pidfd, PollFlags::IN)], Some(&EXIT_TIMEOUT));
+            }
         }
-        bytes = bytes.saturating_sub(size);
+        bytes = bytes.saturating_sub(process.bytes());
     }
 }
 
-/// Each process of a cgroup, after the bytes that it has in memory and not in any file.
-fn processes(cgroup: &Path) -> Vec<(u64, Pid)> {
-    let sized = |pid: &str| {
-        let sizes = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-        let mut pages = sizes.split(' ').skip(1).map(|word| word.parse::<u64>().ok());
-        let (resident, in_files) = (pages.next()??, pages.next()??);
-        let bytes = resident.saturating_sub(in_files) * PAGE_BYTES as u64;
-        Some((bytes, Pid::from_raw(pid.parse().ok()?)?))
-    };
+/// A process, and the memory that killing it would free.
+struct Process {
+    pid: Pid,
+    anonymous_bytes: u64,
+    /// How far its table of descriptors has grown past the usual size.
+    extra_descriptors: u64,
+    /// An estimate of what the kernel holds for those descriptors.
+    kernel_bytes: u64,
+}
+
+impl Process {
+    fn read(pid: &str) -> Option<Self> {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        Some(Self {
+            pid: Pid::from_raw(pid.parse().ok()?)?,
+            anonymous_bytes: field(&status, "RssAnon:")? << 10,
+            extra_descriptors: field(&status, "FDSize:")?.saturating_sub(USUAL_DESCRIPTORS),
+            kernel_bytes: 0,
+        })
+    }
+
+    fn bytes(&self) -> u64 {
+        self.anonymous_bytes + self.kernel_bytes
+    }
+}
+
+fn processes(cgroup: &Path) -> Vec<Process> {
     let members = fs::read_to_string(cgroup.join("cgroup.procs")).unwrap_or_default();
-    members.lines().filter_map(sized).filter(|(bytes, _)| *bytes > 0).collect()
+    members.lines().filter_map(Process::read).collect()
+}
+
+/// The kernel counts sockets, pipes and their buffers only for all commands together. This divides
+/// that memory among the processes that have many descriptors, in proportion to their numbers.
+fn attribute_kernel_memory(commands: &mut [Vec<Process>]) {
+    let stat = fs::read_to_string(format!("{COMMANDS}/memory.stat")).unwrap_or_default();
+    let bytes = |name| field(&stat, name).unwrap_or(0);
+    let unrelated = bytes("slab_reclaimable") + bytes("pagetables") + bytes("kernel_stack");
+    let held = bytes("sock") + bytes("kernel").saturating_sub(unrelated);
+    let descriptors: u64 = commands.iter().flatten().map(|it| it.extra_descriptors).sum();
+    for process in commands.iter_mut().flatten() {
+        process.kernel_bytes = held * process.extra_descriptors / descriptors.max(1);
+    }
 }

@@ -14,6 +14,20 @@ while True: time.sleep(1)' 2>/dev/null & done | cat"#;
 const FORK_BOMB: &str = r#"(setsid perl -e '
 while (1) { defined fork or close STDOUT, select undef, undef, undef, 0.2 }' 2>/dev/null &) | cat"#;
 
+/// Fills loopback connections that nobody reads until it is killed. It stays smaller than the server,
+/// since its memory is all the kernel's. The file takes half of the memory, to shorten the test.
+const UNREAD_SOCKETS: &str = r#"head -c 80M /dev/zero >/dev/shm/ballast; ulimit -n 65536
+python3 -c '
+import socket
+listener, data = socket.create_server(("127.0.0.1", 1998)), bytes(1 << 20)
+while True:
+    client = socket.socket()
+    client.connect(("127.0.0.1", 1998))
+    for end in client, listener.accept()[0]:
+        end.send(data, socket.MSG_DONTWAIT)
+        end.detach()'
+test $? = 137"#;
+
 /// Checks that commands run in `vole`, also after a suspend and in a fork, and that nothing crashed.
 async fn assert_reachable(lab: &Lab) {
     let client = lab.client(0);
@@ -48,6 +62,11 @@ async fn many_small_programs_that_need_too_much_memory_leave_a_machine_reachable
 #[tokio::test]
 async fn a_fork_bomb_leaves_a_machine_reachable() {
     survives(FORK_BOMB).await;
+}
+
+#[tokio::test]
+async fn unread_sockets_leave_a_machine_reachable() {
+    survives(UNREAD_SOCKETS).await;
 }
 
 #[tokio::test]
