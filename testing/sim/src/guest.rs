@@ -1,4 +1,5 @@
-//! A guest that uses the real memory and disks, tells the oracle all it does, and can crash or hang.
+//! A guest that uses the real memory and disks, tells the oracle all it does, and can crash or
+//! hang.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};

@@ -1,5 +1,5 @@
-//! Whole fleets of the shipping [`roost_node::Node`], with its real fence, chunks, gossip and bucket
-//! budget, on one thread in virtual time. A seed decides everything, and replays exactly.
+//! Whole fleets of the shipping [`roost_node::Node`], with its real fence, chunks, gossip and
+//! bucket budget, on one thread in virtual time. A seed decides everything, and replays exactly.
 //!
 //! ```text
 //! workload ─► client ─► ingress ─► Node ─► guest          the nemesis injects faults anywhere;

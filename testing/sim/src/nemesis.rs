@@ -48,8 +48,8 @@ enum FaultKind {
 }
 
 impl Nemesis {
-    /// Leaves out some kinds of fault and stresses others. One seed in ten has only planned changes,
-    /// under which nothing may be refused.
+    /// Leaves out some kinds of fault and stresses others. One seed in ten has only planned
+    /// changes, under which nothing may be refused.
     pub fn draw(chance: &Chance) -> Self {
         let unplanned = [
             (FaultKind::Kill, 4),

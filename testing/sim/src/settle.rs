@@ -12,7 +12,8 @@ use crate::world::World;
 
 /// How long calls that were under way may still have effect, and faults still be felt.
 const AFTERMATH: Duration = Duration::from_secs(12);
-/// A machine that no replica has heard of is found by an index scan, which comes every 30 s at the most.
+/// A machine that no replica has heard of is found by an index scan, which comes every 30 s at the
+/// most.
 const AGREE_WITHIN: Duration = Duration::from_secs(60);
 const COLLECT_WITHIN: Duration = Duration::from_secs(300);
 

@@ -54,7 +54,8 @@ impl Departures {
         Departure { incarnation: incarnation.into(), stage, tick }
     }
 
-    /// Takes a departure in, and says whether the incarnation has reached a later stage than was known.
+    /// Takes a departure in, and says whether the incarnation has reached a later stage than was
+    /// known.
     pub fn merge(&mut self, departure: Departure) -> bool {
         let incarnation = IncarnationId::from(departure.incarnation);
         let (known, told) =

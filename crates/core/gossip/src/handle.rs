@@ -56,8 +56,8 @@ impl Gossip {
         self.0.on_call(&request).await
     }
 
-    /// Contacts incarnations whose leases were found in the bucket. Those that were not known are dead
-    /// members until they have been heard from.
+    /// Contacts incarnations whose leases were found in the bucket. Those that were not known are
+    /// dead members until they have been heard from.
     pub fn introduce(&self, incarnations: &[Incarnation]) {
         self.0.step(|protocol, now| protocol.introduce(incarnations, now));
     }
@@ -147,7 +147,8 @@ impl Gossip {
         own.is_some_and(|own| protocol.members.live().all(|member| member.score(key) >= own))
     }
 
-    /// Whether this host is among the first `count` of [`Gossip::rank`] that are alive, `but` aside.
+    /// Whether this host is among the first `count` of [`Gossip::rank`] that are alive, `but`
+    /// aside.
     pub fn is_among_first(&self, key: &str, count: usize, but: IncarnationId) -> bool {
         let (protocol, key) = (self.0.read(), hash::text(key));
         let Some(own) = protocol.members.get(protocol.me.id) else { return false };
@@ -159,8 +160,8 @@ impl Gossip {
         rivals.filter(|member| member.score(key) < own).take(count).count() < count
     }
 
-    /// Sets the counts in this host's load report. A change in whether it takes machines spreads at once, and any other
-    /// at a slow, fixed rate.
+    /// Sets the counts in this host's load report. A change in whether it takes machines spreads at
+    /// once, and any other at a slow, fixed rate.
     pub fn set_summary(&self, summary: Summary) {
         self.0.step(|protocol, _| protocol.set_summary(summary));
     }
@@ -176,26 +177,26 @@ impl Gossip {
         self.0.read().is_awake(owner, name)
     }
 
-    /// Tells the fleet that the bucket showed this incarnation's lease revoked and run out. For this
-    /// host's own incarnation, that and all its rows have been sent by the time this returns.
+    /// Tells the fleet that the bucket showed this incarnation's lease revoked and run out. For
+    /// this host's own incarnation, that and all its rows have been sent by the time this returns.
     pub fn announce_ended(&self, incarnation: IncarnationId) {
         self.0.step(|protocol, now| protocol.announce(incarnation, Stage::Ended, now));
     }
 
-    /// Whether some host has said that the incarnation has ended, or is retired. This is a hint for routing:
-    /// whoever takes one of its machines reads its lease first.
+    /// Whether some host has said that the incarnation has ended, or is retired. This is a hint for
+    /// routing: whoever takes one of its machines reads its lease first.
     pub fn has_ended(&self, incarnation: IncarnationId) -> bool {
         self.0.read().departures.get(incarnation).is_some()
     }
 
-    /// Tells the fleet that this incarnation's lease is deleted: every host drops the member and its rows,
-    /// and never takes them again.
+    /// Tells the fleet that this incarnation's lease is deleted: every host drops the member and
+    /// its rows, and never takes them again.
     pub fn retire(&self, incarnation: IncarnationId) {
         self.0.step(|protocol, now| protocol.announce(incarnation, Stage::Retired, now));
     }
 
-    /// Takes the next key that gossip cannot settle. The caller should look it up in the bucket, and
-    /// publish what is there. A key is in doubt if no row has come for some seconds after
+    /// Takes the next key that gossip cannot settle. The caller should look it up in the bucket,
+    /// and publish what is there. A key is in doubt if no row has come for some seconds after
     ///
     /// - its row left with a retired author, perhaps unseen by the host that retired the author;
     /// - a hint was learned whose owner has ended since;
@@ -210,7 +211,8 @@ impl Gossip {
         })
     }
 
-    /// Every incarnation that is a member here or has written anything. Each stays until it is retired.
+    /// Every incarnation that is a member here or has written anything. Each stays until it is
+    /// retired.
     pub fn authors(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();
         let members = protocol.members.all().map(|member| member.incarnation.id);
@@ -236,8 +238,8 @@ impl Gossip {
         }
     }
 
-    /// Keeps a row that was heard in an answer or read from the bucket as a *hint*: it is seen on this
-    /// host alone, until gossip brings it.
+    /// Keeps a row that was heard in an answer or read from the bucket as a *hint*: it is seen on
+    /// this host alone, until gossip brings it.
     pub fn learn(&self, row: Row) {
         self.0.step(|protocol, now| protocol.replica.learn(row, now));
     }
@@ -273,8 +275,8 @@ impl Gossip {
         replica.rows_by(me, is_anothers).chain(unsent.cloned()).collect()
     }
 
-    /// The rows of `author` that arrived after a gap in its entries. Such rows are not passed on, so
-    /// if the author has ended, this may be the only host that has them.
+    /// The rows of `author` that arrived after a gap in its entries. Such rows are not passed on,
+    /// so if the author has ended, this may be the only host that has them.
     pub fn rows_after_gap(&self, author: IncarnationId) -> Vec<Row> {
         self.0.read().replica.rows_after_gap(author)
     }

@@ -10,9 +10,9 @@
 //! show the same replica, in whatever order and however often the rows arrived. A deletion is a
 //! tombstone, which is a row whose value is `Gone`.
 //!
-//! The incarnation that publishes a row is its *author*, and numbers its entries from 1. A host keeps
-//! a *version vector*, which says for each author up to which entry it has received everything. Two
-//! hosts compare their vectors to find what one of them lacks.
+//! The incarnation that publishes a row is its *author*, and numbers its entries from 1. A host
+//! keeps a *version vector*, which says for each author up to which entry it has received
+//! everything. Two hosts compare their vectors to find what one of them lacks.
 //!
 //! # Modules
 //!

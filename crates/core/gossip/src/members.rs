@@ -62,7 +62,8 @@ pub struct MemberState {
 
 impl MemberState {
     /// The member's rendezvous score for a key. The member with the lowest should act on the key.
-    /// Only the host's name is hashed, so a host that restarts is given the keys that it has cached.
+    /// Only the host's name is hashed, so a host that restarts is given the keys that it has
+    /// cached.
     pub fn score(&self, key_hash: u64) -> (u64, IncarnationId) {
         (hash::pair(self.name_hash, key_hash), self.incarnation.id)
     }

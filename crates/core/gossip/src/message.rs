@@ -12,8 +12,8 @@ use crate::swim::MemberUpdate;
 /// What a datagram's contents may take, leaving room for the fields around them.
 pub const PAYLOAD_BYTES: usize = MAX_DATAGRAM_BYTES - 50;
 
-/// Numbers one author's entries, from 1. A host's *version* of an author is the number up to which it
-/// has received every entry. Its versions of all authors are its version vector.
+/// Numbers one author's entries, from 1. A host's *version* of an author is the number up to which
+/// it has received every entry. Its versions of all authors are its version vector.
 pub type Seq = u64;
 
 /// An incarnation's id in eight bytes: as a varint, a random number takes nine or ten.
@@ -51,8 +51,8 @@ pub enum Message {
     Swim(Bytes),
     /// Entries that a relay passes on, or that were asked for.
     Deltas(Vec<Delta>),
-    /// New entries from their author, which has divided the fleet into so many `groups`. The receiver
-    /// passes them on to the rest of its own group.
+    /// New entries from their author, which has divided the fleet into so many `groups`. The
+    /// receiver passes them on to the rest of its own group.
     Relay { groups: u16, deltas: Vec<Delta> },
     /// Incarnations that are over. Fresh departures are passed on by whoever had not heard them.
     Departures { fresh: bool, departures: Vec<Departure> },
@@ -67,7 +67,8 @@ pub enum Message {
     DenseVersions { authors: u64, first: u32, versions: Vec<Seq> },
     /// Asks for ranges of authors' entries: after the first number, up to the second.
     Want(Vec<(Id, Seq, Seq)>),
-    /// Sums of the entries that the sender still holds of some authors. The receiver answers where it differs.
+    /// Sums of the entries that the sender still holds of some authors. The receiver answers where
+    /// it differs.
     Checksums(Vec<Checksum>),
     /// Lists the entries behind the checksums that differed.
     LiveEntries(Vec<LiveEntries>),
@@ -83,7 +84,8 @@ pub struct Digest {
     pub checksums: u64,
 }
 
-/// A delta of the CRDT: all of an author's entries in `after + 1 ..= after + span` that nothing has superseded.
+/// A delta of the CRDT: all of an author's entries in `after + 1 ..= after + span` that nothing has
+/// superseded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delta {
     pub author: Id,

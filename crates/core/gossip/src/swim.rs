@@ -1,4 +1,5 @@
-//! Runs foca's SWIM without I/O: its timers are kept here, and its effects are handed to the caller.
+//! Runs foca's SWIM without I/O: its timers are kept here, and its effects are handed to the
+//! caller.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -242,7 +243,8 @@ impl Swim {
     }
 }
 
-/// Logs an error. Foca recovers by itself from every error that a timer or a well-formed call can meet.
+/// Logs an error. Foca recovers by itself from every error that a timer or a well-formed call can
+/// meet.
 fn note(outcome: Result<(), foca::Error>) {
     if let Err(error) = outcome {
         tracing::debug!(%error, "SWIM skipped a step");

@@ -13,7 +13,8 @@ use crate::executor::ProcessId;
 /// Within how long a request reaches the guest, and a call is answered.
 pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
 
-/// With this many calls waiting for one machine, each of which may need a commit, some may be refused.
+/// With this many calls waiting for one machine, each of which may need a commit, some may be
+/// refused.
 const OVERLOAD_CALLS: usize = 32;
 /// A try at a birth keeps its name busy for many more round trips than a commit does.
 const BIRTH_WEIGHT: usize = 6;

@@ -232,7 +232,8 @@ impl Oracle {
         })
     }
 
-    /// Notes that `host` is about to be told to take no machines, or has been told to take them again.
+    /// Notes that `host` is about to be told to take no machines, or has been told to take them
+    /// again.
     pub(crate) fn set_unwilling(&mut self, host: ProcessId, is_unwilling: bool) {
         self.ledger.unwilling.insert(host, if is_unwilling { Duration::MAX } else { self.now() });
     }

@@ -62,7 +62,8 @@ fn a_host_that_cannot_flush_stops_answering_within_a_minute() {
 fn a_guest_that_is_copied_slowly_is_not_taken_for_hung() {
     scenario(hosts(2), async |world| {
         let name = &populate(world, "m", 1, 1000).await[0];
-        // It has written two pages at the least, which takes longer than an idle guest has to pause.
+        // It has written two pages at the least, which takes longer than an idle guest has to
+        // pause.
         world.guests()[0].slow_captures(seconds(3));
         assert!(world.until(seconds(30), || world.guests().is_empty()).await);
         assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(1)));

@@ -1,4 +1,5 @@
-//! Fleets too large for every host to react to every loss. `examples/mass_failure.rs` has the full size.
+//! Fleets too large for every host to react to every loss. `examples/mass_failure.rs` has the full
+//! size.
 
 use std::sync::Arc;
 
@@ -51,8 +52,9 @@ fn one_request_at_any_host_starts_the_term_of_a_lost_one() {
     });
 }
 
-/// Each new incarnation has a dead one's address. When requests were sent there again and again, and every
-/// host took itself for one of a small fleet, the calls kept new leases from being renewed.
+/// Each new incarnation has a dead one's address. When requests were sent there again and again,
+/// and every host took itself for one of a small fleet, the calls kept new leases from being
+/// renewed.
 #[test]
 fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls() {
     const HOSTS: u64 = 64;
@@ -61,7 +63,8 @@ fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls
         let (_swamped, before) = (world.trouble(Trouble::Shortage), world.now());
         let calls_before = world.oracle().counted("calls on leases");
         restart_all(world);
-        // A host takes no request until its four calls to the bucket, of up to 60 ms each, are over.
+        // A host takes no request until its four calls to the bucket, of up to 60 ms each, are
+        // over.
         let hosts = world.hosts();
         let have_started = || hosts.iter().all(|host| host.node().is_some());
         assert!(world.until(seconds(1) / 4, have_started).await);
@@ -121,7 +124,8 @@ fn a_wiped_fleet_lists_its_machines_from_shard_snapshots_and_none_that_was_delet
         count(world, &names[0]).await.expect("nothing is wrong yet");
         world.call(fork.of(&names[0])).await.expect("nothing is wrong yet");
         world.pass_ms(35_000).await;
-        // These come too late for the shard snapshots. The first has a fork, which keeps its intent record.
+        // These come too late for the shard snapshots. The first has a fork, which keeps its intent
+        // record.
         for name in &names[..20] {
             world.call(Ask::Delete.of(name)).await.expect("nothing is wrong yet");
         }

@@ -1,4 +1,5 @@
-//! Listings and gossip are only hints about a lease. A takeover rests on the taker's own read of it.
+//! Listings and gossip are only hints about a lease. A takeover rests on the taker's own read of
+//! it.
 
 use roost_node::HostStatus;
 use roost_sim::Trouble;

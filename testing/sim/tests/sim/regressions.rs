@@ -382,7 +382,8 @@ fn a_try_at_a_checkpoint_that_a_later_one_has_overtaken_does_nothing() {
     });
 }
 
-/// The first try goes to the host that should rescue the machine, which gets it only by a later move.
+/// The first try goes to the host that should rescue the machine, which gets it only by a later
+/// move.
 #[test]
 fn a_try_at_a_checkpoint_does_nothing_at_a_host_that_gets_the_machine_later() {
     scenario_times(20, hosts(3), async |world| {
@@ -426,7 +427,8 @@ fn no_request_goes_round_by_a_host_that_has_left() {
     });
 }
 
-/// The flush that was held up is as old as the outage, so a second must follow it before any answer.
+/// The flush that was held up is as old as the outage, so a second must follow it before any
+/// answer.
 #[test]
 fn a_machine_whose_flush_is_overdue_answers_as_soon_as_the_bucket_is_back() {
     scenario(Setup { hiccup_percent: 0, ..hosts(1) }, async |world| {

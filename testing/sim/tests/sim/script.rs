@@ -130,7 +130,8 @@ pub fn bucket(host: Option<&Host>, symptom: Symptom) -> BucketFault {
     BucketFault { process, percent: 100, spares_leases: false, symptom }
 }
 
-/// For `length`, asks every machine through every one of `entries` each second. Returns the outcomes.
+/// For `length`, asks every machine through every one of `entries` each second. Returns the
+/// outcomes.
 pub async fn traffic(
     world: &World,
     entries: &[Arc<Host>],

@@ -1,9 +1,9 @@
 //! Anti-entropy: fetches what the push missed.
 //!
-//! In each round a host sends its digest to a random peer. If they agree, that is all. Otherwise the
-//! peer answers with the members and departures that may be missing, with its version vector, from
-//! which the host works out what to ask for, and with checksums of the entries that it still holds.
-//! Every answer is bounded.
+//! In each round a host sends its digest to a random peer. If they agree, that is all. Otherwise
+//! the peer answers with the members and departures that may be missing, with its version vector,
+//! from which the host works out what to ask for, and with checksums of the entries that it still
+//! holds. Every answer is bounded.
 //!
 //! That takes four datagrams in a row, and under heavy loss most rounds fail. So once a host has
 //! found entries to be missing, it asks for them at the start of each later round, which takes two.
@@ -71,7 +71,8 @@ impl Protocol {
     }
 
     /// Whether every member is alive or has ended. If one is out of reach, it may have written rows
-    /// that no peer on this side of the partition has, and agreeing with such a peer proves nothing.
+    /// that no peer on this side of the partition has, and agreeing with such a peer proves
+    /// nothing.
     fn hears_everyone(&self) -> bool {
         let has_ended = |incarnation| self.departures.get(incarnation).is_some();
         self.members

@@ -14,7 +14,8 @@ use crate::tuning::{CONTACTS_PER_ROUND, DEAD_MEMBER_RETENTION, DIRECT_FANOUT, FI
 
 impl Protocol {
     pub(super) fn on_swim(&mut self, from: IncarnationId, packet: &[u8], now: Instant) {
-        // An incarnation that has ended gets no answer. If it were told that it is down, it would rejoin.
+        // An incarnation that has ended gets no answer. If it were told that it is down, it would
+        // rejoin.
         if self.departures.get(from).is_none() && !self.swim.on_packet(packet, now) {
             self.skipped += 1;
         }
@@ -61,8 +62,8 @@ impl Protocol {
         }
     }
 
-    /// Runs once a round. It picks up SWIM's suspicions, contacts some dead members in case they are
-    /// back, and forgets those that have long been dead.
+    /// Runs once a round. It picks up SWIM's suspicions, contacts some dead members in case they
+    /// are back, and forgets those that have long been dead.
     pub(super) fn review_members(&mut self, now: Instant) {
         let differs =
             |(incarnation, status): &(&Incarnation, Status)| match self.members.get(incarnation.id)
@@ -149,7 +150,8 @@ impl Protocol {
             Vec::new()
         };
         self.on_departures(vec![self.departures.stamp(incarnation, stage)], true, now);
-        // A retired author's entries are no longer sent, so this host publishes its Gone rows again.
+        // A retired author's entries are no longer sent, so this host publishes its Gone rows
+        // again.
         for row in gone {
             self.publish(row, now);
         }

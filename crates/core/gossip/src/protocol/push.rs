@@ -3,7 +3,8 @@
 //! The author hashes the other hosts into groups, and sends to one host in each. That host gathers
 //! what it is given and relays it to the rest of its group. So an entry takes at most two hops,
 //! reaches each host once, and shares its datagrams with other authors' entries. A large fleet has
-//! about √n groups. A small one has more groups than hosts, so most hosts hear from the author itself.
+//! about √n groups. A small one has more groups than hosts, so most hosts hear from the author
+//! itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -76,8 +77,8 @@ impl Outbox {
 
 /// Into how many groups an author divides a fleet of so many `hosts`. About √n groups cost the
 /// fewest datagrams. But a relay is one more hop and one more host that can fail, so there are more
-/// groups while the author can afford them. The count is a power of two, so that authors whose views
-/// differ a little still divide the fleet alike.
+/// groups while the author can afford them. The count is a power of two, so that authors whose
+/// views differ a little still divide the fleet alike.
 fn group_count(hosts: usize) -> usize {
     (hosts.isqrt() * 3 / 4).max(DIRECT_FANOUT.pow(2) / hosts).next_power_of_two()
 }
@@ -161,7 +162,8 @@ impl Protocol {
         }
     }
 
-    /// Sends all that this incarnation has written, regardless of the rate limit, because it is ending.
+    /// Sends all that this incarnation has written, regardless of the rate limit, because it is
+    /// ending.
     pub(super) fn flush_all(&mut self, now: Instant) {
         if !self.departures.is_retired(self.me.id) {
             self.push_entries(usize::MAX, now);
@@ -247,8 +249,8 @@ impl Protocol {
         self.outbox.next_relay = now + self.push_interval() / 2;
     }
 
-    /// Sends departures to random peers, which pass them on. Relays are not used, because a relay may
-    /// be among the hosts that have just died, and many hosts find the same departure at once.
+    /// Sends departures to random peers, which pass them on. Relays are not used, because a relay
+    /// may be among the hosts that have just died, and many hosts find the same departure at once.
     pub(super) fn push_departures(&mut self, now: Instant) {
         let targets = self.random_peers(DEPARTURE_FANOUT);
         for departures in batches(std::mem::take(&mut self.outbox.departures)) {

@@ -1,5 +1,5 @@
-//! The replica, which is a CRDT: a last-write-wins map from keys to rows, with a version vector that
-//! says how far each author's entries have been received. `Replica::merge` is its merge.
+//! The replica, which is a CRDT: a last-write-wins map from keys to rows, with a version vector
+//! that says how far each author's entries have been received. `Replica::merge` is its merge.
 //!
 //! A row that loses is dropped at once and for good, whoever wrote it. The version vector remembers
 //! that the row was seen, so no peer can hand it back, and that is what lets Gone rows expire.
@@ -94,7 +94,8 @@ impl Replica {
         rows
     }
 
-    /// The rows that `author` has sent whose [`StoredRow::outline`] is `wanted`, and that nothing here supersedes.
+    /// The rows that `author` has sent whose [`StoredRow::outline`] is `wanted`, and that nothing
+    /// here supersedes.
     pub fn rows_by(
         &self,
         author: IncarnationId,
@@ -241,12 +242,13 @@ impl Replica {
         stream.version
     }
 
-    /// The CRDT's merge: keeps whichever is the later of an author's row and the table's. The order is
-    /// total, and the same on every host at every time. Otherwise two hosts could each drop the row
-    /// that the other kept.
+    /// The CRDT's merge: keeps whichever is the later of an author's row and the table's. The order
+    /// is total, and the same on every host at every time. Otherwise two hosts could each drop the
+    /// row that the other kept.
     fn merge(&mut self, row: Row, reissue: Reissue, author: IncarnationId, seq: Seq, now: Instant) {
         let (key, stamp, is_gone) = (row.key.clone(), row.stamp, row.value == Value::Gone);
-        // Between equals the owner's copy stands, because its load reports name machines by its entries.
+        // Between equals the owner's copy stands, because its load reports name machines by its
+        // entries.
         let order =
             |it: StoredRow| (it.stamp(), it.reissue(), it.is_by_owner(), it.author(), it.seq());
         let by_owner = is_owned_by(&row.value, author);
@@ -337,8 +339,9 @@ impl Replica {
         None
     }
 
-    /// Takes the next key whose hint gossip has not replaced and perhaps never will. Either the hint
-    /// is known to be superseded, or its owner `has_ended` and may have died with a row unsent.
+    /// Takes the next key whose hint gossip has not replaced and perhaps never will. Either the
+    /// hint is known to be superseded, or its owner `has_ended` and may have died with a row
+    /// unsent.
     pub fn take_stale_hint(
         &mut self,
         has_ended: impl Fn(IncarnationId) -> bool,
@@ -376,8 +379,9 @@ impl Replica {
 
     /// Drops superseded entries, old hints, and the Gone rows first seen before `horizon`.
     pub fn sweep(&mut self, horizon: Instant, now: Instant) {
-        // The row that superseded an entry is given time to arrive, which spares a lookup. A host that
-        // is just back waits less and keeps no hint, as it may have missed too many to look up.
+        // The row that superseded an entry is given time to arrive, which spares a lookup. A host
+        // that is just back waits less and keeps no hint, as it may have missed too many to look
+        // up.
         let is_just_back = now < self.just_back_until;
         let grace = if is_just_back { SETTLING_TIME } else { LATE_ROW_TIMEOUT };
         let is_due = |since: Instant| {
@@ -390,7 +394,8 @@ impl Replica {
                 Some(Item::Row(index)) => {
                     let row = self.table.at(index).row();
                     self.drop_row(&row.key);
-                    // A token that stayed in view would be accepted, though it has most likely been revoked.
+                    // A token that stayed in view would be accepted, though it has most likely been
+                    // revoked.
                     let may_stay = !is_just_back && row.key.kind != Kind::Token;
                     if may_stay && !self.local.contains_key(&row.key) {
                         self.set_hint(row, true, now);

@@ -22,8 +22,8 @@ pub enum Item {
 }
 
 impl Item {
-    /// Whether checksums cover it. Load reports replace each other, and each host expires Gone rows in its
-    /// own time.
+    /// Whether checksums cover it. Load reports replace each other, and each host expires Gone rows
+    /// in its own time.
     pub fn is_checksummed(self) -> bool {
         matches!(self, Self::Row(_) | Self::Unreadable)
     }

@@ -1,7 +1,7 @@
 //! The winning row of each key, kept small: every host holds one for every machine in the fleet.
 //!
-//! A row is its name and about a dozen bytes in an arena. The rest of it is a shape, which it shares.
-//! The indexes hold only its place in the arena, and read its key there.
+//! A row is its name and about a dozen bytes in an arena. The rest of it is a shape, which it
+//! shares. The indexes hold only its place in the arena, and read its key there.
 
 use std::mem::take;
 
@@ -15,7 +15,8 @@ use super::shapes::{Shape, ShapeId, Shapes};
 use super::sorted::Sorted;
 use crate::message::Seq;
 
-/// A hash table that grows reads all its rows while requests wait, so there are this many small ones.
+/// A hash table that grows reads all its rows while requests wait, so there are this many small
+/// ones.
 const HASH_TABLES: usize = 64;
 /// Two names, and every number at its largest.
 const MAX_RECORD_BYTES: usize = 192;

@@ -313,7 +313,8 @@ async fn a_machine_stays_listed_while_its_next_row_is_behind_a_partition() {
     withhold(&world, &[3], |_, _| false);
     world.host(0).take([1], 1);
     world.env.sleep(secs(2)).await;
-    // Host 2 hears that its row is superseded, and host 3, which never had it, that it need not ask.
+    // Host 2 hears that its row is superseded, and host 3, which never had it, that it need not
+    // ask.
     withhold(&world, &[2, 3], |from, to| from + to == 5);
     world.host(1).take([1], 2);
     world.env.sleep(secs(10)).await;

@@ -46,10 +46,11 @@ pub(super) async fn run(local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler
 
 /// Fills the replica from the bucket, for a host that `started` and found no peer to copy it from.
 ///
-/// The host reads its own shards, and gossip brings it the others. But a peer may be slow or dead, so
-/// the host also looks up what is still missing from the shards for which it ranks high. In a fleet
-/// of up to [`REBUILDERS_PER_SHARD`] hosts those are all the shards, and the replica is then complete.
-/// Whatever is left over comes with later scans, and a request meanwhile looks its own machine up.
+/// The host reads its own shards, and gossip brings it the others. But a peer may be slow or dead,
+/// so the host also looks up what is still missing from the shards for which it ranks high. In a
+/// fleet of up to [`REBUILDERS_PER_SHARD`] hosts those are all the shards, and the replica is then
+/// complete. Whatever is left over comes with later scans, and a request meanwhile looks its own
+/// machine up.
 pub(super) async fn rebuild(
     local: &LocalIncarnation,
     reconciler: &Reconciler,
@@ -124,7 +125,8 @@ impl Scanner<'_> {
         let intents = local.fence.intents(&shards, Class::Background).await?;
         reconciler.collector.retain(&intents);
 
-        // Lookups are queued even if the snapshots cannot be read, as the slower way to the same rows.
+        // Lookups are queued even if the snapshots cannot be read, as the slower way to the same
+        // rows.
         let restored = snapshots::restore(local, &intents).await;
         let doubtful = unexplained(local, &intents).into_iter();
         reconciler.enqueue(doubtful.filter(|intent| !reconciler.collector.is_pinned(intent)));
@@ -138,8 +140,9 @@ impl Scanner<'_> {
     }
 
     /// Queues the volumes and tokens that have a row and no intent record, and collects expired
-    /// tokens. Machines need no such check: only its owner deletes one, and if that host dies before
-    /// it has told anyone, rescue finds the row. But any host may delete a volume or a token.
+    /// tokens. Machines need no such check: only its owner deletes one, and if that host dies
+    /// before it has told anyone, rescue finds the row. But any host may delete a volume or a
+    /// token.
     async fn walk_replica(&mut self, shards: &BTreeSet<Shard>, intents: &[Intent]) {
         let local = self.local;
         let row_count = local.gossip().stats().rows as u32;

@@ -1,8 +1,9 @@
 //! Keeps what this host believes about the fleet in step with the bucket.
 //!
 //! Gossip loses things. A host can die between a commit and telling anyone, and a whole fleet can
-//! lose every replica at once. The `reconciler` repairs all such losses in one way: it reads the end
-//! of a log and publishes the row. It has one queue and one rate limit, and three sources feed it:
+//! lose every replica at once. The `reconciler` repairs all such losses in one way: it reads the
+//! end of a log and publishes the row. It has one queue and one rate limit, and three sources feed
+//! it:
 //!
 //! | source | queues |
 //! | --- | --- |
@@ -12,7 +13,7 @@
 //!
 //! | neighbour | does |
 //! | --- | --- |
-//! | `discovery` | tells gossip of the leases in the bucket, and removes those that have ended |
+//! | `discovery` | derives membership from the leases in the bucket, and removes ended leases |
 //! | `rescue` | finds owners for the machines of dead hosts |
 //! | `garbage` | collects what deleted machines, volumes and tokens leave in the bucket |
 //! | `snapshots` | saves the rows of a shard as one object, so that a rebuild needs few lookups |

@@ -46,7 +46,8 @@ struct Queue {
 
 /// Reads rows from the bucket again, at a limited rate.
 ///
-/// A lookup that fails is not repeated. Its source finds the row again, or the next index scan does.
+/// A lookup that fails is not repeated. Its source finds the row again, or the next index scan
+/// does.
 pub(super) struct Reconciler {
     local: Arc<LocalIncarnation>,
     queue: Mutex<Queue>,
@@ -98,7 +99,8 @@ impl Reconciler {
         lookups.boxed().for_each_concurrent(LOOKUPS_AT_ONCE, serve).await;
     }
 
-    /// Waits until this host may next do lookups, and queues the rows that gossip has come to doubt.
+    /// Waits until this host may next do lookups, and queues the rows that gossip has come to
+    /// doubt.
     async fn await_round(&self) {
         let local = &self.local;
         loop {

@@ -1,7 +1,7 @@
 //! Finds owners for the machines of dead hosts, and live authors for their other rows.
 //!
-//! A machine that is asked for does not wait for this: the request takes it over at once. Either way
-//! only ownership moves, and no memory or disk is read.
+//! A machine that is asked for does not wait for this: the request takes it over at once. Either
+//! way only ownership moves, and no memory or disk is read.
 
 use std::sync::Arc;
 

@@ -62,10 +62,11 @@ pub(super) struct SavedSnapshots(BTreeMap<Shard, (Digest, ETag)>);
 
 impl SavedSnapshots {
     /// Brings the snapshots of `shards` up to date, and deletes those that would have too few rows.
-    /// `intents` are sorted, and are all that those shards have. The next scan makes up for a failure.
+    /// `intents` are sorted, and are all that those shards have. The next scan makes up for a
+    /// failure.
     ///
-    /// A row has its machine's settings, which must not outlast the machine. So this goes by what the
-    /// bucket lists: another host may have left a snapshot behind, or overwritten one late.
+    /// A row has its machine's settings, which must not outlast the machine. So this goes by what
+    /// the bucket lists: another host may have left a snapshot behind, or overwritten one late.
     pub async fn save(
         &mut self,
         local: &LocalIncarnation,

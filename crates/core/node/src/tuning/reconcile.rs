@@ -72,7 +72,8 @@ pub const LEASE_LISTING_INTERVAL: Duration = Duration::from_secs(15);
 pub const MEETING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every host lists every lease, so a large fleet spaces its listings out to keep to this rate.
 pub const LEASES_LISTED_PER_S: usize = 100;
-/// How many unknown leases are read after one listing. A few lead into gossip, which knows the rest.
+/// How many unknown leases are read after one listing. A few lead into gossip, which knows the
+/// rest.
 pub const LEASE_READS_AT_ONCE: usize = 12;
 /// How long an ended lease stays in the bucket, and so its host among those that the API lists.
 pub const ENDED_LEASE_RETENTION: Duration = Duration::from_secs(60);

@@ -161,7 +161,7 @@ async fn a_revocation_whose_host_died_before_telling_anyone_still_spreads() {
     hold.release().await;
     for client in [lab.client(0), lab.client(1)] {
         let is_refused = async || status_with(&client, &made.token, &visit("vole")).await == 401;
-        until("an audit has found the tombstone", is_refused).await;
+        until("an index scan has found the tombstone", is_refused).await;
     }
 }
 

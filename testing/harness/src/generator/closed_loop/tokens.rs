@@ -13,7 +13,7 @@ use crate::checker::Promise;
 const IDLE_TIMEOUT_MS: u64 = 500;
 /// Longer than a trial, so that a token is refused for its revocation and not for its age.
 const TOKEN_LIFE_S: u64 = 24 * 3600;
-/// Twice the longest gap between the audits that find a revocation which gossip lost.
+/// Twice the longest gap between the index scans that find a revocation which gossip lost.
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct TokenClient {
