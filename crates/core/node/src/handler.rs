@@ -74,6 +74,7 @@ pub(crate) async fn execute(
         Call::Command { name, command, if_epoch, life, attempt } => {
             let last = attempt.and_then(|attempt| attempt.last_epoch);
             local
+                .machines
                 .send_command(
                     &name,
                     command,
@@ -93,7 +94,7 @@ pub(crate) async fn execute(
         }
         Call::Drain(draining) => {
             local.machines.set_draining(draining);
-            local.advertise();
+            local.machines.advertise();
             Ok(Answer::Done)
         }
         Call::Vacancy => Ok(Answer::Vacancy(local.machines.vacancy())),

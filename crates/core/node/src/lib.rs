@@ -1,21 +1,56 @@
-//! A host's decisions. Its clock, network, bucket and guests are parameters, so this very code runs
-//! both in `roost host` and under the simulator.
+//! Everything that a host decides. Its clock, network, bucket and guests are parameters ([`Parts`]),
+//! so this same code runs in `roost host` and under the simulator.
 //!
-//! | module | decides |
+//! Gossip says where to look, hashing says who should try, and the bucket says who won.
+//!
+//! # Where things happen
+//!
+//! **A wake.** A request enters at any host, through [`Node::dispatch`]. `routing/router.rs` finds
+//! the machine's owner in the replica and sends the request there. On the owner, [`Node::admit`]
+//! (`machine/dispatch.rs`) finds no running guest and posts to the machine's actor. The actor waits
+//! in `admission/wake_queue.rs`, resumes the guest from its last commit in `machine/owner/wake.rs`,
+//! and gives the request a [`Permit`] to pass `machine/gate.rs`.
+//!
+//! **A failover.** The router holds requests for an owner that does not answer, and
+//! `liveness/failure_detector.rs` watches that owner's lease. Once the lease has been silent for a
+//! term, the watch ends it in the bucket and gossip spreads the news. The router then sends each
+//! request to the best host in the machine's `ranking`, where `machine/takeover.rs` confirms the
+//! lease's end and claims the machine's log in a higher epoch. That claim fences the old owner.
+//! Machines that no request asks for are taken over in the same way by `reconcile/rescue.rs`.
+//!
+//! **A garbage collection.** After each commit, `machine/log_writer` gives the objects that the
+//! machine no longer needs to the delete queue ([`roost_fence::gc`]). After a delete, `gc.rs`
+//! collects all that no fork has pinned. If a host dies midway, `reconcile/index_scan.rs` finds the
+//! intent record that was left, and `reconcile/garbage.rs` finishes. `background/shares.rs` releases
+//! what living machines kept for forks that are gone.
+//!
+//! # Modules
+//!
+//! Each uses only those below it.
+//!
+//! | module | is |
 //! | --- | --- |
-//! | `routing` | where a request should go, and what to do when that fails |
-//! | `admission` | which work an owner takes on, which must wait, and which it refuses |
-//! | `machine` | one machine's life on its owner: being acquired, waking, sleeping and committing |
-//! | `placement` | which host gets a new machine, and whether the fleet is full |
-//! | `failure_detector` | whether another host is dead, slow or cut off |
-//! | `api`, `console`, `create`, `damaged`, `images`, `profiles`, `tokens`, `volumes` | what the API's calls do |
-//! | `reconcile` | which rows to read from the bucket again, which orphans to rescue, what is garbage |
-//! | `background` | what else nobody is waiting for: draining, balance, raising the format |
+//! | `node` | the life of a host: taking a lease, rejoining, shutting down |
+//! | `background` | draining, leaving, balancing, and raising the fleet's format |
+//! | `reconcile` | keeping the replica in step with the bucket, and finding owners for orphans |
+//! | `api` | the API's calls, as methods of [`Node`] |
+//! | `routing` | getting a request or a command to its machine's owner |
+//! | `handler` | carrying out the calls that reach this host |
+//! | `local` | this host's incarnation, which holds the parts below for as long as its lease lasts |
+//! | `ranking` | which hosts should take a machine |
+//! | `machine` | a machine's life on its owner: create, takeover, wake, sleep, commit |
+//! | `admission` | which wakes and commits may go ahead when the host is overloaded |
+//! | `liveness` | whether another host is dead, slow or cut off |
+//! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
+//! | `calls` | the messages between hosts |
+//! | `host`, `tuning` | what a host is given, and its durations, limits and rates |
+//! | `rate_limit`, `recent` | the rate limiter, and a map whose entries expire |
 
 mod admission;
 mod api;
 mod background;
 mod calls;
+mod gc;
 mod handler;
 mod host;
 mod liveness;
@@ -34,11 +69,9 @@ pub use admission::{Admission, Credential};
 pub use api::images::ImageInfo;
 pub use api::tokens::TokenInfo;
 pub use api::volumes::VolumeInfo;
-pub use api::{
-    CheckpointInfo, Extras, HostInfo, HostStatus, MachineInfo, MachineState, Node, Target, Timeout,
-};
+pub use api::{Extras, HostInfo, HostStatus, MachineInfo, MachineState, Node, Target};
 pub use background::Unsaved;
-pub use calls::{Route, RouteError};
+pub use calls::{CheckpointInfo, Route, RouteError, Timeout};
 pub use host::{Config, Parts};
 pub use machine::{Permit, Wake};
 pub use rate_limit::RateLimit;

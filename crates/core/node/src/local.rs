@@ -5,9 +5,9 @@ use std::sync::Arc;
 use roost_fence::Fence;
 use roost_fence::lease::Lease;
 use roost_gossip::Gossip;
-use roost_types::{Code, Env, IncarnationId, Instant, Result};
+use roost_types::{Env, IncarnationId};
 
-use crate::calls::{LatestAttempts, Peers, RouteError};
+use crate::calls::{LatestAttempts, Peers};
 use crate::host::Host;
 use crate::liveness::{Backlog, FailureDetector, Membership};
 use crate::machine::Machines;
@@ -22,12 +22,12 @@ pub(crate) struct LocalIncarnation {
     pub fence: Fence,
     pub lease: Lease,
     pub peers: Peers,
-    pub replica: Replica,
+    pub replica: Arc<Replica>,
     pub membership: Arc<Membership>,
     pub detector: Arc<FailureDetector>,
     pub backlog: Backlog,
     pub attempts: LatestAttempts,
-    pub machines: Machines,
+    pub machines: Arc<Machines>,
 }
 
 impl LocalIncarnation {
@@ -39,28 +39,39 @@ impl LocalIncarnation {
         let fence = Fence::new(env.clone(), host.parts.bucket.clone());
         let membership =
             Arc::new(Membership::new(lease.incarnation().id, gossip.clone(), fence.clone()));
-        let local = Self {
-            replica: Replica::new(env.clone(), gossip.clone(), fence.clone()),
-            detector: FailureDetector::new(
-                env.clone(),
-                fence.clone(),
-                lease.clone(),
-                gossip.clone(),
-                membership.clone(),
-                peers.clone(),
-            ),
-            machines: Machines::new(&host.config, host.parts.driver.drivers(), on_probation),
-            backlog: Backlog::default(),
-            attempts: LatestAttempts::new(),
-            membership,
-            peers,
-            fence,
+        let replica = Arc::new(Replica::new(env.clone(), gossip.clone(), fence.clone()));
+        let detector = FailureDetector::new(
+            env.clone(),
+            fence.clone(),
+            lease.clone(),
+            gossip.clone(),
+            membership.clone(),
+            peers.clone(),
+        );
+        let machines = Arc::new(Machines::new(
+            host.clone(),
+            env.clone(),
+            fence.clone(),
+            lease.clone(),
+            replica.clone(),
+            detector.clone(),
+            on_probation,
+        ));
+        machines.advertise();
+        let (backlog, attempts) = (Backlog::default(), LatestAttempts::new());
+        Arc::new(Self {
             host,
             env,
+            fence,
             lease,
-        };
-        local.advertise();
-        Arc::new(local)
+            peers,
+            replica,
+            membership,
+            detector,
+            backlog,
+            attempts,
+            machines,
+        })
     }
 
     pub fn id(&self) -> IncarnationId {
@@ -84,30 +95,5 @@ impl LocalIncarnation {
     pub async fn end(&self) {
         self.env.cancel();
         self.machines.abandon().await;
-    }
-
-    /// Tells the fleet how full this host is.
-    pub fn advertise(&self) {
-        let summary = self.machines.summary();
-        metrics::gauge!("roost_slots").set(if summary.draining { 0 } else { summary.slots });
-        metrics::gauge!("roost_machines").set(summary.machines);
-        metrics::gauge!("roost_machines_running").set(summary.running);
-        self.gossip().set_summary(summary);
-    }
-
-    /// Sends a request back while the lease has lapsed, to wait at the host where it entered. If it
-    /// waited here and the lease then ended, that host could not know that it had had no effect.
-    pub fn check_lease(&self) -> Result<(), RouteError> {
-        if self.lease.is_live() {
-            return Ok(());
-        }
-        let host = &self.host.config.host;
-        let why = format!("host {host} cannot renew its lease; the bucket may be unreachable");
-        Err(RouteError::Later(Code::Unavailable.because(why)))
-    }
-
-    /// Waits out a lapse of the lease. Returns false if the lease ends, or `deadline` comes.
-    pub async fn await_lease(&self, deadline: Instant) -> bool {
-        self.env.timeout_at(deadline, self.lease.until_live()).await == Ok(true)
     }
 }

@@ -118,7 +118,7 @@ impl Node {
     /// Holds a request until its machine runs on this host, taking the machine over and waking it
     /// if need be.
     pub async fn admit(&self, name: &Name, admission: Admission) -> Result<Permit, RouteError> {
-        self.local().admit(name, admission).await
+        self.local().machines.admit(name, admission).await
     }
 
     /// Completes once this host has heard that the lease of `incarnation` has ended, and no sooner than a
@@ -169,7 +169,7 @@ async fn take_lease(
     let cell = watched.clone();
     let before_renewal = move || {
         if let Some(local) = cell.get().and_then(Weak::upgrade) {
-            local.advertise();
+            local.machines.advertise();
         }
     };
     let fence = Fence::new(parts.env.clone(), parts.bucket.clone());

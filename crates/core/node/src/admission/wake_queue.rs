@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roost_types::{Code, Env, Instant, Result};
 use tokio::sync::oneshot;
 
-use crate::RateLimit;
+use crate::rate_limit::RateLimit;
 use crate::tuning::admission::{
     BURST_QUEUE_LENGTH, EXEMPT_REQUESTS_PER_S_PER_PERMIT, QUEUE_SAMPLE_INTERVAL, SHEDDING_WINDOW,
     STANDING_QUEUE_SAMPLES, TARGET_WAIT,

@@ -4,9 +4,8 @@ use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, Instant, LogName, Result};
 
 use super::{Node, Target};
-use crate::calls::{Answer, Attempt, Call, Route, RouteError};
+use crate::calls::{Answer, Attempt, Call, Command, Report, Route, RouteError};
 use crate::handler::execute;
-use crate::machine::{Command, Report};
 use crate::routing::RoutedCall;
 use crate::tuning::api::LONGEST_UPLOAD;
 

@@ -9,7 +9,7 @@ use super::command::strange_answer;
 use super::profiles::Extras;
 use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
-use crate::machine::{Command, Create, Detail, Forked};
+use crate::calls::{Command, Create, Detail, Forked};
 use crate::tuning::api::PLACE_WITHIN;
 
 /// A new machine and, for a fork, the epoch that its parent was in.

@@ -13,6 +13,7 @@ use roost_types::{Code, Epoch, IncarnationId, Instant, Kind, LogName, Name, Resu
 
 use super::Node;
 use crate::calls::{Answer, Call};
+use crate::gc::collect_deleted;
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::tuning::routing::FAN_OUT;
@@ -57,7 +58,7 @@ async fn write_tombstone(
     let tombstone = log.delete_damaged(&remains, Class::Waiting).await?.map_err(|_| changed())?;
     tracing::warn!(log = %name, "deleted a damaged log");
     local.gossip().publish(tombstone.row(&name));
-    local.collect_deleted(name.clone(), remains.birth().position);
+    collect_deleted(&local.env, &local.fence, name.clone(), remains.birth().position);
     Ok(tombstone.epoch)
 }
 

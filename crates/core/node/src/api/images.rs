@@ -8,7 +8,8 @@ use roost_chunks::Manifest;
 use roost_fence::record::{Image, Record};
 use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings};
 
-use crate::machine::Forked;
+use crate::calls::Forked;
+use crate::gc::collect_deleted;
 use crate::replica::not_found;
 use crate::{Node, REQUEST_DEADLINE};
 
@@ -92,10 +93,9 @@ impl Node {
                 local.fence.delete_image(&log.name).await?.ok_or_else(|| not_found(&log))?;
             local.gossip().publish(tombstone.row(&log));
             if let roost_fence::record::State::Tombstone(tombstone) = tombstone.state {
-                tombstone
-                    .birth
-                    .into_iter()
-                    .for_each(|birth| local.collect_deleted(log.clone(), birth.position));
+                tombstone.birth.into_iter().for_each(|birth| {
+                    collect_deleted(&local.env, &local.fence, log.clone(), birth.position)
+                });
             }
             Ok(())
         };

@@ -2,24 +2,11 @@
 
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, LogName, Result};
-use serde::{Deserialize, Serialize};
 
 use super::command::strange_answer;
-use super::profiles::Timeout;
 use super::status::{MachineInfo, from_report};
 use super::{Node, Target};
-use crate::machine::{Command, Detail, Report};
-
-/// A checkpoint, as the API shows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointInfo {
-    /// What to restore or fork from.
-    pub id: String,
-    /// When it was made, by the bucket's clock.
-    pub created_unix_ms: u64,
-    /// The epoch that it was made in.
-    pub epoch: Epoch,
-}
+use crate::calls::{CheckpointInfo, Command, Detail, Report, Timeout};
 
 impl Node {
     /// Returns once the machine's guest runs.

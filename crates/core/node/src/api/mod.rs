@@ -31,9 +31,8 @@ use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
 pub use self::hosts::{HostInfo, HostStatus};
 use self::images::KnownImages;
-pub use self::machines::CheckpointInfo;
 use self::placement::Surveys;
-pub use self::profiles::{Extras, Timeout};
+pub use self::profiles::Extras;
 pub use self::status::{MachineInfo, MachineState};
 use self::tokens::TokenLookups;
 use crate::host::Host;

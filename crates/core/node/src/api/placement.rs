@@ -10,10 +10,9 @@ use roost_types::{
 };
 
 use super::Node;
-use crate::calls::{Answer, Call, RouteError};
+use crate::calls::{Answer, Call, Command, Create, Detail, Offer, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::machine::{Command, Create, Detail, Offer};
 use crate::ranking::has_room;
 use crate::tuning::api::{FULL_HOSTS_ASKED, PLACE_AGAIN_AFTER};
 use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
@@ -69,7 +68,11 @@ impl Node {
 
 fn out_of_reach(local: &LocalIncarnation) -> RouteError {
     let why = local.ranking().why_out_of_reach();
-    local.check_lease().err().unwrap_or_else(|| RouteError::Later(Code::Unavailable.because(why)))
+    local
+        .machines
+        .check_lease()
+        .err()
+        .unwrap_or_else(|| RouteError::Later(Code::Unavailable.because(why)))
 }
 
 impl Placement<'_> {

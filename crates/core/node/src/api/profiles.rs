@@ -1,7 +1,9 @@
 //! Giving a machine labels, an environment and a timeout.
 
 use roost_types::{Life, OnTimeout, Pairs, Ports, Profile, Purpose, Result, Settings};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+
+use crate::calls::Timeout;
 
 /// What a new machine is to have besides its settings. A fork keeps its parent's labels and
 /// environment unless told otherwise, and never its timeout.
@@ -42,7 +44,7 @@ impl Extras {
             created_unix_ms: now_unix_ms,
             labels: self.labels.as_ref().unwrap_or(&parent.labels).clone(),
             environment,
-            timeout_unix_ms: self.timeout_s.map(|seconds| after(now_unix_ms, seconds)),
+            timeout_unix_ms: self.timeout_s.and_then(|s| Timeout::In(s).apply(None, now_unix_ms)),
             on_timeout: self.on_timeout.unwrap_or(parent.on_timeout),
         };
         settings.sketch = profile.sketch();
@@ -53,29 +55,4 @@ impl Extras {
         settings.outbound = self.outbound.unwrap_or(settings.outbound);
         profile.validate().map(|()| profile)
     }
-}
-
-/// A change to a machine's timeout.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Timeout {
-    /// It has none any more.
-    Never,
-    /// It comes in this many seconds.
-    In(u32),
-    /// It comes in this many seconds, unless it was to come later.
-    InAtLeast(u32),
-}
-
-impl Timeout {
-    pub(crate) fn apply(self, old_unix_ms: Option<u64>, now_unix_ms: u64) -> Option<u64> {
-        match self {
-            Self::Never => None,
-            Self::In(seconds) => Some(after(now_unix_ms, seconds)),
-            Self::InAtLeast(seconds) => old_unix_ms.max(Some(after(now_unix_ms, seconds))),
-        }
-    }
-}
-
-fn after(unix_ms: u64, seconds: u32) -> u64 {
-    unix_ms + u64::from(seconds) * 1000
 }

@@ -11,10 +11,9 @@ use roost_types::{
 };
 
 use super::{Node, Target};
-use crate::calls::{Answer, Call};
+use crate::calls::{Answer, Call, Detail, Report};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::machine::{Detail, Report};
 use crate::replica::not_found;
 use crate::tuning::api::{PAGE_ROWS, STATUS_TIMEOUT};
 

@@ -13,6 +13,7 @@ use roost_fence::record::{Machine, Record, State, Token};
 use roost_store::Class;
 use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
 
+use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
 use crate::{Node, REQUEST_DEADLINE};
@@ -176,7 +177,7 @@ impl LocalIncarnation {
         drop(log.claim_for_deletion(&last, class).await?);
         let stamp = last.next();
         self.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
-        self.collect_deleted(log.name().clone(), birth.position);
+        collect_deleted(&self.env, &self.fence, log.name().clone(), birth.position);
         Ok(())
     }
 }

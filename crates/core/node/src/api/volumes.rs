@@ -5,24 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use roost_fence::claim::Contended;
-use roost_fence::gc::garbage;
-use roost_fence::index::{BirthOutcome, Intent};
-use roost_fence::log::{Fenced, Log, Tail, Writer};
-use roost_fence::record::{Holder, Machine, RequestId, State, Volume};
-use roost_fence::tuning::CLAIM_ATTEMPTS;
+use roost_fence::log::Fenced;
+use roost_fence::record::{RequestId, State, Volume};
 use roost_store::Class;
-use roost_types::{Code, Epoch, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
+use roost_types::{Code, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 
-use crate::calls::RouteError;
+use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::{name_taken, not_found};
 use crate::{Node, REQUEST_DEADLINE};
-
-/// How long a machine that has reserved a volume is given to be born, before a rival prevents that.
-const BIRTH_TAKES: Duration = Duration::from_millis(600);
 
 /// A volume, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,12 +94,6 @@ pub(crate) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
     super::status::machine_rows(gossip, None).filter_map(holding).collect()
 }
 
-impl From<Contended> for RouteError {
-    fn from(contended: Contended) -> Self {
-        Self::Later(contended.into())
-    }
-}
-
 impl LocalIncarnation {
     /// Refuses to act on a tail that may have been read after the caller gave up: the volume may
     /// have been through a whole life since. A write aimed before then can only be refused.
@@ -146,11 +132,11 @@ impl LocalIncarnation {
     async fn delete_volume(self: Arc<Self>, log: LogName, deadline: Instant) -> Result<()> {
         let log = self.fence.log(log);
         log.retry_claim(|| async {
-            let (tail, volume) = self.unattached(&log).await?;
+            let (tail, volume) = self.machines.unattached(&log).await?;
             self.is_in_time(deadline)?;
             if let Ok(writer) = log.claim_for_deletion(&tail.record, Class::Waiting).await? {
                 self.gossip().publish(writer.last().row(log.name()));
-                self.collect_deleted(log.name().clone(), volume.birth.position);
+                collect_deleted(&self.env, &self.fence, log.name().clone(), volume.birth.position);
                 return Ok(Ok(()));
             }
             // The tombstone may have landed, and the name been used again before that was confirmed.
@@ -164,90 +150,5 @@ impl LocalIncarnation {
             Ok(Err(Fenced))
         })
         .await
-    }
-
-    /// Reserves a volume for a machine that is about to be born in `epoch`.
-    pub async fn reserve_volume(
-        &self,
-        name: &Name,
-        holder: Holder,
-        epoch: Epoch,
-    ) -> Result<Writer, RouteError> {
-        let log = self.fence.log(LogName::volume(name));
-        log.retry_claim(|| async {
-            let (tail, volume) = self.unattached(&log).await.map_err(RouteError::from)?;
-            log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
-            let volume = Volume { holder: Some(holder.clone()), ..volume };
-            Ok(self.seize(&log, &tail, volume, epoch, Class::Waiting).await)
-        })
-        .await
-    }
-
-    /// Fences the volume of `machine`, for its owner in `epoch`.
-    pub async fn claim_volume(
-        &self,
-        name: &Name,
-        machine: &Machine,
-        epoch: Epoch,
-        class: Class,
-    ) -> Result<Writer, RouteError> {
-        let log = self.fence.log(LogName::volume(name));
-        log.retry_claim(|| async {
-            let missing = || log.incomplete("its log is missing".into());
-            let tail = log.tail(class).await?.ok_or_else(missing)?;
-            let is_ours = |volume: &&Volume| {
-                volume.holder.as_ref().is_some_and(|holder| holder.birth == machine.birth)
-                    && tail.record.epoch <= epoch
-            };
-            let Some(volume) = tail.record.volume().filter(is_ours) else {
-                return Err(Contended(log.name().clone()).into());
-            };
-            machine.check_volume(volume).map_err(|evidence| log.incomplete(evidence))?;
-            log.check_packs(&tail, volume.data.packs(), class).await?;
-            Ok(self.seize(&log, &tail, volume.clone(), epoch, class).await)
-        })
-        .await
-    }
-
-    async fn seize(
-        &self,
-        log: &Log,
-        tail: &Tail,
-        volume: Volume,
-        epoch: Epoch,
-        class: Class,
-    ) -> Result<Writer, Fenced> {
-        let state = State::Volume(Box::new(volume));
-        let writer = log.claim(Some(&tail.record), epoch, state, class).await?;
-        self.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
-        Ok(writer)
-    }
-
-    /// The volume's tail, once it is certain that its holder, if any, can never write to it again.
-    async fn unattached(&self, log: &Log) -> Result<(Tail, Volume)> {
-        let class = Class::Waiting;
-        let mut pending = None;
-        for _ in 0..CLAIM_ATTEMPTS {
-            let tail = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?;
-            let volume = tail.record.volume().ok_or_else(|| not_found(log.name()))?.clone();
-            let Some(Holder { machine, birth }) = volume.holder.clone() else {
-                return Ok((tail, volume));
-            };
-            let holder = LogName::machine(&machine);
-            match self.fence.outcome_of(holder.clone(), birth, class).await? {
-                BirthOutcome::Over(_) => return Ok((tail, volume)),
-                BirthOutcome::Alive(_) => {
-                    let why = format!("{} is attached to {holder}", log.name());
-                    return Err(Code::VolumeAttached.because(why));
-                }
-                BirthOutcome::Pending if pending.replace(birth) == Some(birth) => {
-                    self.fence
-                        .abort_birth(&Intent { log: holder, position: birth.position }, class)
-                        .await?;
-                }
-                BirthOutcome::Pending => self.env.sleep(self.env.jitter(BIRTH_TAKES)).await,
-            }
-        }
-        Err(Contended(log.name().clone()).into())
     }
 }

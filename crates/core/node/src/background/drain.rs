@@ -9,10 +9,9 @@ use roost_gossip::Member;
 use roost_types::Name;
 use roost_types::tuning::REQUEST_DEADLINE;
 
-use crate::calls::{Answer, Call, RouteError};
+use crate::calls::{Answer, Call, Command, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::machine::Command;
 use crate::rate_limit::RateLimit;
 use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S, DRAIN_POLL};
 
@@ -36,7 +35,7 @@ pub(super) async fn offer_all(
     let hand_on = |(name, ..): (Name, _, _)| async move {
         let takers: Vec<_> = local.ranking().takers(&name).collect();
         for taker in takers {
-            if !local.machines.summary().draining || !local.owns(&name) {
+            if !local.machines.summary().draining || !local.machines.owns(&name) {
                 break;
             }
             hand_over(local, &name, &taker, true).await;

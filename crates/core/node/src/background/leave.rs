@@ -9,8 +9,9 @@ use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Instant, Name};
 
 use super::drain::offer_all;
+use crate::calls::Command;
 use crate::local::LocalIncarnation;
-use crate::machine::{Command, Preconditions};
+use crate::machine::Preconditions;
 use crate::tuning::background::{
     ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_POLL, LEAVE_STEP_FOR, RESIGN_FOR, SAVE_FOR,
 };
@@ -33,7 +34,7 @@ pub enum Unsaved {
 pub async fn leave(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
     let had_guests = !awake(local).is_empty();
     local.machines.begin_leaving();
-    local.advertise();
+    local.machines.advertise();
     let _ = local.env.timeout(HAND_OVER_FOR, hand_over_all(local)).await;
     local.machines.close();
     await_transfers(local).await;
@@ -138,6 +139,8 @@ async fn command_each(
     command: Command,
     deadline: Instant,
 ) {
-    let give = |name| local.send_command(name, command.clone(), Preconditions::default(), deadline);
+    let give = |name| {
+        local.machines.send_command(name, command.clone(), Preconditions::default(), deadline)
+    };
     join_all(names.iter().map(give)).await;
 }

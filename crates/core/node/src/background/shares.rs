@@ -8,9 +8,9 @@ use roost_fence::record::Machine;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{LogName, Name};
 
-use crate::calls::Answer;
+use crate::calls::{Answer, Command, ForkCleanup};
 use crate::local::LocalIncarnation;
-use crate::machine::{Command, ForkCleanup, Preconditions};
+use crate::machine::Preconditions;
 use crate::tuning::background::{SHARE_ROUND, SHARE_ROUND_PER_SHARE};
 
 pub async fn release_unused(local: Arc<LocalIncarnation>) {
@@ -38,6 +38,7 @@ async fn tidy(
 ) -> Result<(), FenceError> {
     let commit = async |step| {
         let outcome = local
+            .machines
             .send_command(
                 name,
                 Command::ForkCleanup(step),

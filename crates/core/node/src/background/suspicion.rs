@@ -30,7 +30,7 @@ pub async fn serve_probation(local: Arc<LocalIncarnation>) {
     while local.machines.is_on_probation() {
         if local.detector.reaches_majority().await {
             local.machines.end_probation();
-            return local.advertise();
+            return local.machines.advertise();
         }
         // If the others are not cut off but dead, ending their leases makes this host the majority.
         let members = local.gossip().members();

@@ -6,8 +6,8 @@ use roost_types::codec::Format;
 use roost_types::{Drivers, Epoch, IncarnationId, Instant, Life, Name, TraceId};
 use serde::{Deserialize, Serialize};
 
+use super::command::{Command, Report};
 use super::route::RouteError;
-use crate::machine::{Command, Report};
 use crate::recent::Recent;
 use crate::tuning::routing::REMEMBER_ATTEMPTS_FOR;
 
@@ -132,7 +132,7 @@ mod tests {
     use roost_types::{LogName, MachineRow, Position, Row, Settings, Value};
 
     use super::*;
-    use crate::machine::{Create, Detail, Offer};
+    use crate::calls::{Create, Detail, Offer};
 
     /// The largest call and the largest answer.
     fn samples() -> [Vec<u8>; 2] {

@@ -1,6 +1,7 @@
 //! What hosts ask of each other, besides gossip and forwarded requests, and how a call is sent.
 //! The `handler` module carries out the calls that arrive.
 
+mod command;
 mod message;
 mod route;
 
@@ -9,6 +10,10 @@ use std::sync::Arc;
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Instant, Network, Service, TraceId};
 
+pub use self::command::{CheckpointInfo, Timeout};
+pub(crate) use self::command::{
+    Command, Create, Detail, ForkCleanup, Forked, Offer, Priority, Report,
+};
 pub(crate) use self::message::{Answer, Attempt, Call, LatestAttempts, Request, Response};
 pub use self::route::{Route, RouteError};
 

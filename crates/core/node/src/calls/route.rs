@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use roost_fence::claim::Contended;
 use roost_types::{Code, Error, Incarnation, IncarnationId, Row};
 use serde::{Deserialize, Serialize};
 
@@ -52,5 +53,11 @@ impl From<roost_fence::FenceError> for RouteError {
             roost_fence::FenceError::Store(_) => Self::Later(error.into()),
             _ => Self::Failed(error.into()),
         }
+    }
+}
+
+impl From<Contended> for RouteError {
+    fn from(contended: Contended) -> Self {
+        Self::Later(contended.into())
     }
 }

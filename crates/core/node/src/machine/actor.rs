@@ -2,11 +2,10 @@
 
 use roost_types::LogName;
 
-use super::command::Command;
 use super::context::{Acquired, ActorContext};
 use super::message::Message;
 use super::owner::Owner;
-use crate::calls::RouteError;
+use crate::calls::{Command, RouteError};
 use crate::tuning::machine::CLAIM_ATTEMPTS;
 
 impl ActorContext {
@@ -18,7 +17,7 @@ impl ActorContext {
                 self.acquire_and_serve(message).await;
                 self.slot = None;
             }
-            match self.local.machines.next_or_retire(&self.name, &self.mailbox) {
+            match self.machines.next_or_retire(&self.name, &self.mailbox) {
                 Some(next) => message = next,
                 None => return,
             }
@@ -59,7 +58,7 @@ impl ActorContext {
     }
 
     async fn acquire(&mut self, message: &Message) -> Result<Acquired, RouteError> {
-        let log = self.local.fence.log(LogName::machine(&self.name));
+        let log = self.machines.fence.log(LogName::machine(&self.name));
         let mut wake_in = None;
         let needs_slot = match message {
             Message::Command { command: Command::Create(offer), envelope, .. } => {

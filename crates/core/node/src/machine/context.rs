@@ -7,18 +7,17 @@ use roost_fence::record::{Machine, Record};
 use roost_store::Class;
 use roost_types::{Code, LogName, Name};
 
-use super::command::{Command, Create, Detail, Report};
 use super::disks::Spaces;
 use super::mailbox::Mailbox;
 use super::message::Message;
 use super::status::MachineStatus;
+use super::table::Machines;
 use super::table::Slot;
-use crate::calls::RouteError;
-use crate::local::LocalIncarnation;
+use crate::calls::{Command, Create, Detail, Report, RouteError};
 
 /// What the actor of one name works with, whether or not it owns a machine of that name.
 pub(super) struct ActorContext {
-    pub local: Arc<LocalIncarnation>,
+    pub machines: Arc<Machines>,
     pub name: Name,
     pub status: Arc<MachineStatus>,
     pub mailbox: Mailbox,
@@ -42,7 +41,7 @@ impl ActorContext {
 
     pub(super) fn take_slot(&mut self, is_needed: bool) -> Result<(), RouteError> {
         if self.slot.is_none() {
-            self.slot = Some(Slot::take(&self.local, is_needed)?);
+            self.slot = Some(Slot::take(&self.machines, is_needed)?);
         }
         Ok(())
     }

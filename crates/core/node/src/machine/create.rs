@@ -6,10 +6,9 @@ use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
 use roost_store::Class;
 use roost_types::{Code, Life};
 
-use super::command::{Create, Offer};
 use super::context::{Acquired, ActorContext, answer_repeated_create, lapsed};
 use super::message::Envelope;
-use crate::calls::RouteError;
+use crate::calls::{Create, Offer, RouteError};
 use crate::tuning::machine::CLAIM_ATTEMPTS;
 
 impl ActorContext {
@@ -19,7 +18,7 @@ impl ActorContext {
         Offer { create, since }: &Offer,
         envelope: &Envelope,
     ) -> Result<Acquired, RouteError> {
-        if self.local.machines.is_on_probation() {
+        if self.machines.is_on_probation() {
             // The answer is not `Full`, because this host has room and will soon be allowed to use
             // it.
             return Err(RouteError::Moved(None));
@@ -30,7 +29,7 @@ impl ActorContext {
         let mut is_guessing = has_slot.is_ok()
             && create.settings.volume.is_none()
             && create.life.is_none()
-            && self.local.gossip().get(log.name()).is_none();
+            && self.machines.gossip().get(log.name()).is_none();
         let mut volume_refusal = None;
         for _ in 0..CLAIM_ATTEMPTS {
             let tail = match std::mem::take(&mut is_guessing) {
@@ -39,7 +38,7 @@ impl ActorContext {
             };
             let last = tail.as_ref().map(|tail| &tail.record);
             if let Some(last) = last.filter(|last| last.machine().is_some()) {
-                self.local.replica.observe(log.name(), last);
+                self.machines.replica.observe(log.name(), last);
                 return answer_repeated_create(self, last, create).map(Acquired::Repeated);
             }
             if let Some(tail) = &tail
@@ -71,16 +70,18 @@ impl ActorContext {
         create: &Create,
         envelope: &Envelope,
     ) -> Result<Result<Acquired, Fenced>, RouteError> {
-        let (local, class) = (&self.local, Class::Waiting);
+        let (machines, class) = (&self.machines, Class::Waiting);
         let position = last.map(Record::next).unwrap_or_default();
-        let birth = Birth::attempt(position, create.call, local.env.random());
+        let birth = Birth::attempt(position, create.call, machines.env.random());
         let Life(epoch) = Record::next_life(last);
 
         let intent = Intent { log: log.name().clone(), position };
-        let marked = async { Ok(local.fence.write_intent(&intent, class).await?) };
+        let marked = async { Ok(machines.fence.write_intent(&intent, class).await?) };
         let pinned = async {
             match &create.forked {
-                Some(fork) if !local.fence.pin(&fork.origin, &self.name, birth, class).await? => {
+                Some(fork)
+                    if !machines.fence.pin(&fork.origin, &self.name, birth, class).await? =>
+                {
                     Err(RouteError::Failed(
                         Code::Unavailable.because("the parent changed during the fork"),
                     ))
@@ -92,20 +93,20 @@ impl ActorContext {
         let mut volume = None;
         if let Some(name) = &create.settings.volume {
             let holder = Holder { machine: self.name.clone(), birth };
-            volume = Some(Box::new(local.reserve_volume(name, holder, epoch).await?));
+            volume = Some(Box::new(machines.reserve_volume(name, holder, epoch).await?));
         }
         // The deadline is checked on every attempt. Once the caller has given up, it may create the
         // machine elsewhere and delete it again. A birth whose position was chosen before then will
         // find that position taken.
-        if !local.lease.is_live() {
+        if !machines.lease.is_live() {
             return Err(lapsed());
         }
-        let now = local.env.now();
+        let now = machines.env.now();
         if now >= envelope.deadline || !envelope.begin(now) {
             return Err(RouteError::Failed(Code::Unavailable.because("the bucket was too slow")));
         }
 
-        let owner = local.lease.incarnation().clone();
+        let owner = machines.lease.incarnation().clone();
         let machine = Machine {
             birth,
             receipt: Receipt {

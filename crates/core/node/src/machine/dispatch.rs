@@ -6,18 +6,16 @@ use std::sync::{Arc, OnceLock};
 use roost_types::{Code, Instant, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
-use super::command::Command;
 use super::context::ActorContext;
 use super::gate::Permit;
 use super::message::{Envelope, Message, Preconditions};
-use super::table::NewActor;
+use super::table::{Machines, NewActor};
 use crate::admission::Admission;
-use crate::calls::{Answer, RouteError};
-use crate::local::LocalIncarnation;
+use crate::calls::{Answer, Command, RouteError};
 
-impl LocalIncarnation {
+impl Machines {
     pub fn owns(&self, name: &Name) -> bool {
-        let status = self.machines.status(name);
+        let status = self.status(name);
         status.is_some_and(|status| status.record.lock().is_some())
     }
 
@@ -31,7 +29,7 @@ impl LocalIncarnation {
         if !self.env.upholds(Safeguard::QuietActivity) {
             self.gossip_activity(name);
         }
-        let gate = self.machines.status(name).and_then(|status| status.gate.lock().clone());
+        let gate = self.status(name).and_then(|status| status.gate.lock().clone());
         if let Some(gate) = gate
             && let Some(permit) = gate.enter(admission, None)
         {
@@ -39,10 +37,7 @@ impl LocalIncarnation {
             // more.
             let permit = permit?;
             let is_quiet = || gate.is_quiet(arrived);
-            self.machines
-                .wake_queue
-                .check_request(arrived, is_quiet)
-                .map_err(RouteError::Failed)?;
+            self.wake_queue.check_request(arrived, is_quiet).map_err(RouteError::Failed)?;
             return Ok(permit);
         }
         let (reply, replied) = oneshot::channel();
@@ -81,8 +76,7 @@ impl LocalIncarnation {
 
         let outcome = self.env.timeout_at(deadline, replied).await;
         let has_begun = *decided.get_or_init(|| false);
-        let is_uploading =
-            || self.machines.status(name).is_some_and(|n| n.is_uploading.load(SeqCst));
+        let is_uploading = || self.status(name).is_some_and(|n| n.is_uploading.load(SeqCst));
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
         match outcome {
             Ok(Ok(Ok(report))) if self.await_lease(deadline).await => {
@@ -101,10 +95,10 @@ impl LocalIncarnation {
 
     /// Posts to the actor of `name`, starting one if there is none.
     fn post(self: &Arc<Self>, name: &Name, message: Message) -> Result<(), RouteError> {
-        let new = self.machines.post(name, Box::new(message))?;
+        let new = self.post_or_insert(name, Box::new(message))?;
         if let Some(NewActor { status, mailbox, first }) = new {
             let context = ActorContext {
-                local: self.clone(),
+                machines: self.clone(),
                 name: name.clone(),
                 status,
                 mailbox,

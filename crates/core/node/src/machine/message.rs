@@ -6,10 +6,9 @@ use roost_fence::record::Machine;
 use roost_types::{Epoch, Instant, Life};
 use tokio::sync::oneshot;
 
-use super::command::{Command, Priority, Report};
 use super::gate::Permit;
 use crate::admission::Admission;
-use crate::calls::RouteError;
+use crate::calls::{Command, Priority, Report, RouteError};
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, RouteError>>;
 

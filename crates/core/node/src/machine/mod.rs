@@ -10,7 +10,6 @@
 //! in `takeover.rs`. `table` lists the actors, and `status` is what each shows to other tasks.
 
 mod actor;
-mod command;
 mod context;
 mod create;
 mod disks;
@@ -24,8 +23,8 @@ mod ownership;
 mod status;
 mod table;
 mod takeover;
+mod volume_claim;
 
-pub(crate) use command::{Command, Create, Detail, ForkCleanup, Forked, Offer, Report};
 pub use gate::{Permit, Wake};
 pub(crate) use message::Preconditions;
 pub(crate) use table::Machines;

@@ -9,9 +9,9 @@ use roost_driver::Console;
 use roost_fence::record::{Machine, Record};
 use roost_types::{Epoch, LogName, Name};
 
-use super::command::{Detail, Report};
 use super::gate::RequestGate;
 use crate::admission::CommitQueue;
+use crate::calls::{Detail, Report};
 
 /// What an actor shows to the rest of the host.
 pub(super) struct MachineStatus {

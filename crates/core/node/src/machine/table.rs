@@ -4,22 +4,31 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roost_fence::Fence;
+use roost_fence::lease::Lease;
 use roost_fence::record::Record;
-use roost_gossip::Summary;
-use roost_types::{Code, Drivers, Life, Name};
+use roost_gossip::{Gossip, Summary};
+use roost_types::{Code, Drivers, Env, Instant, Life, Name};
 
-use super::command::{Detail, Report};
 use super::gate::RequestGate;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
 use super::status::MachineStatus;
-use crate::Config;
 use crate::admission::{CommitQueue, HostCommits, WakeQueue};
-use crate::calls::RouteError;
-use crate::local::LocalIncarnation;
+use crate::calls::{Detail, Report, RouteError};
+use crate::host::Host;
+use crate::liveness::FailureDetector;
+use crate::replica::Replica;
 use crate::tuning::admission::MAX_SPARE_ACTORS;
 
+/// The machines that one incarnation owns, and what their actors share.
 pub(crate) struct Machines {
+    pub(super) host: Arc<Host>,
+    pub(super) env: Env,
+    pub(super) fence: Fence,
+    pub(super) lease: Lease,
+    pub(super) replica: Arc<Replica>,
+    pub(super) detector: Arc<FailureDetector>,
     slots: u32,
     drivers: Drivers,
     inner: Mutex<Inner>,
@@ -55,27 +64,27 @@ struct Handle {
 }
 
 /// One of this host's slots, until it is dropped.
-pub(super) struct Slot(Arc<LocalIncarnation>);
+pub(super) struct Slot(Arc<Machines>);
 
 impl Slot {
     /// Takes a slot. If the caller is about to delete the machine, a slot is not `is_needed`, and
     /// the host may briefly go over its limit.
-    pub fn take(local: &Arc<LocalIncarnation>, is_needed: bool) -> Result<Self, RouteError> {
-        let mut inner = local.machines.inner.lock();
-        let has_room = inner.slots_taken < local.machines.slots && !inner.draining;
+    pub fn take(machines: &Arc<Machines>, is_needed: bool) -> Result<Self, RouteError> {
+        let mut inner = machines.inner.lock();
+        let has_room = inner.slots_taken < machines.slots && !inner.draining;
         if inner.on_probation || inner.closing || (is_needed && !has_room) {
             return Err(RouteError::Full);
         }
         inner.slots_taken += 1;
         drop(inner);
-        local.advertise();
-        Ok(Self(local.clone()))
+        machines.advertise();
+        Ok(Self(machines.clone()))
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.0.machines.inner.lock().slots_taken -= 1;
+        self.0.inner.lock().slots_taken -= 1;
         if self.0.lease.is_live() {
             self.0.advertise();
         }
@@ -83,16 +92,59 @@ impl Drop for Slot {
 }
 
 impl Machines {
-    pub fn new(config: &Config, drivers: Drivers, on_probation: bool) -> Self {
+    pub fn new(
+        host: Arc<Host>,
+        env: Env,
+        fence: Fence,
+        lease: Lease,
+        replica: Arc<Replica>,
+        detector: Arc<FailureDetector>,
+        on_probation: bool,
+    ) -> Self {
         let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
         Self {
-            slots: config.slots,
-            drivers,
+            slots: host.config.slots,
+            drivers: host.parts.driver.drivers(),
             inner,
             commits: HostCommits::default(),
             stop_waiting: Default::default(),
-            wake_queue: WakeQueue::new(config.starts_at_once),
+            wake_queue: WakeQueue::new(host.config.starts_at_once),
+            host,
+            env,
+            fence,
+            lease,
+            replica,
+            detector,
         }
+    }
+
+    pub(super) fn gossip(&self) -> &Gossip {
+        &self.host.gossip
+    }
+
+    /// Tells the fleet how full this host is.
+    pub fn advertise(&self) {
+        let summary = self.summary();
+        metrics::gauge!("roost_slots").set(if summary.draining { 0 } else { summary.slots });
+        metrics::gauge!("roost_machines").set(summary.machines);
+        metrics::gauge!("roost_machines_running").set(summary.running);
+        self.gossip().set_summary(summary);
+    }
+
+    /// Sends a request back while the lease has lapsed, to wait at the host where it entered. If it
+    /// waited here and the lease then ended, that host could not know that it had had no effect.
+    pub fn check_lease(&self) -> Result<(), RouteError> {
+        if self.lease.is_live() {
+            return Ok(());
+        }
+        let host = &self.host.config.host;
+        let why = format!("host {host} cannot renew its lease; the bucket may be unreachable");
+        Err(RouteError::Later(Code::Unavailable.because(why)))
+    }
+
+    /// Waits out a lapse of the lease. Returns false if the lease ends, or `deadline` comes.
+    pub async fn await_lease(&self, deadline: Instant) -> bool {
+        self.env.timeout_at(deadline, self.lease.until_live()).await == Ok(true)
     }
 
     pub fn summary(&self) -> Summary {
@@ -186,7 +238,7 @@ impl Machines {
 
     /// Posts to the actor of `name`. If there is none, this enters one in the table, and returns
     /// what the caller must start it with.
-    pub(super) fn post(
+    pub(super) fn post_or_insert(
         &self,
         name: &Name,
         message: Box<Message>,

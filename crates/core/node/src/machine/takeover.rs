@@ -6,11 +6,10 @@ use roost_fence::record::{Machine, Snapshot, State};
 use roost_store::Work;
 use roost_types::{Code, Epoch, Incarnation, Instant, Settings};
 
-use super::command::{Command, Detail};
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
 use super::message::Message;
-use crate::calls::{Answer, Call, RouteError};
+use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
 
 impl ActorContext {
@@ -25,10 +24,11 @@ impl ActorContext {
     ) -> Result<Option<Epoch>, RouteError> {
         self.take_slot(true)?;
         let call = Call::command(&self.name, Command::Release { even_if_awake });
-        let Answer::Report(report) = self.local.detector.call(from, call, deadline).await? else {
+        let Answer::Report(report) = self.machines.detector.call(from, call, deadline).await?
+        else {
             return Ok(None);
         };
-        self.local.gossip().learn(report.row);
+        self.machines.gossip().learn(report.row);
         Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
     }
 
@@ -41,11 +41,11 @@ impl ActorContext {
         if !matches!(message, Message::Request { .. }) {
             return self.take_over(log, message, needs_slot).await;
         }
-        let local = self.local.clone();
-        let admitted = local.host.parts.bucket.limiter().admit(Work::Takeover, 1).await;
+        let machines = self.machines.clone();
+        let admitted = machines.host.parts.bucket.limiter().admit(Work::Takeover, 1).await;
         let permit = admitted.map_err(|why| RouteError::Failed(Code::Overloaded.because(why)))?;
         let mut taking = std::pin::pin!(self.take_over(log, message, needs_slot));
-        let in_time = local.env.timeout(MAX_TAKEOVER_PERMIT_TIME, &mut taking).await;
+        let in_time = machines.env.timeout(MAX_TAKEOVER_PERMIT_TIME, &mut taking).await;
         drop(permit);
         match in_time {
             Ok(taken) => taken,
@@ -60,23 +60,26 @@ impl ActorContext {
         message: &Message,
         needs_slot: bool,
     ) -> Result<Result<Writer, Fenced>, RouteError> {
-        let (local, class) = (self.local.clone(), self.class_for(message));
+        let (machines, class) = (self.machines.clone(), self.class_for(message));
         // The replica usually names the owner, so its lease can be read beside the log.
         let read_lease = async {
-            let owner = local.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
-            if let Some(owner) = owner.filter(|&owner| local.gossip().has_ended(owner)) {
-                let _ = local.fence.lease_end(owner, class).await;
+            let owner = machines.gossip().get(log.name()).and_then(|row| row.machine()?.owner);
+            if let Some(owner) = owner.filter(|&owner| machines.gossip().has_ended(owner)) {
+                let _ = machines.fence.lease_end(owner, class).await;
             }
         };
         let (tail, ()) = futures::join!(log.tail(class), read_lease);
         let tail = tail?.ok_or(RouteError::Moved(None))?;
         let last = &tail.record;
-        let moved = || RouteError::Moved(Some(local.replica.observe(log.name(), last)));
+        let moved = || RouteError::Moved(Some(machines.replica.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
-        let vacancy = local.fence.vacancy(last, &local.lease, self.class_for(message)).await?;
+        let vacancy =
+            machines.fence.vacancy(last, &machines.lease, self.class_for(message)).await?;
         let vacancy = vacancy.ok_or_else(moved)?;
-        if let Some(owner) = machine.owner.as_ref().filter(|owner| owner.id != local.id()) {
-            local.gossip().announce_ended(owner.id);
+        if let Some(owner) =
+            machine.owner.as_ref().filter(|owner| owner.id != machines.lease.incarnation().id)
+        {
+            machines.gossip().announce_ended(owner.id);
         }
         // The owner checks the token too, but a refused caller should not make the machine move.
         message.check_token(machine).inspect_err(|_| drop(moved()))?;
@@ -92,22 +95,22 @@ impl ActorContext {
             Err(error) if error.is_damage() && replaces_state => true,
             checked => checked.map(|()| false)?,
         };
-        if needs_slot && !local.host.parts.driver.drivers().covers(machine.settings.needs()) {
+        if needs_slot && !machines.host.parts.driver.drivers().covers(machine.settings.needs()) {
             drop(moved());
             return Err(RouteError::Full);
         }
         self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
-        if !local.lease.is_live() {
+        if !machines.lease.is_live() {
             return Err(lapsed());
         }
 
-        let (owner, saved) = (Some(local.lease.incarnation().clone()), machine.saved.usable());
+        let (owner, saved) = (Some(machines.lease.incarnation().clone()), machine.saved.usable());
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
         let claimed = log.take_over(vacancy, state, self.class_for(message)).await;
         if let Ok(writer) = &claimed {
             (self.prefetched, self.is_damaged) = (prefetched, is_damaged);
-            local.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
+            machines.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
             let how = if machine.owner.is_some() { "rescue" } else { "move" };
             metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
@@ -124,11 +127,11 @@ impl ActorContext {
         settings: &Settings,
         saved: &Snapshot,
     ) -> Option<Spaces> {
-        let local = &self.local;
+        let machines = &self.machines;
         let wakes = matches!(message, Message::Request { .. });
-        (wakes && local.host.parts.bucket.limiter().has_headroom(Work::Takeover)).then(|| {
-            let spaces = Spaces::open(local, settings, saved);
-            local.env.spawn(spaces.clone().prefetch());
+        (wakes && machines.host.parts.bucket.limiter().has_headroom(Work::Takeover)).then(|| {
+            let spaces = Spaces::open(machines, settings, saved);
+            machines.env.spawn(spaces.clone().prefetch());
             spaces
         })
     }

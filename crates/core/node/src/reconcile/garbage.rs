@@ -1,7 +1,7 @@
 //! Garbage collection of what was deleted, of births that were cut short, and of expired tokens.
 //!
-//! The host that deletes something starts to collect it at once. The intent record goes last, so if
-//! that host fails, an index scan finds the record and the [`Collector`] finishes the work.
+//! The host that deletes something starts to collect it at once, in [`crate::gc`]. The intent record
+//! goes last, so if that host fails, an index scan finds it and the [`Collector`] finishes the work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,13 +12,13 @@ use roost_fence::log::Tail;
 use roost_fence::record::{State, Tombstone};
 use roost_fence::{Fence, FenceError};
 use roost_store::Class;
-use roost_types::{Instant, Kind, LogName, Position, Row};
+use roost_types::{Instant, Kind, Row};
 
+use crate::gc::collect_with_ancestors;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
 use crate::tuning::reconcile::{
-    BIRTH_TIMEOUT, FLEET_TOKEN_COLLECTIONS_PER_S, LOOKUPS_AT_ONCE, MAX_ANCESTORS,
-    PINNED_RECHECK_INTERVAL,
+    BIRTH_TIMEOUT, FLEET_TOKEN_COLLECTIONS_PER_S, LOOKUPS_AT_ONCE, PINNED_RECHECK_INTERVAL,
 };
 
 /// Why an intent record could not be removed.
@@ -95,28 +95,6 @@ pub(super) async fn collect_expired_tokens(local: &Arc<LocalIncarnation>, rows: 
     limit.for_each(&local.env, expired, LOOKUPS_AT_ONCE, collect).await;
 }
 
-impl LocalIncarnation {
-    /// Begins to collect what was just deleted. If that is cut short, an index scan finishes it.
-    pub fn collect_deleted(&self, log: LogName, birth: Position) {
-        let (fence, intent) = (self.fence.clone(), Intent { log, position: birth });
-        self.env.spawn(async move {
-            let Ok(BirthOutcome::Over(tail)) =
-                fence.birth_outcome(&intent, Class::Background).await
-            else {
-                return;
-            };
-            let is_pinned =
-                matches!(collect_with_ancestors(&fence, &intent, &tail).await, Ok(false));
-            // Forks keep the birth's intent record in the index. If it stood alone there, a scan
-            // would take a row from before the delete to be right, so the tombstone gets one too.
-            if is_pinned && tail.record.birth().is_none() {
-                let tombstone = Intent { log: intent.log, position: tail.record.position };
-                let _ = fence.write_intent(&tombstone, Class::Background).await;
-            }
-        });
-    }
-}
-
 /// If `intent` belongs to a delete, clears the life that the delete ended, with that life's intent
 /// record. That must go first: if it alone were left, a scan would take a stale row to be right.
 async fn collect_life_that_ended_at(fence: &Fence, intent: &Intent) -> Result<(), FenceError> {
@@ -129,23 +107,4 @@ async fn collect_life_that_ended_at(fence: &Fence, intent: &Intent) -> Result<()
         }
     }
     Ok(())
-}
-
-/// Clears a tombstone, and then those of the ancestors that only it had pinned. Returns false if
-/// forks still pin the first one.
-async fn collect_with_ancestors(
-    fence: &Fence,
-    intent: &Intent,
-    tail: &Tail,
-) -> Result<bool, FenceError> {
-    let mut cleared = fence.collect_life(intent, tail).await?;
-    let is_done = cleared.done;
-    for _ in 0..MAX_ANCESTORS {
-        let Some(parent) = cleared.parent.take() else { break };
-        // The bucket is asked and not the replica, since the name may be another machine's by now.
-        if let BirthOutcome::Over(tail) = fence.birth_outcome(&parent, Class::Background).await? {
-            cleared = fence.collect_life(&parent, &tail).await?;
-        }
-    }
-    Ok(is_done)
 }

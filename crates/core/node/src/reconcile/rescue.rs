@@ -10,8 +10,8 @@ use roost_types::Row;
 
 use super::reconciler::Reconciler;
 use crate::api::Node;
+use crate::calls::Command;
 use crate::local::LocalIncarnation;
-use crate::machine::Command;
 use crate::rate_limit::RateLimit;
 use crate::tuning::reconcile::{
     FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DEADLINE,

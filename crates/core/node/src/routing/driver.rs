@@ -41,7 +41,7 @@ pub(crate) async fn route<C: RoutedCall>(
                 Event::Ready
             }
             Action::AwaitOwnLease(until) => {
-                local.await_lease(until).await;
+                local.machines.await_lease(until).await;
                 Event::Ready
             }
             Action::StartOver => {

@@ -91,7 +91,7 @@ impl View for HostView<'_> {
     }
 
     fn owns(&self, name: &Name) -> bool {
-        self.0.owns(name)
+        self.0.machines.owns(name)
     }
 
     fn row(&self, log: &LogName) -> Option<Row> {

@@ -80,3 +80,6 @@ pub const MAX_CHECKPOINTS: usize = 256;
 pub const MAX_SHARES: usize = 4096;
 /// A driver's device state goes in the record up to this size, and in pages beyond it.
 pub const MAX_INLINE_DEVICE_BYTES: usize = 1024;
+
+/// How long a machine that has reserved a volume is given to be born, before a rival prevents that.
+pub const BIRTH_TAKES: Duration = Duration::from_millis(600);

@@ -2,15 +2,9 @@
 //! the crate. They derive from [`roost_types::tuning`] where there is a real relation.
 
 pub(crate) mod admission;
-
 pub(crate) mod api;
-
 pub(crate) mod background;
-
 pub(crate) mod liveness;
-
 pub(crate) mod machine;
-
 pub(crate) mod reconcile;
-
 pub(crate) mod routing;

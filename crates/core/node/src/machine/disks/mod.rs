@@ -18,7 +18,7 @@ use self::retry::read;
 pub use self::retry::{CommitError, draft};
 pub use self::root::{FrozenDisk, RootDisk};
 pub use self::volume::Volume;
-use crate::local::LocalIncarnation;
+use crate::machine::table::Machines;
 use crate::tuning::machine::MAX_INLINE_DEVICE_BYTES;
 
 /// The room for a driver's device state.
@@ -34,12 +34,12 @@ pub struct Spaces {
 }
 
 impl Spaces {
-    pub fn open(local: &LocalIncarnation, settings: &Settings, saved: &Snapshot) -> Self {
+    pub fn open(machines: &Machines, settings: &Settings, saved: &Snapshot) -> Self {
         let open = |manifest: &Manifest, pages| {
-            Space::open(&local.host.parts.chunks, manifest.clone(), pages)
+            Space::open(&machines.host.parts.chunks, manifest.clone(), pages)
         };
         let disk_pages = u64::from(settings.disk_mib) * PAGES_PER_MIB;
-        let disk = RootDisk::new(local.env.clone(), open(&saved.disk, disk_pages));
+        let disk = RootDisk::new(machines.env.clone(), open(&saved.disk, disk_pages));
         Self {
             memory: open(&saved.memory, u64::from(settings.memory_mib) * PAGES_PER_MIB),
             devices: open(&saved.devices, DEVICE_PAGES),

@@ -7,7 +7,7 @@ use roost_fence::log::{Fenced, Writer};
 use roost_store::Class;
 use roost_types::Env;
 
-use crate::local::LocalIncarnation;
+use crate::machine::table::Machines;
 use crate::tuning::machine::BUCKET_RETRY_INTERVAL;
 
 /// Reads for a guest. While the bucket is away the guest stalls, rather than being lost.
@@ -40,7 +40,7 @@ pub enum CommitError {
 
 /// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away.
 pub async fn draft(
-    local: &LocalIncarnation,
+    machines: &Machines,
     writer: &Writer,
     spaces: &[&Frozen],
     class: Class,
@@ -48,7 +48,8 @@ pub async fn draft(
     loop {
         let attempt = async {
             let log = writer.log().name().clone();
-            let mut draft = Draft::new(&local.host.parts.chunks, log, writer.last().next(), class);
+            let mut draft =
+                Draft::new(&machines.host.parts.chunks, log, writer.last().next(), class);
             let mut added = Vec::new();
             for frozen in spaces {
                 added.push(draft.add(frozen).await?);
@@ -58,7 +59,7 @@ pub async fn draft(
         };
         match attempt.await {
             Err(error) if error.is_retryable() => {
-                local.env.sleep(local.env.jitter(BUCKET_RETRY_INTERVAL)).await
+                machines.env.sleep(machines.env.jitter(BUCKET_RETRY_INTERVAL)).await
             }
             outcome => return Ok(outcome?),
         }

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::retry::{CommitError, draft, read};
-use crate::local::LocalIncarnation;
+use crate::machine::table::Machines;
 use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR};
 
 /// An attached volume. Whatever is written while one commit is under way goes into the next.
@@ -46,12 +46,12 @@ impl Progress {
 
 impl Volume {
     /// Opens the volume that `writer` has claimed. It commits until the task is dropped.
-    pub fn open(local: &Arc<LocalIncarnation>, writer: Writer) -> (Arc<Self>, Task) {
+    pub fn open(machines: &Arc<Machines>, writer: Writer) -> (Arc<Self>, Task) {
         let record = writer.last().volume().expect("a volume's writer holds a volume");
         let pages = u64::from(record.size_mib) * PAGES_PER_MIB;
         let volume = Arc::new(Self {
-            env: local.env.clone(),
-            space: Space::open(&local.host.parts.chunks, record.data.clone(), pages),
+            env: machines.env.clone(),
+            space: Space::open(&machines.host.parts.chunks, record.data.clone(), pages),
             progress: Mutex::new(Progress {
                 written: record.writes,
                 wanted: 0,
@@ -61,7 +61,8 @@ impl Volume {
             committed: Notify::new(),
             failed: CancellationToken::new(),
         });
-        let task = local.env.spawn_owned(volume.clone().commit_on_demand(local.clone(), writer));
+        let task =
+            machines.env.spawn_owned(volume.clone().commit_on_demand(machines.clone(), writer));
         (volume, task)
     }
 
@@ -97,7 +98,7 @@ impl Volume {
         self.failed.is_cancelled()
     }
 
-    async fn commit_on_demand(self: Arc<Self>, local: Arc<LocalIncarnation>, mut writer: Writer) {
+    async fn commit_on_demand(self: Arc<Self>, machines: Arc<Machines>, mut writer: Writer) {
         let _failed_when_dropped = self.failed.drop_guard_ref();
         let mut hurry_until = Instant::default();
         loop {
@@ -106,7 +107,7 @@ impl Volume {
             if !self.env.upholds(Safeguard::DurableAck) {
                 self.env.sleep(Duration::from_secs(1)).await;
             }
-            if let Err(error) = Box::pin(self.commit(&local, &mut writer)).await {
+            if let Err(error) = Box::pin(self.commit(&machines, &mut writer)).await {
                 tracing::error!(volume = %writer.log().name().name, %error, "cannot commit");
                 return;
             }
@@ -117,11 +118,7 @@ impl Volume {
         }
     }
 
-    async fn commit(
-        &self,
-        local: &LocalIncarnation,
-        writer: &mut Writer,
-    ) -> Result<(), CommitError> {
+    async fn commit(&self, machines: &Machines, writer: &mut Writer) -> Result<(), CommitError> {
         let (frozen, writes) = {
             let progress = self.progress.lock();
             if progress.durable == progress.written {
@@ -130,14 +127,14 @@ impl Volume {
             (self.space.freeze(), progress.written)
         };
         let class = Class::Waiting;
-        let (added, pack, staged) = draft(local, writer, &[&frozen], class).await?;
+        let (added, pack, staged) = draft(machines, writer, &[&frozen], class).await?;
         let mut record = writer.last().volume().expect("a volume's writer holds a volume").clone();
         assert!(writes > record.writes, "a volume's count of writes must rise with each commit");
         (record.data, record.writes) = (added[0].manifest.clone(), writes);
         let state = State::Volume(Box::new(record));
         let dropped = writer.append(pack, writer.last().epoch, state, class).await?;
         staged.committed();
-        local.host.delete_queue.discard(dropped);
+        machines.host.delete_queue.discard(dropped);
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);
         self.progress.lock().durable = writes;
         self.committed.notify_waiters();

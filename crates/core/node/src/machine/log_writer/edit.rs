@@ -7,8 +7,7 @@ use roost_fence::log::Writer;
 use roost_fence::record::{Checkpoint, Machine, Origin};
 use roost_types::{Code, Error};
 
-use crate::CheckpointInfo;
-use crate::machine::command::{Detail, ForkCleanup, Forked};
+use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
 use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
 
 /// What an entry changes besides pages.

@@ -19,13 +19,12 @@ use tokio::sync::{mpsc, oneshot};
 
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{Edit, checkpoint};
-use super::command::{Detail, Report};
 use super::disks::{self, CommitError};
 use super::message::Reply;
 use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
-use crate::calls::RouteError;
-use crate::local::LocalIncarnation;
+use crate::calls::{Detail, Report, RouteError};
+use crate::machine::table::Machines;
 use crate::tuning::machine::LARGE_COMMIT_PAGES;
 
 struct Job {
@@ -62,21 +61,17 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn start(
-        local: &Arc<LocalIncarnation>,
-        status: Arc<MachineStatus>,
-        writer: Writer,
-    ) -> Self {
+    pub fn start(machines: &Arc<Machines>, status: Arc<MachineStatus>, writer: Writer) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (failures, failure) = mpsc::channel(1);
         let name = writer.log().name().name.clone();
         let commits = status.commits.clone();
-        let context = WriterTask { local: local.clone(), name, status, failures };
+        let context = WriterTask { machines: machines.clone(), name, status, failures };
         context.publish(writer.last(), true);
-        let task = local.env.spawn_aside(context.work(writer, queue));
+        let task = machines.env.spawn_aside(context.work(writer, queue));
         Self {
             jobs,
-            env: local.env.clone(),
+            env: machines.env.clone(),
             queue: commits,
             drops: Mutex::default(),
             is_cancelled: Arc::default(),
@@ -144,7 +139,7 @@ impl LogWriter {
 
 /// The task that takes jobs from the queue and writes them.
 struct WriterTask {
-    local: Arc<LocalIncarnation>,
+    machines: Arc<Machines>,
     name: Name,
     status: Arc<MachineStatus>,
     failures: mpsc::Sender<WriterFailure>,
@@ -223,7 +218,7 @@ impl WriterTask {
             true => (Vec::new(), Vec::new(), None),
             false => {
                 let (added, pack, staged) =
-                    disks::draft(&self.local, writer, &frozen, class).await?;
+                    disks::draft(&self.machines, writer, &frozen, class).await?;
                 (added, pack, Some(staged))
             }
         };
@@ -231,13 +226,14 @@ impl WriterTask {
         let before = writer.last().machine().expect("a machine's writer holds a machine");
         let mut machine = before.clone();
         contents.apply(&mut machine.saved, added);
-        let detail = edit.apply(&mut machine, writer, self.local.host.parts.bucket.unix_time_ms());
+        let detail =
+            edit.apply(&mut machine, writer, self.machines.host.parts.bucket.unix_time_ms());
         let rolls_back = matches!(edit, Edit::RollBack(_) | Edit::ForgetMemory) && detail.is_ok();
         if staged.is_some() || rolls_back || machine != *before {
             let epoch = if rolls_back { writer.last().epoch.next() } else { writer.last().epoch };
             let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
             staged.into_iter().for_each(roost_chunks::Staged::committed);
-            self.local.host.delete_queue.discard(dropped);
+            self.machines.host.delete_queue.discard(dropped);
             self.publish(writer.last(), rolls_back);
             metrics::counter!("roost_commits_total", "of" => contents.label()).increment(1);
         }
@@ -257,7 +253,7 @@ impl WriterTask {
         let record =
             writer.resign(state, Class::Waiting).await.map_err(|_| RouteError::Unanswered)?;
         let report = self.status.report(&self.name, &record, Detail::None);
-        self.local.gossip().publish(report.row.clone());
+        self.machines.gossip().publish(report.row.clone());
         Ok(report)
     }
 
@@ -265,7 +261,7 @@ impl WriterTask {
         *self.status.record.lock() = Some(Arc::new(record.clone()));
         if is_new_epoch {
             self.status.is_epoch_ending.store(false, SeqCst);
-            self.local.gossip().publish(record.row(&roost_types::LogName::machine(&self.name)));
+            self.machines.gossip().publish(record.row(&roost_types::LogName::machine(&self.name)));
         }
     }
 }

@@ -14,8 +14,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step};
-use crate::calls::RouteError;
-use crate::machine::command::{Command, Priority, Report};
+use crate::calls::{Command, Priority, Report, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Capture, Contents, Edit};
 use crate::machine::message::{Message, Reply};
@@ -35,9 +34,9 @@ impl Owner<'_> {
     /// Ends the guest, if there is one and it pauses `by` then, and queues its state.
     pub(super) async fn sleep(&mut self, by: Instant) -> Result<(), Uncaptured> {
         let Guest::Running { gate, .. } = &self.guest else { return Ok(()) };
-        let (gate, local) = (gate.clone(), self.context.local.clone());
+        let (gate, machines) = (gate.clone(), self.context.machines.clone());
         // The guest is left at least as long to pause as its requests had to finish.
-        let grace = gate.close(IDLE_PAUSE_TIMEOUT.min(by - local.env.now()) / 2);
+        let grace = gate.close(IDLE_PAUSE_TIMEOUT.min(by - machines.env.now()) / 2);
         if let Err(preempted) = self.unless_preempted(Priority::Ordinary, grace).await {
             gate.reopen();
             return Err(Uncaptured::Refused(preempted));
@@ -58,7 +57,7 @@ impl Owner<'_> {
         gate.kill_guest().await;
         // The commit is counted first, so that the machine never seems asleep before it is saved.
         self.log_writer.submit(Contents::All(capture), Edit::None, None);
-        local.machines.set_gate(&self.context.status, None);
+        machines.set_gate(&self.context.status, None);
         metrics::counter!("roost_sleeps_total").increment(1);
         Ok(())
     }
@@ -69,7 +68,7 @@ impl Owner<'_> {
             self.log_writer.submit(Contents::None, edit, Some(reply));
             return Continue(());
         };
-        let (gate, began) = (gate.clone(), self.context.local.env.now());
+        let (gate, began) = (gate.clone(), self.context.machines.env.now());
         let (capture, pause) = match self.capture(&gate, by).await {
             Ok(captured) => captured,
             Err(why) => return self.fail_to_save(why, reply).await,
@@ -147,7 +146,7 @@ impl Owner<'_> {
         pause: &mut Option<Pause>,
         by: Instant,
     ) -> Result<Bytes, Uncaptured> {
-        let (env, copied) = (&self.context.local.env, self.spaces.memory.writes());
+        let (env, copied) = (&self.context.machines.env, self.spaces.memory.writes());
         let mut capturing = std::pin::pin!(async {
             *pause = Some(gate.pauses.clone().lock_owned().await);
             loop {
@@ -174,7 +173,7 @@ impl Owner<'_> {
     /// Lets the guest run on. The actor does not wait, since a guest may be slow at this too.
     fn resume(&self, gate: &RequestGate, pause: Pause) {
         let guest = gate.guest.clone();
-        self.context.local.env.spawn(async move {
+        self.context.machines.env.spawn(async move {
             tokio::select! {
                 biased;
                 () = guest.exited() => {}

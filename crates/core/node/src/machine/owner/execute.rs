@@ -7,9 +7,8 @@ use roost_types::{Code, Instant};
 use super::capture::Uncaptured;
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step, has_checkpoint, machine_of};
-use crate::Timeout;
-use crate::calls::RouteError;
-use crate::machine::command::{Command, Detail, Priority, Report};
+use crate::calls::{Command, Detail, Priority, Report, RouteError, Timeout};
+use crate::gc::collect_deleted;
 use crate::machine::context::answer_repeated_create;
 use crate::machine::log_writer::{self, Contents, Edit};
 use crate::machine::message::{Envelope, Reply};
@@ -123,7 +122,7 @@ impl Owner<'_> {
 
     /// Marks the command as begun, unless its caller has been told that it had no effect.
     pub(super) fn begin(&self, envelope: &Envelope) -> Result<(), RouteError> {
-        if envelope.begin(self.context.local.env.now()) {
+        if envelope.begin(self.context.machines.env.now()) {
             return Ok(());
         }
         let why = format!("machine {} was busy for too long", self.context.name);
@@ -133,17 +132,17 @@ impl Owner<'_> {
     /// Applies a new timeout at once, so that the old one cannot fire while the new one is
     /// committed.
     fn set_timeout(&mut self, timeout: Timeout) -> Edit {
-        let local = &self.context.local;
-        self.timer.change(local, timeout);
+        let machines = &self.context.machines;
+        self.timer.change(machines, timeout);
         if let Guest::Running { tick_at, .. } = &mut self.guest {
-            *tick_at = local.env.now();
+            *tick_at = machines.env.now();
         }
         Edit::Timeout(self.timer.unix_ms)
     }
 
     async fn flush(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         if let Guest::Running { gate, .. } = &self.guest {
-            let writing = self.context.local.env.timeout_at(by, gate.guest.flush_caches());
+            let writing = self.context.machines.env.timeout_at(by, gate.guest.flush_caches());
             let written =
                 self.unless_preempted(Priority::Ordinary, self.while_flushing(writing)).await;
             match written {
@@ -161,7 +160,7 @@ impl Owner<'_> {
         if let Guest::Running { gate, .. } = &self.guest {
             // The reboot goes ahead whether or not the guest writes its caches out.
             let writing =
-                self.context.local.env.timeout(REBOOT_SYNC_TIMEOUT, gate.guest.flush_caches());
+                self.context.machines.env.timeout(REBOOT_SYNC_TIMEOUT, gate.guest.flush_caches());
             let _ = self.unless_preempted(Priority::Reboot, writing).await;
         }
         self.stop_answering().await;
@@ -198,9 +197,13 @@ impl Owner<'_> {
         let birth = machine_of(&self.record()).birth;
         let deleted = self.log_writer.commit(Edit::Delete).await;
         if deleted.is_ok() {
-            self.context
-                .local
-                .collect_deleted(roost_types::LogName::machine(&self.context.name), birth.position);
+            let machines = &self.context.machines;
+            collect_deleted(
+                &machines.env,
+                &machines.fence,
+                roost_types::LogName::machine(&self.context.name),
+                birth.position,
+            );
         }
         // The slot is free by the time that the caller hears.
         self.context.slot = None;

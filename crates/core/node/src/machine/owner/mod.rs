@@ -19,14 +19,13 @@ use roost_types::{Instant, Settings, Task};
 
 use self::roll_back::Loss;
 use self::timer::Timer;
-use super::command::{Command, Detail, Priority, Report};
 use super::context::ActorContext;
 use super::disks::Spaces;
 use super::gate::RequestGate;
 use super::log_writer::{Edit, LogWriter, WriterFailure};
 use super::message::Message;
 use super::ownership::Ownership;
-use crate::calls::RouteError;
+use crate::calls::{Command, Detail, Priority, Report, RouteError};
 use crate::machine::log_writer::{self};
 use crate::tuning::machine::POLL_INTERVAL;
 
@@ -75,10 +74,10 @@ impl<'a> Owner<'a> {
             ownership: ownership(context, writer.last()),
             was_prefetched: context.prefetched.is_some(),
             spaces: (context.prefetched.take())
-                .unwrap_or_else(|| Spaces::open(&context.local, &settings, &machine.saved)),
-            timer: Timer::new(&context.local, &machine.profile),
+                .unwrap_or_else(|| Spaces::open(&context.machines, &settings, &machine.saved)),
+            timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
-            log_writer: LogWriter::start(&context.local, context.status.clone(), writer),
+            log_writer: LogWriter::start(&context.machines, context.status.clone(), writer),
             has_unstarted_writes: false,
             volume_task: None,
             settings,
@@ -113,7 +112,7 @@ impl<'a> Owner<'a> {
 
     async fn next_event(&mut self) -> Event {
         let Self { context, guest, spaces, timer, log_writer, .. } = self;
-        let env = &context.local.env;
+        let env = &context.machines.env;
         let running = async {
             let Guest::Running { gate, tick_at, .. } = &*guest else {
                 return std::future::pending().await;
@@ -247,9 +246,9 @@ fn machine_of(record: &Record) -> &Machine {
 
 fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
     Arc::new(Ownership {
-        env: context.local.env.clone(),
-        lease: context.local.lease.clone(),
-        chunks: context.local.host.parts.chunks.clone(),
+        env: context.machines.env.clone(),
+        lease: context.machines.lease.clone(),
+        chunks: context.machines.host.parts.chunks.clone(),
         epoch: record.epoch,
         life: machine_of(record).life(),
         settings: machine_of(record).settings.clone(),

@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::timer::Timer;
 use super::{Guest, Owner, Step, machine_of, ownership};
-use crate::calls::RouteError;
-use crate::machine::command::Report;
+use crate::calls::{Report, RouteError};
 use crate::machine::disks::Spaces;
 use crate::machine::log_writer::{Contents, Edit};
 
@@ -29,7 +28,7 @@ impl Owner<'_> {
         self.context.status.is_epoch_ending.store(true, SeqCst);
         if let Guest::Running { gate, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
             gate.kill_guest().await;
-            self.context.local.machines.set_gate(&self.context.status, None);
+            self.context.machines.set_gate(&self.context.status, None);
         }
     }
 
@@ -74,10 +73,11 @@ impl Owner<'_> {
         let record = self.record();
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
-        self.spaces = Spaces { volume, ..Spaces::open(&self.context.local, &self.settings, saved) };
+        self.spaces =
+            Spaces { volume, ..Spaces::open(&self.context.machines, &self.settings, saved) };
         self.guest = Guest::Gone(saved.resume.clone());
         self.ownership = ownership(self.context, &record);
-        self.timer = Timer::new(&self.context.local, &machine_of(&record).profile);
+        self.timer = Timer::new(&self.context.machines, &machine_of(&record).profile);
         Ok(report)
     }
 }

@@ -13,12 +13,13 @@ use crate::tuning::machine::{
 impl Owner<'_> {
     /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
     pub(super) async fn tick(&mut self) -> Step {
-        let local = &self.context.local;
+        let machines = &self.context.machines;
         let Guest::Running { gate, tick_at, .. } = &mut self.guest else { return Continue(()) };
-        let now = local.env.now();
+        let now = machines.env.now();
         *tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
         // With the bucket away, a sleep would only move the guest's pages into this process.
-        let can_sleep = local.lease.is_live() && self.context.status.commits.admits_idle_sleep(now);
+        let can_sleep =
+            machines.lease.is_live() && self.context.status.commits.admits_idle_sleep(now);
         match self.timer.idle_timeout(self.settings.idle_timeout(), gate.opened, now) {
             Some(timeout) if can_sleep => match gate.close_if_idle(timeout).await {
                 Ok(()) => return self.sleep_for_idleness().await,
@@ -36,14 +37,14 @@ impl Owner<'_> {
     }
 
     async fn sleep_for_idleness(&mut self) -> Step {
-        match self.sleep(self.context.local.env.now() + IDLE_PAUSE_TIMEOUT).await {
+        match self.sleep(self.context.machines.env.now() + IDLE_PAUSE_TIMEOUT).await {
             Ok(()) => {}
             Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
             // The guest is still at work, perhaps on a request whose client has given up.
             Err(Uncaptured::Refused(_)) => {
                 if let Guest::Running { tick_at, .. } = &mut self.guest {
                     *tick_at =
-                        self.timer.next_tick(self.context.local.env.now(), MAX_TICK_INTERVAL);
+                        self.timer.next_tick(self.context.machines.env.now(), MAX_TICK_INTERVAL);
                 }
             }
         }
@@ -51,7 +52,7 @@ impl Owner<'_> {
     }
 
     fn flush_if_due(&self) {
-        if self.spaces.disk.needs_flush(self.context.local.env.now()) {
+        if self.spaces.disk.needs_flush(self.context.machines.env.now()) {
             self.start_flush();
         }
     }
@@ -70,10 +71,10 @@ impl Owner<'_> {
                 biased;
                 done = &mut work => return done,
                 () = self.spaces.disk.filling() => {}
-                () = self.context.local.env.sleep(BUSY_GUEST_INTERVAL) => {}
+                () = self.context.machines.env.sleep(BUSY_GUEST_INTERVAL) => {}
             }
             // A host that is leaving may be killed while it waits, and should then lose least.
-            if self.context.local.machines.is_leaving() && self.spaces.disk.is_dirty() {
+            if self.context.machines.is_leaving() && self.spaces.disk.is_dirty() {
                 self.start_flush();
             } else {
                 self.flush_if_due();

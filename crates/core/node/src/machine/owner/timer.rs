@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use roost_types::{Env, Instant, OnTimeout, Profile};
 
-use crate::Timeout;
-use crate::local::LocalIncarnation;
+use crate::calls::Timeout;
+use crate::machine::table::Machines;
 use crate::tuning::machine::IDLE_BEFORE_TIMEOUT;
 
 /// Fires at a machine's timeout. The bucket's clock is read only once, when the timeout is set or
@@ -18,15 +18,19 @@ pub(super) struct Timer {
 }
 
 impl Timer {
-    pub fn new(local: &LocalIncarnation, profile: &Profile) -> Self {
+    pub fn new(machines: &Machines, profile: &Profile) -> Self {
         let mut timer = Self { unix_ms: None, at: None, action: profile.on_timeout };
-        timer.set(&local.env, profile.timeout_unix_ms, local.host.parts.bucket.unix_time_ms());
+        timer.set(
+            &machines.env,
+            profile.timeout_unix_ms,
+            machines.host.parts.bucket.unix_time_ms(),
+        );
         timer
     }
 
-    pub fn change(&mut self, local: &LocalIncarnation, timeout: Timeout) {
-        let now_unix_ms = local.host.parts.bucket.unix_time_ms();
-        self.set(&local.env, timeout.apply(self.unix_ms, now_unix_ms), now_unix_ms);
+    pub fn change(&mut self, machines: &Machines, timeout: Timeout) {
+        let now_unix_ms = machines.host.parts.bucket.unix_time_ms();
+        self.set(&machines.env, timeout.apply(self.unix_ms, now_unix_ms), now_unix_ms);
     }
 
     fn set(&mut self, env: &Env, unix_ms: Option<u64>, now_unix_ms: u64) {

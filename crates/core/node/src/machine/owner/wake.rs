@@ -12,8 +12,7 @@ use roost_types::{Code, Drivers, Error, Instant};
 use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
 use crate::admission::Admission;
-use crate::calls::RouteError;
-use crate::machine::command::Priority;
+use crate::calls::{Priority, RouteError};
 use crate::machine::disks::{Loan, Spaces, Volume};
 use crate::machine::gate::{Permit, RequestGate};
 use crate::machine::log_writer::{Contents, Edit};
@@ -46,14 +45,14 @@ impl Owner<'_> {
             Guest::Running { gate, .. } => return Ok(gate.clone()),
             Guest::Gone(resume) => resume.clone(),
         };
-        let local = self.context.local.clone();
-        if local.machines.is_closing() {
+        let machines = self.context.machines.clone();
+        if machines.is_closing() {
             return Err(RouteError::Later(Code::Unavailable.because("its host is shutting down")));
         }
         self.claim_volume(Class::Waiting).await?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {
-            let fresh = Spaces::open(&local, &self.settings, &Default::default());
+            let fresh = Spaces::open(&machines, &self.settings, &Default::default());
             (self.spaces.memory, self.spaces.devices) = (fresh.memory, fresh.devices);
             self.guest = Guest::Gone(None);
         }
@@ -76,7 +75,7 @@ impl Owner<'_> {
             let (ownership, spaces) = (self.ownership.clone(), self.spaces.clone());
             let gate =
                 guest.map(|guest| RequestGate::open(guest, ownership, spaces, fetches_before));
-            local.machines.set_gate(&self.context.status, gate.clone());
+            machines.set_gate(&self.context.status, gate.clone());
             gate
         });
         self.context.status.is_starting.store(false, SeqCst);
@@ -110,14 +109,14 @@ impl Owner<'_> {
         resume: Option<&Resume>,
         loan: &Loan,
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
-        let local = &self.context.local;
+        let machines = &self.context.machines;
         // The queue is for starts that keep the host's own threads busy. A microVM waits in its
         // driver instead.
         if self.settings.needs() != Drivers::NONE {
             return self.start_guest(resume, loan).await;
         }
         let mut permit =
-            Some(local.machines.wake_queue.admit(&local.env).await.map_err(RouteError::Failed)?);
+            Some(machines.wake_queue.admit(&machines.env).await.map_err(RouteError::Failed)?);
         let fetches = self.spaces.fetches();
         let mut starting = std::pin::pin!(self.start_guest(resume, loan));
         std::future::poll_fn(|context| {
@@ -134,8 +133,8 @@ impl Owner<'_> {
         resume: Option<&Resume>,
         loan: &Loan,
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
-        let local = &self.context.local;
-        let (env, deadline) = (&local.env, local.env.now() + START_TIMEOUT);
+        let machines = &self.context.machines;
+        let (env, deadline) = (&machines.env, machines.env.now() + START_TIMEOUT);
         let too_late = |late| RouteError::Later(self.cannot_start(late));
         let resume = match resume {
             Some(resume) => {
@@ -164,7 +163,7 @@ impl Owner<'_> {
         };
         let disk_writes = self.spaces.disk_writes();
         let starting = async {
-            let mut starting = local.host.parts.driver.start(launch);
+            let mut starting = machines.host.parts.driver.start(launch);
             match env.timeout_at(deadline, &mut starting).await {
                 // The guest has written to its disks, so the saved memory no longer goes with them
                 // and this guest has the only copy.
@@ -205,14 +204,14 @@ impl Owner<'_> {
             let record = self.record();
             let machine = machine_of(&record);
             let writer =
-                self.context.local.claim_volume(volume, machine, record.epoch, class).await?;
+                self.context.machines.claim_volume(volume, machine, record.epoch, class).await?;
             self.attach(writer);
         }
         Ok(())
     }
 
     pub(super) fn attach(&mut self, writer: Writer) {
-        let (volume, task) = Volume::open(&self.context.local, writer);
+        let (volume, task) = Volume::open(&self.context.machines, writer);
         (self.spaces.volume, self.volume_task) = (Some(volume), Some(task));
     }
 }

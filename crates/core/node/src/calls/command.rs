@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
-use roost_types::{HostName, Incarnation, Life, Position, Profile, Row, Settings};
+use roost_types::{Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings};
 use serde::{Deserialize, Serialize};
-
-use crate::{CheckpointInfo, Timeout};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -50,7 +48,7 @@ pub(crate) enum Command {
 /// A command goes ahead of every message of lower priority, and preempts the actor if that is
 /// waiting for the guest on behalf of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Priority {
+pub(crate) enum Priority {
     Ordinary,
     Restore,
     Reboot,
@@ -92,7 +90,7 @@ pub(crate) struct Offer {
 pub(crate) struct Forked {
     pub snapshot: Snapshot,
     pub origin: Origin,
-    pub parent_epoch: roost_types::Epoch,
+    pub parent_epoch: Epoch,
 }
 
 impl Command {
@@ -104,7 +102,7 @@ impl Command {
         )
     }
 
-    pub(super) fn priority(&self) -> Priority {
+    pub(crate) fn priority(&self) -> Priority {
         match self {
             Self::Delete => Priority::Delete,
             Self::Reboot | Self::Kill => Priority::Reboot,
@@ -115,7 +113,7 @@ impl Command {
 
     /// An orphan can be deleted even when the fleet is full. But taking it raises its epoch, so a
     /// conditional delete may be refused, and must not then leave a host over its slots.
-    pub fn needs_slot(&self, if_epoch: Option<roost_types::Epoch>) -> bool {
+    pub fn needs_slot(&self, if_epoch: Option<Epoch>) -> bool {
         !matches!(self, Self::Delete) || if_epoch.is_some()
     }
 }
@@ -124,7 +122,7 @@ impl Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub row: Row,
-    pub epoch: roost_types::Epoch,
+    pub epoch: Epoch,
     /// None once the machine has been deleted.
     pub life: Option<Life>,
     pub host: Option<HostName>,
@@ -148,4 +146,40 @@ pub(crate) enum Detail {
     Profile(Arc<Profile>),
     /// The machine was running and has no idle timeout, so its new owner should wake it unasked.
     WakeIt,
+}
+
+/// A checkpoint, as the API shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointInfo {
+    /// What to restore or fork from.
+    pub id: String,
+    /// When it was made, by the bucket's clock.
+    pub created_unix_ms: u64,
+    /// The epoch that it was made in.
+    pub epoch: Epoch,
+}
+
+/// A change to a machine's timeout.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Timeout {
+    /// It has none any more.
+    Never,
+    /// It comes in this many seconds.
+    In(u32),
+    /// It comes in this many seconds, unless it was to come later.
+    InAtLeast(u32),
+}
+
+impl Timeout {
+    pub(crate) fn apply(self, old_unix_ms: Option<u64>, now_unix_ms: u64) -> Option<u64> {
+        match self {
+            Self::Never => None,
+            Self::In(seconds) => Some(after(now_unix_ms, seconds)),
+            Self::InAtLeast(seconds) => old_unix_ms.max(Some(after(now_unix_ms, seconds))),
+        }
+    }
+}
+
+fn after(unix_ms: u64, seconds: u32) -> u64 {
+    unix_ms + u64::from(seconds) * 1000
 }

@@ -1,0 +1,49 @@
+//! Garbage collection of a machine, volume, image or token that has been deleted.
+//!
+//! The host that deletes something starts to collect it at once. If that host fails, another finds
+//! the intent record, which goes last, and finishes the work in `reconcile/garbage.rs`.
+
+use roost_fence::index::{BirthOutcome, Intent};
+use roost_fence::log::Tail;
+use roost_fence::{Fence, FenceError};
+use roost_store::Class;
+use roost_types::{Env, LogName, Position};
+
+use crate::tuning::reconcile::MAX_ANCESTORS;
+
+/// Begins to collect what was just deleted. If that is cut short, an index scan finishes it.
+pub(crate) fn collect_deleted(env: &Env, fence: &Fence, log: LogName, birth: Position) {
+    let (fence, intent) = (fence.clone(), Intent { log, position: birth });
+    env.spawn(async move {
+        let Ok(BirthOutcome::Over(tail)) = fence.birth_outcome(&intent, Class::Background).await
+        else {
+            return;
+        };
+        let is_pinned = matches!(collect_with_ancestors(&fence, &intent, &tail).await, Ok(false));
+        // Forks keep the birth's intent record in the index. If it stood alone there, a scan
+        // would take a row from before the delete to be right, so the tombstone gets one too.
+        if is_pinned && tail.record.birth().is_none() {
+            let tombstone = Intent { log: intent.log, position: tail.record.position };
+            let _ = fence.write_intent(&tombstone, Class::Background).await;
+        }
+    });
+}
+
+/// Clears a tombstone, and then those of the ancestors that only it had pinned. Returns false if
+/// forks still pin the first one.
+pub(crate) async fn collect_with_ancestors(
+    fence: &Fence,
+    intent: &Intent,
+    tail: &Tail,
+) -> Result<bool, FenceError> {
+    let mut cleared = fence.collect_life(intent, tail).await?;
+    let is_done = cleared.done;
+    for _ in 0..MAX_ANCESTORS {
+        let Some(parent) = cleared.parent.take() else { break };
+        // The bucket is asked and not the replica, since the name may be another machine's by now.
+        if let BirthOutcome::Over(tail) = fence.birth_outcome(&parent, Class::Background).await? {
+            cleared = fence.collect_life(&parent, &tail).await?;
+        }
+    }
+    Ok(is_done)
+}

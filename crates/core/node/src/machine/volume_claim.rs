@@ -1,0 +1,102 @@
+//! Attaching a volume to a machine, and fencing it for that machine's owner.
+
+use roost_fence::claim::Contended;
+use roost_fence::gc::garbage;
+use roost_fence::index::{BirthOutcome, Intent};
+use roost_fence::log::{Fenced, Log, Tail, Writer};
+use roost_fence::record::{Holder, Machine, State, Volume};
+use roost_fence::tuning::CLAIM_ATTEMPTS;
+use roost_store::Class;
+use roost_types::{Code, Epoch, LogName, Name, Result};
+
+use super::table::Machines;
+use crate::calls::RouteError;
+use crate::replica::not_found;
+use crate::tuning::machine::BIRTH_TAKES;
+
+impl Machines {
+    /// Reserves a volume for a machine that is about to be born in `epoch`.
+    pub async fn reserve_volume(
+        &self,
+        name: &Name,
+        holder: Holder,
+        epoch: Epoch,
+    ) -> Result<Writer, RouteError> {
+        let log = self.fence.log(LogName::volume(name));
+        log.retry_claim(|| async {
+            let (tail, volume) = self.unattached(&log).await.map_err(RouteError::from)?;
+            log.check_packs(&tail, volume.data.packs(), Class::Waiting).await?;
+            let volume = Volume { holder: Some(holder.clone()), ..volume };
+            Ok(self.seize(&log, &tail, volume, epoch, Class::Waiting).await)
+        })
+        .await
+    }
+
+    /// Fences the volume of `machine`, for its owner in `epoch`.
+    pub async fn claim_volume(
+        &self,
+        name: &Name,
+        machine: &Machine,
+        epoch: Epoch,
+        class: Class,
+    ) -> Result<Writer, RouteError> {
+        let log = self.fence.log(LogName::volume(name));
+        log.retry_claim(|| async {
+            let missing = || log.incomplete("its log is missing".into());
+            let tail = log.tail(class).await?.ok_or_else(missing)?;
+            let is_ours = |volume: &&Volume| {
+                volume.holder.as_ref().is_some_and(|holder| holder.birth == machine.birth)
+                    && tail.record.epoch <= epoch
+            };
+            let Some(volume) = tail.record.volume().filter(is_ours) else {
+                return Err(Contended(log.name().clone()).into());
+            };
+            machine.check_volume(volume).map_err(|evidence| log.incomplete(evidence))?;
+            log.check_packs(&tail, volume.data.packs(), class).await?;
+            Ok(self.seize(&log, &tail, volume.clone(), epoch, class).await)
+        })
+        .await
+    }
+
+    async fn seize(
+        &self,
+        log: &Log,
+        tail: &Tail,
+        volume: Volume,
+        epoch: Epoch,
+        class: Class,
+    ) -> Result<Writer, Fenced> {
+        let state = State::Volume(Box::new(volume));
+        let writer = log.claim(Some(&tail.record), epoch, state, class).await?;
+        self.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
+        Ok(writer)
+    }
+
+    /// The volume's tail, once it is certain that its holder, if any, can never write to it again.
+    pub async fn unattached(&self, log: &Log) -> Result<(Tail, Volume)> {
+        let class = Class::Waiting;
+        let mut pending = None;
+        for _ in 0..CLAIM_ATTEMPTS {
+            let tail = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?;
+            let volume = tail.record.volume().ok_or_else(|| not_found(log.name()))?.clone();
+            let Some(Holder { machine, birth }) = volume.holder.clone() else {
+                return Ok((tail, volume));
+            };
+            let holder = LogName::machine(&machine);
+            match self.fence.outcome_of(holder.clone(), birth, class).await? {
+                BirthOutcome::Over(_) => return Ok((tail, volume)),
+                BirthOutcome::Alive(_) => {
+                    let why = format!("{} is attached to {holder}", log.name());
+                    return Err(Code::VolumeAttached.because(why));
+                }
+                BirthOutcome::Pending if pending.replace(birth) == Some(birth) => {
+                    self.fence
+                        .abort_birth(&Intent { log: holder, position: birth.position }, class)
+                        .await?;
+                }
+                BirthOutcome::Pending => self.env.sleep(self.env.jitter(BIRTH_TAKES)).await,
+            }
+        }
+        Err(Contended(log.name().clone()).into())
+    }
+}
