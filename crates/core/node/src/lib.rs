@@ -1,5 +1,5 @@
-//! Everything that a host decides. Its clock, network, bucket and guests are parameters ([`Parts`]),
-//! so this same code runs in `roost host` and under the simulator.
+//! Everything that a host decides. Its clock, network, bucket and guests are parameters
+//! ([`Parts`]), so this same code runs in `roost host` and under the simulator.
 //!
 //! Gossip says where to look, hashing says who should try, and the bucket says who won.
 //!
@@ -21,8 +21,8 @@
 //! **A garbage collection.** After each commit, `machine/log_writer` gives the objects that the
 //! machine no longer needs to the delete queue ([`roost_fence::gc`]). After a delete, `gc.rs`
 //! collects all that no fork has pinned. If a host dies midway, `reconcile/index_scan.rs` finds the
-//! intent record that was left, and `reconcile/garbage.rs` finishes. `background/shares.rs` releases
-//! what living machines kept for forks that are gone.
+//! intent record that was left, and `reconcile/garbage.rs` finishes. `background/shares.rs`
+//! releases what living machines kept for forks that are gone.
 //!
 //! # Modules
 //!
@@ -36,7 +36,7 @@
 //! | `api` | the API's calls, as methods of [`Node`] |
 //! | `routing` | getting a request or a command to its machine's owner |
 //! | `handler` | carrying out the calls that reach this host |
-//! | `local` | this host's incarnation, which holds the parts below for as long as its lease lasts |
+//! | `local` | this host's incarnation, which holds the parts below while its lease lasts |
 //! | `ranking` | which hosts should take a machine |
 //! | `machine` | a machine's life on its owner: create, takeover, wake, sleep, commit |
 //! | `admission` | which wakes and commits may go ahead when the host is overloaded |
@@ -66,10 +66,10 @@ mod routing;
 mod tuning;
 
 pub use admission::{Admission, Credential};
-pub use api::images::ImageInfo;
-pub use api::tokens::TokenInfo;
-pub use api::volumes::VolumeInfo;
-pub use api::{Extras, HostInfo, HostStatus, MachineInfo, MachineState, Node, Target};
+pub use api::{
+    Extras, HostInfo, HostStatus, ImageInfo, MachineInfo, MachineState, Node, Target, TokenInfo,
+    VolumeInfo,
+};
 pub use background::Unsaved;
 pub use calls::{CheckpointInfo, Route, RouteError, Timeout};
 pub use host::{Config, Parts};

@@ -31,8 +31,8 @@ pub(crate) struct LocalIncarnation {
 }
 
 impl LocalIncarnation {
-    /// `on_probation` is for a host whose last incarnation was revoked. It may still be cut off and be
-    /// revoked again, so it takes no machine until it has reached a majority.
+    /// `on_probation` is for a host whose last incarnation was revoked. It may still be cut off and
+    /// be revoked again, so it takes no machine until it has reached a majority.
     pub fn new(host: Arc<Host>, lease: Lease, on_probation: bool) -> Arc<Self> {
         let env = host.parts.env.scoped();
         let (gossip, peers) = (&host.gossip, Peers(host.parts.network.clone()));

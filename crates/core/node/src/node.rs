@@ -1,5 +1,5 @@
-//! The life of a host: it takes a lease, serves, takes a new lease if that one is revoked, and leaves.
-//! This is also where requests, calls and datagrams enter the crate.
+//! The life of a host: it takes a lease, serves, takes a new lease if that one is revoked, and
+//! leaves. This is also where requests, calls and datagrams enter the crate.
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
@@ -37,8 +37,8 @@ impl Node {
         node
     }
 
-    /// Runs one incarnation after another. A host that finds its lease revoked kills its guests, and
-    /// rejoins as a new incarnation that owns nothing.
+    /// Runs one incarnation after another. A host that finds its lease revoked kills its guests,
+    /// and rejoins as a new incarnation that owns nothing.
     async fn rejoin_when_revoked(self) {
         loop {
             let local = self.local();
@@ -58,7 +58,8 @@ impl Node {
             let next = LocalIncarnation::new(self.host.clone(), lease, true);
             watched.get_or_init(|| Arc::downgrade(&next));
             *self.state.current.write() = next.clone();
-            // `shut_down` may have found the old incarnation, and nobody would hand over for this one.
+            // `shut_down` may have found the old incarnation, and nobody would hand over for this
+            // one.
             if self.state.is_leaving.load(SeqCst) {
                 // The new incarnation has had no time to run a guest, so nothing can be lost.
                 let _ = background::leave(&next).await;
@@ -93,8 +94,8 @@ impl Node {
     ///
     /// The bucket is never asked, since anyone may ask this. For a name that the replica lacks, the
     /// answer is None until the replica has caught up. Within a budget it is also None until
-    /// `hold_until`, in case the machine is brand new. A request begins with None for that, and keeps
-    /// it between its tries.
+    /// `hold_until`, in case the machine is brand new. A request begins with None for that, and
+    /// keeps it between its tries.
     pub fn is_public(
         &self,
         name: &Name,
@@ -121,8 +122,9 @@ impl Node {
         self.local().machines.admit(name, admission).await
     }
 
-    /// Completes once this host has heard that the lease of `incarnation` has ended, and no sooner than a
-    /// moment from now: what a host sent just before it ended its own lease may be on its way.
+    /// Completes once this host has heard that the lease of `incarnation` has ended, and no sooner
+    /// than a moment from now: what a host sent just before it ended its own lease may be on its
+    /// way.
     pub async fn lease_ended(&self, incarnation: IncarnationId) {
         loop {
             self.env().sleep_coarsely(LAST_ANSWERS).await;
@@ -146,7 +148,8 @@ impl Node {
     }
 
     /// Hands every machine over with its memory, saves those that nobody can take, and ends the
-    /// lease. It waits for as long as a guest is busy. The host can still forward requests afterwards.
+    /// lease. It waits for as long as a guest is busy. The host can still forward requests
+    /// afterwards.
     pub async fn shut_down(&self) -> Result<(), background::Unsaved> {
         self.state.is_leaving.store(true, SeqCst);
         background::leave(&self.local()).await
@@ -159,8 +162,8 @@ impl Node {
     }
 }
 
-/// Takes a lease, and returns it with a cell for its incarnation. Each renewal first calls into that
-/// incarnation, so a host that has deadlocked stops renewing and is replaced.
+/// Takes a lease, and returns it with a cell for its incarnation. Each renewal first calls into
+/// that incarnation, so a host that has deadlocked stops renewing and is replaced.
 async fn take_lease(
     config: &Config,
     parts: &Parts,

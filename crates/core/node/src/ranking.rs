@@ -1,6 +1,7 @@
 //! Which hosts should take a machine: its name's rendezvous ranking, less the hosts that cannot.
 //!
-//! The ranking only says who should try. Hosts that rank differently race, and the bucket says who won.
+//! The ranking only says who should try. Hosts that rank differently race, and the bucket says who
+//! won.
 
 use roost_gossip::{Gossip, Member, Status, Summary};
 use roost_types::{Drivers, IncarnationId, LogName, Name};
@@ -64,7 +65,8 @@ impl Ranking<'_> {
     /// Why this host cannot tell whether any host has a free slot.
     pub fn why_out_of_reach(self) -> &'static str {
         if self.machines.is_on_probation() {
-            "this host lost its lease, and takes no machine until it can reach a majority of the fleet"
+            "this host lost its lease, and takes no machine until it can reach a majority of the \
+             fleet"
         } else {
             "this host cannot reach the hosts that may have a free slot"
         }

@@ -104,7 +104,8 @@ impl LookupBudgets {
         self.rechecks.spend(now)
     }
 
-    /// Spends the budget for holding a request with no token until gossip may have named its machine.
+    /// Spends the budget for holding a request with no token until gossip may have named its
+    /// machine.
     pub fn spend_anonymous_wait(&self, now: Instant) -> bool {
         self.anonymous_waits.spend(now)
     }

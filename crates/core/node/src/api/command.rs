@@ -82,7 +82,8 @@ impl RoutedCall for RoutedCommand<'_> {
         outcome
     }
 
-    /// A second attempt under a new epoch would be told that it changed nothing, which may be untrue.
+    /// A second attempt under a new epoch would be told that it changed nothing, which may be
+    /// untrue.
     fn may_repeat(&self) -> bool {
         self.command.may_repeat() && self.target.if_epoch.is_none()
     }

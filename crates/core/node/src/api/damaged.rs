@@ -1,5 +1,5 @@
-//! Deleting a machine, volume, image or token whose log is damaged. No host can own such a thing, so
-//! the host that was asked does it.
+//! Deleting a machine, volume, image or token whose log is damaged. No host can own such a thing,
+//! so the host that was asked does it.
 
 use std::sync::Arc;
 

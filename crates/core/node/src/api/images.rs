@@ -6,12 +6,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_chunks::Manifest;
 use roost_fence::record::{Image, Record};
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings};
 
+use super::Node;
 use crate::calls::Forked;
 use crate::gc::collect_deleted;
 use crate::replica::not_found;
-use crate::{Node, REQUEST_DEADLINE};
 
 const MAX_REMEMBERED: usize = 256;
 

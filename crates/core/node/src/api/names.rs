@@ -26,7 +26,8 @@ const DIGITS: &[u8; 32] = b"0123456789abcdefghjkmnpqrstvwxyz";
 /// The digits hold 60 bits and the words 13 more, so a name is neither guessed nor drawn twice.
 const RANDOM_DIGITS: usize = 12;
 
-/// A name like `brisk-vole-7k2m9q4xw0ad`. A repeated request gets the same name, and so finds what it made.
+/// A name like `brisk-vole-7k2m9q4xw0ad`. A repeated request gets the same name, and so finds what
+/// it made.
 pub(crate) fn for_request(request: RequestId) -> Name {
     let (for_words, for_digits) = request.0.split_at(request.0.len() - RANDOM_DIGITS);
     let pick = |words: &'static str, at: usize| {

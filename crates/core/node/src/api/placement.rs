@@ -134,7 +134,8 @@ impl Placement<'_> {
                 }
                 Err(RouteError::Full) => continue,
                 Err(error @ RouteError::Failed(_)) => return Err(error),
-                // If that host has lost the bucket, it will soon be seen to be silent and passed over.
+                // If that host has lost the bucket, it will soon be seen to be silent and passed
+                // over.
                 Err(error @ RouteError::Later(_)) => {
                     local.detector.suspect(host.id);
                     return Err(error);

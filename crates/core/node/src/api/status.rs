@@ -26,8 +26,8 @@ pub struct MachineInfo {
     pub settings: Settings,
     /// What it is doing.
     pub state: MachineState,
-    /// Whether its owner says that a client has suspended it in this epoch. A machine is also asleep
-    /// after a crash or a move, though nobody wanted that.
+    /// Whether its owner says that a client has suspended it in this epoch. A machine is also
+    /// asleep after a crash or a move, though nobody wanted that.
     pub was_suspended: bool,
     /// Its owner, or its last one, if that is known.
     pub host: Option<HostName>,
@@ -95,7 +95,8 @@ impl Node {
         self.env().offload(scan).await
     }
 
-    /// How many machines this host's replica has, and a digest of their settings, owners and epochs.
+    /// How many machines this host's replica has, and a digest of their settings, owners and
+    /// epochs.
     pub fn replica(&self) -> (usize, String) {
         self.host.gossip.digest()
     }

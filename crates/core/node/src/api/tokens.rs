@@ -11,12 +11,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::record::{Machine, Record, State, Token};
 use roost_store::Class;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
 
+use super::Node;
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
-use crate::{Node, REQUEST_DEADLINE};
 
 /// How many tokens, or names for one new token, may be being looked up at once.
 const LANES: usize = 32;
@@ -92,7 +93,8 @@ impl Node {
         self.host.gossip.list(Kind::Token, after, limit).iter().filter_map(info).collect()
     }
 
-    /// Whether the token `id` was made and has not been revoked. Its expiry is the caller's to check.
+    /// Whether the token `id` was made and has not been revoked. Its expiry is the caller's to
+    /// check.
     ///
     /// The bucket is asked only about one that `seems_ours`, since anyone may ask this.
     pub async fn token_stands(

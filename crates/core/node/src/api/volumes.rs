@@ -9,12 +9,13 @@ use std::sync::Arc;
 use roost_fence::log::Fenced;
 use roost_fence::record::{RequestId, State, Volume};
 use roost_store::Class;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 
+use super::Node;
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::{name_taken, not_found};
-use crate::{Node, REQUEST_DEADLINE};
 
 /// A volume, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -139,7 +140,8 @@ impl LocalIncarnation {
                 collect_deleted(&self.env, &self.fence, log.name().clone(), volume.birth.position);
                 return Ok(Ok(()));
             }
-            // The tombstone may have landed, and the name been used again before that was confirmed.
+            // The tombstone may have landed, and the name been used again before that was
+            // confirmed.
             let now = log
                 .tail(Class::Waiting)
                 .await

@@ -1,4 +1,5 @@
-//! Raises the fleet's format once every host can read the next one. See `docs/internals/formats.md`.
+//! Raises the fleet's format once every host can read the next one. See
+//! `docs/internals/formats.md`.
 
 use std::sync::Arc;
 

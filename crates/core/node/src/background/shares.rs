@@ -1,5 +1,6 @@
-//! Releases the packs that a living machine keeps for its forks (a share) once no fork pins them, and
-//! a fork's pin once it uses none of its parent's packs. Garbage collection can then delete them.
+//! Releases the packs that a living machine keeps for its forks (a share) once no fork pins them,
+//! and a fork's pin once it uses none of its parent's packs. Garbage collection can then delete
+//! them.
 
 use std::sync::Arc;
 

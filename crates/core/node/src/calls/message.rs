@@ -22,15 +22,13 @@ pub(crate) enum Call {
         attempt: Option<Attempt>,
     },
     /// Asks the owner about a machine. Nobody becomes the owner for this.
-    Status {
-        name: Name,
-    },
+    Status { name: Name },
+    /// Tells a host to begin or to stop draining.
     Drain(bool),
+    /// Asks whether a host's lease is live.
     Ping,
-    Console {
-        name: Name,
-        life: Life,
-    },
+    /// Asks the owner for what a machine has printed.
+    Console { name: Name, life: Life },
     /// Asks an incarnation whether it has a slot to give.
     Vacancy,
     /// Tells one of a lease's watchers that its holder does not answer.
@@ -43,8 +41,8 @@ pub(crate) struct Attempt {
     pub call: u64,
     /// How many attempts before this one got no answer, and may yet arrive.
     pub unanswered: u32,
-    /// The last epoch in which it may act: the next after the one that its sender knows. A host that
-    /// gets the machine any later may do so after another has answered the call.
+    /// The last epoch in which it may act: the next after the one that its sender knows. A host
+    /// that gets the machine any later may do so after another has answered the call.
     pub last_epoch: Option<Epoch>,
 }
 
@@ -102,8 +100,9 @@ pub(crate) enum Answer {
 pub(crate) struct Request {
     /// The client's request that this is done for, if any.
     pub trace: Option<TraceId>,
-    /// Only this incarnation may act on it. Its caller goes elsewhere once that has ended, and the next incarnation
-    /// at the same address must not then carry out a copy that was held up on the way.
+    /// Only this incarnation may act on it. Its caller goes elsewhere once that has ended, and the
+    /// next incarnation at the same address must not then carry out a copy that was held up on the
+    /// way.
     pub to: IncarnationId,
     /// The address of that incarnation, if the receiver is only to relay the call.
     pub pass_on_to: Option<SocketAddr>,

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The way to another host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
-    /// Its peer port.
+    /// The peer port of that host.
     pub owner: SocketAddr,
-    /// A third host that passes the request on.
+    /// A relay: a third host that passes the request on.
     pub via: Option<SocketAddr>,
     /// The incarnation that is meant.
     pub incarnation: IncarnationId,
@@ -30,9 +30,9 @@ pub enum RouteError {
     Moved(Option<Row>),
     /// No effect: that host could not be reached.
     Unreachable,
-    /// It may have had effect.
+    /// No answer came, so the call may have had effect.
     Unanswered,
-    /// Final.
+    /// The call has failed for good, and the client is given this error.
     Failed(Error),
     /// No effect: that host takes no more machines.
     Full,

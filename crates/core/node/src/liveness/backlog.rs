@@ -1,8 +1,9 @@
 //! The calls that wait for a dead host, and the rate at which they go on once its lease has ended.
 //!
 //! If a term's worth of takeovers and cold wakes began in one instant, they would stall the
-//! survivors' own machines. So the calls are released in the order in which they came. The first has
-//! waited longest and waits no more, and the last can wait a little without becoming the slowest.
+//! survivors' own machines. So the calls are released in the order in which they came. The first
+//! has waited longest and waits no more, and the last can wait a little without becoming the
+//! slowest.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,8 +6,8 @@
 //! this host reaches a majority, is the lease revoked.
 //!
 //! In a large fleet every host misses the same peer at the same moment. So only a few hosts watch
-//! each lease, and the others ask them to and hear of its end by gossip. Such a fleet can also be so
-//! busy that many hosts seem cut off, and revoking them would make it busier. So there a peer is
+//! each lease, and the others ask them to and hear of its end by gossip. Such a fleet can also be
+//! so busy that many hosts seem cut off, and revoking them would make it busier. So there a peer is
 //! first pinged for some seconds, and one answer saves it.
 
 use std::collections::BTreeMap;
@@ -226,7 +226,8 @@ impl FailureDetector {
 /// Watching leases.
 impl FailureDetector {
     /// Reads the lease of `peer` a few times in quick succession. If the peer has only crashed, its
-    /// crash monitor is ending the lease just now, and a watch reads too seldom to see that at once.
+    /// crash monitor is ending the lease just now, and a watch reads too seldom to see that at
+    /// once.
     async fn check_for_crash(self: Arc<Self>, peer: IncarnationId) {
         for pause_ms in CRASH_CHECK_PAUSES_MS {
             self.env.sleep(Duration::from_millis(pause_ms)).await;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_driver::Guest;
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, HostName, Instant, Pairs, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -15,7 +16,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::disks::Spaces;
 use super::ownership::Ownership;
-use crate::REQUEST_DEADLINE;
 use crate::admission::Admission;
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;

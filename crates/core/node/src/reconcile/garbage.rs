@@ -1,7 +1,8 @@
 //! Garbage collection of what was deleted, of births that were cut short, and of expired tokens.
 //!
-//! The host that deletes something starts to collect it at once, in [`crate::gc`]. The intent record
-//! goes last, so if that host fails, an index scan finds it and the [`Collector`] finishes the work.
+//! The host that deletes something starts to collect it at once, in [`crate::gc`]. The intent
+//! record goes last, so if that host fails, an index scan finds it and the [`Collector`] finishes
+//! the work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

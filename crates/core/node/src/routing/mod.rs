@@ -2,7 +2,7 @@
 //!
 //! | module | is |
 //! | --- | --- |
-//! | `router` | the state machine that decides, for one routed call, what to do next. It does no I/O |
+//! | `router` | the state machine that decides what one routed call does next, with no I/O |
 //! | `view` | all that the router may ask of the replica and the failure detector, or tell them |
 //! | `driver` | the loop that carries out the router's actions |
 

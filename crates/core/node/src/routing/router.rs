@@ -45,11 +45,11 @@ pub(super) enum State {
     AwaitingRelease(BacklogEntry),
     /// A host that can take the machine, which has no owner.
     AwaitingSlot,
-    /// The end of the lease of an `owner` at whose address another incarnation has answered. That incarnation reads
-    /// the bucket each time it is asked, so it is not asked again before `until`.
+    /// The end of the lease of an `owner` at whose address another incarnation has answered. That
+    /// incarnation reads the bucket each time it is asked, so it is not asked again before `until`.
     AwaitingReplacedOwner { owner: IncarnationId, until: Instant },
-    /// This host's own lease, after a host has said to try later. If that has lapsed too, the bucket
-    /// is probably away for all, and calls must not keep asking.
+    /// This host's own lease, after a host has said to try later. If the lease has lapsed too, the
+    /// bucket is probably away for all, and calls must not keep asking.
     AwaitingOwnLease,
     /// The end of a pause, after an attempt that showed no better place to try.
     BackingOff,
@@ -124,9 +124,9 @@ struct Location {
 /// What the call does about an owner that does not answer.
 #[derive(Default)]
 struct SilentOwner {
-    /// Its place among the calls that wait for that owner's lease to end.
+    /// The call's place among those that wait for that owner's lease to end.
     backlog_entry: Option<BacklogEntry>,
-    /// Whether the next attempt goes through a third host. Attempts take the two ways by turns.
+    /// Whether the next attempt goes through a relay. Attempts alternate between the two ways.
     try_relay: bool,
 }
 
@@ -243,7 +243,8 @@ impl Router {
         if view.owns(name) {
             return attempt(Hop::Here);
         }
-        // The replica may lag by any amount, so only the bucket can say that there is no such machine.
+        // The replica may lag by any amount, so only the bucket can say that there is no such
+        // machine.
         let known = view.row(&self.log);
         if known.is_some() && !(self.location.may_be_stale && self.location.may_look_up(now)) {
             return self.follow(view, known);
@@ -397,7 +398,8 @@ impl Router {
             (RouteError::Unreachable | RouteError::Unanswered, Hop::Owner(route)) => {
                 self.hold(view, route.incarnation);
                 self.owner.try_relay = route.via.is_none();
-                // If the owner lives, it may have handed the machine on without this host's hearing.
+                // If the owner lives, it may have handed the machine on without this host's
+                // hearing.
                 self.location.may_be_stale = self.location.may_be_stale
                     || view.verdict(route.incarnation) == Verdict::Renewing
                         && self.location.may_look_up(view.now())

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status, Summary};
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{
     Code, Epoch, Incarnation, IncarnationId, Instant, LogName, MachineRow, Name, Position, Result,
     Row, Settings, Value,
@@ -13,7 +14,6 @@ use roost_types::{
 
 use super::router::{Action, Event, Hop, Router, State};
 use super::view::{Liveness, View};
-use crate::REQUEST_DEADLINE;
 use crate::calls::{Route, RouteError};
 use crate::liveness::{Backlog, BacklogEntry};
 use crate::tuning::routing::{ASK_BUCKET_EVERY, AWAIT_SLOT_FOR};

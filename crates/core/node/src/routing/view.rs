@@ -30,13 +30,14 @@ pub(super) trait View: Liveness {
     /// Gives the replica a newer row.
     fn learn(&self, row: Row);
 
-    /// The best host that seems able to take the orphan `name`, other than those that have `declined`.
+    /// The best host that seems able to take the orphan `name`, other than those that have
+    /// `declined`.
     fn taker(&self, name: &Name, declined: &[IncarnationId]) -> Option<Incarnation>;
 
-    /// Why there is none, for the client. `missed_one` says that a taker could not be reached.
+    /// Why there is no taker, for the client. `missed_one` says that a taker could not be reached.
     fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str;
 
-    /// Takes a place among the calls that wait for the lease of `owner` to end.
+    /// Enters the backlog of the calls that wait for the lease of `owner` to end.
     fn hold(&self, owner: IncarnationId) -> BacklogEntry;
 
     /// Spends this host's share of the lookups that the whole fleet may make, if any is left.
@@ -49,8 +50,8 @@ pub(super) trait View: Liveness {
     fn spend_recheck(&self) -> bool;
 }
 
-/// All that routing needs of failure detection. Everything here is a hint: a wrong answer costs
-/// time or a refusal, and never gives a machine a second owner.
+/// All that routing needs to know of other hosts' health. Everything here is a hint: a wrong answer
+/// costs time or a refusal, and never gives a machine a second owner.
 pub(super) trait Liveness {
     /// What gossip says of `peer`, if it has heard of it.
     fn member(&self, peer: IncarnationId) -> Option<Member>;
@@ -64,13 +65,13 @@ pub(super) trait Liveness {
     /// What has lately been seen of the lease of `peer`.
     fn verdict(&self, peer: IncarnationId) -> Verdict;
 
-    /// The third host through which `peer` has lately been reached, if that host is still there.
+    /// The relay through which `peer` has lately been reached, if that host is still there.
     fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr>;
 
-    /// Some third host through which `peer` might be reached.
+    /// Some relay through which `peer` might be reached.
     fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr>;
 
-    /// Asks for `peer` to be looked into.
+    /// Asks the failure detector to watch the lease of `peer`.
     fn suspect(&self, peer: IncarnationId);
 }
 
