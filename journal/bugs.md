@@ -140,6 +140,6 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A SIGTERM cost a busy guest its memory** after 45 to 80 s, and the simulator's scenario excused it. The host now waits without limit while its lease is live. `a_host_that_is_leaving_waits_for_as_long_as_a_guest_is_busy`.
 - **A refused restore or delete left a damaged machine with an owner,** because those two calls skip the check of its packs. Later requests then woke it unchecked. The owner now releases it again. e2e `damage::a_machine_that_has_lost_a_pack_is_not_served_in_part`.
 - **A reboot, restore or delete with the right `Roost-If-Epoch` got 409** if it cut short a resume whose guest had written to a disk: recovering from that start raised the epoch first. The call now ends the epoch itself. `a_conditional_call_that_cuts_a_start_short_is_not_refused_for_that`.
-- **A restore cut a start short and was then refused,** because its checkpoint's drop was queued, and a second guest started in the same epoch. A command now overtakes only once it has been accepted. Reading the drivers showed a second gap: both end an abandoned guest in the background, and a microVM could write to its disks until then. The owner now waits until the driver has let go of them. `a_restore_whose_checkpoint_is_being_dropped_does_not_cut_a_start_short`.
+- **A restore cut a start short and was then refused,** because its checkpoint's drop was queued, and a second guest started in the same epoch. A command now overtakes only once it has been accepted. Reading the drivers showed a second gap: both end an abandoned guest in the background, and a microVM could write to its disks until then. The owner now waits until the driver has let go of them. `a_restore_whose_checkpoint_is_being_dropped_does_not_cut_a_start_short`; `a_guest_whose_start_was_cut_short_cannot_write_to_the_volume_of_the_next`.
 - **A token reached the guest when a letter or a digit touched it,** as in `Bearer%20e2b_…`. Only whole words were compared. Found by a check made separately, without sight of the code. Now only an operator's token of under 16 bytes has to be a whole word. `a_long_token_is_found_whatever_touches_it`.
 - **Unread TCP buffers left a Linux guest `running` and unreachable for a minute or more,** and other commands were then killed. Init's killer counted the inodes of open sockets as reclaimable, and blamed nobody for memory that the kernel held; see [guest-limits.md](decisions/guest-limits.md). e2e `linux::exhaustion::unread_sockets_leave_a_machine_reachable`.

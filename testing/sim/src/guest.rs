@@ -99,7 +99,17 @@ impl Driver for SimDriver {
         let early_work = world.next_start_lingers.lock().take();
         if let Some(work) = early_work {
             let _ = guest.body.work(id, &mut *guest.mind.lock().await, work).await;
+            let (body, (has_started, started)) = (guest.body.clone(), oneshot::channel());
+            // A real driver ends an abandoned guest in the background, so its last write is late.
+            self.env.spawn(async move {
+                let Err(_abandoned) = started.await else { return };
+                body.env.sleep(Duration::from_millis(300)).await;
+                if let Some(volume) = &body.launch.volume {
+                    let _ = body.write(&**volume, moment.disks.volume, body.stroke()).await;
+                }
+            });
             self.env.sleep(Duration::from_secs(2)).await;
+            let _ = has_started.send(());
         }
         world.guests.lock().insert(id, Arc::downgrade(&guest));
         Ok(guest)

@@ -309,6 +309,23 @@ fn a_conditional_call_that_cuts_a_start_short_is_not_refused_for_that() {
 }
 
 #[test]
+fn a_guest_whose_start_was_cut_short_cannot_write_to_the_volume_of_the_next() {
+    scenario(hosts(1), async |world| {
+        let name = &create_with_volume(world).await;
+        *world.next_start_lingers.lock() = Some(Work::Read);
+        let _ = futures::join!(world.call(Ask::Wake.of(name)), async {
+            world.pass_ms(1000).await;
+            world.call(Ask::Reboot.of(name)).await.expect("the guest's help is not needed");
+            count(world, name).await.expect("it has a new guest");
+        });
+        world.pass_ms(1000).await;
+        // The oracle checks that the guest wakes with the volume that it slept with.
+        world.call(Ask::Suspend.of(name)).await.expect("all is well");
+        count(world, name).await.expect("all is well");
+    });
+}
+
+#[test]
 fn a_restore_whose_checkpoint_is_being_dropped_does_not_cut_a_start_short() {
     scenario(hosts(1), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
