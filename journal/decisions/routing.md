@@ -30,3 +30,15 @@ The first may well be the better behaviour. It was left for a change that is mea
 
 A guest that takes no connection is tried again by the owner, in the host's `visit`, and not by the router. Only the owner
 knows what the request has waited for so far, and the router takes "try later" from a peer as a reason to suspect it.
+
+## The parts around it
+
+The router's view used to rest on one struct with some 75 methods in 11 files, which every module both extended and
+imported. It was split into parts that own their state: membership, the failure detector, the quorum check, the replica
+with its lookup budgets, the ranking, and the table of machines. The incarnation now only holds them. Two moves removed
+the circles of imports. Commands are messages between hosts, so they went below the machines' actors. And the table of
+machines was given its own handles on the lease, the fence and the replica, so that an actor no longer reaches up.
+
+The six token buckets became values of one rate limiter, which also replaced the separate pacer of background work.
+They were not merged into one budget, because each protects against a different flood, and a flood of one kind would
+then starve the others.

@@ -13,8 +13,7 @@ use super::Node;
 use crate::calls::Forked;
 use crate::gc::collect_deleted;
 use crate::replica::not_found;
-
-const MAX_REMEMBERED: usize = 256;
+use crate::tuning::api::MAX_KNOWN_IMAGES;
 
 /// An image, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +30,8 @@ pub struct ImageInfo {
     pub is_ready: bool,
 }
 
-/// The ready images that this host has read. One that has been deleted since cannot be pinned.
+/// The ready images that this host has read. A stale entry is safe, because an image that has been
+/// deleted cannot be pinned.
 #[derive(Default)]
 pub(crate) struct KnownImages(Mutex<BTreeMap<Name, Arc<Record>>>);
 
@@ -128,7 +128,7 @@ impl Node {
                 "no host can run image {name}: their logs say why, such as no QEMU"
             ));
         }
-        // The snapshot is of one machine's hardware. Any other boots.
+        // The image's memory fits only the hardware that it was saved on. Any other machine boots.
         let is_alike = (settings.memory_mib, settings.disk_mib)
             == (image.memory_mib, image.disk_mib)
             && settings.volume.is_none();
@@ -154,7 +154,7 @@ impl Node {
             return Err(Code::Unprocessable.because(why));
         };
         let mut known = known.lock();
-        if known.len() >= MAX_REMEMBERED {
+        if known.len() >= MAX_KNOWN_IMAGES {
             known.pop_first();
         }
         known.insert(name.clone(), record.clone());

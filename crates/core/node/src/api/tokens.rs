@@ -1,11 +1,10 @@
-//! Which machine tokens stand. Only their ids come here; the host keeps the secrets to itself.
+//! Which machine tokens are valid. This crate sees only their ids, and never their secrets.
 //!
-//! A token stands while its log says so, and the replica is a list of those that do. So a lost row
-//! can cost a look in the bucket, but never brings a revoked token back.
+//! A token is valid while its log says so, and the replica lists the valid ones. So a lost row
+//! can cost a lookup in the bucket, but never brings a revoked token back.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -18,11 +17,7 @@ use super::Node;
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
-
-/// How many tokens, or names for one new token, may be being looked up at once.
-const LANES: usize = 32;
-const MAX_REMEMBERED_DEAD: usize = 1 << 16;
-const CATCH_UP_POLL: Duration = Duration::from_millis(20);
+use crate::tuning::api::{CATCH_UP_POLL, MAX_REVOKED_TOKENS, TOKEN_LOOKUPS_AT_ONCE};
 
 /// A token, as the API lists it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,13 +28,13 @@ pub struct TokenInfo {
     pub expires_unix_ms: u64,
 }
 
-/// Keeps each token that the replica lacks to one look in the bucket, however often it is shown.
+/// Keeps each token that the replica lacks to one lookup in the bucket, however often it is shown.
 #[derive(Default)]
 pub(crate) struct TokenLookups {
-    /// Requests with the same token queue in the same lane, and the first finds out for all.
-    lanes: [tokio::sync::Mutex<()>; LANES],
-    /// The replica forgets a deletion after some minutes.
-    dead: Mutex<BTreeSet<Name>>,
+    /// Requests with the same token wait for the same lock, and the first looks it up for all.
+    locks: [tokio::sync::Mutex<()>; TOKEN_LOOKUPS_AT_ONCE],
+    /// The tokens that were found to be revoked. The replica forgets a deletion after some minutes.
+    revoked: Mutex<BTreeSet<Name>>,
 }
 
 impl Node {
@@ -56,7 +51,8 @@ impl Node {
                 .and_then(Record::machine)
                 .map_or_else(|| Record::next_life(last), Machine::life))
         };
-        let lives = stream::iter(names.to_vec()).map(life).buffered(LANES).try_collect();
+        let lives =
+            stream::iter(names.to_vec()).map(life).buffered(TOKEN_LOOKUPS_AT_ONCE).try_collect();
         let late = |_| Code::Unavailable.because("the bucket did not answer in time");
         self.env().timeout_at(deadline, lives).await.map_err(late)?
     }
@@ -64,15 +60,14 @@ impl Node {
     /// Records a new token, durably. Its `id` has never been used before.
     pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
         let local = self.local();
-        self.see_through(local.clone().create_token(token, machines)).await
+        self.see_through(create_token(local, token, machines)).await
     }
 
     /// Revokes a token, durably. Other hosts hear of it by gossip.
     pub async fn revoke_token(&self, id: &Name) -> Result<()> {
         let local = self.local();
         let (log, deadline) = (LogName::token(id), local.env.now() + REQUEST_DEADLINE);
-        let revoked =
-            self.see_through(local.clone().revoke_token(log.clone(), Class::Waiting)).await;
+        let revoked = self.see_through(revoke_token(local, log.clone(), Class::Waiting)).await;
         self.or_delete_damaged(revoked, log, deadline).await
     }
 
@@ -104,44 +99,47 @@ impl Node {
         deadline: Instant,
     ) -> Result<bool> {
         let (env, gossip, log) = (self.env(), &self.host.gossip, LogName::token(id));
-        // Until then the replica may have a token's birth from one host, and lack its end.
+        // Until it has caught up, the replica may have a token's birth from one host, and lack its
+        // end.
         while !gossip.is_caught_up() {
             if env.now() >= deadline {
                 return Err(Code::Unavailable.because("this host has not caught up with the fleet"));
             }
             env.sleep(CATCH_UP_POLL).await;
         }
-        match self.known_to_stand(&log) {
+        match self.known_to_be_valid(&log) {
             None if seems_ours => Box::pin(self.look_up_token(&log, deadline)).await,
             known => Ok(known == Some(true)),
         }
     }
 
-    fn known_to_stand(&self, log: &LogName) -> Option<bool> {
+    fn known_to_be_valid(&self, log: &LogName) -> Option<bool> {
         match self.host.gossip.get(log) {
             Some(row) => Some(row.value != Value::Gone),
-            None => self.state.token_lookups.dead.lock().contains(&log.name).then_some(false),
+            None => self.state.token_lookups.revoked.lock().contains(&log.name).then_some(false),
         }
     }
 
     async fn look_up_token(&self, log: &LogName, deadline: Instant) -> Result<bool> {
-        let TokenLookups { lanes, dead } = &self.state.token_lookups;
-        let lane = log.name.as_str().bytes().map(usize::from).sum::<usize>() % LANES;
-        let turn = self.env().timeout_at(deadline, lanes[lane].lock()).await;
-        let _turn = turn.map_err(|_| Code::Overloaded.because("too many tokens are not known"))?;
-        if let Some(stands) = self.known_to_stand(log) {
-            return Ok(stands);
+        let TokenLookups { locks, revoked } = &self.state.token_lookups;
+        let index =
+            log.name.as_str().bytes().map(usize::from).sum::<usize>() % TOKEN_LOOKUPS_AT_ONCE;
+        let guard = self.env().timeout_at(deadline, locks[index].lock()).await;
+        let _guard =
+            guard.map_err(|_| Code::Overloaded.because("too many tokens are not known"))?;
+        if let Some(is_valid) = self.known_to_be_valid(log) {
+            return Ok(is_valid);
         }
         metrics::counter!("roost_token_lookups_total").increment(1);
         match self.local().replica.read(log, deadline).await {
             Ok(_) => Ok(true),
             // Nobody is given a token before its birth has landed, so this is final.
             Err(error) if error.code == Code::NotFound => {
-                let mut dead = dead.lock();
-                if dead.len() >= MAX_REMEMBERED_DEAD {
-                    dead.clear();
+                let mut revoked = revoked.lock();
+                if revoked.len() >= MAX_REVOKED_TOKENS {
+                    revoked.clear();
                 }
-                dead.insert(log.name.clone());
+                revoked.insert(log.name.clone());
                 Ok(false)
             }
             Err(error) => Err(error),
@@ -149,37 +147,44 @@ impl Node {
     }
 }
 
-/// The token in `row`, if it is about one that stands.
+/// The token in `row`, if it is about a valid one.
 pub(crate) fn info(row: &Row) -> Option<TokenInfo> {
     let Value::Token { expires_unix_ms } = row.value else { return None };
     Some(TokenInfo { id: row.name().clone(), expires_unix_ms })
 }
 
-impl LocalIncarnation {
-    async fn create_token(self: Arc<Self>, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
-        let (log, expires_unix_ms) =
-            (self.fence.log(LogName::token(&token.id)), token.expires_unix_ms);
-        let state = |birth| State::Token(Box::new(Token { birth, machines, expires_unix_ms }));
-        // Only a reconciler that gave up waiting for this birth can have taken its place.
-        let writer = log.claim_for_birth(None, state, Class::Waiting).await?;
-        let writer = writer.map_err(|_| Code::Unavailable.because("the bucket was too slow"))?;
-        self.gossip().publish(writer.last().row(log.name()));
-        Ok(())
-    }
+async fn create_token(
+    local: Arc<LocalIncarnation>,
+    token: TokenInfo,
+    machines: Vec<Name>,
+) -> Result<()> {
+    let (log, expires_unix_ms) =
+        (local.fence.log(LogName::token(&token.id)), token.expires_unix_ms);
+    let state = |birth| State::Token(Box::new(Token { birth, machines, expires_unix_ms }));
+    // Only a reconciler that gave up waiting for this birth can have taken its place.
+    let writer = log.claim_for_birth(None, state, Class::Waiting).await?;
+    let writer = writer.map_err(|_| Code::Unavailable.because("the bucket was too slow"))?;
+    local.gossip().publish(writer.last().row(log.name()));
+    Ok(())
+}
 
-    /// An id has one life, so this is harmless however late it lands.
-    pub async fn revoke_token(self: Arc<Self>, log: LogName, class: Class) -> Result<()> {
-        let log = self.fence.log(log);
-        let last = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?.record;
-        let Some(birth) = last.birth() else {
-            self.replica.observe(log.name(), &last);
-            return Err(not_found(log.name()));
-        };
-        // Nothing but a tombstone can follow a token, so whoever wins, it is revoked.
-        drop(log.claim_for_deletion(&last, class).await?);
-        let stamp = last.next();
-        self.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
-        collect_deleted(&self.env, &self.fence, log.name().clone(), birth.position);
-        Ok(())
-    }
+/// Writes a token's tombstone. An id is never reused, so the write is harmless however late it
+/// lands.
+pub(crate) async fn revoke_token(
+    local: Arc<LocalIncarnation>,
+    log: LogName,
+    class: Class,
+) -> Result<()> {
+    let log = local.fence.log(log);
+    let last = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?.record;
+    let Some(birth) = last.birth() else {
+        local.replica.observe(log.name(), &last);
+        return Err(not_found(log.name()));
+    };
+    // Nothing but a tombstone can follow a token, so whoever wins, it is revoked.
+    drop(log.claim_for_deletion(&last, class).await?);
+    let stamp = last.next();
+    local.gossip().publish(Row { key: log.name().clone(), stamp, value: Value::Gone });
+    collect_deleted(&local.env, &local.fence, log.name().clone(), birth.position);
+    Ok(())
 }

@@ -10,7 +10,7 @@ use roost_fence::log::Fenced;
 use roost_fence::record::{RequestId, State, Volume};
 use roost_store::Class;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
+use roost_types::{Code, Env, Error, Instant, Kind, LogName, Name, Result, Settings, Value};
 
 use super::Node;
 use crate::gc::collect_deleted;
@@ -40,7 +40,7 @@ impl Node {
         let request = self.request_id(idempotency_key, &("volume", &name, size_mib));
         let (local, log) = (self.local(), LogName::volume(&name));
         let deadline = local.env.now() + REQUEST_DEADLINE;
-        self.see_through(local.clone().create_volume(log, size_mib, request, deadline)).await?;
+        self.see_through(create_volume(local, log, size_mib, request, deadline)).await?;
         Ok(VolumeInfo { name, size_mib, machine: None })
     }
 
@@ -83,74 +83,74 @@ impl Node {
         let local = self.local();
         let deadline = local.env.now() + REQUEST_DEADLINE;
         let log = LogName::volume(name);
-        let deleted = self.see_through(local.clone().delete_volume(log.clone(), deadline)).await;
+        let deleted = self.see_through(delete_volume(local, log.clone(), deadline)).await;
         self.or_delete_damaged(deleted, log, deadline).await
     }
 }
 
 /// Which machine has which volume, going by the replica.
-pub(crate) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
+pub(super) fn holders(gossip: &roost_gossip::Gossip) -> BTreeMap<Name, Name> {
     let holding =
         |row: roost_types::Row| Some((row.machine()?.settings.volume.clone()?, row.key.name));
     super::status::machine_rows(gossip, None).filter_map(holding).collect()
 }
 
-impl LocalIncarnation {
-    /// Refuses to act on a tail that may have been read after the caller gave up: the volume may
-    /// have been through a whole life since. A write aimed before then can only be refused.
-    fn is_in_time(&self, deadline: Instant) -> Result<()> {
-        let late = || Code::Unavailable.because("the bucket was too slow");
-        (self.env.now() < deadline).then_some(()).ok_or_else(late)
-    }
+/// Refuses to act on a tail that may have been read after the caller gave up: the volume may
+/// have been through a whole life since. A write aimed before then can only be refused.
+fn check_in_time(env: &Env, deadline: Instant) -> Result<()> {
+    let late = || Code::Unavailable.because("the bucket was too slow");
+    (env.now() < deadline).then_some(()).ok_or_else(late)
+}
 
-    async fn create_volume(
-        self: Arc<Self>,
-        log: LogName,
-        size_mib: u32,
-        request: RequestId,
-        deadline: Instant,
-    ) -> Result<()> {
-        let (log, class) = (self.fence.log(log), Class::Waiting);
-        log.retry_claim(|| async {
-            let last = log.tail(class).await?.map(|tail| tail.record);
-            if let Some(last) = &last
-                && let Some(existing) = last.volume()
-            {
-                self.replica.observe(log.name(), last);
-                let is_repeat = existing.request == request;
-                return if is_repeat { Ok(Ok(())) } else { Err(name_taken(log.name())) };
-            }
-            self.is_in_time(deadline)?;
-            let data = Default::default();
-            let volume = |birth| Volume { birth, request, size_mib, holder: None, data, writes: 0 };
-            let state = |birth| State::Volume(Box::new(volume(birth)));
-            let claimed = log.claim_for_birth(last.as_ref(), state, class).await?;
-            Ok(claimed.map(|writer| self.gossip().publish(writer.last().row(log.name()))))
-        })
-        .await
-    }
+async fn create_volume(
+    local: Arc<LocalIncarnation>,
+    log: LogName,
+    size_mib: u32,
+    request: RequestId,
+    deadline: Instant,
+) -> Result<()> {
+    let (log, class) = (local.fence.log(log), Class::Waiting);
+    log.retry_claim(|| async {
+        let last = log.tail(class).await?.map(|tail| tail.record);
+        if let Some(last) = &last
+            && let Some(existing) = last.volume()
+        {
+            local.replica.observe(log.name(), last);
+            let is_repeat = existing.request == request;
+            return if is_repeat { Ok(Ok(())) } else { Err(name_taken(log.name())) };
+        }
+        check_in_time(&local.env, deadline)?;
+        let data = Default::default();
+        let volume = |birth| Volume { birth, request, size_mib, holder: None, data, writes: 0 };
+        let state = |birth| State::Volume(Box::new(volume(birth)));
+        let claimed = log.claim_for_birth(last.as_ref(), state, class).await?;
+        Ok(claimed.map(|writer| local.gossip().publish(writer.last().row(log.name()))))
+    })
+    .await
+}
 
-    async fn delete_volume(self: Arc<Self>, log: LogName, deadline: Instant) -> Result<()> {
-        let log = self.fence.log(log);
-        log.retry_claim(|| async {
-            let (tail, volume) = self.machines.unattached(&log).await?;
-            self.is_in_time(deadline)?;
-            if let Ok(writer) = log.claim_for_deletion(&tail.record, Class::Waiting).await? {
-                self.gossip().publish(writer.last().row(log.name()));
-                collect_deleted(&self.env, &self.fence, log.name().clone(), volume.birth.position);
-                return Ok(Ok(()));
-            }
-            // The tombstone may have landed, and the name been used again before that was
-            // confirmed.
-            let now = log
-                .tail(Class::Waiting)
-                .await
-                .map_err(|e| Error::from(e).after_possible_effect())?;
-            if now.and_then(|now| now.record.birth()) != Some(volume.birth) {
-                return Err(Code::Interrupted.because(format!("{} changed meanwhile", log.name())));
-            }
-            Ok(Err(Fenced))
-        })
-        .await
-    }
+async fn delete_volume(
+    local: Arc<LocalIncarnation>,
+    log: LogName,
+    deadline: Instant,
+) -> Result<()> {
+    let log = local.fence.log(log);
+    log.retry_claim(|| async {
+        let (tail, volume) = local.machines.unattached(&log).await?;
+        check_in_time(&local.env, deadline)?;
+        if let Ok(writer) = log.claim_for_deletion(&tail.record, Class::Waiting).await? {
+            local.gossip().publish(writer.last().row(log.name()));
+            collect_deleted(&local.env, &local.fence, log.name().clone(), volume.birth.position);
+            return Ok(Ok(()));
+        }
+        // The tombstone may have landed, and the name been used again before that was
+        // confirmed.
+        let now =
+            log.tail(Class::Waiting).await.map_err(|e| Error::from(e).after_possible_effect())?;
+        if now.and_then(|now| now.record.birth()) != Some(volume.birth) {
+            return Err(Code::Interrupted.because(format!("{} changed meanwhile", log.name())));
+        }
+        Ok(Err(Fenced))
+    })
+    .await
 }

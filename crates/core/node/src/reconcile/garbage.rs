@@ -15,6 +15,7 @@ use roost_fence::{Fence, FenceError};
 use roost_store::Class;
 use roost_types::{Instant, Kind, Row};
 
+use crate::api::tokens;
 use crate::gc::collect_with_ancestors;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
@@ -87,11 +88,11 @@ impl Collector {
 /// Deletes those of `rows` that are expired tokens. The next scan finds any that this fails on.
 pub(super) async fn collect_expired_tokens(local: &Arc<LocalIncarnation>, rows: Vec<Row>) {
     let now_unix_ms = local.host.parts.bucket.unix_time_ms();
-    let has_expired = |row: &Row| {
-        crate::api::tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms)
-    };
+    let has_expired =
+        |row: &Row| tokens::info(row).is_some_and(|token| token.expires_unix_ms < now_unix_ms);
     let expired = rows.into_iter().filter(has_expired).map(|row| row.key).collect();
-    let collect = |log| async { drop(local.clone().revoke_token(log, Class::Background).await) };
+    let collect =
+        |log| async { drop(tokens::revoke_token(local.clone(), log, Class::Background).await) };
     let limit = RateLimit::share(FLEET_TOKEN_COLLECTIONS_PER_S, local.membership.live_hosts(), 1);
     limit.for_each(&local.env, expired, LOOKUPS_AT_ONCE, collect).await;
 }

@@ -12,6 +12,17 @@ pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub const HINTS_LAST: Duration = Duration::from_secs(8);
 /// How many rows are copied out of the replica while it is locked.
 pub const PAGE_ROWS: usize = 500;
+/// How many ready images a host remembers.
+pub const MAX_KNOWN_IMAGES: usize = 256;
+
+// Tokens.
+
+/// How many tokens, or names for one new token, may be looked up at once.
+pub const TOKEN_LOOKUPS_AT_ONCE: usize = 32;
+/// How many revoked tokens a host remembers, so that showing one again costs no lookup.
+pub const MAX_REVOKED_TOKENS: usize = 1 << 16;
+/// How soon a request with a token notices that the replica has caught up.
+pub const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
 // Placing a new machine.
 
