@@ -15,7 +15,7 @@ use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use crate::executor::ProcessId;
 use crate::oracle::{CallId, GuestId, Moment};
-use crate::versions::{Disks, Stroke, Version, page_of, word_of};
+use crate::versions::{Disks, PageWrite, Version, page_of, word_of};
 use crate::world::World;
 
 /// Most reads and writes fall among this many pages, so that they meet.
@@ -73,24 +73,24 @@ impl Driver for SimDriver {
         let world = &self.world;
         launch.memory.prefetch().await?;
         self.env.sleep(world.chance.millis(0..5)).await;
-        let body = Body { world: world.clone(), env: self.env.clone(), launch };
-        let found = body.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;
-        let (id, moment) = world.oracle().guest_started(&body.launch, self.process, found);
-        let mut mind = Mind { moment, dirty: BTreeMap::new(), touched: BTreeSet::new() };
-        mind.dirty.insert(0, moment.memory.0);
-        mind.dirty.retain(|_, _| body.launch.resume.is_none());
+        let io = GuestIo { world: world.clone(), env: self.env.clone(), launch };
+        let found = io.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;
+        let (id, moment) = world.oracle().guest_started(&io.launch, self.process, found);
+        let mut state = GuestState { moment, dirty: BTreeMap::new(), touched: BTreeSet::new() };
+        state.dirty.insert(0, moment.memory.0);
+        state.dirty.retain(|_, _| io.launch.resume.is_none());
         let guest = Arc::new(SimGuest {
             id,
             scope: self.env.scoped(),
-            body: Arc::new(body),
-            mind: Arc::new(mind.into()),
+            io: Arc::new(io),
+            state: Arc::new(state.into()),
             pause: Mutex::default(),
             shortages: Mutex::default(),
             copy_per_page: Mutex::default(),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
-            let body = &guest.body;
-            let _ = body.write(&*body.launch.disk, moment.disks.root, body.stroke()).await;
+            let io = &guest.io;
+            let _ = io.write(&*io.launch.disk, moment.disks.root, io.page_write()).await;
             world.oracle().guest_never_started(id);
             guest.crash();
             guest.kill().await;
@@ -98,14 +98,14 @@ impl Driver for SimDriver {
         }
         let early_work = world.next_start_lingers.lock().take();
         if let Some(work) = early_work {
-            let _ = guest.body.work(id, &mut *guest.mind.lock().await, work).await;
-            let (body, (has_started, started)) = (guest.body.clone(), oneshot::channel());
+            let _ = guest.io.work(id, &mut *guest.state.lock().await, work).await;
+            let (io, (has_started, started)) = (guest.io.clone(), oneshot::channel());
             // A real driver ends an abandoned guest in the background, so its last write is late.
             self.env.spawn(async move {
                 let Err(_abandoned) = started.await else { return };
-                body.env.sleep(Duration::from_millis(300)).await;
-                if let Some(volume) = &body.launch.volume {
-                    let _ = body.write(&**volume, moment.disks.volume, body.stroke()).await;
+                io.env.sleep(Duration::from_millis(300)).await;
+                if let Some(volume) = &io.launch.volume {
+                    let _ = io.write(&**volume, moment.disks.volume, io.page_write()).await;
                 }
             });
             self.env.sleep(Duration::from_secs(2)).await;
@@ -121,10 +121,10 @@ pub struct SimGuest {
     id: GuestId,
     /// Cancelled once it is gone.
     scope: Env,
-    body: Arc<Body>,
+    io: Arc<GuestIo>,
     /// It does one thing at a time, in order.
-    mind: Arc<tokio::sync::Mutex<Mind>>,
-    pause: Mutex<Option<OwnedMutexGuard<Mind>>>,
+    state: Arc<tokio::sync::Mutex<GuestState>>,
+    pause: Mutex<Option<OwnedMutexGuard<GuestState>>>,
     shortages: Mutex<u64>,
     copy_per_page: Mutex<Option<Duration>>,
 }
@@ -132,20 +132,20 @@ pub struct SimGuest {
 /// The guests that exist.
 pub type Guests = BTreeMap<GuestId, Weak<SimGuest>>;
 
-struct Body {
+struct GuestIo {
     world: World,
     env: Env,
     launch: Launch,
 }
 
-struct Mind {
+struct GuestState {
     moment: Moment,
     /// The pages of memory that were written since the last capture, and what they are filled with.
     dirty: BTreeMap<u64, u64>,
     touched: BTreeSet<u64>,
 }
 
-impl Body {
+impl GuestIo {
     /// Reads a page of `disk`, or else of memory.
     async fn read(&self, disk: Option<&Arc<dyn Disk>>, page: u64) -> Result<u64, DiskError> {
         let (incarnations, mut bytes) = ([PageRun { first: page, count: 1 }], vec![0; PAGE_BYTES]);
@@ -179,29 +179,36 @@ impl Body {
     }
 
     /// Mostly fresh contents, but also zeros and pages that other spaces have too.
-    fn stroke(&self) -> Stroke {
+    fn page_write(&self) -> PageWrite {
         let chance = &self.world.chance;
         let word = if chance.percent(20) { chance.within(0..4) } else { chance.number() >> 1 };
-        Stroke { first: self.page(), count: chance.within(1..4), word }
+        PageWrite { first: self.page(), count: chance.within(1..4), word }
     }
 
-    async fn check(&self, id: GuestId, mind: &mut Mind, work: Work) -> Result<(), DiskError> {
-        let Moment { memory, disks } = mind.moment;
+    async fn check(
+        &self,
+        id: GuestId,
+        state: &mut GuestState,
+        work: Work,
+    ) -> Result<(), DiskError> {
+        let Moment { memory, disks } = state.moment;
         let volume = self.launch.volume.as_ref().map(|volume| (Some(volume), disks.volume));
         for (disk, version) in
             [(None, memory), (Some(&self.launch.disk), disks.root)].into_iter().chain(volume)
         {
             let mut pages = BTreeSet::from([self.page()]);
             if work == Work::ReadAll {
-                let strokes = self.world.oracle().versions.strokes(version);
-                pages.extend(strokes.iter().flat_map(|it| (it.first..it.first + it.count).take(8)));
+                let page_writes = self.world.oracle().versions.page_writes(version);
+                pages.extend(
+                    page_writes.iter().flat_map(|it| (it.first..it.first + it.count).take(8)),
+                );
             }
             for page in pages {
-                let word = match mind.dirty.get(&page).filter(|_| disk.is_none()) {
+                let word = match state.dirty.get(&page).filter(|_| disk.is_none()) {
                     Some(word) => *word,
                     None => self.read(disk, page).await?,
                 };
-                mind.touched.extend(disk.is_none().then_some(page));
+                state.touched.extend(disk.is_none().then_some(page));
                 self.world.oracle().guest_read(id, version, page, word);
             }
         }
@@ -212,43 +219,49 @@ impl Body {
         &self,
         disk: &dyn Disk,
         from: Version,
-        stroke: Stroke,
+        page_write: PageWrite,
     ) -> Result<Version, DiskError> {
-        let version = self.world.oracle().versions.add(from, stroke, Disks::default());
+        let version = self.world.oracle().versions.add(from, page_write, Disks::default());
         // Neither waits at these sizes, so no commit comes between them.
-        disk.write(stroke.first, &stroke.bytes()).await?;
+        disk.write(page_write.first, &page_write.bytes()).await?;
         disk.write(0, &page_of(version.0)).await?;
         Ok(version)
     }
 
-    async fn work(&self, id: GuestId, mind: &mut Mind, work: Work) -> Result<Done, DiskError> {
-        self.check(id, mind, work).await?;
+    async fn work(
+        &self,
+        id: GuestId,
+        state: &mut GuestState,
+        work: Work,
+    ) -> Result<Done, DiskError> {
+        self.check(id, state, work).await?;
         let mut done = Done { guest: id, synced: None };
         if work.is_read() {
             return Ok(done);
         }
-        let (disks, mut stroke) = (&mut mind.moment.disks, self.stroke());
+        let (disks, mut page_write) = (&mut state.moment.disks, self.page_write());
         match (work, &self.launch.volume) {
             (Work::Volume | Work::VolumeUnsynced, Some(volume)) => {
-                disks.volume = self.write(&**volume, disks.volume, stroke).await?;
+                disks.volume = self.write(&**volume, disks.volume, page_write).await?;
                 done.synced = (work == Work::Volume).then_some(disks.volume);
             }
             (Work::Disk | Work::Bulk, _) => {
                 if work == Work::Bulk {
-                    (stroke.first, stroke.count) = (stroke.first % HOT_PAGES + 1, BULK_PAGES);
+                    (page_write.first, page_write.count) =
+                        (page_write.first % HOT_PAGES + 1, BULK_PAGES);
                 }
-                disks.root = self.write(&*self.launch.disk, disks.root, stroke).await?;
+                disks.root = self.write(&*self.launch.disk, disks.root, page_write).await?;
             }
             _ => {}
         }
-        let stroke = self.stroke();
-        let memory = self.world.oracle().versions.add(mind.moment.memory, stroke, *disks);
-        mind.moment.memory = memory;
-        mind.dirty.insert(0, memory.0);
-        for page in stroke.first..stroke.first + stroke.count {
-            mind.dirty.insert(page, self.world.oracle().versions.word(memory, page));
+        let page_write = self.page_write();
+        let memory = self.world.oracle().versions.add(state.moment.memory, page_write, *disks);
+        state.moment.memory = memory;
+        state.dirty.insert(0, memory.0);
+        for page in page_write.first..page_write.first + page_write.count {
+            state.dirty.insert(page, self.world.oracle().versions.word(memory, page));
         }
-        self.world.oracle().guest_changed(id, mind.moment);
+        self.world.oracle().guest_changed(id, state.moment);
         if let (Some(volume), Some(_)) = (&self.launch.volume, done.synced) {
             volume.sync().await?;
         }
@@ -264,17 +277,17 @@ impl SimGuest {
 
     /// Takes a request, which it does whether or not anyone waits. None if it ends first.
     pub async fn handle(&self, call: CallId, work: Work) -> Option<Done> {
-        self.body.world.oracle().request_reached_guest(call);
-        let (id, body, mind, scope) =
-            (self.id, self.body.clone(), self.mind.clone(), self.scope.clone());
+        self.io.world.oracle().request_reached_guest(call);
+        let (id, io, state, scope) =
+            (self.id, self.io.clone(), self.state.clone(), self.scope.clone());
         let (sender, done) = oneshot::channel();
         self.scope.spawn(async move {
-            let mut mind = mind.lock().await;
-            body.env.sleep(body.world.chance.millis(0..4)).await;
-            match body.work(id, &mut mind, work).await {
+            let mut state = state.lock().await;
+            io.env.sleep(io.world.chance.millis(0..4)).await;
+            match io.work(id, &mut state, work).await {
                 Ok(done) => drop(sender.send(done)),
                 Err(error) => {
-                    body.world.oracle().guest_lost_a_disk(id, &error);
+                    io.world.oracle().guest_lost_a_disk(id, &error);
                     scope.cancel();
                 }
             }
@@ -284,13 +297,13 @@ impl SimGuest {
 
     /// Ends it, with no warning to its host.
     pub fn crash(&self) {
-        self.body.world.oracle().guest_failed(self.id);
+        self.io.world.oracle().guest_failed(self.id);
         self.scope.cancel();
     }
 
     /// Tells the oracle that its host may end it, as if it had crashed.
     pub fn excuse_its_end(&self) {
-        self.body.world.oracle().guest_failed(self.id);
+        self.io.world.oracle().guest_failed(self.id);
     }
 
     /// Fails its next `count` captures, as when its host is out of descriptors. It stays well.
@@ -314,9 +327,9 @@ impl SimGuest {
     }
 
     fn occupy(&self, until: impl Future<Output = ()> + Send + 'static) {
-        let mind = self.mind.clone();
+        let state = self.state.clone();
         self.scope.spawn(async move {
-            let _held = mind.lock().await;
+            let _held = state.lock().await;
             until.await;
         });
     }
@@ -330,34 +343,34 @@ impl Guest for SimGuest {
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
-        let Body { world, env, launch } = &*self.body;
+        let GuestIo { world, env, launch } = &*self.io;
         if let left @ 1.. = &mut *self.shortages.lock() {
             *left -= 1;
             return Err(GuestError::Unavailable("too many open files".into()));
         }
         let paused = async {
-            let mind = self.mind.clone().lock_owned().await;
+            let state = self.state.clone().lock_owned().await;
             env.sleep(world.chance.millis(0..5)).await;
-            mind
+            state
         };
-        let mut mind = tokio::select! {
+        let mut state = tokio::select! {
             biased;
             () = self.scope.cancelled() => return Err(GuestError::Gone),
-            mind = paused => mind,
+            state = paused => state,
         };
         let copy_per_page = *self.copy_per_page.lock();
-        for (&page, &word) in &mind.dirty {
+        for (&page, &word) in &state.dirty {
             if let Some(pause) = copy_per_page {
                 env.sleep(pause).await;
             }
             launch.memory.write(page, &page_of(word));
         }
-        mind.dirty.clear();
-        let touched = [0].iter().chain(&mind.touched).map(|&first| PageRun { first, count: 1 });
+        state.dirty.clear();
+        let touched = [0].iter().chain(&state.touched).map(|&first| PageRun { first, count: 1 });
         launch.memory.set_working_set(touched.collect());
-        let devices = device_state(mind.moment.memory);
+        let devices = device_state(state.moment.memory);
         world.oracle().count("captures");
-        *self.pause.lock() = Some(mind);
+        *self.pause.lock() = Some(state);
         Ok(devices)
     }
 
@@ -368,8 +381,8 @@ impl Guest for SimGuest {
 
     async fn kill(&self) {
         self.scope.cancel();
-        self.body.world.oracle().guest_ended(self.id);
-        self.body.env.sleep(self.body.world.chance.millis(0..2)).await;
+        self.io.world.oracle().guest_ended(self.id);
+        self.io.env.sleep(self.io.world.chance.millis(0..2)).await;
     }
 
     async fn exited(&self) {

@@ -11,7 +11,7 @@ pub struct Version(pub u64);
 
 /// Pages that were given new contents.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Stroke {
+pub struct PageWrite {
     /// The first page, never 0.
     pub first: u64,
     /// How many.
@@ -20,7 +20,7 @@ pub struct Stroke {
     pub word: u64,
 }
 
-impl Stroke {
+impl PageWrite {
     fn word_at(&self, page: u64) -> Option<u64> {
         let offset = page.checked_sub(self.first).filter(|offset| *offset < self.count)?;
         Some(if self.word == 0 { 0 } else { self.word + offset })
@@ -54,7 +54,7 @@ pub struct Disks {
 #[derive(Clone, Copy, Default)]
 struct Step {
     parent: Version,
-    stroke: Stroke,
+    page_write: PageWrite,
     /// For a version of memory, the disks that went with it.
     disks: Disks,
 }
@@ -64,8 +64,8 @@ struct Step {
 pub struct Versions(Vec<Step>);
 
 impl Versions {
-    pub fn add(&mut self, parent: Version, stroke: Stroke, disks: Disks) -> Version {
-        self.0.push(Step { parent, stroke, disks });
+    pub fn add(&mut self, parent: Version, page_write: PageWrite, disks: Disks) -> Version {
+        self.0.push(Step { parent, page_write, disks });
         Version(self.0.len() as u64)
     }
 
@@ -84,12 +84,12 @@ impl Versions {
 
     /// What a page must be filled with.
     pub fn word(&self, version: Version, page: u64) -> u64 {
-        self.lineage(version).find_map(|step| step.stroke.word_at(page)).unwrap_or(0)
+        self.lineage(version).find_map(|step| step.page_write.word_at(page)).unwrap_or(0)
     }
 
-    /// Every stroke that went into `version`.
-    pub fn strokes(&self, version: Version) -> Vec<Stroke> {
-        self.lineage(version).map(|step| step.stroke).collect()
+    /// Every write that went into `version`.
+    pub fn page_writes(&self, version: Version) -> Vec<PageWrite> {
+        self.lineage(version).map(|step| step.page_write).collect()
     }
 
     /// The disks that a version of memory was made with.

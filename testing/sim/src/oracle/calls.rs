@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_types::{Epoch, LogName, Name, Settings};
 
-use super::tenancy::{Moment, Saved};
+use super::epoch_state::{Moment, Saved};
 use super::{Oracle, demand};
 use crate::client::{Ask, Call, Failure, Reply};
 use crate::executor::ProcessId;
@@ -93,7 +93,7 @@ impl Oracle {
     pub(crate) fn call_began(&mut self, call: &Call, entry: ProcessId) -> CallId {
         let (id, name) = (CallId(self.ledger.attempts.len()), &call.name);
         tracing::info!(id = id.0, %name, ask = ?call.ask, key = call.key, "call");
-        let live = |epoch| Some((epoch, self.tenancies[&(name.clone(), epoch)].live?));
+        let live = |epoch| Some((epoch, self.epoch_states[&(name.clone(), epoch)].live?));
         let is_repeat = |earlier: &Attempt| earlier.call == *call;
         let first = call.key.as_ref().and_then(|_| self.ledger.attempts.iter().position(is_repeat));
         let attempt = Attempt {
@@ -223,7 +223,7 @@ impl Oracle {
                 return self.ledger.kept(parent, id, |_, kept| gives(kept));
             }
             let floor = attempt.state.filter(|(epoch, _)| *epoch == record.epoch);
-            let mut saved = self.tenancies[&(parent.clone(), record.epoch)].saved.iter();
+            let mut saved = self.epoch_states[&(parent.clone(), record.epoch)].saved.iter();
             saved.any(|it| gives(*it) && floor.is_none_or(|(_, moment)| it.covers(moment)))
         })
     }

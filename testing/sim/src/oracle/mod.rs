@@ -5,15 +5,15 @@
 //! | --- | --- |
 //! | `leases` | that no healthy host loses its lease |
 //! | `logs` | that each log is one chain, and that nothing needed is deleted |
-//! | `tenancy` | that what is committed, resumed and answered is a lawful state of the machine |
+//! | `epoch_state` | that what is committed, resumed and answered is a lawful state of the machine |
 //! | `calls`, `replies` | that what clients are told is what happened |
 
 mod calls;
+mod epoch_state;
 mod leases;
 mod logs;
 mod reader;
 mod replies;
-mod tenancy;
 mod troubles;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +26,7 @@ use roost_types::{Epoch, IncarnationId, LogName, Name};
 use tokio_util::sync::CancellationToken;
 
 pub use self::calls::CallId;
-pub use self::tenancy::{GuestId, Moment};
+pub use self::epoch_state::{GuestId, Moment};
 pub use self::troubles::Trouble;
 use crate::executor::{Executor, ProcessId};
 use crate::versions::Versions;
@@ -80,8 +80,8 @@ pub struct Oracle {
     /// The logs' objects that exist, and whether a committed record ever counted on each.
     objects: BTreeMap<PackId, bool>,
     chunks_read: BTreeSet<LogName>,
-    tenancies: BTreeMap<(Name, Epoch), tenancy::Tenancy>,
-    guests: Vec<tenancy::Birthplace>,
+    epoch_states: BTreeMap<(Name, Epoch), epoch_state::EpochState>,
+    guests: Vec<epoch_state::Birthplace>,
     ledger: calls::Ledger,
 }
 
@@ -102,7 +102,7 @@ impl Oracle {
             commits: 0,
             objects: BTreeMap::new(),
             chunks_read: BTreeSet::new(),
-            tenancies: BTreeMap::new(),
+            epoch_states: BTreeMap::new(),
             guests: Vec::new(),
             ledger: calls::Ledger::default(),
         }

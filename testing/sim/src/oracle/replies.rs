@@ -8,7 +8,7 @@ use roost_node::MachineInfo;
 use roost_types::{Code, Epoch, Error, Kind, LogName, Name};
 
 use super::calls::{Attempt, CallId, Effect, PROMISED_WAIT};
-use super::tenancy::Saved;
+use super::epoch_state::Saved;
 use super::{Oracle, Trouble, demand};
 use crate::client::{Ask, Failure, Reply};
 use crate::executor::ProcessId;
@@ -82,10 +82,11 @@ impl Oracle {
     fn check_success(&self, id: CallId, attempt: &Attempt, reply: &Reply) {
         let name = &attempt.call.name;
         let first = &self.ledger.attempts[attempt.first.0];
-        let tenancy = self.tenancies.get(&(name.clone(), reply.epoch));
+        let epoch_state = self.epoch_states.get(&(name.clone(), reply.epoch));
         // What the guest had made when the call began, if that was in `epoch`.
         let made = |it: &Attempt, epoch| it.state.filter(|it| it.0 == epoch).map(|it| it.1);
-        let (owed, saved) = (made(attempt, reply.epoch), tenancy.map_or(&[][..], |it| &it.saved));
+        let (owed, saved) =
+            (made(attempt, reply.epoch), epoch_state.map_or(&[][..], |it| &it.saved));
         let is_saved = owed.is_none_or(|owed| saved.iter().any(|it| it.covers(owed)));
         let is_kin = |other: &CallId| self.ledger.attempts[other.0].first == attempt.first;
         let mut caused = self.ledger.events.iter().filter(|it| it.suspects.iter().any(is_kin));
@@ -110,7 +111,7 @@ impl Oracle {
                 ("restore", self.ledger.kept(name, id, is_recent))
             }
             Ask::Restore(id) => {
-                let began_with = tenancy.map(|tenancy| tenancy.saved[0]);
+                let began_with = epoch_state.map(|epoch_state| epoch_state.saved[0]);
                 let is_back = self.ledger.kept(name, id, |_, kept| Some(kept) == began_with);
                 ("restore", is_back && reply.epoch > attempt.answered)
             }

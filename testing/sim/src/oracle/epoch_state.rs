@@ -11,7 +11,7 @@ use super::calls::Effect;
 use super::{Oracle, demand};
 use crate::executor::ProcessId;
 use crate::guest::{Done, device_state};
-use crate::versions::{Disks, Stroke, Version};
+use crate::versions::{Disks, PageWrite, Version};
 
 /// The oldest that an unflushed write may be when its machine answers.
 const FLUSHED_WITHIN: Duration = Duration::from_secs(60);
@@ -44,7 +44,7 @@ impl Saved {
     }
 }
 
-pub struct Tenancy {
+pub struct EpochState {
     /// Each state that was committed, from the one that it began with.
     pub saved: Vec<Saved>,
     /// The present state, once there has been a guest.
@@ -58,7 +58,7 @@ pub struct Tenancy {
     unflushed: VecDeque<(Version, Duration)>,
 }
 
-impl Tenancy {
+impl EpochState {
     pub fn durable(&self) -> Saved {
         *self.saved.last().expect("an epoch begins with a commit")
     }
@@ -85,10 +85,10 @@ impl Oracle {
     }
 
     /// The epoch of a guest, unless that is over.
-    fn tenancy_of(&mut self, guest: GuestId) -> Option<&mut Tenancy> {
+    fn epoch_state_of(&mut self, guest: GuestId) -> Option<&mut EpochState> {
         let Birthplace { name, epoch, .. } = &self.guests[guest.0];
         let epoch = epoch.filter(|_| *epoch == self.owned_epoch(name))?;
-        self.tenancies.get_mut(&(name.clone(), epoch))
+        self.epoch_states.get_mut(&(name.clone(), epoch))
     }
 
     /// Checks a machine's new `record`, which follows `last`.
@@ -116,7 +116,7 @@ impl Oracle {
             }
         }
         let (live, guest, unflushed) = Default::default();
-        let tenancy = Tenancy {
+        let epoch_state = EpochState {
             saved: vec![saved],
             live,
             guest,
@@ -124,12 +124,12 @@ impl Oracle {
             may_lose_writes: false,
             unflushed,
         };
-        self.tenancies.insert((name.clone(), record.epoch), tenancy);
+        self.epoch_states.insert((name.clone(), record.epoch), epoch_state);
     }
 
     fn saved_within_epoch(&mut self, name: &Name, epoch: Epoch, machine: &Machine, saved: Saved) {
         let key = (name.clone(), epoch);
-        let (before, live) = (self.tenancies[&key].durable(), self.tenancies[&key].live);
+        let (before, live) = (self.epoch_states[&key].durable(), self.epoch_states[&key].live);
         let is_between =
             |old, new, live| new == old || new > old && self.versions.includes(live, new);
         let now = live.unwrap_or_default();
@@ -143,9 +143,9 @@ impl Oracle {
         let is_whole = machine.owner.is_some() || live.is_none_or(|live| saved.covers(live));
         demand!(self, is_whole, "back-only-on-crash", "{name} was released without {live:?}");
 
-        let tenancy = self.tenancies.get_mut(&key).expect("it was there a moment ago");
-        tenancy.saved.push(saved);
-        tenancy.unflushed.retain(|(version, _)| *version > saved.root);
+        let epoch_state = self.epoch_states.get_mut(&key).expect("it was there a moment ago");
+        epoch_state.saved.push(saved);
+        epoch_state.unflushed.retain(|(version, _)| *version > saved.root);
     }
 
     fn epoch_ended(
@@ -156,7 +156,7 @@ impl Oracle {
         after: &Machine,
         saved: Saved,
     ) {
-        let old = &self.tenancies[&(name.clone(), epoch)];
+        let old = &self.epoch_states[&(name.clone(), epoch)];
         let (durable, live, has_failed) = (old.durable(), old.live, old.has_failed);
         if before.owner == after.owner {
             let has_every_write = saved.root == live.map_or(durable.root, |live| live.disks.root);
@@ -226,11 +226,11 @@ impl Oracle {
         );
         let mut moment = found;
         if launch.resume.is_none() {
-            moment.memory = self.versions.add(Version(0), Stroke::default(), found.disks);
+            moment.memory = self.versions.add(Version(0), PageWrite::default(), found.disks);
         }
-        let Some(tenancy) = self.tenancy_of(id) else { return (id, moment) };
-        let (rival, live) = (tenancy.guest.replace(id), tenancy.live.replace(moment));
-        let Saved { memory, root } = tenancy.durable();
+        let Some(epoch_state) = self.epoch_state_of(id) else { return (id, moment) };
+        let (rival, live) = (epoch_state.guest.replace(id), epoch_state.live.replace(moment));
+        let Saved { memory, root } = epoch_state.durable();
         demand!(self, rival.is_none(), "one-host", "{name} has two guests in one epoch");
         if let Some(live) = live {
             demand!(
@@ -274,42 +274,46 @@ impl Oracle {
     pub(crate) fn guest_changed(&mut self, guest: GuestId, moment: Moment) {
         tracing::debug!(?guest, ?moment, "a guest writes");
         let now = self.now();
-        if let Some(tenancy) = self.tenancy_of(guest)
-            && tenancy.live.replace(moment).is_some_and(|it| it.disks.root != moment.disks.root)
+        if let Some(epoch_state) = self.epoch_state_of(guest)
+            && epoch_state.live.replace(moment).is_some_and(|it| it.disks.root != moment.disks.root)
         {
-            tenancy.unflushed.push_back((moment.disks.root, now));
+            epoch_state.unflushed.push_back((moment.disks.root, now));
         }
     }
 
     pub(crate) fn guest_failed(&mut self, guest: GuestId) {
         tracing::info!(?guest, name = %self.guests[guest.0].name, "a guest crashes");
-        self.tenancy_of(guest).into_iter().for_each(|tenancy| tenancy.has_failed = true);
+        self.epoch_state_of(guest)
+            .into_iter()
+            .for_each(|epoch_state| epoch_state.has_failed = true);
     }
 
     /// No client has seen what this guest wrote, so it need not be kept.
     pub(crate) fn guest_never_started(&mut self, guest: GuestId) {
-        self.tenancy_of(guest).into_iter().for_each(|tenancy| tenancy.may_lose_writes = true);
+        self.epoch_state_of(guest)
+            .into_iter()
+            .for_each(|epoch_state| epoch_state.may_lose_writes = true);
     }
 
     /// The machine that holds the volume in `record` may now go back, as if its guest had crashed.
     pub(crate) fn volume_was_seized(&mut self, record: &Record) {
         let holder = record.volume().and_then(|volume| volume.holder.as_ref());
         let key = holder.map(|holder| (holder.machine.clone(), record.epoch));
-        let tenancy = key.and_then(|key| self.tenancies.get_mut(&key));
-        let tenancy = tenancy.expect("it is attached");
-        (tenancy.has_failed, tenancy.may_lose_writes) = (true, true);
+        let epoch_state = key.and_then(|key| self.epoch_states.get_mut(&key));
+        let epoch_state = epoch_state.expect("it is attached");
+        (epoch_state.has_failed, epoch_state.may_lose_writes) = (true, true);
     }
 
     pub(crate) fn guest_ended(&mut self, guest: GuestId) {
         tracing::debug!(?guest, "a guest is killed");
-        if let Some(tenancy) = self.tenancy_of(guest) {
-            tenancy.guest.take_if(|running| *running == guest);
+        if let Some(epoch_state) = self.epoch_state_of(guest) {
+            epoch_state.guest.take_if(|running| *running == guest);
         }
     }
 
     /// Only the guest of a host that has lost its lease may be refused by a disk.
     pub(crate) fn guest_lost_a_disk(&mut self, guest: GuestId, error: &DiskError) {
-        let is_current = self.tenancy_of(guest).is_some();
+        let is_current = self.epoch_state_of(guest).is_some();
         let name = &self.guests[guest.0].name;
         demand!(self, !is_current, "nothing-lost", "a disk of {name} failed: {error}");
     }
@@ -317,7 +321,7 @@ impl Oracle {
     /// An answer leaves the guest's host.
     pub(crate) fn answer_released(&mut self, done: Done, epoch: Epoch) {
         let now = self.now();
-        let oldest = self.tenancy_of(done.guest).map(|it| it.unflushed.front().map(|it| it.1));
+        let oldest = self.epoch_state_of(done.guest).map(|it| it.unflushed.front().map(|it| it.1));
         let Birthplace { name, epoch: own, volume } = &self.guests[done.guest.0];
         let Some(oldest) = oldest.filter(|_| *own == Some(epoch)) else {
             return self.report("epoch-order", format!("an outdated copy of {name} answered"));
