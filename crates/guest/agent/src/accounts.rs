@@ -3,10 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use crate::protocol::{Code, Fault};
-
-/// Who a request acts for if it names nobody. An image without this user gets root.
-const USUAL_USER: &str = "user";
+use crate::protocol::{Code, RpcError};
 
 /// Who a request acts for.
 #[derive(Clone, Debug, PartialEq)]
@@ -53,8 +50,8 @@ impl Accounts {
     }
 
     /// The user of this name, or the usual one. There is always a root.
-    pub fn user(&self, name: Option<&str>) -> Result<User, Fault> {
-        match (self.find(name.unwrap_or(USUAL_USER)), name) {
+    pub fn user(&self, name: Option<&str>) -> Result<User, RpcError> {
+        match (self.find(name.unwrap_or(roost_init::USER)), name) {
             (Some(user), _) => Ok(user),
             (None, None | Some("root")) => Ok(self.find("root").unwrap_or_else(|| User {
                 name: "root".into(),

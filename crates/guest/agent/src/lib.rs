@@ -17,14 +17,16 @@ mod commands;
 mod files;
 pub mod protocol;
 mod server;
+mod tuning;
 
 use std::os::fd::{AsFd, OwnedFd};
 
 use tokio::io::unix::AsyncFd;
 
+use crate::tuning::MAX_FILE_THREADS;
+
 /// The first argument with which a guest's init starts the agent.
 const ARGUMENT: &str = "guest-agent";
-const MAX_FILE_THREADS: usize = 8;
 
 /// Becomes the agent, and never returns, if this process was started to be one.
 pub fn main_if_agent() {
@@ -37,11 +39,12 @@ pub fn main_if_agent() {
 }
 
 fn run() -> std::io::Result<std::convert::Infallible> {
-    // On a host it would give a shell to anyone who can reach the port.
-    if !std::path::Path::new(commands::AWAKE_LOCK).exists() {
+    // The agent refuses to run outside a guest, where it would give a shell to anyone who can reach
+    // the port.
+    if !std::path::Path::new(roost_init::AWAKE_LOCK).exists() {
         return Err(std::io::Error::other("this is not one of Roost's guests"));
     }
-    // Or commands that fill the memory would push the agent's code out of it.
+    // Without this, commands that fill the memory would push the agent's code out of it.
     roost_init::keep_code_resident()?;
     // Init owns the port, so that it stays taken while there is no agent.
     let listener = std::net::TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);

@@ -29,15 +29,12 @@ use crate::commands::Commands;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
 use crate::protocol::filesystem::{Transfer, Watched};
-use crate::protocol::process::{Event, Select, SendInput, StreamInput, Told};
+use crate::protocol::process::{Event, EventMessage, Select, SendInput, StreamInput};
 use crate::protocol::{
-    BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, Fault, MAX_MESSAGE_BYTES, STREAM_TYPE,
+    BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE,
     envelope, last_envelope, parse,
 };
-
-/// How often a silent stream says that it is alive, unless its client asks otherwise.
-const KEEPALIVE_S: u32 = 50;
-const SHORTAGE_PAUSE: Duration = Duration::from_millis(100);
+use crate::tuning::{KEEPALIVE_S, RETRY_INTERVAL};
 
 type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
@@ -52,7 +49,7 @@ pub async fn serve(listener: TcpListener) -> Infallible {
     let agent = Arc::new(Agent::default());
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
-            tokio::time::sleep(SHORTAGE_PAUSE).await;
+            tokio::time::sleep(RETRY_INTERVAL).await;
             continue;
         };
         // Whoever may call the agent is root. A process in the guest cannot connect from the host's
@@ -85,9 +82,9 @@ impl Agent {
             }
             _ => Err(no_call(head.uri.path())),
         };
-        outcome.unwrap_or_else(|fault| match head.headers.get(CONTENT_TYPE) {
-            Some(kind) if kind == STREAM_TYPE => whole(STREAM_TYPE, last_envelope(Some(fault))),
-            _ => with_status(fault.code.status(), json(&fault)),
+        outcome.unwrap_or_else(|error| match head.headers.get(CONTENT_TYPE) {
+            Some(kind) if kind == STREAM_TYPE => whole(STREAM_TYPE, last_envelope(Some(error))),
+            _ => with_status(error.code.status(), json(&error)),
         })
     }
 
@@ -96,9 +93,9 @@ impl Agent {
         call: &str,
         headers: &HeaderMap,
         body: Incoming,
-    ) -> Result<Answer, Fault> {
+    ) -> Result<Answer, RpcError> {
         let commands = &self.commands;
-        let idle = || Told { event: Event::Keepalive(Empty {}) };
+        let idle = || EventMessage { event: Event::Keepalive(Empty {}) };
         Ok(match call {
             "Start" => {
                 let start = only(body).await?;
@@ -127,7 +124,7 @@ impl Agent {
         })
     }
 
-    async fn stream_input(&self, mut messages: Envelopes<Incoming>) -> Result<(), Fault> {
+    async fn stream_input(&self, mut messages: Envelopes<Incoming>) -> Result<(), RpcError> {
         let mut which = None;
         while let Some(message) = messages.next().await? {
             match message {
@@ -147,7 +144,7 @@ impl Agent {
         call: &str,
         headers: &HeaderMap,
         body: Incoming,
-    ) -> Result<Answer, Fault> {
+    ) -> Result<Answer, RpcError> {
         let user = user(headers)?;
         Ok(match call {
             "Stat" => on_disk(files::stat, user, body).await?,
@@ -168,15 +165,15 @@ impl Agent {
 }
 
 async fn on_disk<Q: DeserializeOwned + Send + 'static, A: Serialize + 'static>(
-    call: fn(&User, Q) -> Result<A, Fault>,
+    call: fn(&User, Q) -> Result<A, RpcError>,
     user: User,
     body: Incoming,
-) -> Result<Answer, Fault> {
+) -> Result<Answer, RpcError> {
     let question = unary(body).await?;
-    files::aside(move || Ok(json(&call(&user, question)?))).await
+    files::in_thread_pool(move || Ok(json(&call(&user, question)?))).await
 }
 
-async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, Fault> {
+async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, RpcError> {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let Transfer { path, username, mode } =
         query.map_err(|error| Code::InvalidArgument.because(error))?;
@@ -192,12 +189,12 @@ async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, Fault> {
     Ok(answer)
 }
 
-fn no_call(call: &str) -> Fault {
+fn no_call(call: &str) -> RpcError {
     Code::Unimplemented.because(format!("Roost's agent does not support {call}"))
 }
 
 /// The SDKs name a user as if to log in, with no password.
-fn user(headers: &HeaderMap) -> Result<User, Fault> {
+fn user(headers: &HeaderMap) -> Result<User, RpcError> {
     let basic =
         headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Basic "));
     let login = basic.map(|basic| BASE64.decode(basic).unwrap_or_default());
@@ -211,14 +208,14 @@ fn environment(headers: &HeaderMap) -> Pairs {
 }
 
 /// The message of a call that is no stream.
-async fn unary<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
+async fn unary<T: DeserializeOwned>(body: Incoming) -> Result<T, RpcError> {
     let body = Limited::new(body, MAX_MESSAGE_BYTES).collect().await;
     parse(&body.map_err(|error| Code::InvalidArgument.because(error))?.to_bytes())
 }
 
 /// The one message of a call that is answered with a stream. The body is read to its end: only then
 /// is it noticed when the client goes away.
-async fn only<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
+async fn only<T: DeserializeOwned>(body: Incoming) -> Result<T, RpcError> {
     let mut messages = Envelopes::new(body);
     match (messages.next().await?, messages.next::<Empty>().await?) {
         (Some(message), None) => Ok(message),
@@ -229,7 +226,7 @@ async fn only<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
 /// Sends `messages` until they end, fail, or outlast the client's timeout; and `idle` in silences.
 fn streamed<T: Serialize + 'static>(
     headers: &HeaderMap,
-    messages: impl Stream<Item = Result<T, Fault>> + Send + 'static,
+    messages: impl Stream<Item = Result<T, RpcError>> + Send + 'static,
     idle: fn() -> T,
 ) -> Answer {
     let number = |name| headers.get(name)?.to_str().ok()?.parse::<u32>().ok().filter(|n| *n > 0);

@@ -1,28 +1,30 @@
 //! The first process of a Linux guest. It sets the system up, keeps the agent running, and answers
 //! the few [`protocol`] calls that the host makes around a sleep.
 //!
-//! It is the `roost` binary itself, which every image carries in [`HOME`] with the libraries that it
-//! needs, so it asks nothing of the image's own files.
+//! It is the `roost` binary itself, which every image carries in [`HOME`] with the libraries that
+//! it needs, so it asks nothing of the image's own files.
 
-mod calls;
-mod kernel;
-pub mod limits;
+pub mod cgroups;
 mod oom;
 mod parking;
 pub mod protocol;
+mod server;
 mod setup;
+mod sys;
+mod tuning;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::Context;
 use roost_types::Settings;
 use rustix::process::{Pid, WaitOptions};
 
-pub use self::kernel::keep_code_resident;
+pub use self::setup::{AWAKE_LOCK, USER};
+pub use self::sys::keep_code_resident;
+use crate::tuning::{AGENT_BACKLOG, AGENT_RESTART_DELAY};
 
 /// The directory in every image that holds Roost's own programs.
 pub const HOME: &str = "/.roost";
@@ -33,9 +35,8 @@ pub const ARGUMENT: &str = "guest-init";
 
 /// Run after every boot, if it is there, so that a machine's servers come back after a crash.
 const START_SCRIPT: &str = "/etc/rc.local";
-const SEARCH_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
-const AGENT_BACKLOG: i32 = 1024;
-const RESTART_AFTER: Duration = Duration::from_millis(200);
+/// The `PATH` of every program that is started in a guest.
+pub const SEARCH_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
 /// Becomes a guest's init, and never returns, if this process was started as one.
 pub fn main_if_init() {
@@ -50,22 +51,23 @@ pub fn main_if_init() {
 
 fn run() -> anyhow::Result<std::convert::Infallible> {
     setup::system()?;
-    oom::watch(limits::set_up().context("cannot make the cgroups")?)?;
-    // Init takes both ports before any other program runs, and never gives them up. So no process can
-    // answer in the agent's place, and the host's connections wait while the agent is restarted.
-    let calls = calls::listen().context("cannot listen for the host")?;
+    oom::watch(cgroups::set_up().context("cannot make the cgroups")?)?;
+    // Init takes both ports before any other program runs, and never gives them up. So no process
+    // can answer in the agent's place, and the host's connections wait while the agent is
+    // restarted.
+    let calls = server::listen().context("cannot listen for the host")?;
     let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, Settings::AGENT_PORT))?;
     rustix::net::listen(&listener, AGENT_BACKLOG)?;
-    // It comes before the agent, so that the two never make cgroups for commands at once.
+    // The script starts before the agent, so that the two never make cgroups for commands at once.
     run_start_script();
     let mut agent = start_agent(&listener)?;
-    calls::serve(calls).context("cannot answer the host")?;
+    server::serve(calls).context("cannot answer the host")?;
     loop {
         // Every orphan in the machine is reaped here.
         let ended = rustix::process::wait(WaitOptions::empty());
         if ended.is_ok_and(|ended| ended.is_some_and(|(pid, _)| pid == agent)) {
             agent = loop {
-                std::thread::sleep(RESTART_AFTER);
+                std::thread::sleep(AGENT_RESTART_DELAY);
                 if let Ok(agent) = start_agent(&listener) {
                     break agent;
                 }
@@ -78,13 +80,13 @@ fn run() -> anyhow::Result<std::convert::Infallible> {
 fn start_agent(listener: &TcpListener) -> anyhow::Result<Pid> {
     let mut agent = own_program("roost");
     agent.arg("guest-agent").stdin(OwnedFd::from(listener.try_clone()?));
-    let agent = limits::protect(&mut agent).and_then(|()| agent.spawn());
+    let agent = cgroups::protect(&mut agent).and_then(|()| agent.spawn());
     Ok(Pid::from_child(&agent.context("cannot start the agent")?))
 }
 
 fn run_start_script() {
     let mut script = command(START_SCRIPT);
-    match limits::confine(&mut script).and_then(|()| script.spawn()) {
+    match cgroups::confine(&mut script).and_then(|()| script.spawn()) {
         Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
             eprintln!("roost-init: cannot run {START_SCRIPT}: {error}");
         }

@@ -1,34 +1,23 @@
 //! Kills a process when the commands are nearly out of memory, sooner than the kernel would.
 //!
-//! A guest has no swap, so the kernel makes room by dropping programs' code from the page cache, and
-//! it kills nothing while that still works. Every command then spends its time reading its own code
-//! back from the disk, and this thrashing can last for minutes.
+//! A guest has no swap, so the kernel makes room by dropping programs' code from the page cache,
+//! and it kills nothing while that still works. Every command then spends its time reading its own
+//! code back from the disk, and this thrashing can last for minutes.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
 
-use crate::kernel;
-use crate::limits::{COMMANDS, MACHINE, command_cgroups, field};
-
-/// The commands are out of memory when they are at their limit, and less page cache is left than a
-/// share of that limit. No more than the maximum is needed to hold the code that is running.
-const CACHE_SHARE: u64 = 12;
-const MAX_CACHE_BYTES: u64 = 64 << 20;
-/// The pause after each look. Commands that only read or write large files reach their limit all the time.
-const PAUSE: Duration = Duration::from_millis(50);
-/// The inode and the directory entry of an open socket or pipe, which the kernel counts as
-/// reclaimable although it cannot drop them.
-const PINNED_BYTES_PER_FILE: u64 = 1 << 10;
-/// A shell's table of descriptors has this size even when nearly all of it is unused.
-const USUAL_DESCRIPTORS: u64 = 256;
-/// How long a killed process is given to close its sockets.
-const EXIT_TIMEOUT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
+use crate::cgroups::{COMMANDS, MACHINE, command_cgroups, field};
+use crate::sys;
+use crate::tuning::{
+    CACHE_SHARE, EXIT_TIMEOUT, MAX_CACHE_BYTES, OOM_CHECK_INTERVAL, PINNED_BYTES_PER_FILE,
+    USUAL_DESCRIPTORS,
+};
 
 /// Starts to watch the commands, which may use `limit_bytes`.
 pub fn watch(limit_bytes: u64) -> io::Result<()> {
@@ -36,15 +25,18 @@ pub fn watch(limit_bytes: u64) -> io::Result<()> {
     let cache_bytes = (limit_bytes / CACHE_SHARE).min(MAX_CACHE_BYTES);
     std::thread::Builder::new().spawn(move || {
         loop {
-            // After a read, the file is signalled when a limit is next reached. So an idle guest has
-            // no timer on this account.
+            // After a read, the file is signalled when a limit is next reached. So an idle guest
+            // has no timer on this account.
             let _ = events.read_at(&mut [0; 256], 0);
             let _ = poll(&mut [PollFd::new(&events, PollFlags::PRI)], None);
-            if let Some(spare_bytes) = spare_bytes().filter(|spare| *spare < cache_bytes) {
-                // With some to spare, so that a command that goes on growing is looked at less often.
-                free(cache_bytes + cache_bytes / 2 - spare_bytes);
+            if let Some(available_bytes) =
+                available_bytes().filter(|available| *available < cache_bytes)
+            {
+                // A margin is freed too, so that a command that goes on growing is checked less
+                // often.
+                free(cache_bytes + cache_bytes / 2 - available_bytes);
             }
-            std::thread::sleep(PAUSE);
+            std::thread::sleep(OOM_CHECK_INTERVAL);
         }
     })?;
     Ok(())
@@ -56,10 +48,10 @@ fn memory_number(cgroup: &str, name: &str) -> Option<u64> {
 }
 
 /// How much more the commands could allocate if their caches were dropped.
-fn spare_bytes() -> Option<u64> {
+fn available_bytes() -> Option<u64> {
     let files = fs::read_to_string("/proc/sys/fs/file-nr").ok()?;
     let pinned = files.split_whitespace().next()?.parse::<u64>().ok()? * PINNED_BYTES_PER_FILE;
-    let spare = |cgroup| {
+    let available = |cgroup| {
         let stat = fs::read_to_string(format!("{cgroup}/memory.stat")).ok()?;
         let page_cache = field(&stat, "active_file")? + field(&stat, "inactive_file")?;
         let slab = field(&stat, "slab_reclaimable")?.saturating_sub(pinned);
@@ -67,7 +59,7 @@ fn spare_bytes() -> Option<u64> {
         let room = memory_number(cgroup, "max")? + page_cache + slab;
         Some(room.saturating_sub(memory_number(cgroup, "current")?))
     };
-    [MACHINE, COMMANDS].into_iter().filter_map(spare).min()
+    [MACHINE, COMMANDS].into_iter().filter_map(available).min()
 }
 
 /// Kills the largest processes of the command that uses the most memory, until `bytes` are free.
@@ -86,7 +78,7 @@ fn free(mut bytes: u64) {
     while bytes > 0
         && let Some(process) = processes.pop().filter(|it| it.bytes() > 0)
     {
-        if let Ok(pidfd) = kernel::kill_and_free(process.pid) {
+        if let Ok(pidfd) = sys::kill_and_free(process.pid) {
             let (pid, kib) = (process.pid, process.bytes() >> 10);
             eprintln!("roost-init: out of memory: killed process {pid}, of {kib} KiB");
             // Its buffers are freed only as it exits. Until then another would be blamed for them.

@@ -22,10 +22,10 @@ pub const BOOTED: u32 = 0;
 /// The level from which init knows [`Call::Park`]. An image keeps the init that it was made with.
 pub const PARKS: u64 = 2;
 
-/// From the host.
+/// A datagram from the host.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
-    /// Comes back in the reply.
+    /// A number that comes back in the reply.
     pub number: u32,
     /// What to do.
     pub call: Call,
@@ -43,8 +43,9 @@ pub enum Call {
     /// Keeps everything else from running, until a [`Refresh`] comes by the [`mailbox`] or a second
     /// has passed. The reply is the mailbox's physical page.
     Park {
-        /// What the mailbox holds meanwhile.
-        ticket: u64,
+        /// What the mailbox holds while the guest is parked, by which the host knows that it still
+        /// is.
+        nonce: u64,
     },
 }
 
@@ -59,29 +60,30 @@ pub struct Refresh {
     pub name: Name,
 }
 
-/// A page of a parked guest's memory, which the host writes directly: a little-endian word of state,
-/// a byte of length, and a letter of that length.
+/// A page of a parked guest's memory, which the host writes directly: a little-endian word of
+/// state, a byte of length, and an encoded [`Refresh`] of that length.
 pub mod mailbox {
     use super::{Format, Refresh};
 
     /// The state while the guest is not parked.
     pub const EMPTY: u64 = 0;
-    /// The state once there is a letter. Any higher one is a ticket.
+    /// The state once there is a message. Any higher one is the nonce of a
+    /// [`Call::Park`](super::Call::Park).
     pub const POSTED: u64 = 1;
     /// Room for the longest name.
-    pub const LETTER_BYTES: usize = 120;
+    pub const MESSAGE_BYTES: usize = 120;
 
-    /// The start of the page, with this letter in it.
+    /// The start of the page, with this refresh in it.
     pub fn posted(refresh: &Refresh) -> Vec<u8> {
-        let letter = refresh.encode();
-        [&POSTED.to_le_bytes()[..], &[letter.len() as u8], &letter].concat()
+        let message = refresh.encode();
+        [&POSTED.to_le_bytes()[..], &[message.len() as u8], &message].concat()
     }
 }
 
-/// From the guest, and so not to be trusted.
+/// A datagram from the guest, which the host must not trust.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reply {
-    /// The request's.
+    /// The number of the request.
     pub number: u32,
     /// The answer to a question, or else 1 if the call succeeded.
     pub value: u64,
@@ -93,7 +95,7 @@ impl Format for Request {
 }
 
 impl Format for Refresh {
-    const NAME: &'static str = "a letter to a parked guest";
+    const NAME: &'static str = "a refresh of a parked guest";
     const VERSION: u8 = 1;
 }
 
@@ -111,7 +113,7 @@ mod tests {
         use roost_fixtures::{Kept, check_format};
 
         check_format::<Request>("init-request", Kept::Stored);
-        check_format::<Refresh>("init-letter", Kept::Stored);
+        check_format::<Refresh>("init-refresh", Kept::Stored);
         check_format::<Reply>("init-reply", Kept::Stored);
     }
 }

@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use roost_types::PAGE_BYTES;
 use rustix::mount::MountFlags;
 
-use crate::kernel;
 use crate::protocol::{GUEST, HOST};
+use crate::sys;
 
 /// While any process holds a `flock` on this, the machine does not count as idle.
 pub const AWAKE_LOCK: &str = "/run/roost/awake";
@@ -20,14 +20,15 @@ const ROOT_DEVICE: &str = "/dev/vda";
 const VOLUME_DEVICE: &str = "/dev/vdb";
 const VOLUME: &str = "/volume";
 /// The account that commands run as, unless they ask for another.
-const USER: &str = "user";
+pub const USER: &str = "user";
 const FIRST_USER_ID: u32 = 1000;
 
 /// Files in memory cannot be dropped or killed, so together they must leave room for programs.
 const FILESYSTEMS: [(&str, &str, &CStr); 7] = [
     ("proc", "/proc", c""),
     ("sysfs", "/sys", c""),
-    // Without this option, each command waits for the kernel's next grace period to enter its cgroup.
+    // Without this option, each command waits for the kernel's next grace period to enter its
+    // cgroup.
     ("cgroup2", "/sys/fs/cgroup", c"favordynmods"),
     ("devtmpfs", "/dev", c""),
     ("devpts", "/dev/pts", c"gid=5,mode=620,ptmxmode=666"),
@@ -42,7 +43,7 @@ const KERNEL_SETTINGS: [(&str, &str); 6] = [
     // What is still in the guest's cache is not covered by the host's flushes, so keep that short.
     ("vm/dirty_expire_centisecs", "200"),
     ("vm/dirty_writeback_centisecs", "200"),
-    // Or others would be given a turn while init is parked.
+    // Without this, the kernel would let other tasks run while init is parked.
     ("kernel/sched_rt_runtime_us", "-1"),
     // Listing every process on the console would stall the guest for seconds at each kill.
     ("vm/oom_dump_tasks", "0"),
@@ -63,9 +64,9 @@ pub fn system() -> anyhow::Result<()> {
     }
     // Keeps the network card's IPv6 timers out of every wake. `::1` still works.
     let _ = fs::write("/proc/sys/net/ipv6/conf/eth0/disable_ipv6", "1");
-    kernel::bring_up("lo", None).context("cannot bring up lo")?;
-    kernel::bring_up("eth0", Some(GUEST)).context("cannot bring up eth0")?;
-    kernel::add_default_route(HOST).context("cannot add a route")?;
+    sys::bring_up("lo", None).context("cannot bring up lo")?;
+    sys::bring_up("eth0", Some(GUEST)).context("cannot bring up eth0")?;
+    sys::add_default_route(HOST).context("cannot add a route")?;
     fs::create_dir("/run/roost")?;
     File::create(AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o666))?;
     write_hosts("localhost")?;
@@ -77,7 +78,8 @@ pub fn system() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// It is kept in memory, so that giving a new machine its name writes nothing to its disk.
+/// Writes the hosts file. It is kept in memory, so that naming a new machine writes nothing to its
+/// disk.
 pub fn write_hosts(name: &str) -> io::Result<()> {
     fs::write(HOSTS, format!("127.0.0.1 localhost {name}\n"))
 }
@@ -91,10 +93,10 @@ fn mount(from: &str, kind: &str, at: &str, flags: MountFlags, data: &CStr) -> an
 /// A machine's root disk may be larger than its image's.
 fn grow_root() -> anyhow::Result<()> {
     let blocks = File::open(ROOT_DEVICE)?.seek(SeekFrom::End(0))? / PAGE_BYTES as u64;
-    kernel::grow_filesystem(&File::open("/")?, blocks).context("cannot grow the root filesystem")
+    sys::grow_filesystem(&File::open("/")?, blocks).context("cannot grow the root filesystem")
 }
 
-/// What a root filesystem from elsewhere lacks. This happens once, while the image is built.
+/// Adds what a root filesystem from elsewhere lacks. This happens once, while the image is built.
 fn prepare_image() -> anyhow::Result<()> {
     let done = Path::new(crate::HOME).join("prepared");
     if done.exists() {
@@ -140,7 +142,8 @@ fn append(path: &str, line: &str) -> io::Result<()> {
 /// Mounts the volume, after making a filesystem on it if it is blank.
 fn mount_volume() -> anyhow::Result<()> {
     let Ok(mut device) = File::open(VOLUME_DEVICE) else { return Ok(()) };
-    // Should the rest fail, writes must fail too, and not land on the root disk as if they were safe.
+    // Should the rest fail, writes must fail too, and not land on the root disk as if they were
+    // safe.
     mount("tmpfs", "tmpfs", VOLUME, MountFlags::RDONLY, c"")?;
     // The superblock is here, and is the last thing that mke2fs writes.
     let mut first = [0; PAGE_BYTES];

@@ -5,13 +5,10 @@ use serde::Deserialize;
 
 use crate::channel::{Device, Sizes};
 use crate::http::{Refusal, Request};
+use crate::tuning::{MAX_BODY_BYTES, MAX_WORK_BODY_BYTES};
 
 /// The pages at the start of memory that are the guest's own.
 const OWN_PAGES: u64 = 16;
-/// The most that one request may send or fetch. It is held whole, so that it is from one moment.
-const MAX_BODY_BYTES: u64 = 1 << 30;
-/// What even the smallest machine takes as a description of work.
-const WORK_BODY_BYTES: u64 = 16 << 20;
 const SEED_LIMIT: u64 = 1 << 53;
 
 /// A row of pages.
@@ -67,7 +64,7 @@ pub enum Call {
 /// The longest body that can be of any use to a machine of these sizes.
 pub fn max_body_bytes(sizes: Sizes) -> u64 {
     let pages = sizes.memory_pages.max(sizes.disk_pages).max(sizes.volume_pages);
-    pages.saturating_mul(PAGE_BYTES as u64).clamp(WORK_BODY_BYTES, MAX_BODY_BYTES)
+    pages.saturating_mul(PAGE_BYTES as u64).clamp(MAX_WORK_BODY_BYTES, MAX_BODY_BYTES)
 }
 
 /// Understands a request, or refuses it.

@@ -37,7 +37,7 @@ pub enum Device {
 
 /// Where a new guest is, and where it has mapped its memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Birth {
+pub struct ProcessInfo {
     /// Its process id.
     pub pid: i32,
     /// The address of the memory image: a private mapping of an empty file.
@@ -74,7 +74,8 @@ pub struct Sizes {
 pub struct Layout {
     /// The file holds these, one after another.
     pub runs: Vec<(u64, u32)>,
-    /// These are entered in the page tables at once. The rest are when touched, which the host sees.
+    /// These are entered in the page tables at once. The rest are when touched, which the host
+    /// sees.
     pub sure: Vec<(u64, u32)>,
 }
 
@@ -100,9 +101,9 @@ pub enum ToGuest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToHost {
     /// The first message. Carries a pidfd, the userfaultfd and the first connection.
-    Born(Birth),
-    /// Instead of [`ToHost::Born`]: the kernel refused something.
-    Stillborn {
+    Started(ProcessInfo),
+    /// Instead of [`ToHost::Started`]: the kernel refused something.
+    StartFailed {
         /// What was being done.
         step: Step,
         /// The kernel's error number.

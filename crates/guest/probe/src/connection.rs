@@ -6,9 +6,10 @@ use std::os::unix::net::UnixStream;
 use rustix::io::Errno;
 
 use crate::call::{self, Call};
+use crate::host::VolumeVersion;
 use crate::http::{self, Parsed, Parser, Refusal, Request, Response};
-use crate::link::Mark;
 use crate::machine::Machine;
+use crate::tuning::{MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::websocket;
 
 /// What a connection needs before it can go on.
@@ -29,7 +30,7 @@ struct Output {
     head: Vec<u8>,
     body: Vec<u8>,
     sent: usize,
-    needs: Mark,
+    needs: VolumeVersion,
     /// What follows them, if not another request.
     then: Option<Wait>,
 }
@@ -43,9 +44,6 @@ pub struct Connection {
 }
 
 impl Connection {
-    const LEAST_READ_BYTES: usize = 8 << 10;
-    const MOST_READ_BYTES: usize = 256 << 10;
-
     /// Takes over a socket that does not block.
     pub fn new(stream: UnixStream, max_body_bytes: u64) -> Self {
         Self { stream, input: Vec::new(), parser: Parser::new(max_body_bytes), output: None }
@@ -60,7 +58,8 @@ impl Connection {
         (self.stream, self.input)
     }
 
-    /// Does all that can be done with one read of the socket. An error is the host's, not the client's.
+    /// Does all that can be done with one read of the socket. An error is the host's, not the
+    /// client's.
     pub fn advance(&mut self, machine: &mut Machine<'_>) -> io::Result<Wait> {
         if self.output.is_none()
             && let Some(wait) = self.receive()
@@ -68,7 +67,7 @@ impl Connection {
             return Ok(wait);
         }
         loop {
-            if let Some(wait) = self.send(machine.link.durable()) {
+            if let Some(wait) = self.send(machine.host_channel.durable()) {
                 return Ok(wait);
             }
             let mut rest = &self.input[..];
@@ -89,7 +88,7 @@ impl Connection {
     }
 
     /// Sends what it may of the answer in hand. `None` means that all of it has gone.
-    pub fn send(&mut self, durable: Mark) -> Option<Wait> {
+    pub fn send(&mut self, durable: VolumeVersion) -> Option<Wait> {
         let output = self.output.as_mut()?;
         if output.needs > durable {
             return Some(Wait::Durable);
@@ -108,14 +107,14 @@ impl Connection {
 
     /// Reads once. `None` means that there is something new.
     fn receive(&mut self) -> Option<Wait> {
-        self.input.reserve(Self::LEAST_READ_BYTES);
+        self.input.reserve(MIN_READ_BYTES);
         match rustix::io::read(&self.stream, rustix::buffer::spare_capacity(&mut self.input)) {
             Err(Errno::AGAIN | Errno::INTR) => return Some(Wait::Readable),
             Ok(0) | Err(_) => return Some(Wait::Closed),
             Ok(_) => {}
         }
         // A full buffer is the sign of a large body, which should come in large reads.
-        if self.input.len() == self.input.capacity() && self.input.len() < Self::MOST_READ_BYTES {
+        if self.input.len() == self.input.capacity() && self.input.len() < MAX_READ_BYTES {
             self.input.reserve(self.input.len());
         }
         None
@@ -134,7 +133,7 @@ fn answer(request: Request, machine: &mut Machine<'_>) -> io::Result<Output> {
             let head = websocket::acceptance(&key);
             return Ok(Output { head, then: Some(Wait::Upgraded), ..Output::default() });
         }
-        Err(refusal) => (Response::Refused(refusal), Mark::default()),
+        Err(refusal) => (Response::Refused(refusal), VolumeVersion::default()),
     };
     let (head, body) = response.encode(last);
     let body = if head_only { Vec::new() } else { body };

@@ -4,8 +4,7 @@
 
 use std::io::Write;
 
-const MAX_HEAD_BYTES: usize = 512 << 10;
-const MAX_HEADERS: usize = 128;
+use crate::tuning::{MAX_HEAD_BYTES, MAX_HEADERS};
 
 /// The line that tells a client to send its body.
 pub const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";

@@ -8,8 +8,8 @@ use rustix::rand::GetRandomFlags;
 
 use crate::call::{Run, Space};
 use crate::channel::{Assignment, MAX_TRANSFER_PAGES, Sizes};
+use crate::host::{HostChannel, VolumeVersion};
 use crate::http::Response;
-use crate::link::{Link, Mark};
 use crate::pattern::{self, Digest};
 
 /// The start of page 0. Saved memory outlives this build, so the layout never changes.
@@ -18,11 +18,11 @@ const COUNTER_AT: usize = 16;
 
 /// An answer, and how much of the volume must be durable before it is sent. That goes for reads
 /// too: nobody is shown a page that a crash could take back.
-pub type Outcome = io::Result<(Response, Mark)>;
+pub type Outcome = io::Result<(Response, VolumeVersion)>;
 
 /// A running machine.
 pub struct Machine<'a> {
-    pub link: Link,
+    pub host_channel: HostChannel,
     pub sizes: Sizes,
     name: Name,
     pid: u32,
@@ -31,19 +31,23 @@ pub struct Machine<'a> {
 
 impl<'a> Machine<'a> {
     /// Boots the machine, or finds it as it was.
-    pub fn new(link: Link, memory: &'a mut [u8], assignment: Assignment) -> io::Result<Self> {
+    pub fn new(
+        host_channel: HostChannel,
+        memory: &'a mut [u8],
+        assignment: Assignment,
+    ) -> io::Result<Self> {
         let Assignment { name, boot, sizes } = assignment;
         if boot {
             let mut boot_id = [0; COUNTER_AT - BOOT_ID_AT];
             rustix::rand::getrandom(&mut boot_id, GetRandomFlags::empty())?;
             memory[BOOT_ID_AT..COUNTER_AT].copy_from_slice(&boot_id);
         }
-        Ok(Self { link, sizes, name, pid: std::process::id(), memory })
+        Ok(Self { host_channel, sizes, name, pid: std::process::id(), memory })
     }
 
     /// `GET /`
     pub fn status(&self) -> Outcome {
-        Ok((self.describe(None), Mark::default()))
+        Ok((self.describe(None), VolumeVersion::default()))
     }
 
     /// `POST /count`
@@ -92,13 +96,13 @@ impl<'a> Machine<'a> {
             let (mut batch, mut pages) = (Vec::new(), 0);
             for (first, count) in runs.iter().flat_map(|&run| pieces(run)) {
                 if pages + count > MAX_TRANSFER_PAGES {
-                    reader(&self.link.read(device, std::mem::take(&mut batch))?);
+                    reader(&self.host_channel.read(device, std::mem::take(&mut batch))?);
                     pages = 0;
                 }
                 batch.push((first, count));
                 pages += count;
             }
-            reader(&self.link.read(device, batch)?);
+            reader(&self.host_channel.read(device, batch)?);
         }
         Ok(())
     }
@@ -112,22 +116,22 @@ impl<'a> Machine<'a> {
         for (first, count) in pieces(run) {
             let mut pages = vec![0; count as usize * PAGE_BYTES];
             writer(&mut pages, first);
-            self.link.write(device, first, Bytes::from(pages))?;
+            self.host_channel.write(device, first, Bytes::from(pages))?;
         }
         Ok(())
     }
 
     fn finish_writes(&mut self, wrote: impl Fn(Space) -> bool) -> io::Result<()> {
         if wrote(Space::Volume) {
-            self.link.sync()?;
+            self.host_channel.sync()?;
         }
         // A flush that follows the answer must find these pages.
-        if wrote(Space::Disk) { self.link.barrier() } else { Ok(()) }
+        if wrote(Space::Disk) { self.host_channel.barrier() } else { Ok(()) }
     }
 
-    fn mark(&self, spaces: impl IntoIterator<Item = Space>) -> Mark {
+    fn mark(&self, spaces: impl IntoIterator<Item = Space>) -> VolumeVersion {
         let on_volume = spaces.into_iter().any(|space| space == Space::Volume);
-        if on_volume { self.link.written() } else { Mark::default() }
+        if on_volume { self.host_channel.written() } else { VolumeVersion::default() }
     }
 
     fn pages(&mut self, run: Run) -> &mut [u8] {

@@ -60,8 +60,9 @@ impl Memory {
 
     /// The image. Touching a page that is not there yet waits for the host.
     pub fn bytes(&mut self) -> &mut [u8] {
-        // SAFETY: the mapping is this long and is never unmapped. The host fills the working set before
-        // the first request, and later only pages that are missing, so no byte changes after this process has seen it.
+        // SAFETY: the mapping is this long and is never unmapped. The host fills the working set
+        // before the first request, and later only pages that are missing, so no byte changes after
+        // this process has seen it.
         unsafe { std::slice::from_raw_parts_mut(self.image, MAPPED_BYTES) }
     }
 
@@ -82,11 +83,13 @@ impl Memory {
             unsafe { rustix::mm::mmap(at, bytes, access, flags, &frames, offset)? };
             offset += bytes as u64;
         }
-        // This also keeps the kernel from mapping a touched page's neighbours, which would seem used.
+        // This also keeps the kernel from mapping a touched page's neighbours, which would seem
+        // used.
         self.register(self.image, UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP)?;
         for run in &layout.sure {
             let (at, bytes) = place(run)?;
-            // It fails for a frame that the host has not come to, which is then entered when touched.
+            // It fails for a page that the host has not filled yet, which is then entered when
+            // touched.
             // SAFETY: the advice changes no contents.
             let _ = unsafe { rustix::mm::madvise(at, bytes, Advice::LinuxPopulateRead) };
         }

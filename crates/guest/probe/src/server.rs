@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use roost_types::PAGE_BYTES;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
@@ -15,15 +15,14 @@ use rustix::io::Errno;
 use crate::call;
 use crate::channel::{Assignment, Sizes};
 use crate::connection::{Connection, Wait};
-use crate::link::{Link, Mark};
+use crate::host::{HostChannel, VolumeVersion};
 use crate::machine::Machine;
 use crate::memory::Memory;
+use crate::tuning::MAX_EVENT_AGE;
 use crate::websocket::Echo;
 
 /// The host's key in the epoll. Connections count up from it.
 const HOST: u64 = 0;
-/// After a stall, the epoll is asked again who is still there.
-const EVENTS_KEEP: Duration = Duration::from_millis(100);
 
 enum Peer {
     Http(Box<Connection>),
@@ -46,25 +45,29 @@ struct Server<'a> {
     peers: BTreeMap<u64, (Peer, Wait)>,
     last_key: u64,
     /// Answers that waited for this much of the volume have been let go.
-    released: Mark,
+    released: VolumeVersion,
 }
 
 /// Runs one machine, until the host has gone.
-pub fn run(link: Link, memory: &mut Memory, first: OwnedFd) -> io::Result<Infallible> {
+pub fn run(
+    host_channel: HostChannel,
+    memory: &mut Memory,
+    first: OwnedFd,
+) -> io::Result<Infallible> {
     let epoll = epoll::create(CreateFlags::empty())?;
-    epoll::add(&epoll, &link, EventData::new_u64(HOST), EventFlags::IN)?;
-    let mut link = rehearse(link)?;
-    let (assignment, layout, frames) = link.launch()?;
+    epoll::add(&epoll, &host_channel, EventData::new_u64(HOST), EventFlags::IN)?;
+    let mut host_channel = warm_up(host_channel)?;
+    let (assignment, layout, frames) = host_channel.launch()?;
     memory.lay_out(&layout, frames)?;
     // The name is only for `ps`.
     let _ = rustix::thread::set_name(c"roost-probe");
-    let machine = Machine::new(link, memory.bytes(), assignment)?;
+    let machine = Machine::new(host_channel, memory.bytes(), assignment)?;
     let mut server = Server {
         machine,
         epoll,
         peers: BTreeMap::new(),
         last_key: HOST,
-        released: Mark::default(),
+        released: VolumeVersion::default(),
     };
     server.admit(first);
     let mut events = [MaybeUninit::uninit(); 64];
@@ -76,7 +79,7 @@ pub fn run(link: Link, memory: &mut Memory, first: OwnedFd) -> io::Result<Infall
         };
         // The host first: a request may read the channel itself, and leave nothing there to hear.
         if ready.iter().any(|event| event.data.u64() == HOST) {
-            server.machine.link.listen()?;
+            server.machine.host_channel.listen()?;
         }
         let heard = Instant::now();
         for event in ready {
@@ -87,7 +90,7 @@ pub fn run(link: Link, memory: &mut Memory, first: OwnedFd) -> io::Result<Infall
             } else {
                 server.advance(key)?;
             }
-            if heard.elapsed() > EVENTS_KEEP {
+            if heard.elapsed() > MAX_EVENT_AGE {
                 break;
             }
         }
@@ -96,30 +99,31 @@ pub fn run(link: Link, memory: &mut Memory, first: OwnedFd) -> io::Result<Infall
 
 /// Serves one request on memory of its own. A fork has to fault in each page of its code and heap,
 /// and a guest that was started ahead of need can do that before anyone is waiting.
-fn rehearse(link: Link) -> io::Result<Link> {
+fn warm_up(host_channel: HostChannel) -> io::Result<HostChannel> {
     const REQUEST: &[u8] = b"POST /work HTTP/1.1\r\ncontent-length: 87\r\n\r\n\
         {\"read\":[{\"space\":\"memory\",\"page\":16}],\"write\":[{\"space\":\"memory\",\"page\":16,\"seed\":1}]}";
     const PAGES: usize = 17;
     let sizes = Sizes { memory_pages: PAGES as u64, disk_pages: 0, volume_pages: 0 };
-    let name = "spare".parse().map_err(io::Error::other)?;
+    let name = "ready".parse().map_err(io::Error::other)?;
     let mut memory = vec![0; PAGES * PAGE_BYTES];
-    let mut machine = Machine::new(link, &mut memory, Assignment { name, boot: false, sizes })?;
+    let mut machine =
+        Machine::new(host_channel, &mut memory, Assignment { name, boot: false, sizes })?;
     let (mut client, stream) = UnixStream::pair()?;
     client.write_all(REQUEST)?;
     Connection::new(stream, call::max_body_bytes(sizes)).advance(&mut machine)?;
-    Ok(machine.link)
+    Ok(machine.host_channel)
 }
 
 impl Server<'_> {
     /// Acts on all that the host has said. More may be heard on the way.
     fn obey(&mut self) -> io::Result<()> {
         loop {
-            if let Some(socket) = self.machine.link.accept() {
+            if let Some(socket) = self.machine.host_channel.accept() {
                 self.admit(socket);
-            } else if self.machine.link.pause_wanted() {
+            } else if self.machine.host_channel.pause_wanted() {
                 self.pause()?;
-            } else if self.released < self.machine.link.durable() {
-                self.released = self.machine.link.durable();
+            } else if self.released < self.machine.host_channel.durable() {
+                self.released = self.machine.host_channel.durable();
                 let held = self.peers.iter().filter(|(_, (_, wait))| *wait == Wait::Durable);
                 for key in held.map(|(key, _)| *key).collect::<Vec<_>>() {
                     self.advance(key)?;
@@ -143,13 +147,13 @@ impl Server<'_> {
 
     /// The guest may never run again, so answers that waited for the volume go out first.
     fn pause(&mut self) -> io::Result<()> {
-        self.machine.link.finish_syncs()?;
+        self.machine.host_channel.finish_syncs()?;
         for (peer, wait) in self.peers.values_mut() {
             if let (Peer::Http(connection), Wait::Durable) = (peer, wait) {
-                connection.send(self.machine.link.durable());
+                connection.send(self.machine.host_channel.durable());
             }
         }
-        self.machine.link.pause()
+        self.machine.host_channel.pause()
     }
 
     fn advance(&mut self, key: u64) -> io::Result<()> {

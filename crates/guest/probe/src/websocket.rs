@@ -7,6 +7,7 @@ use tungstenite::protocol::{Role, WebSocketConfig};
 use tungstenite::{Error, WebSocket};
 
 use crate::connection::Wait;
+use crate::tuning::MESSAGES_PER_POLL;
 
 /// The answer that accepts a client's key.
 pub fn acceptance(key: &[u8]) -> Vec<u8> {
@@ -22,9 +23,6 @@ pub fn acceptance(key: &[u8]) -> Vec<u8> {
 pub struct Echo(WebSocket<UnixStream>);
 
 impl Echo {
-    /// Messages echoed before the other connections get a turn.
-    const MESSAGES_PER_TURN: usize = 64;
-
     /// `early` is what the client sent behind its handshake.
     pub fn new(stream: UnixStream, early: Vec<u8>) -> Self {
         let config = WebSocketConfig::default().read_buffer_size(16 << 10);
@@ -42,7 +40,7 @@ impl Echo {
             Error::Io(error) if error.kind() == ErrorKind::WouldBlock => wait,
             _ => Wait::Closed,
         };
-        for _ in 0..Self::MESSAGES_PER_TURN {
+        for _ in 0..MESSAGES_PER_POLL {
             if let Err(error) = self.0.flush() {
                 return waiting(error, Wait::Writable);
             }

@@ -11,9 +11,9 @@ use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal};
 
-use crate::channel::{self, Birth, Step, ToHost};
+use crate::channel::{self, ProcessInfo, Step, ToHost};
+use crate::host::HostChannel;
 use crate::http::Parser;
-use crate::link::Link;
 use crate::memory::Memory;
 use crate::server;
 
@@ -29,14 +29,14 @@ pub fn run() -> ! {
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     let _ = rustix::thread::set_name(c"roost-zygote");
 
-    rehearse();
+    warm_up();
 
-    let mut orders = Vec::with_capacity(1);
-    while let Ok(1) = channel::receive(std::io::stdin(), &mut [0], &mut orders) {
-        let Some(socket) = orders.pop() else { continue };
+    let mut descriptors = Vec::with_capacity(1);
+    while let Ok(1) = channel::receive(std::io::stdin(), &mut [0], &mut descriptors) {
+        let Some(socket) = descriptors.pop() else { continue };
         match fork_sibling() {
             Ok(Side::Zygote) => {}
-            Ok(Side::Guest) => be_guest(host, socket),
+            Ok(Side::Guest) => run_guest(host, socket),
             Err(errno) => report(&socket, (Step::Process, errno)),
         }
     }
@@ -45,7 +45,7 @@ pub fn run() -> ! {
 
 /// Has the libraries look at the processor now, and not in every guest: inside a virtual machine
 /// each such look is a trap to the hypervisor.
-fn rehearse() {
+fn warm_up() {
     let mut request = &b"GET / HTTP/1.1\r\nhost: zygote\r\n\r\n"[..];
     std::hint::black_box((Parser::new(0).parse(&mut request), rustix::param::page_size()));
 }
@@ -68,15 +68,15 @@ fn fork_sibling() -> Result<Side, Errno> {
     }
 }
 
-fn be_guest(host: Option<Pid>, socket: OwnedFd) -> ! {
+fn run_guest(host: Option<Pid>, socket: OwnedFd) -> ! {
     die_with(host);
     // SAFETY: standard input, the zygote's socket, is never used again, and a guest must not be
     // able to take another's channel from it. Standard output is /dev/null.
     unsafe { libc::dup2(libc::STDOUT_FILENO, libc::STDIN_FILENO) };
-    let _ = rustix::thread::set_name(c"roost-spare");
+    let _ = rustix::thread::set_name(c"roost-pooled");
     match announce(&socket) {
         // Serving ends only when the host has gone, and then there is nobody to tell.
-        Ok((mut memory, first)) => drop(server::run(Link::new(socket), &mut memory, first)),
+        Ok((mut memory, first)) => drop(server::run(HostChannel::new(socket), &mut memory, first)),
         Err(refusal) => report(&socket, refusal),
     }
     exit()
@@ -97,16 +97,16 @@ fn announce(socket: &OwnedFd) -> Result<(Memory, OwnedFd), (Step, Errno)> {
     .map_err(refused)?;
     rustix::io::ioctl_fionbio(socket, false).map_err(refused)?;
     let (memory_at, staging_at) = memory.addresses();
-    let born = ToHost::Born(Birth { pid: pid.as_raw_pid(), memory_at, staging_at });
+    let started = ToHost::Started(ProcessInfo { pid: pid.as_raw_pid(), memory_at, staging_at });
     let descriptors = [pidfd.as_fd(), memory.userfaultfd(), theirs.as_fd()];
-    channel::send(socket, &channel::frame(&born), &descriptors).map_err(refused)?;
+    channel::send(socket, &channel::frame(&started), &descriptors).map_err(refused)?;
     Ok((memory, ours))
 }
 
 fn report(socket: &OwnedFd, (step, errno): (Step, Errno)) {
-    let stillborn = ToHost::Stillborn { step, errno: errno.raw_os_error() };
+    let failed = ToHost::StartFailed { step, errno: errno.raw_os_error() };
     // If this fails too, the host sees the socket close.
-    let _ = channel::send(socket, &channel::frame(&stillborn), &[]);
+    let _ = channel::send(socket, &channel::frame(&failed), &[]);
 }
 
 /// A guest that is stopped, or waiting for a page, would never notice its socket close.

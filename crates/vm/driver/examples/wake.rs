@@ -150,7 +150,7 @@ async fn measure(case: Case) -> Result<()> {
     let bucket = Bucket::new(env.clone(), Arc::new(MemoryBackend::default()));
     let chunks = Chunks::new(env, bucket.clone(), Cache::on_disk(dir.path(), 2 << 30)?);
     let memory = Space::open(&chunks, Manifest::default(), case.memory_mib * PAGES_PER_MIB);
-    let (driver, name) = (ProbeDriver::new().await?.with_spares(4), "brisk-vole".parse()?);
+    let (driver, name) = (ProbeDriver::new().await?.with_warm_pool(4), "brisk-vole".parse()?);
     let mut machine = Machine { driver, bucket, chunks, name, memory, resume: None, commits: 0 };
 
     let data_pages = case.data_mib * PAGES_PER_MIB;

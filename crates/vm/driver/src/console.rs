@@ -6,19 +6,18 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::tuning::CONSOLE_BYTES;
+
 /// A machine's console, which outlasts each of its guests. Clones share it.
 #[derive(Clone, Default)]
 pub struct Console(Arc<Mutex<VecDeque<u8>>>);
 
 impl Console {
-    /// How much is kept. It is room for a kernel's panic, and for what led to it.
-    const MAX_BYTES: usize = 32 << 10;
-
     /// Adds what the guest has printed, at the cost of the oldest.
     pub fn write(&self, bytes: &[u8]) {
-        let bytes = &bytes[bytes.len().saturating_sub(Self::MAX_BYTES)..];
+        let bytes = &bytes[bytes.len().saturating_sub(CONSOLE_BYTES)..];
         let mut kept = self.0.lock();
-        let excess = (kept.len() + bytes.len()).saturating_sub(Self::MAX_BYTES);
+        let excess = (kept.len() + bytes.len()).saturating_sub(CONSOLE_BYTES);
         kept.drain(..excess);
         kept.reserve_exact(bytes.len());
         kept.extend(bytes);
@@ -56,8 +55,8 @@ mod tests {
                 console.write(&bytes);
                 all.extend(bytes);
             }
-            prop_assert!(console.read() == all[all.len().saturating_sub(Console::MAX_BYTES)..]);
-            prop_assert!(console.0.lock().capacity() <= Console::MAX_BYTES);
+            prop_assert!(console.read() == all[all.len().saturating_sub(CONSOLE_BYTES)..]);
+            prop_assert!(console.0.lock().capacity() <= CONSOLE_BYTES);
         }
     }
 }

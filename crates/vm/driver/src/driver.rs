@@ -127,8 +127,9 @@ pub trait Guest: Any + Send + Sync {
     /// state. The guest stays paused.
     ///
     /// This waits for as long as the guest is busy. The caller may drop it at any point, and then
-    /// kills or resumes the guest, which has lost nothing. After a capture that failed or was dropped,
-    /// the memory may hold pages of two moments, and must not be saved until another has succeeded.
+    /// kills or resumes the guest, which has lost nothing. After a capture that failed or was
+    /// dropped, the memory may hold pages of two moments, and must not be saved until another has
+    /// succeeded.
     async fn capture(&self) -> Result<Bytes, GuestError>;
 
     /// Lets the guest run on after a capture. It does nothing to one that is not paused.
@@ -148,7 +149,8 @@ pub enum GuestError {
     /// descriptors. Nothing was changed. Try again.
     #[error("the guest cannot be run just now: {0}")]
     Unavailable(String),
-    /// Too many others are waiting for the same thing. Nothing was changed. Try again, but not at once.
+    /// Too many others are waiting for the same thing. Nothing was changed. Try again, but not at
+    /// once.
     #[error("the guest cannot be run just now: {0}")]
     Overloaded(String),
     /// This host cannot run this machine, and trying again will not help: an unknown image or
@@ -167,6 +169,11 @@ pub enum GuestError {
 }
 
 impl GuestError {
+    /// An [`Unavailable`](Self::Unavailable) with this cause.
+    pub fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
     /// Whether the same call may succeed later.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable(_) | Self::Overloaded(_))

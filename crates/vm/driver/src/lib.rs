@@ -4,9 +4,9 @@
 //! `probe` image, each guest a process.
 
 mod console;
-mod crew;
 mod driver;
 mod probe;
+mod tuning;
 
 pub use console::Console;
 pub use driver::{Disk, DiskError, Driver, Gate, Guest, GuestError, Io, Launch, Stream};

@@ -7,6 +7,7 @@ mod debian;
 mod filesystem;
 mod snapshot;
 mod tools;
+mod tuning;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -67,7 +68,8 @@ pub struct Flags {
     /// The Debian mirror
     #[arg(long, env = "ROOST_MIRROR", value_name = "URL")]
     mirror: Option<String>,
-    /// Where Debian's packages are kept unpacked from one image to the next; empty it for newer ones
+    /// Where Debian's packages are kept unpacked from one image to the next; empty it for newer
+    /// ones
     #[arg(long, env = "ROOST_DOWNLOADS", value_name = "DIR")]
     downloads: Option<PathBuf>,
 }

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
@@ -18,18 +17,12 @@ use roost_fence::log::Writer;
 use roost_fence::record::{DeviceState, Image, Resume, State};
 use roost_qemu::{BOOT_AREA_MIB, Boot, QemuDriver, as_image, run_a_command};
 use roost_store::{Backend, Bucket, Class};
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings, SystemRuntime};
 use rustix::fs::SeekFrom;
 
 use crate::tools::Progress;
-
-const CACHE_BYTES: u64 = 2 << 30;
-/// A commit is made whenever this many pages are held in memory.
-const COMMIT_AT_PAGES: usize = 512 * PAGES_PER_MIB as usize;
-const STEP_BYTES: u64 = 1 << 20;
-/// Two wakes, so that the pages which both use are trusted to be needed at the next.
-const REHEARSALS: usize = 2;
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::tuning::{CACHE_BYTES, COMMAND_TIMEOUT, COMMIT_AT_PAGES, READ_BYTES, WARM_UP_WAKES};
 
 /// An image that has its name, and is not ready yet.
 pub struct Builder {
@@ -82,7 +75,7 @@ impl Builder {
         let (size, mut offset, mut stored) = (file.metadata()?.len(), 0, 0);
         while let Ok(data) = rustix::fs::seek(&file, SeekFrom::Data(offset)) {
             let start = data - data % PAGE_BYTES as u64;
-            let mut pages = vec![0; STEP_BYTES.min(size - start) as usize];
+            let mut pages = vec![0; READ_BYTES.min(size - start) as usize];
             file.read_exact_at(&mut pages, start)?;
             let first = u64::from(BOOT_AREA_MIB) * PAGES_PER_MIB + start / PAGE_BYTES as u64;
             self.disk.write(first, &pages);
@@ -95,11 +88,12 @@ impl Builder {
         self.commit().await
     }
 
-    /// Boots the disk, and saves the machine after a few wakes like those that its copies will have.
+    /// Boots the disk, and saves the machine after a few wakes like those that its copies will
+    /// have.
     pub async fn boot(&mut self, boot: Boot, progress: &Progress) -> anyhow::Result<()> {
         let mut step = progress.step("Booting");
         let mut devices = None;
-        for wake in 0..=REHEARSALS {
+        for wake in 0..=WARM_UP_WAKES {
             let guest = self.driver.start(self.launch(wake, devices)?).await?;
             let ran = tokio::time::timeout(COMMAND_TIMEOUT, run_a_command(&*guest)).await;
             ran.context("its agent does not answer")??;
@@ -119,8 +113,8 @@ impl Builder {
 
     fn launch(&self, wake: usize, resume: Option<Bytes>) -> anyhow::Result<Launch> {
         Ok(Launch {
-            // A new name each time, as a copy will have.
-            name: format!("rehearsal-{wake}").parse()?,
+            // Each wake has a new name, as a machine that starts from the image will.
+            name: format!("warm-up-{wake}").parse()?,
             settings: self.settings.clone(),
             memory: self.memory.clone(),
             disk: Arc::new(RootDisk(self.disk.clone(), self.reads.clone())),
@@ -131,7 +125,8 @@ impl Builder {
         })
     }
 
-    /// Packs that this drops are few, and go with the image.
+    /// Commits the memory and the disk. The few packs that become garbage are deleted with the
+    /// image.
     async fn commit(&mut self) -> anyhow::Result<()> {
         let (log, last) = (self.writer.log().name().clone(), self.writer.last());
         let (mut draft, epoch) =
@@ -149,16 +144,16 @@ impl Builder {
     /// Makes the image ready.
     pub async fn finish(self) -> anyhow::Result<()> {
         let state = State::Image(Box::new(Image { is_ready: true, ..self.image }));
-        let sealed = self.writer.resign(state, Class::Waiting).await;
-        sealed.map(drop).ok().context("the image was deleted meanwhile")
+        let written = self.writer.resign(state, Class::Waiting).await;
+        written.map(drop).ok().context("the image was deleted meanwhile")
     }
 
     /// Gives the name up. The hosts collect what was stored.
     pub async fn abandon(self) {
         let tombstone = State::Tombstone(self.image.tombstone(self.writer.log().name()));
-        let buried = self.writer.resign(tombstone, Class::Waiting);
-        // Failing that, the next image of this name does it.
-        let _ = tokio::time::timeout(Duration::from_secs(10), buried).await;
+        let written = self.writer.resign(tombstone, Class::Waiting);
+        // If the tombstone cannot be written, the next image of this name writes it.
+        let _ = tokio::time::timeout(REQUEST_DEADLINE, written).await;
     }
 }
 

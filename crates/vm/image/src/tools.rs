@@ -8,8 +8,7 @@ use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
-/// How many of a failed program's last lines are shown.
-const LAST_LINES: usize = 3;
+use crate::tuning::ERROR_LINES;
 
 /// On a terminal a spinner for each step; elsewhere a line.
 #[derive(Default)]
@@ -49,7 +48,7 @@ pub async fn run(command: &mut Command, step: &ProgressBar) -> anyhow::Result<()
         let line = String::from_utf8_lossy(&line).replace(char::is_control, " ");
         step.set_message(line.clone());
         last.push(line);
-        last.drain(..last.len().saturating_sub(LAST_LINES));
+        last.drain(..last.len().saturating_sub(ERROR_LINES));
     }
     if !child.wait().await?.success() {
         bail!("{}", last.join("; "));

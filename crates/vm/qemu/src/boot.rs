@@ -10,19 +10,18 @@ use roost_chunks::{PageRun, PageSet};
 use roost_driver::{Disk, GuestError};
 use roost_types::{PAGE_BYTES, PAGES_PER_MIB};
 
-use crate::memory::batches;
+use crate::readahead::batches;
+use crate::tuning::{BOOT_READ_GAP_PAGES, MAX_PARALLEL_READS};
 
 /// The area's size. What is unused is zeros, which cost nothing.
 pub const BOOT_AREA_MIB: u32 = 32;
 pub(crate) const AREA_PAGES: u64 = BOOT_AREA_MIB as u64 * PAGES_PER_MIB;
-/// The first page holds this, which ends in a version; the two lengths; and a first page and a count
-/// for each of the boot's reads. All are 32 bits, little-endian.
+/// The first page holds this, which ends in a version; the two lengths; and a first page and a
+/// count for each of the boot's reads. All are 32 bits, little-endian.
 const MAGIC: &[u8; 8] = b"roostbt\x01";
 const MAX_READS: usize = PAGE_BYTES / 8 - 2;
 /// The longest of those reads (1 MiB), and the longest gap that one spans.
 const READ_PAGES: u32 = 256;
-const GAP_PAGES: u64 = 16;
-const PARALLEL_READS: usize = 16;
 
 /// What QEMU boots.
 #[derive(Clone, Default)]
@@ -38,7 +37,8 @@ pub struct Boot {
 impl Boot {
     /// Remembers the pages of the disk that a boot has read.
     pub fn with_reads(self, pages: &PageSet) -> Self {
-        let spans = pages.spans(GAP_PAGES).into_iter().filter(|span| span.start >= AREA_PAGES);
+        let spans =
+            pages.spans(BOOT_READ_GAP_PAGES).into_iter().filter(|span| span.start >= AREA_PAGES);
         Self { reads: batches(spans, READ_PAGES.into()).take(MAX_READS).collect(), ..self }
     }
 
@@ -71,12 +71,13 @@ impl Boot {
     }
 }
 
-/// Brings pages into the host's cache, while the kernel starts and before it asks for them one by one.
+/// Brings pages into the host's cache, while the kernel starts and before it asks for them one by
+/// one.
 pub(crate) async fn read_ahead(disk: Arc<dyn Disk>, reads: Vec<PageRun>) {
     let read = async |run: PageRun| {
         let _ = disk.read(&[run], &mut vec![0; run.count as usize * PAGE_BYTES]).await;
     };
-    stream::iter(reads).for_each_concurrent(PARALLEL_READS, read).await;
+    stream::iter(reads).for_each_concurrent(MAX_PARALLEL_READS, read).await;
 }
 
 fn parse(first_page: &[u8], disk_pages: u64) -> Option<(usize, usize, Vec<PageRun>)> {

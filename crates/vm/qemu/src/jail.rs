@@ -20,7 +20,7 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use rustix::process::{self, Gid, Signal, Uid};
 use rustix::thread;
 
-use crate::kernel;
+use crate::sys;
 
 /// The program name (`argv[0]`) under which a binary is to become the jailer.
 pub const NAME: &str = "roost-jail";
@@ -42,7 +42,7 @@ const FIRST_USER_ID: u32 = 0x7000_0000;
 const INNER_ID: u32 = 1000;
 
 /// The host's ends of what the jailer makes.
-pub struct Ends {
+pub struct HostEnds {
     pub fuse: OwnedFd,
     pub disk: OwnedFd,
     pub volume: OwnedFd,
@@ -62,7 +62,7 @@ pub fn main_if_jailer() {
 }
 
 /// Says why no jail can be made on this host, if that is so.
-pub fn try_out() -> anyhow::Result<()> {
+pub fn self_test() -> anyhow::Result<()> {
     let (_ours, theirs) = std::os::unix::net::UnixStream::pair()?;
     let mut jailer = Command::new("/proc/self/exe");
     let output = jailer.arg0(NAME).arg("/usr/bin/true").stdin(OwnedFd::from(theirs)).output()?;
@@ -72,7 +72,7 @@ pub fn try_out() -> anyhow::Result<()> {
 
 fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
     let host = process::getppid();
-    kernel::close_inherited();
+    sys::close_inherited();
     let mut bind = |placeholder, fd: &dyn AsRawFd| {
         let number = fd.as_raw_fd().to_string();
         arguments.iter_mut().for_each(|it| *it = it.replace(placeholder, &number));
@@ -104,18 +104,19 @@ fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
         thread::set_thread_res_uid(user, user, user)?;
     }
     thread::set_no_new_privs(true)?;
-    kernel::confine_signals();
-    // Only now, since a change of user clears it.
+    sys::confine_signals();
+    // The death signal is set only now, since a change of user clears it.
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(process::getppid() == host, "the host has gone");
     let (qemu, arguments) = arguments.split_first().context("there is no program to run")?;
     Err(Command::new(qemu).args(arguments).exec()).with_context(|| format!("cannot run {qemu}"))
 }
 
-/// Returns the user and group that QEMU will have. Neither is root, so `exec` drops all capabilities.
+/// Returns the user and group that QEMU will have. Neither is root, so `exec` drops all
+/// capabilities.
 fn enter_namespaces(is_root: bool) -> io::Result<(u32, u32)> {
     let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
-    kernel::unshare(!is_root)?;
+    sys::unshare(!is_root)?;
     if is_root {
         let id = FIRST_USER_ID + std::process::id();
         return Ok((id, id));
@@ -163,7 +164,7 @@ fn share(path: &str) -> io::Result<()> {
         File::create(&inside)?;
     }
     mount::mount_bind_recursive(path, &inside)?;
-    kernel::make_read_only(&inside)
+    sys::make_read_only(&inside)
 }
 
 fn send(ends: Vec<OwnedFd>) -> io::Result<()> {
@@ -176,7 +177,7 @@ fn send(ends: Vec<OwnedFd>) -> io::Result<()> {
 }
 
 /// Takes the jailer's one message from the socket that is its standard input.
-pub fn receive(socket: impl AsFd) -> io::Result<Ends> {
+pub fn receive(socket: impl AsFd) -> io::Result<HostEnds> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
     let mut control = net::RecvAncillaryBuffer::new(&mut space);
     let flags = net::RecvFlags::CMSG_CLOEXEC;
@@ -187,5 +188,5 @@ pub fn receive(socket: impl AsFd) -> io::Result<Ends> {
     };
     let [fuse, disk, volume, network] =
         ends.try_into().map_err(|_| io::Error::other("the jailer failed"))?;
-    Ok(Ends { fuse, disk, volume, network })
+    Ok(HostEnds { fuse, disk, volume, network })
 }

@@ -1,4 +1,5 @@
-//! Serves a [`Disk`] to QEMU by the network block device protocol, or the little of it that is needed.
+//! Serves a [`Disk`] to QEMU by the network block device protocol, or the little of it that is
+//! needed.
 //!
 //! QEMU is told that blocks are whole pages, and itself turns anything smaller into those.
 
@@ -32,7 +33,7 @@ const FLUSH: u16 = 3;
 const MAX_OPTIONS: usize = 16;
 const MAX_OPTION_BYTES: u32 = 4096;
 const MAX_REQUEST_BYTES: u32 = 1 << 20;
-/// As many as QEMU sends.
+/// QEMU itself sends no more requests than this at once.
 const MAX_IN_FLIGHT: usize = 16;
 
 /// The part of a disk that a guest sees. The disk itself may come later than QEMU.

@@ -6,14 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::kernel::timestamp_counter;
+use crate::sys::timestamp_counter;
+use crate::tuning::CLOCK_TOLERANCE;
 
 const PROGRAM: &str = "qemu-system-x86_64";
 /// The first that can take `/dev/kvm` as a descriptor.
 const OLDEST_MAJOR: u32 = 9;
-/// An emulated guest's clock runs off the host's counter, at the rate that it was told at boot. One
-/// part in this many is as far off as it may be.
-const CLOCK_TOLERANCE: u32 = 500;
 
 /// How guests' instructions are run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -94,6 +92,11 @@ fn first_processor() -> std::io::Result<String> {
     let lines = std::io::BufReader::new(std::fs::File::open("/proc/cpuinfo")?).lines();
     let first = lines.take_while(|line| !line.as_ref().is_ok_and(String::is_empty));
     first.map(|line| line.map(|line| line + "\n")).collect()
+}
+
+/// How many processors this host may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// The clock and the counter at one moment: of several tries, the one least interrupted.

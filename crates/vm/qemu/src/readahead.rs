@@ -6,7 +6,7 @@ use roost_chunks::prefetch::AlignedWindows;
 use roost_types::PAGE_BYTES;
 use tokio::task::JoinSet;
 
-const MAX_IN_FLIGHT: usize = 4;
+use crate::tuning::MAX_READAHEADS;
 
 /// Dropping it ends its reads.
 #[derive(Default)]
@@ -20,10 +20,21 @@ impl ReadaheadTasks {
     {
         let (windows, reads) = &mut *self.0.lock();
         while reads.try_join_next().is_some() {}
-        if reads.len() < MAX_IN_FLIGHT
+        if reads.len() < MAX_READAHEADS
             && let Some(run) = windows.take(page, pages)
         {
             reads.spawn(read(run, vec![0; run.count as usize * PAGE_BYTES]));
         }
     }
+}
+
+/// The same pages, in runs of at most `longest`.
+pub fn batches(
+    runs: impl IntoIterator<Item = std::ops::Range<u64>>,
+    longest: u64,
+) -> impl Iterator<Item = PageRun> {
+    runs.into_iter().flat_map(move |run| {
+        let batch = move |first| PageRun { first, count: longest.min(run.end - first) as u32 };
+        (run.start..run.end).step_by(longest as usize).map(batch)
+    })
 }

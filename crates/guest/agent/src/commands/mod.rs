@@ -1,8 +1,8 @@
 //! Commands and terminals. A command belongs to the agent, not to the client that started it: it
 //! runs on when that client leaves, and sleeps and wakes with the machine.
 
+mod output_log;
 mod spawn;
-mod transcript;
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -10,38 +10,28 @@ use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use roost_init::AWAKE_LOCK;
 use roost_types::Pairs;
 use rustix::process::{self, Pid};
 use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::output_log::{Channel, OutputLog, Reader};
 use self::spawn::{Pipe, spawn};
-use self::transcript::{Channel, Reader, Transcript};
 use crate::accounts::User;
 use crate::protocol::process::{
-    Attach, End, Event, Input, KEEP_AWAKE, Listed, Resize, Running, SendSignal, Signal, Start,
-    Told, Which,
+    Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Listed, Resize, Running, SendSignal,
+    Signal, Start, Which,
 };
-use crate::protocol::{Code, Empty, Fault};
-
-/// The machine is not put to sleep for idleness while any process has a lock on this file.
-pub const AWAKE_LOCK: &str = "/run/roost/awake";
-
-const LOCK_RETRY: Duration = Duration::from_millis(20);
-const MAX_RUNNING: usize = 256;
-/// How many commands that have ended are kept for clients that were away.
-const MAX_ENDED: usize = 16;
-const READ_BYTES: usize = 32 << 10;
-/// What a command leaves in the background may hold its pipes for ever. After the command itself
-/// has exited, this is how long they are waited for, and how much more is taken from each.
-const LAST_WORDS: Duration = Duration::from_millis(250);
-const LAST_WORDS_BYTES: usize = 1 << 20;
+use crate::protocol::{Code, Empty, RpcError};
+use crate::tuning::{
+    DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES, RETRY_INTERVAL,
+};
 
 /// The commands that the agent knows of, oldest first.
 #[derive(Default)]
@@ -49,7 +39,7 @@ pub struct Commands(Mutex<VecDeque<Arc<Command>>>);
 
 struct Command {
     listed: Listed,
-    transcript: Transcript,
+    output_log: OutputLog,
     /// Locked for a whole write, so that two clients' bytes are not mixed.
     input: tokio::sync::Mutex<Option<Pipe>>,
     terminal: Mutex<Option<Pipe>>,
@@ -63,7 +53,7 @@ impl Commands {
         start: Start,
         user: &User,
         environment: &Pairs,
-    ) -> Result<impl Stream<Item = Result<Told, Fault>> + use<>, Fault> {
+    ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         self.make_room()?;
         let wish = start.process.envs.get(KEEP_AWAKE).or(environment.get(KEEP_AWAKE));
         let awake = wish.is_some_and(|wish| wish == "1").then(stay_awake).transpose()?;
@@ -71,12 +61,12 @@ impl Commands {
         let pid = child.id().expect("it has not been waited for");
         let command = Arc::new(Command {
             listed: Listed { config: start.process, pid, tag: start.tag },
-            transcript: Transcript::new(),
+            output_log: OutputLog::new(),
             input: pipes.input.into(),
             terminal: pipes.terminal.into(),
             exited: CancellationToken::new(),
         });
-        let reader = command.transcript.read(None)?;
+        let reader = command.output_log.read(None)?;
         self.0.lock().push_back(command.clone());
         tokio::spawn(async move {
             command.attend(child, pipes.outputs).await;
@@ -85,18 +75,18 @@ impl Commands {
         Ok(events(pid, reader))
     }
 
-    fn make_room(&self) -> Result<(), Fault> {
+    fn make_room(&self) -> Result<(), RpcError> {
         let mut commands = self.0.lock();
-        let ended = commands.iter().filter(|command| command.transcript.has_ended()).count();
+        let ended = commands.iter().filter(|command| command.output_log.has_ended()).count();
         if commands.len() - ended >= MAX_RUNNING {
             let why = format!("a machine may run {MAX_RUNNING} commands at once");
             return Err(Code::ResourceExhausted.because(why));
         }
         // First the oldest of those whose end some client has heard, then the oldest of any.
         let mut excess = ended.saturating_sub(MAX_ENDED);
-        for may_go in [Transcript::is_told, Transcript::has_ended] {
+        for may_go in [OutputLog::is_told, OutputLog::has_ended] {
             commands.retain(|command| {
-                let goes = excess > 0 && may_go(&command.transcript);
+                let goes = excess > 0 && may_go(&command.output_log);
                 excess -= usize::from(goes);
                 !goes
             });
@@ -108,9 +98,9 @@ impl Commands {
     pub fn attach(
         &self,
         Attach { process, offset }: Attach,
-    ) -> Result<impl Stream<Item = Result<Told, Fault>> + use<>, Fault> {
-        let command = self.find(&process, |c| offset.is_some() || !c.transcript.is_told())?;
-        Ok(events(command.listed.pid, command.transcript.read(offset)?))
+    ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
+        let command = self.find(&process, |c| offset.is_some() || !c.output_log.is_told())?;
+        Ok(events(command.listed.pid, command.output_log.read(offset)?))
     }
 
     pub fn list(&self) -> Running {
@@ -119,7 +109,7 @@ impl Commands {
         Running { processes: running.map(|command| command.listed.clone()).collect() }
     }
 
-    pub fn signal(&self, SendSignal { process, signal }: SendSignal) -> Result<Empty, Fault> {
+    pub fn signal(&self, SendSignal { process, signal }: SendSignal) -> Result<Empty, RpcError> {
         let pid = self.running(&process)?.listed.pid;
         let signal = match signal {
             Signal::Interrupt => process::Signal::INT,
@@ -127,31 +117,31 @@ impl Commands {
             Signal::Kill => process::Signal::KILL,
         };
         let group = Pid::from_raw(pid.cast_signed()).expect("a process id is positive");
-        process::kill_process_group(group, signal).map_err(|error| Fault::of(pid, error))?;
+        process::kill_process_group(group, signal).map_err(|error| RpcError::of(pid, error))?;
         Ok(Empty {})
     }
 
-    pub fn resize(&self, Resize { process, pty }: Resize) -> Result<Empty, Fault> {
+    pub fn resize(&self, Resize { process, pty }: Resize) -> Result<Empty, RpcError> {
         let terminal = self.running(&process)?.terminal.lock().clone();
         let terminal =
             terminal.ok_or_else(|| Code::FailedPrecondition.because("it has no terminal"))?;
-        terminal.resize(pty.size).map_err(|error| Fault::of("its terminal", error))?;
+        terminal.resize(pty.size).map_err(|error| RpcError::of("its terminal", error))?;
         Ok(Empty {})
     }
 
     /// Returns once the kernel has taken all of `input`.
-    pub async fn feed(&self, which: &Which, input: Input) -> Result<Empty, Fault> {
+    pub async fn feed(&self, which: &Which, input: Input) -> Result<Empty, RpcError> {
         let (Input::Stdin(bytes) | Input::Pty(bytes)) = input;
         let command = self.running(which)?;
         let input = command.input.lock().await;
         let closed = || Code::FailedPrecondition.because("its stdin is closed, or was never open");
         let written =
             command.exited.run_until_cancelled(input.as_ref().ok_or_else(closed)?.write(&bytes.0));
-        written.await.ok_or_else(closed)?.map_err(|error| Fault::of("its stdin", error))?;
+        written.await.ok_or_else(closed)?.map_err(|error| RpcError::of("its stdin", error))?;
         Ok(Empty {})
     }
 
-    pub async fn close_input(&self, which: &Which) -> Result<Empty, Fault> {
+    pub async fn close_input(&self, which: &Which) -> Result<Empty, RpcError> {
         let command = self.running(which)?;
         if command.terminal.lock().is_some() {
             return Err(Code::FailedPrecondition.because("a terminal's input ends with Ctrl-D"));
@@ -160,11 +150,15 @@ impl Commands {
         Ok(Empty {})
     }
 
-    fn running(&self, which: &Which) -> Result<Arc<Command>, Fault> {
+    fn running(&self, which: &Which) -> Result<Arc<Command>, RpcError> {
         self.find(which, |command| !command.exited.is_cancelled())
     }
 
-    fn find(&self, which: &Which, fits: impl Fn(&Command) -> bool) -> Result<Arc<Command>, Fault> {
+    fn find(
+        &self,
+        which: &Which,
+        fits: impl Fn(&Command) -> bool,
+    ) -> Result<Arc<Command>, RpcError> {
         let is_meant = |command: &&Arc<Command>| match which {
             Which::Pid(pid) => command.listed.pid == *pid,
             Which::Tag(tag) => command.listed.tag.as_ref() == Some(tag),
@@ -186,19 +180,19 @@ impl Command {
         };
         let copying = outputs.into_iter().map(|(channel, pipe)| self.copy(channel, pipe));
         let (status, _) = tokio::join!(waiting, join_all(copying));
-        self.transcript.finish(end_of(status));
+        self.output_log.finish(end_of(status));
         *self.terminal.lock() = None;
         *self.input.lock().await = None;
     }
 
     async fn copy(&self, channel: Channel, pipe: Pipe) {
-        let mut buffer = vec![0; READ_BYTES];
+        let mut buffer = vec![0; PIPE_READ_BYTES];
         let mut enough = std::pin::pin!(async {
             self.exited.cancelled().await;
-            tokio::time::sleep(LAST_WORDS).await;
+            tokio::time::sleep(DRAIN_TIMEOUT).await;
         });
         let mut late_bytes = 0;
-        while late_bytes < LAST_WORDS_BYTES {
+        while late_bytes < MAX_OUTPUT_BYTES {
             let length = tokio::select! {
                 biased;
                 length = pipe.read(&mut buffer) => length,
@@ -208,7 +202,7 @@ impl Command {
                 return;
             }
             late_bytes += if self.exited.is_cancelled() { length } else { 0 };
-            self.transcript.write(channel, &buffer[..length]).await;
+            self.output_log.write(channel, &buffer[..length]).await;
         }
         // Whatever holds the pipe now would die of SIGPIPE if nobody read it.
         tokio::spawn(async move { while pipe.read(&mut buffer).await > 0 {} });
@@ -217,17 +211,17 @@ impl Command {
 
 /// Keeps the machine awake until the task is dropped. Init asks whether anyone does by taking the
 /// lock itself for a moment, and so may any process, so it may have to be waited for.
-fn stay_awake() -> Result<AbortOnDropHandle<()>, Fault> {
-    let file = File::open(AWAKE_LOCK).map_err(|error| Fault::of(AWAKE_LOCK, error))?;
+fn stay_awake() -> Result<AbortOnDropHandle<()>, RpcError> {
+    let file = File::open(AWAKE_LOCK).map_err(|error| RpcError::of(AWAKE_LOCK, error))?;
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
         while file.try_lock_shared().is_err() {
-            tokio::time::sleep(LOCK_RETRY).await;
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
         std::future::pending().await
     })))
 }
 
-fn events(pid: u32, reader: Reader) -> impl Stream<Item = Result<Told, Fault>> {
+fn events(pid: u32, reader: Reader) -> impl Stream<Item = Result<EventMessage, RpcError>> {
     let start = Event::Start { pid, offset: reader.began_at };
     let rest = stream::unfold(Some(reader), async |reader| {
         let mut reader = reader?;
@@ -235,7 +229,7 @@ fn events(pid: u32, reader: Reader) -> impl Stream<Item = Result<Told, Fault>> {
         let reader = (!matches!(event, Event::End(_))).then_some(reader);
         Some((event, reader))
     });
-    stream::iter([start]).chain(rest).map(|event| Ok(Told { event }))
+    stream::iter([start]).chain(rest).map(|event| Ok(EventMessage { event }))
 }
 
 fn end_of(status: io::Result<ExitStatus>) -> End {

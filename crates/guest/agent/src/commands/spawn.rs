@@ -13,12 +13,10 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::process::{Child, Command};
 
-use super::transcript::Channel;
+use super::output_log::Channel;
 use crate::accounts::User;
 use crate::protocol::process::{Output, Size, Start};
-use crate::protocol::{Code, Fault};
-
-const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+use crate::protocol::{Code, RpcError};
 
 /// The agent's end of a pipe or a terminal.
 #[derive(Clone)]
@@ -66,7 +64,7 @@ pub struct Pipes {
 }
 
 /// Starts what `start` asks for. `environment` is the machine's.
-pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, Pipes), Fault> {
+pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, Pipes), RpcError> {
     let program = &start.process;
     let directory = user.resolve(program.cwd.as_deref().unwrap_or_default());
     if !directory.is_dir() {
@@ -75,17 +73,17 @@ pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, 
     }
     let mut command = Command::new(&program.cmd);
     command.args(&program.args).current_dir(directory).env_clear();
-    command.env("PATH", PATH).env("HOME", &user.home).env("SHELL", &user.shell);
+    command.env("PATH", roost_init::SEARCH_PATH).env("HOME", &user.home).env("SHELL", &user.shell);
     command.env("USER", &user.name).env("LOGNAME", &user.name).env("LANG", "C.UTF-8");
     command.envs(environment).envs(&program.envs);
-    roost_init::limits::confine(command.as_std_mut())
-        .map_err(|error| Fault::of("cannot make a command's cgroup", error))?;
+    roost_init::cgroups::confine(command.as_std_mut())
+        .map_err(|error| RpcError::of("cannot make a command's cgroup", error))?;
     become_on_exec(&mut command, user, start.pty.is_some());
     let pipes = match start.pty {
         Some(terminal) => on_terminal(&mut command, terminal.size, user),
         None => on_pipes(&mut command, start.stdin.unwrap_or(true)),
     };
-    let pipes = pipes.map_err(|error| Fault::of("cannot make a command's pipes", error))?;
+    let pipes = pipes.map_err(|error| RpcError::of("cannot make a command's pipes", error))?;
     let cannot =
         |error| Code::InvalidArgument.because(format!("cannot run {}: {error}", program.cmd));
     Ok((command.spawn().map_err(cannot)?, pipes))
@@ -133,7 +131,8 @@ fn become_on_exec(command: &mut Command, user: &User, has_terminal: bool) {
         if has_terminal {
             process::ioctl_tiocsctty(stdio::stdin())?;
         } else {
-            // Or the user could not open /dev/stdout. Its input may be /dev/null, which is not ours.
+            // The user must own its pipes to open /dev/stdout. Its input may be /dev/null, which is
+            // not ours to give.
             rustix::fs::fchown(stdio::stdout(), Some(uid), Some(gid))?;
             rustix::fs::fchown(stdio::stderr(), Some(uid), Some(gid))?;
         }

@@ -11,27 +11,25 @@ use std::{fs, io};
 use self::entry::describe;
 use crate::accounts::{Accounts, User};
 use crate::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move};
-use crate::protocol::{Code, Empty, Fault};
-
-/// A listing is put together in the guest's memory.
-const MAX_LISTED: usize = 50_000;
+use crate::protocol::{Code, Empty, RpcError};
+use crate::tuning::MAX_LISTED;
 
 /// Does `work` on another thread. A disk may wait for the bucket, and commands should not.
-pub async fn aside<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
-) -> Result<T, Fault> {
+pub async fn in_thread_pool<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
+) -> Result<T, RpcError> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))?
 }
 
-fn at<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Fault {
-    move |error| Fault::of(path.display(), error)
+fn at<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> RpcError {
+    move |error| RpcError::of(path.display(), error)
 }
 
-fn found(path: &Path) -> Result<Found, Fault> {
+fn found(path: &Path) -> Result<Found, RpcError> {
     Ok(Found { entry: describe(path, &Accounts::read()).map_err(at(path))? })
 }
 
-pub fn stat(user: &User, At { path, .. }: At) -> Result<Found, Fault> {
+pub fn stat(user: &User, At { path, .. }: At) -> Result<Found, RpcError> {
     let path = user.resolve(&path);
     // To a client that asks whether it exists, a path through a file is just not there.
     if path.ancestors().skip(1).any(Path::is_file) {
@@ -40,7 +38,7 @@ pub fn stat(user: &User, At { path, .. }: At) -> Result<Found, Fault> {
     found(&path)
 }
 
-pub fn make_directory(user: &User, At { path, .. }: At) -> Result<Found, Fault> {
+pub fn make_directory(user: &User, At { path, .. }: At) -> Result<Found, RpcError> {
     let path = user.resolve(&path);
     if path.is_dir() {
         return Err(at(&path)(io::ErrorKind::AlreadyExists));
@@ -50,7 +48,7 @@ pub fn make_directory(user: &User, At { path, .. }: At) -> Result<Found, Fault> 
 }
 
 /// Makes `path` and its parents, where they are missing, for `user`.
-fn make_directories(user: &User, path: &Path) -> Result<(), Fault> {
+fn make_directories(user: &User, path: &Path) -> Result<(), RpcError> {
     let missing: Vec<_> = path.ancestors().take_while(|path| !path.is_dir()).collect();
     for path in missing.into_iter().rev() {
         match fs::create_dir(path) {
@@ -64,7 +62,7 @@ fn make_directories(user: &User, path: &Path) -> Result<(), Fault> {
     Ok(())
 }
 
-pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, Fault> {
+pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, RpcError> {
     let (source, destination) = (user.resolve(&source), user.resolve(&destination));
     source.symlink_metadata().map_err(at(&source))?;
     make_directories(user, destination.parent().unwrap_or(&destination))?;
@@ -73,8 +71,8 @@ pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, 
 }
 
 /// Removes a file, or a directory and all that it holds. What is not there is no error.
-pub fn remove(user: &User, At { path, .. }: At) -> Result<Empty, Fault> {
-    // It would mean the user's home, and is far more likely to be a slip.
+pub fn remove(user: &User, At { path, .. }: At) -> Result<Empty, RpcError> {
+    // An empty path would mean the user's home, and is far more likely to be a slip.
     if path.is_empty() {
         return Err(Code::InvalidArgument.because("the path to remove is empty"));
     }
@@ -88,7 +86,7 @@ pub fn remove(user: &User, At { path, .. }: At) -> Result<Empty, Fault> {
     Ok(Empty {})
 }
 
-pub fn list(user: &User, At { path, depth }: At) -> Result<Listing, Fault> {
+pub fn list(user: &User, At { path, depth }: At) -> Result<Listing, RpcError> {
     let (accounts, mut entries) = (Accounts::read(), Vec::new());
     let path = user.resolve(&path);
     let mut unseen = children(&path, 1).map_err(at(&path))?;

@@ -18,21 +18,20 @@ use tokio::sync::mpsc;
 use tokio_util::io::ReaderStream;
 
 use super::entry::{name_of, set_metadata};
-use super::{aside, at, make_directories};
+use super::{at, in_thread_pool, make_directories};
 use crate::accounts::User;
 use crate::protocol::filesystem::Written;
-use crate::protocol::{Code, Fault};
+use crate::protocol::{Code, RpcError};
+use crate::tuning::{PIECE_BYTES, PIECES_AHEAD};
 
 const METADATA_HEADER_PREFIX: &str = "x-metadata-";
-const PIECE_BYTES: usize = 128 << 10;
-const PIECES_AHEAD: usize = 4;
 
-fn bad(why: impl Display) -> Fault {
+fn bad(why: impl Display) -> RpcError {
     Code::InvalidArgument.because(why)
 }
 
 /// Opens nothing but a plain file: a pipe or a device could hold a thread for ever.
-fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, Fault> {
+fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, RpcError> {
     let flags = (OFlags::NONBLOCK | OFlags::NOCTTY).bits().cast_signed();
     let file = options.custom_flags(flags).open(path).map_err(at(path))?;
     match file.metadata().map_err(at(path))?.is_file() {
@@ -45,11 +44,12 @@ fn open(path: &Path, options: &mut std::fs::OpenOptions) -> Result<File, Fault> 
 pub async fn download(
     user: &User,
     path: Option<&str>,
-) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), Fault> {
+) -> Result<(u64, impl Stream<Item = io::Result<Bytes>> + use<>), RpcError> {
     let path = user.resolve(path.ok_or_else(|| bad("the query has no path"))?);
-    let (first, rest_bytes, file) = aside(move || {
+    let (first, rest_bytes, file) = in_thread_pool(move || {
         let file = open(&path, File::options().read(true))?;
-        // Files in /proc and /sys do not know their lengths, so what is small is measured by reading.
+        // Files in /proc and /sys do not know their lengths, so what is small is measured by
+        // reading.
         let mut first = Vec::new();
         (&file).take(PIECE_BYTES as u64).read_to_end(&mut first).map_err(at(&path))?;
         let rest_bytes = match file.metadata().map_err(at(&path))?.len() {
@@ -76,7 +76,7 @@ pub async fn upload(
     mode: Option<u32>,
     headers: &HeaderMap,
     body: impl Stream<Item = hyper::Result<Bytes>> + Send + Unpin + 'static,
-) -> Result<Vec<Written>, Fault> {
+) -> Result<Vec<Written>, RpcError> {
     let pair = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
         Some((
             name.as_str().strip_prefix(METADATA_HEADER_PREFIX)?.into(),
@@ -118,10 +118,10 @@ impl Upload {
     async fn save(
         self,
         path: PathBuf,
-        mut pieces: impl Stream<Item = Result<Bytes, Fault>> + Unpin,
-    ) -> Result<Written, Fault> {
+        mut pieces: impl Stream<Item = Result<Bytes, RpcError>> + Unpin,
+    ) -> Result<Written, RpcError> {
         let (sender, receiver) = mpsc::channel(PIECES_AHEAD);
-        let writing = aside(move || {
+        let writing = in_thread_pool(move || {
             make_directories(&self.user, path.parent().unwrap_or(&path))?;
             let file = open(&path, File::options().write(true).create(true).truncate(true))?;
             self.fill(&file, &path, receiver).map_err(at(&path))?;

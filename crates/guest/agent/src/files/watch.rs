@@ -15,14 +15,12 @@ use tokio::io::unix::AsyncFd;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::entry::describe;
-use super::{aside, at};
+use super::{at, in_thread_pool};
 use crate::accounts::{Accounts, User};
 use crate::protocol::filesystem::{Change, Changes, Watch, Watched, Watcher};
-use crate::protocol::{Code, Empty, Fault};
+use crate::protocol::{Code, Empty, RpcError};
+use crate::tuning::{MAX_POLLED_WATCHERS, MAX_UNREAD_CHANGES};
 
-/// Clients that poll may vanish without a word, so past this the oldest watcher goes.
-const MAX_POLLED: usize = 64;
-const MAX_UNREAD_CHANGES: usize = 16_384;
 const CREATE: &str = "EVENT_TYPE_CREATE";
 const KINDS: [(ReadFlags, &str); 5] = [
     (ReadFlags::CREATE.union(ReadFlags::MOVED_TO), CREATE),
@@ -33,7 +31,7 @@ const KINDS: [(ReadFlags, &str); 5] = [
 ];
 
 /// One watch on a directory.
-struct FailureDetector {
+struct DirectoryWatch {
     inotify: AsyncFd<OwnedFd>,
     root: PathBuf,
     watch: Watch,
@@ -48,26 +46,22 @@ struct Seen {
     has_lost_some: bool,
 }
 
-impl FailureDetector {
-    async fn open(user: &User, watch: Watch) -> Result<Arc<Self>, Fault> {
+impl DirectoryWatch {
+    async fn open(user: &User, watch: Watch) -> Result<Arc<Self>, RpcError> {
         let root = user.resolve(&watch.path);
         let inotify =
             inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).map_err(at(&root))?;
         let inotify = crate::pollable(inotify).map_err(at(&root))?;
-        let failure_detector = Arc::new(Self { inotify, root, watch, seen: Mutex::default() });
-        aside(move || {
-            failure_detector.add(
-                &mut failure_detector.seen.lock(),
-                &failure_detector.root,
-                false,
-            )?;
-            Ok(failure_detector)
+        let this = Arc::new(Self { inotify, root, watch, seen: Mutex::default() });
+        in_thread_pool(move || {
+            this.add(&mut this.seen.lock(), &this.root, false)?;
+            Ok(this)
         })
         .await
     }
 
     /// Watches `top`. If it `is_new`, what it holds was made before it could be watched.
-    fn add(&self, seen: &mut Seen, top: &Path, is_new: bool) -> Result<(), Fault> {
+    fn add(&self, seen: &mut Seen, top: &Path, is_new: bool) -> Result<(), RpcError> {
         let wanted = KINDS.iter().fold(0, |bits, (flags, _)| bits | flags.bits());
         let wanted = WatchFlags::from_bits_retain(wanted) | WatchFlags::ONLYDIR;
         let mut unseen = vec![top.to_owned()];
@@ -101,7 +95,7 @@ impl FailureDetector {
     }
 
     /// Takes in all that the kernel has to tell.
-    fn look(&self) {
+    fn read_events(&self) {
         let seen = &mut *self.seen.lock();
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
@@ -132,14 +126,14 @@ impl FailureDetector {
         }
     }
 
-    async fn wait_and_look(&self) -> Result<(), Fault> {
+    async fn wait_for_events(&self) -> Result<(), RpcError> {
         self.inotify.readable().await.map_err(at(&self.root))?.clear_ready();
-        self.look();
+        self.read_events();
         Ok(())
     }
 
     /// Up to `most` changes. A gap is told once, after the changes before it.
-    fn take(&self, most: usize) -> Result<Vec<Change>, Fault> {
+    fn take(&self, most: usize) -> Result<Vec<Change>, RpcError> {
         let mut seen = self.seen.lock();
         if seen.unread.is_empty() && std::mem::take(&mut seen.has_lost_some) {
             return Err(Code::DataLoss.because("more has changed than could be kept"));
@@ -153,18 +147,17 @@ impl FailureDetector {
 pub async fn follow(
     user: &User,
     watch: Watch,
-) -> Result<impl Stream<Item = Result<Watched, Fault>> + use<>, Fault> {
-    let changes =
-        stream::try_unfold(FailureDetector::open(user, watch).await?, async |failure_detector| {
-            loop {
-                match failure_detector.take(1)?.pop() {
-                    Some(change) => {
-                        return Ok(Some((Watched::Filesystem(change), failure_detector)));
-                    }
-                    None => failure_detector.wait_and_look().await?,
+) -> Result<impl Stream<Item = Result<Watched, RpcError>> + use<>, RpcError> {
+    let changes = stream::try_unfold(DirectoryWatch::open(user, watch).await?, async |directory| {
+        loop {
+            match directory.take(1)?.pop() {
+                Some(change) => {
+                    return Ok(Some((Watched::Filesystem(change), directory)));
                 }
+                None => directory.wait_for_events().await?,
             }
-        });
+        }
+    });
     Ok(stream::iter([Ok(Watched::Start(Empty {}))]).chain(changes))
 }
 
@@ -174,36 +167,36 @@ pub struct Watchers(Mutex<VecDeque<Polled>>);
 
 struct Polled {
     id: String,
-    failure_detector: Arc<FailureDetector>,
+    directory: Arc<DirectoryWatch>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Watchers {
-    pub async fn create(&self, user: &User, watch: Watch) -> Result<Watcher, Fault> {
-        let failure_detector = FailureDetector::open(user, watch).await?;
-        let own = failure_detector.clone();
-        let task = tokio::spawn(async move { while own.wait_and_look().await.is_ok() {} });
+    pub async fn create(&self, user: &User, watch: Watch) -> Result<Watcher, RpcError> {
+        let directory = DirectoryWatch::open(user, watch).await?;
+        let own = directory.clone();
+        let task = tokio::spawn(async move { while own.wait_for_events().await.is_ok() {} });
         let id = task.id().to_string();
         let mut watchers = self.0.lock();
-        if watchers.len() >= MAX_POLLED {
+        if watchers.len() >= MAX_POLLED_WATCHERS {
             watchers.pop_front();
         }
         watchers.push_back(Polled {
             id: id.clone(),
-            failure_detector,
+            directory,
             _task: AbortOnDropHandle::new(task),
         });
         Ok(Watcher { watcher_id: id })
     }
 
-    pub fn poll(&self, watcher: &Watcher) -> Result<Changes, Fault> {
+    pub fn poll(&self, watcher: &Watcher) -> Result<Changes, RpcError> {
         let watchers = self.0.lock();
-        let failure_detector = &watchers[place(&watchers, watcher)?].failure_detector;
-        failure_detector.look();
-        Ok(Changes { events: failure_detector.take(usize::MAX)? })
+        let directory = &watchers[place(&watchers, watcher)?].directory;
+        directory.read_events();
+        Ok(Changes { events: directory.take(usize::MAX)? })
     }
 
-    pub fn remove(&self, watcher: &Watcher) -> Result<Empty, Fault> {
+    pub fn remove(&self, watcher: &Watcher) -> Result<Empty, RpcError> {
         let mut watchers = self.0.lock();
         let place = place(&watchers, watcher)?;
         watchers.remove(place);
@@ -211,7 +204,7 @@ impl Watchers {
     }
 }
 
-fn place(watchers: &VecDeque<Polled>, Watcher { watcher_id }: &Watcher) -> Result<usize, Fault> {
+fn place(watchers: &VecDeque<Polled>, Watcher { watcher_id }: &Watcher) -> Result<usize, RpcError> {
     let place = watchers.iter().position(|polled| polled.id == *watcher_id);
     place.ok_or_else(|| Code::NotFound.because(format!("there is no watcher {watcher_id:?}")))
 }

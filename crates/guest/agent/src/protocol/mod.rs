@@ -28,14 +28,14 @@ const LAST: u8 = 2;
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
-pub struct Fault {
+pub struct RpcError {
     /// What kind it is.
     pub code: Code,
     /// What happened, for a person.
     pub message: String,
 }
 
-/// The kinds of [`Fault`].
+/// The kinds of [`RpcError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
@@ -67,8 +67,8 @@ pub enum Code {
 
 impl Code {
     /// A fault of this kind.
-    pub fn because(self, message: impl Display) -> Fault {
-        Fault { code: self, message: message.to_string() }
+    pub fn because(self, message: impl Display) -> RpcError {
+        RpcError { code: self, message: message.to_string() }
     }
 
     /// The HTTP status. The SDKs take 507 to mean a full disk.
@@ -88,7 +88,7 @@ impl Code {
     }
 }
 
-impl Fault {
+impl RpcError {
     /// What the kernel said of `what`.
     pub fn of(what: impl Display, error: impl Into<io::Error>) -> Self {
         use io::ErrorKind::*;
@@ -136,11 +136,11 @@ impl<'de> Deserialize<'de> for Blob {
 #[derive(Serialize, Deserialize)]
 struct Ending {
     #[serde(skip_serializing_if = "Option::is_none")]
-    error: Option<Fault>,
+    error: Option<RpcError>,
 }
 
 /// Reads one message.
-pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Fault> {
+pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, RpcError> {
     serde_json::from_slice(json).map_err(|error| Code::InvalidArgument.because(error))
 }
 
@@ -150,7 +150,7 @@ pub fn envelope(message: &impl Serialize) -> Bytes {
 }
 
 /// The end of a stream.
-pub fn last_envelope(error: Option<Fault>) -> Bytes {
+pub fn last_envelope(error: Option<RpcError>) -> Bytes {
     seal(LAST, &Ending { error })
 }
 
@@ -175,7 +175,7 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
     }
 
     /// The next message, unless the stream has ended. This is cancel-safe.
-    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Fault> {
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Option<T>, RpcError> {
         loop {
             match self.cut()? {
                 Some((0, json)) => return parse(&json).map(Some),
@@ -194,7 +194,7 @@ impl<B: http_body::Body<Data = Bytes, Error: Display> + Unpin> Envelopes<B> {
         }
     }
 
-    fn cut(&mut self) -> Result<Option<(u8, BytesMut)>, Fault> {
+    fn cut(&mut self) -> Result<Option<(u8, BytesMut)>, RpcError> {
         let Some(&[flags, ref length @ ..]) = self.unread.first_chunk::<HEAD_BYTES>() else {
             return Ok(None);
         };
@@ -217,11 +217,11 @@ mod tests {
     use http_body_util::StreamBody;
     use proptest::prelude::*;
 
-    use super::process::{Event, Output, Told};
+    use super::process::{Event, EventMessage, Output};
     use super::*;
 
-    fn read(bytes: &[u8], piece: usize) -> Result<Vec<Told>, Fault> {
-        let frame = |piece| Ok::<_, Fault>(Frame::data(Bytes::copy_from_slice(piece)));
+    fn read(bytes: &[u8], piece: usize) -> Result<Vec<EventMessage>, RpcError> {
+        let frame = |piece| Ok::<_, RpcError>(Frame::data(Bytes::copy_from_slice(piece)));
         let mut envelopes =
             Envelopes::new(StreamBody::new(stream::iter(bytes.chunks(piece).map(frame))));
         std::iter::from_fn(|| envelopes.next().now_or_never().unwrap().transpose()).collect()
@@ -235,7 +235,7 @@ mod tests {
             place: usize,
             junk: Vec<u8>,
         ) {
-            let told = |bytes| Told { event: Event::Data(Output::Stdout(Blob(bytes))) };
+            let told = |bytes| EventMessage { event: Event::Data(Output::Stdout(Blob(bytes))) };
             let sent: Vec<_> = outputs.into_iter().map(told).collect();
             let mut bytes: Vec<u8> = sent.iter().map(envelope).chain([last_envelope(None)]).flatten().collect();
             prop_assert_eq!(read(&bytes, piece), Ok(sent));

@@ -41,7 +41,7 @@ pub struct Size {
     pub rows: u16,
 }
 
-/// `Start`: runs a command, and answers with a stream of [`Told`].
+/// `Start`: runs a command, and answers with a stream of [`EventMessage`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Start {
     /// What to run.
@@ -64,7 +64,7 @@ pub enum Which {
     Tag(String),
 }
 
-/// `Connect`: attaches to a command, and answers with a stream of [`Told`].
+/// `Connect`: attaches to a command, and answers with a stream of [`EventMessage`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Attach {
     /// The command.
@@ -148,7 +148,7 @@ pub enum StreamInput {
 
 /// One message of a command's stream.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub struct Told {
+pub struct EventMessage {
     /// What happened.
     pub event: Event,
 }

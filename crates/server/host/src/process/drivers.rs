@@ -20,7 +20,7 @@ impl HostDrivers {
     pub async fn new(args: &Args, policy: Arc<Policy>) -> anyhow::Result<Self> {
         let accel = args.accel;
         let linux = tokio::task::spawn_blocking(move || QemuDriver::new(accel, policy));
-        let probe = ProbeDriver::new().await?.with_spares(args.spare_guests.into());
+        let probe = ProbeDriver::new().await?.with_warm_pool(args.spare_guests.into());
         let linux = linux.await?.inspect_err(|error| {
             tracing::warn!("this host cannot run Linux guests: {error:#}");
         });

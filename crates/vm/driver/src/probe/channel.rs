@@ -10,8 +10,8 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::Failure;
-use super::kernel::watch;
+use super::failure::Failure;
+use super::sys::watch;
 
 /// Two connected sockets that do not block.
 pub fn socket_pair(kind: SocketType) -> io::Result<(OwnedFd, OwnedFd)> {
@@ -66,7 +66,8 @@ impl Channel {
         mut descriptors: Option<&mut Vec<OwnedFd>>,
     ) -> Result<ToHost, Failure> {
         loop {
-            let taken = inbox.take().map_err(|error| Failure::Misbehaved(error.to_string()))?;
+            let taken =
+                inbox.take().map_err(|error| Failure::ProtocolViolation(error.to_string()))?;
             if let Some(message) = taken {
                 return Ok(message);
             }

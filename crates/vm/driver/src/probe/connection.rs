@@ -14,7 +14,7 @@ use rustix::net::{SendAncillaryBuffer, SendFlags, Shutdown};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
-use super::kernel::{queued_bytes, read_into, watch};
+use super::sys::{queued_bytes, read_into, watch};
 
 /// A Unix stream socket that does not block.
 pub struct Connection {

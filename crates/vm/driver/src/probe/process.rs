@@ -7,9 +7,9 @@ use rustix::process::{Signal, WaitId, WaitIdOptions};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::kernel::watch;
+use super::sys::watch;
 
-/// Dropping it kills the child, which the nursery then reaps within seconds.
+/// Dropping it kills the child, which the parent thread then reaps within seconds.
 pub struct Process(AsyncFd<OwnedFd>);
 
 impl Process {
@@ -32,7 +32,7 @@ impl Process {
     pub async fn kill(&self) {
         self.signal();
         self.exited().await;
-        // An error means that the nursery reaped it first.
+        // An error means that the parent thread reaped it first.
         let _ = self.wait(WaitIdOptions::empty());
     }
 

@@ -15,15 +15,14 @@ use tokio_util::sync::CancellationToken;
 
 use super::channel::{Channel, socket_pair};
 use super::connection::Connection;
-use super::conversation::{Conversation, Disks, Letter};
-use super::nursery::Nursery;
-use super::pager::{Pager, Saved};
+use super::control::{Control, Disks, Outgoing};
+use super::device_state::DeviceState;
+use super::failure::{Failure, is_shortage};
+use super::memory::{Captured, Pager};
 use super::process::Process;
-use super::{DeviceState, Failure, is_shortage, unavailable};
+use super::zygote::Spawner;
+use crate::tuning::QUEUE_DEPTH;
 use crate::{Console, Guest, GuestError, Stream};
-
-/// Commands waiting behind a capture that is copying pages.
-const QUEUED_COMMANDS: usize = 4;
 
 /// A guest that has been launched.
 pub struct Parts {
@@ -45,34 +44,34 @@ enum Command {
 /// The handle to a running probe.
 pub struct ProbeGuest {
     first_connection: Mutex<Option<Connection>>,
-    outbox: mpsc::Sender<Letter>,
+    outbox: mpsc::Sender<Outgoing>,
     commands: mpsc::Sender<Command>,
     stop: CancellationToken,
     gone: CancellationToken,
 }
 
-/// Starts the task. It holds `nursery` because guests end with it.
-pub fn start(parts: Parts, first_connection: Connection, nursery: Arc<Nursery>) -> ProbeGuest {
+/// Starts the task. It holds `spawner` because guests end with it.
+pub fn start(parts: Parts, first_connection: Connection, spawner: Arc<Spawner>) -> ProbeGuest {
     let Parts { name, console, process, channel, inbox, pager, disks } = parts;
-    let (conversation, letters) = Conversation::new(channel, disks);
-    let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
+    let (control, outgoing) = Control::new(channel, disks);
+    let (commands, queue) = mpsc::channel(QUEUE_DEPTH);
     let guest = ProbeGuest {
         first_connection: Mutex::new(Some(first_connection)),
-        outbox: conversation.outbox(),
+        outbox: control.outbox(),
         commands,
         stop: CancellationToken::new(),
         gone: CancellationToken::new(),
     };
     let (stop, gone) = (guest.stop.clone(), guest.gone.clone().drop_guard());
     tokio::spawn(async move {
-        let supervisor = Supervisor { process, conversation, pager };
+        let supervisor = Supervisor { process, control, pager };
         let failure = tokio::select! {
             biased;
             () = stop.cancelled() => None,
             () = supervisor.process.exited() => Some(Failure::Exited),
             Err(failure) = supervisor.pager.serve_faults() => Some(failure),
-            Err(failure) = supervisor.obey(queue) => Some(failure),
-            Err(failure) = supervisor.conversation.run(inbox, letters) => Some(failure),
+            Err(failure) = supervisor.handle_commands(queue) => Some(failure),
+            Err(failure) = supervisor.control.run(inbox, outgoing) => Some(failure),
         };
         if let Some(failure) = failure {
             metrics::counter!("roost_guest_failures_total").increment(1);
@@ -80,32 +79,37 @@ pub fn start(parts: Parts, first_connection: Connection, nursery: Arc<Nursery>) 
             console.note(format_args!("the probe has ended: {failure}"));
         }
         supervisor.process.kill().await;
-        drop((supervisor, nursery, gone));
+        drop((supervisor, spawner, gone));
     });
     guest
 }
 
 struct Supervisor {
     process: Process,
-    conversation: Conversation,
+    control: Control,
     pager: Pager,
 }
 
 impl Supervisor {
-    async fn obey(&self, mut queue: mpsc::Receiver<Command>) -> Result<Infallible, Failure> {
-        // The guest is paused while there is one.
-        let mut captured: Option<Saved> = None;
+    async fn handle_commands(
+        &self,
+        mut queue: mpsc::Receiver<Command>,
+    ) -> Result<Infallible, Failure> {
+        // The guest is paused for as long as this holds a capture.
+        let mut paused_at: Option<Captured> = None;
         while let Some(command) = queue.recv().await {
-            match (command, &captured) {
+            match (command, &paused_at) {
                 (Command::Capture(reply), None) => {
-                    captured = self.capture(reply, &mut queue).await?
+                    paused_at = self.capture(reply, &mut queue).await?
                 }
-                (Command::Capture(reply), Some(saved)) => drop(reply.send(Ok(device_state(saved)))),
+                (Command::Capture(reply), Some(captured)) => {
+                    drop(reply.send(Ok(device_state(captured))))
+                }
                 (Command::Resume, None) => {}
-                (Command::Resume, Some(saved)) => {
-                    self.pager.forget(saved)?;
-                    self.conversation.resume().await?;
-                    captured = None;
+                (Command::Resume, Some(captured)) => {
+                    self.pager.mark_clean(captured)?;
+                    self.control.resume().await?;
+                    paused_at = None;
                 }
             }
         }
@@ -118,8 +122,8 @@ impl Supervisor {
         &self,
         reply: oneshot::Sender<Result<Bytes, GuestError>>,
         queue: &mut mpsc::Receiver<Command>,
-    ) -> Result<Option<Saved>, Failure> {
-        let (mut reply, mut pausing) = (Some(reply), std::pin::pin!(self.conversation.pause()));
+    ) -> Result<Option<Captured>, Failure> {
+        let (mut reply, mut pausing) = (Some(reply), std::pin::pin!(self.control.pause()));
         // A busy guest may outlast many captures. Only the last command counts once it has paused.
         loop {
             tokio::select! {
@@ -131,31 +135,33 @@ impl Supervisor {
                 paused = &mut pausing => break paused?,
             }
         }
-        let Some(mut reply) = reply else { return self.conversation.resume().await.map(|()| None) };
-        let saved = tokio::select! {
+        let Some(mut reply) = reply else { return self.control.resume().await.map(|()| None) };
+        let captured = tokio::select! {
             biased;
             () = reply.closed() => None,
-            saved = self.pager.save() => Some(saved),
+            captured = self.pager.save() => Some(captured),
         };
         // Its pages were read by process id, which is good only while it lives.
         if !self.process.is_alive() {
             return Err(Failure::Exited);
         }
-        match saved {
-            Some(Ok(saved)) => match reply.send(Ok(device_state(&saved))) {
-                Ok(()) => return Ok(Some(saved)),
+        match captured {
+            Some(Ok(captured)) => match reply.send(Ok(device_state(&captured))) {
+                Ok(()) => return Ok(Some(captured)),
                 Err(_unwanted) => {}
             },
-            Some(Err(error)) if is_shortage(&error) => drop(reply.send(Err(unavailable(error)))),
+            Some(Err(error)) if is_shortage(&error) => {
+                drop(reply.send(Err(GuestError::unavailable(error))))
+            }
             Some(Err(error)) => return Err(error.into()),
             None => {}
         }
-        self.conversation.resume().await.map(|()| None)
+        self.control.resume().await.map(|()| None)
     }
 }
 
-fn device_state(saved: &Saved) -> Bytes {
-    DeviceState { history: saved.history.clone() }.encode().into()
+fn device_state(captured: &Captured) -> Bytes {
+    DeviceState { history: captured.history.clone() }.encode().into()
 }
 
 #[async_trait]
@@ -171,8 +177,8 @@ impl Guest for ProbeGuest {
             return Ok(Box::new(first));
         }
         let room = self.outbox.reserve().await.map_err(|_| GuestError::Gone)?;
-        let (ours, theirs) = socket_pair(SocketType::STREAM).map_err(unavailable)?;
-        let ours = Connection::new(ours).map_err(unavailable)?;
+        let (ours, theirs) = socket_pair(SocketType::STREAM).map_err(GuestError::unavailable)?;
+        let ours = Connection::new(ours).map_err(GuestError::unavailable)?;
         room.send((ToGuest::Connect, Some(theirs)));
         Ok(Box::new(ours))
     }

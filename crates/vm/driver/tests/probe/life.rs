@@ -190,14 +190,15 @@ pub async fn dropped_starts_and_guests_leave_no_process() {
     until(|| group(zygote) == [zygote]).await;
 }
 
-pub async fn spares_run_one_machine_each_and_are_replaced_when_taken_or_killed() {
+pub async fn pooled_guests_run_one_machine_each_and_are_replaced_when_taken_or_killed() {
     let mut machine = Machine::new(256).await;
-    machine.driver = Arc::new(ProbeDriver::new().await.expect("a driver").with_spares(3));
+    machine.driver = Arc::new(ProbeDriver::new().await.expect("a driver").with_warm_pool(3));
     let (guest, mut client) = machine.wake().await;
     let zygote = zygote_of(client.status().await.pid);
     machine.sleep(guest).await;
-    let spares = || Vec::from_iter(group(zygote).into_iter().filter(|&pid| pid != zygote));
-    // A guest makes its epoll once it has announced itself. One killed sooner is the zygote's fault.
+    let pooled = || Vec::from_iter(group(zygote).into_iter().filter(|&pid| pid != zygote));
+    // A guest makes its epoll once it has announced itself. One killed sooner is the zygote's
+    // fault.
     let is_ready = |pid| {
         let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
         let mut targets = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
@@ -205,8 +206,8 @@ pub async fn spares_run_one_machine_each_and_are_replaced_when_taken_or_killed()
     };
     let mut have_run = BTreeSet::new();
     for round in 1..=12 {
-        until(|| spares().len() == 3 && spares().into_iter().all(is_ready)).await;
-        let before = spares();
+        until(|| pooled().len() == 3 && pooled().into_iter().all(is_ready)).await;
+        let before = pooled();
         assert!(before.iter().all(|pid| !have_run.contains(pid)));
         if round % 4 == 0 {
             before.iter().for_each(|&pid| signal(pid, Signal::KILL));

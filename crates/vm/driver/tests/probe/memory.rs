@@ -57,7 +57,8 @@ pub async fn a_capture_holds_exactly_the_written_pages() {
     client.work(vec![read(9000, 500)], vec![write(100, 300, 1), write(16_383, 1, 1)]).await;
     assert_eq!(machine.sleep(guest).await, 302, "those written, and the counter's");
 
-    // By the later rounds these pages come in each way that there is: staged, mapped and by a fault.
+    // By the later rounds these pages come in each way that there is: staged, mapped and by a
+    // fault.
     for round in 0..6 {
         let (guest, mut client) = machine.wake().await;
         let reads = vec![read(100, 300), read(5000 + 100 * round, 20)];
@@ -168,7 +169,7 @@ pub async fn a_lost_page_ends_the_guest_and_never_reads_as_zeros() {
     assert_eq!(guest.capture().await, Err(GuestError::Gone));
 }
 
-pub async fn a_lost_working_set_never_reads_as_what_its_frames_held_before() {
+pub async fn a_lost_working_set_never_reads_as_what_its_file_held_before() {
     let mut machine = with_a_distant_page().await;
     let working_set = machine.memory.working_set();
     machine.wake().await.0.kill().await;

@@ -1,33 +1,29 @@
 //! A guest's memory.
 //!
-//! QEMU maps a file privately, and the host serves that file by FUSE from the machine's chunks. So a
-//! page is read when it is first touched, and a page that the guest writes becomes QEMU's own copy.
-//! The kernel's page tables then say which pages were changed, and roughly which were used.
+//! QEMU maps a file privately, and the host serves that file by FUSE from the machine's chunks. So
+//! a page is read when it is first touched, and a page that the guest writes becomes QEMU's own
+//! copy. The kernel's page tables then say which pages were changed, and roughly which were used.
 
-mod files;
-mod mapping;
+mod fuse;
+mod pagemap;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roost_chunks::{PageRun, ReadError, Space};
 use roost_types::PAGE_BYTES;
 
-pub use self::files::{Files, INITRD, KERNEL, MEMORY, STATE};
-pub use self::mapping::Mapping;
+pub use self::fuse::{FuseFiles, INITRD, KERNEL, MEMORY, STATE};
+pub use self::pagemap::Mapping;
 use crate::readahead::ReadaheadTasks;
-
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// How many pages are handled in one step.
-const BATCH_PAGES: u64 = 64;
+use crate::tuning::RETRY_INTERVAL;
 
 /// Where a running guest's pages come from.
-pub struct Source {
+pub struct PageSource {
     pub space: Space,
     readahead: ReadaheadTasks,
 }
 
-impl Source {
+impl PageSource {
     pub fn new(space: Space) -> Arc<Self> {
         Arc::new(Self { space, readahead: ReadaheadTasks::default() })
     }
@@ -41,20 +37,9 @@ impl Source {
         let mut pages = vec![0; run.count as usize * PAGE_BYTES];
         loop {
             match self.space.read(&[run], &mut pages).await {
-                Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_AFTER).await,
+                Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_INTERVAL).await,
                 outcome => return outcome.map(|()| pages),
             }
         }
     }
-}
-
-/// The same pages, in runs of at most `longest`.
-pub fn batches(
-    runs: impl IntoIterator<Item = std::ops::Range<u64>>,
-    longest: u64,
-) -> impl Iterator<Item = PageRun> {
-    runs.into_iter().flat_map(move |run| {
-        let batch = move |first| PageRun { first, count: longest.min(run.end - first) as u32 };
-        (run.start..run.end).step_by(longest as usize).map(batch)
-    })
 }

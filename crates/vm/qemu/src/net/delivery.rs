@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use smoltcp::time::Instant;
 
-const CALL_AGAIN_AFTER: Duration = Duration::from_millis(250);
+use crate::tuning::PING_INTERVAL;
 
 /// A request of which the guest has acknowledged nothing yet.
 pub struct Delivery {
     due: Instant,
-    /// The roll call that the guest must answer first, and when to make it, or make it again.
-    roll_call: Option<(u32, Instant)>,
+    /// The ping that the guest must answer first, and when next to send it.
+    ping: Option<(u32, Instant)>,
     /// What has been put in the connection's queue, with what was there already.
     queued_bytes: usize,
     /// How much of that is from before this request.
@@ -24,49 +24,49 @@ pub struct Delivery {
 /// What a delivery needs now.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Nothing before then.
+    /// Do nothing before this time.
     Wait(Instant),
-    /// Send the roll call of this number.
-    Call(u32),
+    /// Send the ping of this number.
+    Ping(u32),
     /// The guest has the request's first bytes.
-    Arrived,
+    Delivered,
     /// Reset the connection.
     Expired,
 }
 
 impl Delivery {
-    pub fn new(now: Instant, within: Duration, roll_call: Option<u32>, queue_bytes: usize) -> Self {
+    pub fn new(now: Instant, within: Duration, ping: Option<u32>, queue_bytes: usize) -> Self {
         Self {
             due: now + within.into(),
-            roll_call: roll_call.map(|number| (number, now)),
+            ping: ping.map(|number| (number, now)),
             queued_bytes: queue_bytes,
             earlier_bytes: queue_bytes,
         }
     }
 
     pub fn may_write(&self, now: Instant) -> bool {
-        self.roll_call.is_none() && now < self.due
+        self.ping.is_none() && now < self.due
     }
 
     pub fn wrote(&mut self, bytes: usize) {
         self.queued_bytes += bytes;
     }
 
-    /// The guest has answered a roll call. Returns whether it was this one's.
-    pub fn hear(&mut self, number: u32) -> bool {
-        self.roll_call.take_if(|(ours, _)| *ours == number).is_some()
+    /// Notes that the guest has answered a ping, and returns whether it was this delivery's.
+    pub fn on_pong(&mut self, number: u32) -> bool {
+        self.ping.take_if(|(ours, _)| *ours == number).is_some()
     }
 
     /// `queue_bytes` is what the guest has yet to acknowledge.
     pub fn step(&mut self, now: Instant, queue_bytes: usize) -> Step {
         if self.queued_bytes.saturating_sub(queue_bytes) > self.earlier_bytes {
-            return Step::Arrived;
+            return Step::Delivered;
         }
-        match &mut self.roll_call {
+        match &mut self.ping {
             _ if now >= self.due => Step::Expired,
             Some((number, at)) if *at <= now => {
-                *at = now + CALL_AGAIN_AFTER.into();
-                Step::Call(*number)
+                *at = now + PING_INTERVAL.into();
+                Step::Ping(*number)
             }
             Some((_, at)) => Step::Wait(self.due.min(*at)),
             None => Step::Wait(self.due),

@@ -1,19 +1,18 @@
 //! A guest's network, of which the host is the only other member.
 //!
 //! QEMU hands over bare frames, and the host's end of TCP is a library. No packet of a guest's ever
-//! reaches the host's kernel, so a guest can reach nothing unless [`outbound`] connects for it.
+//! reaches the host's kernel, so a guest can reach nothing unless [`egress`] connects for it.
 
+mod connection;
 mod delivery;
-mod link;
-mod outbound;
+mod egress;
+mod ethernet;
 mod policy;
 mod stack;
-mod stream;
 
 use std::io;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -25,18 +24,16 @@ use tokio::net::UnixStream;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task::JoinSet;
 
-use self::link::{HOSTS_END, Packet};
-use self::outbound::Outbound;
+use self::connection::Connection;
+use self::egress::Egress;
+pub use self::ethernet::GUEST_MAC;
+use self::ethernet::{HOST_ADDRESS, Packet};
 pub use self::policy::Policy;
-pub use self::stack::Leftovers;
+pub use self::stack::NetworkState;
 use self::stack::Stack;
-use self::stream::Connection;
+use crate::tuning::{INIT_RESEND_INTERVAL, MAX_FRAME_BYTES, MAX_OUTBOUND};
 
-const CALL_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// How many connections and name look-ups a guest may have going outward.
-const MAX_OUTBOUND: usize = 256;
-const READ_BYTES: usize = 128 << 10;
-const INITS_END: SocketAddrV4 = SocketAddrV4::new(GUEST, PORT);
+const INIT_ADDRESS: SocketAddrV4 = SocketAddrV4::new(GUEST, PORT);
 const NAME_SERVER: SocketAddrV4 = SocketAddrV4::new(HOST, 53);
 
 #[derive(Clone, Default)]
@@ -50,65 +47,69 @@ struct Shared {
     /// The calls to init that wait for a reply.
     calls: Mutex<Vec<(u32, oneshot::Sender<u64>)>>,
     booted: SetOnce<u64>,
-    outbound: SetOnce<Outbound>,
+    outbound: SetOnce<Egress>,
 }
 
 impl Network {
     /// Carries frames until QEMU hangs up.
     pub async fn serve(self, mut qemu: UnixStream) -> io::Result<()> {
-        struct Closer<'a>(&'a Network);
-        impl Drop for Closer<'_> {
+        struct CloseOnDrop<'a>(&'a Network);
+        impl Drop for CloseOnDrop<'_> {
             fn drop(&mut self) {
                 self.0.0.stack.lock().close();
             }
         }
-        let _closer = Closer(&self);
+        let _closer = CloseOnDrop(&self);
         let (mut input, output) = qemu.split();
-        let (mut frames, mut errands) = (BytesMut::new(), JoinSet::new());
+        let (mut frames, mut egress_tasks) = (BytesMut::new(), JoinSet::new());
         loop {
             let (next_timer, is_blocked) = {
                 let mut stack = self.0.stack.lock();
-                (stack.poll(), stack.link.write(|bytes| output.try_write(bytes))?)
+                (stack.poll(), stack.queue.write(|bytes| output.try_write(bytes))?)
             };
-            frames.reserve(READ_BYTES);
+            frames.reserve(MAX_FRAME_BYTES);
             tokio::select! {
                 count = input.read_buf(&mut frames) => {
                     if count? == 0 {
                         return Ok(());
                     }
-                    while let Some(frame) = link::take_frame(&mut frames)? {
-                        self.take(&frame, &mut errands);
+                    while let Some(frame) = ethernet::take_frame(&mut frames)? {
+                        self.take(&frame, &mut egress_tasks);
                     }
                 }
                 _ = output.writable(), if is_blocked => {}
                 () = self.0.changed.notified() => {}
                 () = tokio::time::sleep(next_timer.unwrap_or_default()), if next_timer.is_some() && !is_blocked => {}
-                Some(_) = errands.join_next() => {}
+                Some(_) = egress_tasks.join_next() => {}
             }
         }
     }
 
-    fn take(&self, frame: &[u8], errands: &mut JoinSet<()>) {
-        let outbound = self.0.outbound.get().filter(|_| errands.len() < MAX_OUTBOUND);
-        match link::parse(frame) {
+    fn take(&self, frame: &[u8], egress_tasks: &mut JoinSet<()>) {
+        let outbound = self.0.outbound.get().filter(|_| egress_tasks.len() < MAX_OUTBOUND);
+        match ethernet::parse(frame) {
             // Any process in the guest can send to this port, but only init from its own.
-            Some(Packet::Udp { from: INITS_END, to: HOSTS_END, payload }) => {
+            Some(Packet::Udp { from: INIT_ADDRESS, to: HOST_ADDRESS, payload }) => {
                 self.take_reply(payload)
             }
             Some(Packet::Udp { from, to: NAME_SERVER, payload }) => match outbound {
                 Some(outbound) => {
-                    errands.spawn(outbound.clone().resolve(self.clone(), from, payload.to_vec()));
+                    egress_tasks.spawn(outbound.clone().resolve(
+                        self.clone(),
+                        from,
+                        payload.to_vec(),
+                    ));
                 }
-                None => self.send_datagram(NAME_SERVER, from, &outbound::refusal(payload)),
+                None => self.send_datagram(NAME_SERVER, from, &egress::refusal(payload)),
             },
-            Some(Packet::Present { number }) => self.0.stack.lock().hear(number),
+            Some(Packet::Pong { number }) => self.0.stack.lock().on_pong(number),
             Some(Packet::Tcp { flow, opens, packet }) => {
                 let mut stack = self.0.stack.lock();
                 // With no socket for it, the stack refuses the connection.
                 if let Some(outbound) = outbound.filter(|it| opens && it.may_allow(flow.far))
                     && let Some(connection) = Connection::accept(self, &mut stack, flow)
                 {
-                    errands.spawn(outbound.clone().carry(connection, flow.far));
+                    egress_tasks.spawn(outbound.clone().relay(connection, flow.far));
                 }
                 stack.receive(packet);
             }
@@ -133,12 +134,12 @@ impl Network {
     }
 
     fn send_datagram(&self, from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) {
-        self.change(|stack| stack.link.send_datagram(from, to, payload));
+        self.change(|stack| stack.queue.send_datagram(from, to, payload));
     }
 
     /// Lets the guest connect to what `policy` allows, with every byte passing `gate`.
     pub fn allow_outbound(&self, policy: Arc<Policy>, gate: Arc<dyn Gate>) {
-        let _ = self.0.outbound.set(Outbound { policy, gate });
+        let _ = self.0.outbound.set(Egress { policy, gate });
     }
 
     /// Completes when init says that the guest has booted, with init's level.
@@ -155,8 +156,8 @@ impl Network {
         self.0.calls.lock().push((number, sender));
         loop {
             let request = Request { number, call: call() }.encode();
-            self.send_datagram(HOSTS_END, INITS_END, &request);
-            if let Ok(value) = tokio::time::timeout(CALL_AGAIN_AFTER, &mut reply).await {
+            self.send_datagram(HOST_ADDRESS, INIT_ADDRESS, &request);
+            if let Ok(value) = tokio::time::timeout(INIT_RESEND_INTERVAL, &mut reply).await {
                 return value.unwrap_or(0);
             }
         }
@@ -172,12 +173,12 @@ impl Network {
     }
 
     /// What a copy of the guest, made now, would believe about the network.
-    pub fn leftovers(&self) -> Leftovers {
-        self.0.stack.lock().leftovers()
+    pub fn state(&self) -> NetworkState {
+        self.0.stack.lock().state()
     }
 
-    /// Shows a resumed guest that those connections are gone.
-    pub fn reset(&self, leftovers: &Leftovers) {
-        self.change(|stack| stack.reset(leftovers));
+    /// Resets the connections that a resumed guest still believes to be open.
+    pub fn reset(&self, state: &NetworkState) {
+        self.change(|stack| stack.reset(state));
     }
 }

@@ -12,28 +12,27 @@ use smoltcp::time::Instant;
 use smoltcp::wire::{HardwareAddress, IpCidr, TcpSeqNumber};
 
 use super::delivery::{Delivery, Step};
-use super::link::{self, Device, Flow, Link};
+use super::ethernet::{self, Device, Flow, SendQueue};
+use crate::tuning::{LINGER, MAX_CONNECTIONS};
 
-/// Each way, for each connection. smoltcp takes a handshake's window of 65,535 bytes for a scaled one,
-/// and panics if more comes than there is room for. This is that window, at this size's scale.
+/// The size of each connection's buffer in each direction. smoltcp takes a handshake's window of
+/// 65,535 bytes for a scaled one, and panics if more comes than there is room for. This is that
+/// window, at this size's scale.
 const BUFFER_BYTES: usize = 65_535 << 1;
 /// A segment further than this from its place is dropped. Half-way round, numbers have no order.
-const MAX_STRAY_BYTES: u32 = 1 << 30;
-const MAX_CONNECTIONS: usize = 1024;
+const MAX_SEQUENCE_DISTANCE: u32 = 1 << 30;
 const FIRST_PORT: u16 = 1024;
-/// How long a guest has to close its side, after the host has let go of a connection.
-const LINGER: Duration = Duration::from_secs(10);
 
 /// What a saved guest believes about its network.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Leftovers {
+pub struct NetworkState {
     open: Vec<Flow>,
-    /// So that new connections are not taken for old ones.
+    /// Ports continue from here, so that the guest does not take new connections for old ones.
     last_port: u16,
 }
 
 pub struct Stack {
-    pub link: Link,
+    pub queue: SendQueue,
     interface: Interface,
     sockets: SocketSet<'static>,
     entries: Vec<Entry>,
@@ -57,15 +56,15 @@ struct Entry {
 
 impl Default for Stack {
     fn default() -> Self {
-        let (mut link, mut config) = (Link::default(), Config::new(HardwareAddress::Ip));
+        let (mut queue, mut config) = (SendQueue::default(), Config::new(HardwareAddress::Ip));
         config.random_seed = rand::random();
-        let mut interface = Interface::new(config, &mut Device(&mut link, None), Instant::ZERO);
+        let mut interface = Interface::new(config, &mut Device(&mut queue, None), Instant::ZERO);
         // To the guest, the host is every address there is.
         interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(HOST.into(), 0)]));
         interface.set_any_ip(true);
         let (sockets, began) = (SocketSet::new(Vec::new()), std::time::Instant::now());
         Self {
-            link,
+            queue,
             interface,
             sockets,
             entries: Vec::new(),
@@ -87,8 +86,8 @@ impl Stack {
 
     /// Takes a TCP packet of the guest's, unless it is one of those that make smoltcp panic.
     pub fn receive(&mut self, packet: &[u8]) {
-        let Some((flow, tcp)) = link::segment(packet) else { return };
-        let (now, mut device) = (self.now(), Device(&mut self.link, Some(packet)));
+        let Some((flow, tcp)) = ethernet::segment(packet) else { return };
+        let (now, mut device) = (self.now(), Device(&mut self.queue, Some(packet)));
         let mut deliver = |sockets: &mut _| {
             self.interface.poll_ingress_single(now, &mut device, sockets);
         };
@@ -99,7 +98,8 @@ impl Stack {
         let (number, queued_bytes) = (tcp.seq_number(), socket.recv_queue());
         if matches!(socket.state(), State::Listen | State::SynSent) {
             entry.received_to = number;
-        } else if number.0.wrapping_sub(entry.received_to.0).unsigned_abs() > MAX_STRAY_BYTES {
+        } else if number.0.wrapping_sub(entry.received_to.0).unsigned_abs() > MAX_SEQUENCE_DISTANCE
+        {
             return;
         }
         deliver(&mut self.sockets);
@@ -122,7 +122,7 @@ impl Stack {
                 socket.abort();
             }
         }
-        self.interface.poll(now, &mut Device(&mut self.link, None), &mut self.sockets);
+        self.interface.poll(now, &mut Device(&mut self.queue, None), &mut self.sockets);
         let is_over = |entry: &mut Entry| {
             entry.released.is_some() && !self.sockets.get::<Socket>(entry.handle).is_active()
         };
@@ -132,14 +132,14 @@ impl Stack {
         delays.into_iter().flatten().min().map(Duration::from)
     }
 
-    /// Returns when they next need a step.
+    /// Advances each delivery, and returns when one next needs a step.
     fn advance_deliveries(&mut self, now: Instant) -> Option<Instant> {
         let advance = |Entry { handle, flow, released, delivery, .. }: &mut Entry| loop {
             let socket = self.sockets.get_mut::<Socket>(*handle);
             match delivery.as_mut()?.step(now, socket.send_queue()) {
-                Step::Arrived => *delivery = None,
+                Step::Delivered => *delivery = None,
                 Step::Wait(until) if released.is_none() => return Some(until),
-                Step::Call(number) => self.link.call_roll(flow.guest, number),
+                Step::Ping(number) => self.queue.send_ping(flow.guest, number),
                 // What its sender has given up is not sent again either.
                 Step::Expired | Step::Wait(_) => {
                     socket.abort();
@@ -152,16 +152,15 @@ impl Stack {
 
     /// A request begins. A handshake has just shown that the guest runs, unless it `is_kept`.
     pub fn deliver_within(&mut self, handle: SocketHandle, within: Duration, is_kept: bool) {
-        let roll_call = is_kept.then(rand::random);
-        let delivery =
-            Delivery::new(self.now(), within, roll_call, self.socket(handle).send_queue());
+        let ping = is_kept.then(rand::random);
+        let delivery = Delivery::new(self.now(), within, ping, self.socket(handle).send_queue());
         self.entry(handle).delivery = Some(delivery);
     }
 
-    /// The guest has answered a roll call.
-    pub fn hear(&mut self, number: u32) {
+    /// Lets the request that waited for this ping's answer be written.
+    pub fn on_pong(&mut self, number: u32) {
         for Entry { delivery, writer, .. } in &mut self.entries {
-            if delivery.as_mut().is_some_and(|delivery| delivery.hear(number)) {
+            if delivery.as_mut().is_some_and(|delivery| delivery.on_pong(number)) {
                 writer.take().into_iter().for_each(Waker::wake);
             }
         }
@@ -198,7 +197,8 @@ impl Stack {
 
     /// Begins to connect to the guest, unless there are too many connections.
     pub fn connect(&mut self, port: u16) -> Option<SocketHandle> {
-        // This reaches servers that listen on every address, and those that listen only on this one.
+        // This reaches servers that listen on every address, and those that listen only on this
+        // one.
         let guest = SocketAddrV4::new(Ipv4Addr::LOCALHOST, port);
         let flow = loop {
             self.last_port = self.last_port.wrapping_add(1).max(FIRST_PORT);
@@ -271,15 +271,15 @@ impl Stack {
         }
     }
 
-    pub fn leftovers(&self) -> Leftovers {
+    pub fn state(&self) -> NetworkState {
         let is_open = |entry: &&Entry| self.sockets.get::<Socket>(entry.handle).is_active();
         let open = self.entries.iter().filter(is_open).map(|entry| entry.flow).collect();
-        Leftovers { open, last_port: self.last_port }
+        NetworkState { open, last_port: self.last_port }
     }
 
-    pub fn reset(&mut self, leftovers: &Leftovers) {
-        self.last_port = leftovers.last_port;
-        leftovers.open.iter().for_each(|flow| self.link.provoke(*flow));
+    pub fn reset(&mut self, state: &NetworkState) {
+        self.last_port = state.last_port;
+        state.open.iter().for_each(|flow| self.queue.provoke_reset(*flow));
     }
 }
 

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use anyhow::{Context, bail};
 use roost_agent::protocol::process::{
-    Attach, End, Event, Input, KEEP_AWAKE, Output, Program, Resize, Select, SendInput, SendSignal,
-    Signal, Start, Terminal, Told, Which,
+    Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Output, Program, Resize, Select,
+    SendInput, SendSignal, Signal, Start, Terminal, Which,
 };
 use roost_agent::protocol::{Blob, Code, Empty};
 use roost_types::{Name, Pairs};
@@ -93,7 +93,7 @@ pub async fn exec(api: &Api, exec: Exec) -> anyhow::Result<()> {
     }
     start.stdin = Some(false);
     match agent.stream(START, &start).await?.0.next().await.map_err(harmless)? {
-        Some(Told { event: Event::Start { pid, .. } }) => println!("{pid}"),
+        Some(EventMessage { event: Event::Start { pid, .. } }) => println!("{pid}"),
         _ => bail!("the agent did not say that the command has started"),
     }
     Ok(())
@@ -140,7 +140,7 @@ impl Session<'_> {
     async fn follow(&self, (mut events, mut epoch): super::Stream) -> anyhow::Result<End> {
         let (mut pid, mut offset) = (0, 0);
         loop {
-            let event = match events.next::<Told>().await {
+            let event = match events.next::<EventMessage>().await {
                 Ok(Some(told)) => told.event,
                 Err(fault) if fault.code != Code::Unavailable => return Err(harmless(fault).into()),
                 Ok(None) | Err(_) => {

@@ -19,7 +19,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use roost_agent::protocol::{
-    BASE64, Code, Envelopes, Fault, MAX_MESSAGE_BYTES, STREAM_TYPE, envelope, parse,
+    BASE64, Code, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE, envelope, parse,
 };
 use roost_client::Tls;
 use roost_types::{Name, Settings};
@@ -111,7 +111,7 @@ impl<'a> Agent<'a> {
 
     async fn complaint(&self, answer: Response<Incoming>) -> anyhow::Result<anyhow::Error> {
         let (status, body) = (answer.status(), whole(answer).await?);
-        if let Ok(fault) = parse::<Fault>(&body) {
+        if let Ok(fault) = parse::<RpcError>(&body) {
             return Ok(harmless(fault).into());
         }
         match parse::<Value>(&body).unwrap_or_default()["error"]["message"].as_str() {
@@ -156,7 +156,7 @@ async fn whole(answer: Response<Incoming>) -> anyhow::Result<Bytes> {
 }
 
 fn is_fault(error: &anyhow::Error, code: Code) -> bool {
-    error.downcast_ref::<Fault>().is_some_and(|fault| fault.code == code)
+    error.downcast_ref::<RpcError>().is_some_and(|fault| fault.code == code)
 }
 
 /// `text`, without any character that a terminal would take as a command.
@@ -164,6 +164,6 @@ fn printable(text: &str) -> String {
     text.replace(char::is_control, "?")
 }
 
-fn harmless(fault: Fault) -> Fault {
+fn harmless(fault: RpcError) -> RpcError {
     fault.code.because(printable(&fault.message))
 }

@@ -144,15 +144,15 @@ async fn no_process_draws_random_bytes_between_a_resume_and_its_reseeding() {
 }
 
 #[tokio::test]
-async fn a_machine_that_takes_over_from_an_understudy_is_its_own_and_is_saved_whole() {
+async fn a_machine_from_the_warm_pool_is_its_own_and_is_saved_whole() {
     let lab = Lab::with_linux(2).await;
     let used = async |host| {
         let metrics = lab.client(host).metrics().await.unwrap();
-        metrics.sum("roost_linux_understudies_used_total", "").unwrap_or(0.0)
+        metrics.sum("roost_linux_warm_pool_hits_total", "").unwrap_or(0.0)
     };
     let (mut randoms, mut name) = (BTreeSet::new(), String::new());
     for number in 0.. {
-        assert!(number < 40, "no understudy was ever ready");
+        assert!(number < 40, "no warm guest was ever ready");
         name = format!("vole-{number}");
         lab.create_linux(&name, "").await;
         let script = "ls . /dev/shm | wc -w; uname -n | tee mine >/dev/shm/mine; uname -n; \

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use smoltcp::wire::{Ipv4Packet, TcpPacket};
 
 use super::*;
-use crate::net::link::{Packet, parse, take_frame};
+use crate::net::ethernet::{Packet, parse, take_frame};
 
 /// A frame from the guest whose TCP header is `segment`, with checksums that pass.
 fn frame(from: [u8; 4], to: [u8; 4], segment: &[u8]) -> Vec<u8> {
@@ -67,7 +67,7 @@ fn follow(stack: &mut Stack, expected: &mut (u32, u32)) {
         sent.borrow_mut().extend(bytes);
         Ok(bytes.len())
     };
-    stack.link.write(keep).unwrap();
+    stack.queue.write(keep).unwrap();
     while let Some(frame) = take_frame(&mut sent.borrow_mut()).unwrap() {
         let tcp = TcpPacket::new_checked(&frame[34..]).unwrap();
         if !tcp.rst() {
@@ -160,7 +160,7 @@ fn sends_request_after(stack: &mut Stack, seconds: u64) -> bool {
         is_sent.set(bytes.windows(4).any(|bytes| bytes == b"POST"));
         Ok(bytes.len())
     };
-    stack.link.write(look).unwrap();
+    stack.queue.write(look).unwrap();
     is_sent.get()
 }
 
@@ -193,7 +193,7 @@ fn a_guest_that_has_a_request_may_take_its_time() {
 fn on_a_kept_connection_nothing_is_written_until_the_guest_shows_life() {
     let (mut stack, handle, _) = connected();
     stack.deliver_within(handle, Duration::from_secs(100), true);
-    stack.hear(7);
+    stack.on_pong(7);
     assert!(stack.write(handle, b"POST", Waker::noop()).is_pending());
     assert!(!sends_request_after(&mut stack, 100));
     assert_eq!(stack.write(handle, b"POST", Waker::noop()), Poll::Ready(None));

@@ -1,0 +1,42 @@
+//! The durations and limits of this crate. The limits bound what the agent takes of a guest's
+//! memory.
+
+use std::time::Duration;
+
+// The server.
+
+/// How often a silent stream says that it is alive, unless its client asks otherwise.
+pub const KEEPALIVE_S: u32 = 50;
+/// How soon the agent tries again to accept a connection, or to lock the file that keeps the
+/// machine awake.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+// Commands.
+
+/// The most commands that may run at once.
+pub const MAX_RUNNING: usize = 256;
+/// How many commands that have ended are kept for clients that were away.
+pub const MAX_ENDED: usize = 16;
+/// How much of a command's output is read at a time.
+pub const PIPE_READ_BYTES: usize = 32 << 10;
+/// How much of a command's output is kept, and how much more is read from each of its pipes after
+/// it has exited.
+pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
+/// How long a command's pipes are read after it has exited. What it has left in the background may
+/// hold them open for ever.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+
+// Files.
+
+/// The most threads that work on files.
+pub const MAX_FILE_THREADS: usize = 8;
+/// The most entries in a listing, which is put together in memory.
+pub const MAX_LISTED: usize = 50_000;
+/// How much of a file is transferred at a time.
+pub const PIECE_BYTES: usize = 128 << 10;
+/// How many pieces of a transfer may wait between the disk and the network.
+pub const PIECES_AHEAD: usize = 4;
+/// Clients that poll may vanish without a word, so past this many the oldest watcher is dropped.
+pub const MAX_POLLED_WATCHERS: usize = 64;
+/// How many changes a watcher keeps for a client that has not read them.
+pub const MAX_UNREAD_CHANGES: usize = 16_384;

@@ -1,0 +1,142 @@
+//! The cgroups that keep a guest reachable whatever its commands use up.
+//!
+//! ```text
+//! /sys/fs/cgroup     init, and the kernel's own threads
+//!   machine          all the memory but a reserve for the kernel
+//!     agent
+//!     commands       that, less a reserve for the agent
+//!       0, 1, …      one for each command, with a share of the processor and of the processes
+//! ```
+//!
+//! A process stays in its command's cgroup when it leaves its session or outlives its parent, so a
+//! daemon is limited too. Only root can move one out.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Context;
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use crate::tuning::{
+    BYTES_PER_TASK, FULL_COMMANDS, MAX_OPEN_FILES, OVERCOUNTED_BYTES, RESERVE_SHARE,
+};
+
+pub(crate) const MACHINE: &str = "/sys/fs/cgroup/machine";
+const AGENT: &str = "/sys/fs/cgroup/machine/agent";
+pub(crate) const COMMANDS: &str = "/sys/fs/cgroup/machine/commands";
+
+/// The highest process id that the kernel allows, so that the cgroups' limits are the ones that
+/// count.
+const MAX_PROCESS_ID: u64 = 4 << 20;
+
+/// What differs between the agent and a command.
+#[derive(Clone, Copy)]
+struct ProcessLimits {
+    oom_score_adj: &'static str,
+    open_files: u64,
+}
+
+/// The kernel kills the agent last. At -1000 it would never do so, and would panic instead if the
+/// agent itself had used the memory up. The agent holds several descriptors for each command.
+const FOR_AGENT: ProcessLimits =
+    ProcessLimits { oom_score_adj: "-999", open_files: MAX_OPEN_FILES };
+/// Programs that call `select` cannot use more descriptors. The others may raise their limit.
+const FOR_COMMAND: ProcessLimits = ProcessLimits { oom_score_adj: "0", open_files: 1024 };
+
+/// Makes the cgroups, and returns how many bytes of memory the commands may use.
+pub(crate) fn set_up() -> anyhow::Result<u64> {
+    let memory = fs::read_to_string("/proc/meminfo")?;
+    let bytes = |name| field(&memory, name).map(|kib| kib << 10).context(name);
+    let reserve = bytes("MemTotal:")? / RESERVE_SHARE;
+    let available = bytes("MemAvailable:")?;
+    // A very small guest must still be able to run a command.
+    let for_machine = available.saturating_sub(OVERCOUNTED_BYTES + reserve).max(available / 2);
+    let for_commands = for_machine.saturating_sub(reserve);
+    let tasks = for_commands / BYTES_PER_TASK * FULL_COMMANDS;
+
+    for cgroup in [MACHINE, AGENT, COMMANDS] {
+        fs::create_dir(cgroup)?;
+    }
+    let settings = [
+        ("/sys/fs/cgroup", "cgroup.subtree_control", "+cpu +memory +pids".into()),
+        (MACHINE, "cgroup.subtree_control", "+cpu +memory +pids".into()),
+        // Memory is counted for all commands together: the page cache outlives a command, and would
+        // keep its memory cgroup from being freed.
+        (COMMANDS, "cgroup.subtree_control", "+cpu +pids".into()),
+        (MACHINE, "memory.max", for_machine.to_string()),
+        (COMMANDS, "memory.max", for_commands.to_string()),
+        (COMMANDS, "pids.max", tasks.to_string()),
+        ("/proc/sys/kernel", "pid_max", MAX_PROCESS_ID.min(2 * tasks).max(1 << 15).to_string()),
+        ("/proc/sys/kernel", "threads-max", (2 * tasks).max(1024).to_string()),
+        // Open files count as memory, which is limited already.
+        ("/proc/sys/fs", "file-max", i64::MAX.to_string()),
+    ];
+    for (directory, name, value) in settings {
+        fs::write(Path::new(directory).join(name), value).context(name)?;
+    }
+    // The limit for each user is lifted, since one who had reached it could start no command to end
+    // the others.
+    setrlimit(Resource::Nproc, Rlimit { current: None, maximum: None })?;
+    Ok(for_commands)
+}
+
+/// The number after `name`, in one of the kernel's files that have a name and a number on each
+/// line.
+pub(crate) fn field(text: &str, name: &str) -> Option<u64> {
+    let mut lines = text.lines().map(str::split_whitespace);
+    lines
+        .find_map(|mut words| words.next().filter(|first| *first == name).and(words.next()))?
+        .parse()
+        .ok()
+}
+
+/// The cgroup of each command that runs, or that has left processes behind.
+pub(crate) fn command_cgroups() -> impl Iterator<Item = PathBuf> {
+    let entries = fs::read_dir(COMMANDS).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())).map(|it| it.path())
+}
+
+/// Makes `command` start as the agent.
+pub(crate) fn protect(command: &mut Command) -> io::Result<()> {
+    enter_on_exec(command, Path::new(AGENT), FOR_AGENT)
+}
+
+/// Makes `command` start in a cgroup of its own, with none of the agent's protection.
+///
+/// It must be spawned before the next call, which removes the cgroups that are empty. It must still
+/// be root at that point, so this comes before any `pre_exec` that changes its user.
+pub fn confine(command: &mut Command) -> io::Result<()> {
+    // The kernel refuses to remove a cgroup that has a process.
+    let in_use: Vec<_> = command_cgroups().filter(|it| fs::remove_dir(it).is_err()).collect();
+    let mut names = (0..).map(|number: u32| Path::new(COMMANDS).join(number.to_string()));
+    let cgroup =
+        names.find(|name| !in_use.contains(name)).expect("there are more names than cgroups");
+    fs::create_dir(&cgroup)?;
+    // Root may have lifted the limit, and then the file says "max".
+    if let Ok(tasks) = fs::read_to_string(format!("{COMMANDS}/pids.max"))?.trim().parse::<u64>() {
+        fs::write(cgroup.join("pids.max"), (tasks / FULL_COMMANDS).to_string())?;
+    }
+    enter_on_exec(command, &cgroup, FOR_COMMAND)
+}
+
+#[allow(unsafe_code)]
+fn enter_on_exec(command: &mut Command, cgroup: &Path, limits: ProcessLimits) -> io::Result<()> {
+    let members = File::options().write(true).open(cgroup.join("cgroup.procs"))?;
+    let enter = move || {
+        let score = rustix::fs::open(c"/proc/self/oom_score_adj", OFlags::WRONLY, Mode::empty())?;
+        rustix::io::write(score, limits.oom_score_adj.as_bytes())?;
+        let files = Rlimit { current: Some(limits.open_files), maximum: Some(MAX_OPEN_FILES) };
+        setrlimit(Resource::Nofile, files)?;
+        // To a cgroup, 0 means the process that writes it.
+        rustix::io::write(members.as_fd(), b"0")?;
+        Ok(())
+    };
+    // SAFETY: between fork and exec this only makes system calls: it allocates and locks nothing.
+    unsafe { command.pre_exec(enter) };
+    Ok(())
+}

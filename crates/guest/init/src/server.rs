@@ -1,0 +1,109 @@
+//! The UDP server that answers the host's calls.
+
+use std::fs::File;
+use std::io;
+use std::net::UdpSocket;
+use std::sync::mpsc;
+
+use roost_types::Name;
+use roost_types::codec::Format;
+use rustix::fs::{FlockOperation, flock};
+use rustix::time::{ClockId, Timespec};
+
+use crate::protocol::{BOOTED, Call, GUEST, HOST, PARKS, PORT, Refresh, Reply, Request};
+use crate::setup::AWAKE_LOCK;
+use crate::{parking, sys};
+
+/// Takes init's port, on which only the host is heard.
+pub fn listen() -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind((GUEST, PORT))?;
+    // From here on the kernel drops what anyone else sends.
+    socket.connect((HOST, PORT))?;
+    Ok(socket)
+}
+
+/// Starts to answer, and tells the host that the guest has booted.
+pub fn serve(socket: UdpSocket) -> io::Result<()> {
+    let (random, awake) = (File::open("/dev/urandom")?, File::open(AWAKE_LOCK)?);
+
+    // A sync may take long, and must not hold up the refresh after a sleep that cut it short.
+    let (syncs, wanted) = mpsc::sync_channel(1);
+    let replies = socket.try_clone()?;
+    std::thread::Builder::new().spawn(move || {
+        for number in wanted {
+            rustix::fs::sync();
+            reply(&replies, number, 1);
+        }
+    })?;
+
+    // A page that had to be read from the disk would let others run before the reseeding.
+    sys::keep_resident()?;
+    let page_table = File::open("/proc/self/pagemap")?;
+    let mut refresher = Refresher { random, known_name: None };
+    std::thread::Builder::new().spawn(move || {
+        // Init offers to park only if it can keep every other task from running.
+        let level = if sys::run_realtime().is_ok() { PARKS } else { 1 };
+        reply(&socket, BOOTED, level);
+        let (mut datagram, mut last_nonce) = ([0; 256], None);
+        loop {
+            let Ok(length) = socket.recv(&mut datagram) else { continue };
+            let Ok(Request { number, call }) = Request::decode(&datagram[..length]) else {
+                continue;
+            };
+            match call {
+                Call::Refresh(it) => reply(&socket, number, refresher.apply(it).is_ok().into()),
+                Call::Sync => drop(syncs.try_send(number)),
+                Call::IsBusy => reply(&socket, number, is_locked(&awake).into()),
+                // A repeated call is read only after the wake, and must not park the guest again.
+                Call::Park { nonce } if last_nonce.replace(nonce) == Some(nonce) => {}
+                Call::Park { nonce } => {
+                    reply(&socket, number, parking::open(nonce, &page_table).unwrap_or(0));
+                    let _ = parking::wait(nonce).map(|it| refresher.apply(it));
+                    parking::close();
+                }
+            }
+        }
+    })?;
+    Ok(())
+}
+
+struct Refresher {
+    random: File,
+    known_name: Option<Name>,
+}
+
+impl Refresher {
+    /// The seed comes first: the rest may block, and so let others run.
+    fn apply(&mut self, Refresh { unix_ns, seed, name }: Refresh) -> io::Result<()> {
+        sys::reseed(&self.random, seed)?;
+        set_clock(unix_ns)?;
+        rename(&mut self.known_name, name)
+    }
+}
+
+fn reply(socket: &UdpSocket, number: u32, value: u64) {
+    // If the reply is lost, the host asks again.
+    let _ = socket.send(&Reply { number, value }.encode());
+}
+
+fn set_clock(unix_ns: u64) -> io::Result<()> {
+    const SECOND_NS: u64 = 1_000_000_000;
+    let time = Timespec { tv_sec: (unix_ns / SECOND_NS) as _, tv_nsec: (unix_ns % SECOND_NS) as _ };
+    Ok(rustix::time::clock_settime(ClockId::Realtime, time)?)
+}
+
+/// Only a new machine is renamed, so a name that its user has set survives a sleep.
+fn rename(known: &mut Option<Name>, name: Name) -> io::Result<()> {
+    if known.as_ref() != Some(&name) {
+        rustix::system::sethostname(name.as_str().as_bytes())?;
+        crate::setup::write_hosts(name.as_str())?;
+        *known = Some(name);
+    }
+    Ok(())
+}
+
+fn is_locked(file: &File) -> bool {
+    let is_locked = flock(file, FlockOperation::NonBlockingLockExclusive).is_err();
+    let _ = flock(file, FlockOperation::Unlock);
+    is_locked
+}

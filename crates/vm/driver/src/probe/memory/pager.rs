@@ -1,0 +1,171 @@
+//! The userfaultfd handler. It supplies the pages outside the working set when the guest faults on
+//! them, and copies the written pages back to the machine's saved memory at a capture.
+
+use std::convert::Infallible;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use roost_chunks::prefetch::{History, Placement, Readahead};
+use roost_chunks::{PageRun, PageSet, ReadError, Space, runs_of};
+use roost_types::PAGE_BYTES;
+
+use super::buffers::{Buffer, Buffers};
+use super::parallel;
+use super::prefetch::Prefetch;
+use super::userfaultfd::{Fault, GuestMemory};
+use crate::probe::failure::Failure;
+use crate::tuning::{BATCH_PAGES, FAULT_BURST_GAP, RETRY_INTERVAL, SCAN_GAP_PAGES};
+
+static FAULTS: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_faults_total"));
+static SAVED: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_saved_total"));
+
+/// What the pager knows about each of a guest's pages.
+#[derive(Default)]
+struct PageState {
+    /// The pages that the guest has been given. It can have no others.
+    given: PageSet,
+    /// The pages that it is known to have used, beyond those that its page tables now show.
+    used: PageSet,
+    readahead: Readahead,
+}
+
+impl PageState {
+    fn window_for(&self, page: u64, memory_pages: u64) -> Range<u64> {
+        self.readahead.window_for(page, &self.given, memory_pages)
+    }
+
+    fn note_fault(&mut self, page: u64, window: Range<u64>) {
+        self.given.insert(window.clone());
+        self.used.insert(page..page + 1);
+        self.readahead.advance(window);
+    }
+}
+
+/// The pages that a capture has saved, and what it has learnt.
+pub struct Captured {
+    written: PageSet,
+    pub history: History,
+}
+
+/// Pages one guest's memory.
+pub struct Pager {
+    memory: GuestMemory,
+    space: Space,
+    prefetch: Arc<Prefetch>,
+    buffers: Arc<Buffers>,
+    /// Faults and captures take turns in one task; the lock is never contended.
+    state: Mutex<PageState>,
+}
+
+impl Pager {
+    /// Takes over a guest that has been given `prefetch`.
+    pub fn new(memory: GuestMemory, prefetch: Arc<Prefetch>, buffers: Arc<Buffers>) -> Self {
+        let state = Mutex::new(PageState { given: prefetch.pages(), ..PageState::default() });
+        Self { memory, space: prefetch.space.clone(), prefetch, buffers, state }
+    }
+
+    /// Supplies each page that the guest finds missing, until one cannot be had.
+    pub async fn serve_faults(&self) -> Result<Infallible, Failure> {
+        let mut expected_within = Duration::ZERO;
+        loop {
+            let idle_since = Instant::now();
+            let fault = parallel::spin_for(expected_within, self.memory.fault()).await?;
+            let is_burst = idle_since.elapsed() < FAULT_BURST_GAP;
+            expected_within = if is_burst { FAULT_BURST_GAP } else { Duration::ZERO };
+            if fault.page >= self.space.pages() {
+                return Err(Failure::ProtocolViolation("it reached outside its memory".into()));
+            }
+            FAULTS.increment(1);
+            self.serve(fault).await?;
+        }
+    }
+
+    async fn serve(&self, Fault { page, write }: Fault) -> Result<(), Failure> {
+        let wanted = self.state.lock().window_for(page, self.space.pages());
+        let (window, mut buffer) = loop {
+            match self.read(page, &wanted).await {
+                // The bucket is unavailable. The guest stalls until it is back, or until the guest
+                // is killed.
+                Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_INTERVAL).await,
+                read => break read?,
+            }
+        };
+        // A guest that writes will show which neighbours it used by writing them too.
+        let placement = if write { Placement::Mapped } else { Placement::Staged };
+        let data = buffer.pages((window.end - window.start) as usize);
+        self.memory.supply(placement, window.start, data)?;
+        self.memory.wake(page)?;
+        self.state.lock().note_fault(page, window);
+        Ok(())
+    }
+
+    /// Reads `page`, and with it the rest of `window` unless that would delay or fail the guest.
+    async fn read(
+        &self,
+        page: u64,
+        window: &Range<u64>,
+    ) -> Result<(Range<u64>, Buffer), ReadError> {
+        let count = (window.end - window.start) as usize;
+        let all = [PageRun { first: window.start, count: count as u32 }];
+        let one = [PageRun { first: page, count: 1 }];
+        let mut buffer = self.buffers.lend();
+        if self.space.read_cached(&all, buffer.pages(count)) {
+            return Ok((window.clone(), buffer));
+        }
+        let ahead = self.state.lock().readahead.ahead_of(page, self.space.pages());
+        if let Some(ahead) = ahead
+            && self.space.warm(ahead).await.is_ok()
+            && self.space.read_cached(&all, buffer.pages(count))
+        {
+            return Ok((window.clone(), buffer));
+        }
+        if !self.space.read_cached(&one, buffer.pages(1)) {
+            match self.space.read(&all, buffer.pages(count)).await {
+                Ok(()) => return Ok((window.clone(), buffer)),
+                Err(error) if error.is_retryable() => return Err(error),
+                Err(_) => self.space.read(&one, buffer.pages(1)).await?,
+            }
+        }
+        Ok((page..page + 1, buffer))
+    }
+
+    /// Writes a paused guest's changed pages, and its next working set, to its space. They go on
+    /// counting as changed until [`Pager::mark_clean`], so this may be dropped or repeated.
+    pub async fn save(&self) -> io::Result<Captured> {
+        let spans = self.state.lock().given.spans(SCAN_GAP_PAGES);
+        let usage = self.memory.usage(&spans)?;
+        let mut buffer = self.buffers.lend();
+        let mut pages = usage.written.runs().into_iter().flatten().peekable();
+        while pages.peek().is_some() {
+            let runs = runs_of(pages.by_ref().take(BATCH_PAGES));
+            let count = runs.iter().map(|run| run.count as usize).sum();
+            self.memory.read(&runs, buffer.pages(count))?;
+            let mut data = &*buffer.pages(count);
+            for run in runs {
+                let (changed, rest) = data.split_at(run.count as usize * PAGE_BYTES);
+                self.space.write(run.first, changed);
+                data = rest;
+            }
+            SAVED.increment(count as u64);
+            if pages.peek().is_some() {
+                tokio::task::yield_now().await;
+            }
+        }
+
+        let mut state = self.state.lock();
+        usage.used.runs().into_iter().for_each(|run| state.used.insert(run));
+        let (runs, history) =
+            self.prefetch.working_set.learn(&state.used, self.space.pages()).save();
+        self.space.set_working_set(runs);
+        Ok(Captured { written: usage.written, history })
+    }
+
+    /// Makes saved pages count as unchanged. Only a guest that is to run on needs this.
+    pub fn mark_clean(&self, captured: &Captured) -> io::Result<()> {
+        captured.written.runs().iter().try_for_each(|run| self.memory.protect(run))
+    }
+}

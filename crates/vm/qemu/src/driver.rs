@@ -1,0 +1,245 @@
+//! Starts Linux guests, from two warm pools where it can.
+//!
+//! The first holds QEMU processes that have no guest yet, so that a wake does not wait for QEMU to
+//! start. The second holds *warm guests*. An emulated guest's first command is nearly all
+//! translation of code, which no snapshot keeps. So once a machine has started from an image,
+//! another copy of the image is resumed, runs a command, and is parked. The next machine of that
+//! image carries on from there. Until then the copy has no disk, no outbound network and no name.
+
+use std::sync::{Arc, LazyLock};
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use roost_chunks::Space;
+use roost_driver::{Driver, Guest, GuestError, Launch};
+use roost_types::{Drivers, PAGES_PER_MIB};
+use tokio::runtime::Runtime;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::boot::{self, Boot};
+use crate::jail;
+use crate::net::Policy;
+use crate::platform::{Accel, Installed, cores};
+use crate::process::{Qemu, VmConfig};
+use crate::tuning::{
+    KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT, STARTS_PER_CORE,
+};
+use crate::vm::{DeviceState, ImageId, Vm};
+use crate::warm_pool::WarmPool;
+use crate::warm_up::run_a_command;
+
+/// Guests' disks and networks are served apart from the host's own threads, so that a busy guest
+/// cannot delay a lease. These threads last as long as the process, and so QEMU dies only with
+/// that.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads((cores() / 4).clamp(2, 8)).thread_name("roost-qemu").enable_all();
+    builder.build().expect("threads can be started")
+});
+
+/// Runs Linux guests. It needs QEMU 9, `/dev/fuse`, and either root or user namespaces.
+///
+/// QEMU is started through a second run of this very program, so its `main` must begin with
+/// [`main_if_jailer`](crate::main_if_jailer).
+#[derive(Clone)]
+pub struct QemuDriver(Arc<Shared>);
+
+struct Shared {
+    installed: Installed,
+    accel: Accel,
+    kvm_boots: OnceCell<bool>,
+    policy: Arc<Policy>,
+    /// Limits how many guests start at once.
+    starts: Semaphore,
+    warm_processes: WarmPool<VmConfig, Qemu>,
+    warm_guests: WarmPool<ImageId, Vm>,
+}
+
+impl QemuDriver {
+    /// Finds QEMU, or says why this host cannot run Linux guests. This blocks for some 30 ms.
+    pub fn new(accel: Accel, policy: Arc<Policy>) -> anyhow::Result<Self> {
+        let installed = Installed::find()?;
+        jail::self_test()?;
+        Ok(Self(Arc::new(Shared {
+            installed,
+            accel,
+            kvm_boots: OnceCell::new(),
+            policy,
+            starts: Semaphore::new(STARTS_PER_CORE * cores()),
+            warm_processes: WarmPool::new(MAX_WARM_PROCESSES),
+            warm_guests: WarmPool::new(MAX_WARM_GUESTS),
+        })))
+    }
+}
+
+#[async_trait]
+impl Driver for QemuDriver {
+    fn drivers(&self) -> Drivers {
+        Drivers::LINUX
+    }
+
+    async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
+        if launch.disk.pages() <= boot::AREA_PAGES {
+            return Err(GuestError::Unsupported("its root disk is too small".into()));
+        }
+        let shared = self.0.clone();
+        let started = AbortOnDropHandle::new(RUNTIME.spawn(async move {
+            let _permit = shared.starts.acquire().await;
+            match &launch.resume {
+                Some(state) => shared.resume(DeviceState::read(state)?, launch).await,
+                None => shared.boot(launch).await,
+            }
+        }));
+        Ok(Arc::new(started.await.map_err(GuestError::unavailable)??))
+    }
+}
+
+impl Shared {
+    async fn boot(self: &Arc<Self>, launch: Launch) -> Result<Vm, GuestError> {
+        let boot = Boot::read(&*launch.disk).await?;
+        let under_kvm = match self.accel {
+            Accel::Auto if self.installed.may_have_kvm => {
+                *self.kvm_boots.get_or_init(|| self.try_kvm(boot.clone())).await
+            }
+            accel => accel == Accel::Kvm,
+        };
+        let config = config_of(&launch, under_kvm);
+        let read_ahead = boot::read_ahead(launch.disk.clone(), boot.reads.clone());
+        let qemu = Qemu::start(&self.installed, config, Some(boot))
+            .await
+            .map_err(GuestError::unavailable)?;
+        let saved = DeviceState::for_boot(self.installed.platform.clone(), under_kvm);
+        let booted =
+            Vm::new(qemu, saved, launch.memory.clone()).assign(launch, &self.policy).boot();
+        let vm = tokio::select! {
+            booted = booted => booted?,
+            never = read_ahead.then(|()| std::future::pending()) => never,
+        };
+        self.prestart_process(config);
+        Ok(vm)
+    }
+
+    async fn resume(
+        self: &Arc<Self>,
+        saved: DeviceState,
+        launch: Launch,
+    ) -> Result<Vm, GuestError> {
+        let has_kvm = match self.accel {
+            Accel::Auto => self.installed.may_have_kvm && self.kvm_boots.get() != Some(&false),
+            accel => accel == Accel::Kvm,
+        };
+        if saved.under_kvm && !has_kvm {
+            return Err(GuestError::CannotResume("it was saved under KVM".into()));
+        }
+        if let Some(conflict) = saved.platform.conflict(saved.under_kvm, &self.installed.platform) {
+            return Err(GuestError::CannotResume(conflict));
+        }
+        let config = config_of(&launch, saved.under_kvm);
+        // A warm guest saves only translation, and under KVM there is none.
+        let Some(image) = saved.image.filter(|_| !saved.under_kvm) else {
+            return self.wake(config, saved, launch.memory.clone(), Some(launch)).await;
+        };
+        let images_memory = launch.memory.as_committed();
+        let vm = match self.warm_guests.take_ready(image).await.filter(Vm::is_alive) {
+            Some(vm) => {
+                metrics::counter!("roost_linux_warm_pool_hits_total").increment(1);
+                vm.assign(launch, &self.policy).activate().await?
+            }
+            None => self.wake(config, saved.clone(), launch.memory.clone(), Some(launch)).await?,
+        };
+        self.warm_guests.fill(image, self.clone().warm_guest(config, saved, images_memory));
+        Ok(vm)
+    }
+
+    /// Resumes a copy of an image, runs a command in it, and parks it.
+    async fn warm_guest(
+        self: Arc<Self>,
+        config: VmConfig,
+        saved: DeviceState,
+        memory: Space,
+    ) -> Option<Vm> {
+        let warm_up = async {
+            let permit = self.starts.acquire().await;
+            let vm = self.wake(config, saved, memory, None).await.ok()?;
+            drop(permit);
+            run_a_command(&vm).await.ok()?;
+            vm.pause_parked().await.then_some(vm)
+        };
+        // A guest that takes longer is waiting for the disk that it does not have.
+        tokio::time::timeout(RESUME_TIMEOUT, warm_up).await.ok()?
+    }
+
+    /// Without a `launch`, the guest is for the warm pool.
+    async fn wake(
+        self: &Arc<Self>,
+        config: VmConfig,
+        saved: DeviceState,
+        memory: Space,
+        launch: Option<Launch>,
+    ) -> Result<Vm, GuestError> {
+        // A pooled process is used only when a request is waiting.
+        let qemu = async {
+            match launch {
+                Some(_) => self.take_process(config).await,
+                None => Qemu::start(&self.installed, config, None).await,
+            }
+        };
+        let fetches = memory.fetches();
+        let (qemu, prefetched) = tokio::join!(qemu, memory.prefetch());
+        prefetched?;
+        if memory.fetches() > fetches {
+            // Linux hands out pages that it has not used lately, at every wake.
+            memory.expect_misses();
+        }
+        let vm = Vm::new(qemu.map_err(GuestError::unavailable)?, saved, memory);
+        let Some(launch) = launch else { return vm.wake().await };
+        let vm = vm.assign(launch, &self.policy).wake().await;
+        self.prestart_process(config);
+        vm
+    }
+
+    async fn take_process(&self, config: VmConfig) -> std::io::Result<Qemu> {
+        match self.warm_processes.take(config).await {
+            Some(qemu) if !qemu.lifecycle.stop.is_cancelled() => Ok(qemu),
+            _ => Qemu::start(&self.installed, config, None).await,
+        }
+    }
+
+    /// Starts the QEMU for the next wake with this hardware, so that no request waits for that.
+    fn prestart_process(self: &Arc<Self>, config: VmConfig) {
+        let shared = self.clone();
+        self.warm_processes.fill(config, async move {
+            let qemu = Qemu::start(&shared.installed, config, None).await.ok()?;
+            let mapping = qemu.mapping.clone();
+            tokio::task::spawn_blocking(move || mapping.make_room_for_code()).await.ok()?.ok()?;
+            Some(qemu)
+        });
+    }
+
+    /// Whether KVM gets a kernel as far as its first process, which here is missing. On some nested
+    /// hosts KVM opens and starts well, and then never gets there.
+    async fn try_kvm(&self, boot: Boot) -> bool {
+        let (memory_pages, disk_pages) = (256 * PAGES_PER_MIB, boot::AREA_PAGES + PAGES_PER_MIB);
+        let config = VmConfig { under_kvm: true, memory_pages, disk_pages, volume_pages: None };
+        let boot = Boot { initrd: vec![0; 512].into(), ..boot };
+        let trial = async {
+            let qemu = Qemu::start(&self.installed, config, Some(boot)).await.ok()?;
+            qemu.qmp.lock().await.run().await.ok()?;
+            qemu.lifecycle.gone.cancelled().await;
+            Some(qemu.lifecycle.kill_and_diagnose().await.contains("Unable to mount root"))
+        };
+        let works = tokio::time::timeout(KVM_TRIAL_TIMEOUT, trial).await == Ok(Some(true));
+        tracing::info!(works, "tried KVM");
+        works
+    }
+}
+
+fn config_of(launch: &Launch, under_kvm: bool) -> VmConfig {
+    VmConfig {
+        under_kvm,
+        memory_pages: launch.memory.pages(),
+        disk_pages: launch.disk.pages(),
+        volume_pages: launch.volume.as_ref().map(|volume| volume.pages()),
+    }
+}

@@ -1,0 +1,274 @@
+//! The only files of its machine that QEMU sees, served by FUSE.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, KernelConfig,
+    LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyEntry, ReplyOpen, ReplyWrite,
+    Request, Session, SessionACL, WriteFlags,
+};
+use parking_lot::Mutex;
+use roost_chunks::PageRun;
+use roost_types::PAGE_BYTES;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::PageSource;
+use crate::boot::Boot;
+use crate::jail;
+use crate::readahead::batches;
+use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, MAX_PARALLEL_READS, PAGES_PER_INSTALLER};
+
+/// One of the files.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Entry(INodeNo, &'static str);
+
+pub const MEMORY: Entry = Entry(INodeNo(2), "memory");
+pub const KERNEL: Entry = Entry(INodeNo(3), "kernel");
+pub const INITRD: Entry = Entry(INodeNo(4), "initrd");
+/// The state of the guest's devices: read at a resume, and written at a capture.
+pub const STATE: Entry = Entry(INodeNo(5), "state");
+
+const ATTRIBUTE_TTL: Duration = Duration::from_secs(1 << 30);
+
+impl Entry {
+    /// As QEMU sees it.
+    pub fn path(self) -> String {
+        format!("{}/{}", jail::FILES, self.1)
+    }
+}
+
+/// What is in the files.
+pub struct FuseFiles {
+    memory_pages: u64,
+    /// Unset in a QEMU that was started ahead and has no machine yet.
+    pub source: Mutex<Option<Arc<PageSource>>>,
+    pub boot: Mutex<Boot>,
+    pub state: Mutex<Vec<u8>>,
+    notifier: OnceLock<Notifier>,
+    stop: CancellationToken,
+    runtime: Handle,
+}
+
+impl FuseFiles {
+    /// Ten times what QEMU writes.
+    pub const MAX_STATE_BYTES: usize = 1 << 20;
+
+    /// Serves on a thread of its own until QEMU is gone. A page that cannot be had cancels `stop`.
+    pub fn serve(
+        fuse: OwnedFd,
+        memory_pages: u64,
+        boot: Boot,
+        stop: CancellationToken,
+    ) -> io::Result<Arc<Self>> {
+        let files = Arc::new(Self {
+            memory_pages,
+            source: Mutex::default(),
+            boot: Mutex::new(boot),
+            state: Mutex::default(),
+            notifier: OnceLock::new(),
+            stop,
+            runtime: Handle::current(),
+        });
+        let served = files.clone();
+        std::thread::Builder::new().name("roost-fuse".into()).spawn(move || {
+            let server = Server(served.clone());
+            let session = Session::from_fd(server, fuse, SessionACL::All, Default::default());
+            let outcome = session.and_then(|session| {
+                served.notifier.get_or_init(|| session.notifier());
+                session.run()
+            });
+            tracing::trace!(?outcome, "a guest's files are closed");
+            served.stop.cancel();
+        })?;
+        Ok(files)
+    }
+
+    /// Starts to put cached pages where the guest finds them without asking. This may go on while
+    /// the guest runs: it cannot touch a page that the guest has written.
+    pub fn install(self: &Arc<Self>, runs: &[PageRun]) {
+        let runs: Vec<_> = batches(runs.iter().map(PageRun::pages), BATCH_PAGES).collect();
+        let pages: usize = runs.iter().map(|run| run.count as usize).sum();
+        metrics::counter!("roost_guest_pages_prefetched_total").increment(pages as u64);
+        let threads =
+            (pages / PAGES_PER_INSTALLER).clamp(1, MAX_INSTALLERS.min(crate::platform::cores()));
+        // This runs on other threads, because a store waits for any read of its page that is under
+        // way.
+        for share in runs.chunks(runs.len().div_ceil(threads).max(1)) {
+            let (files, share) = (self.clone(), share.to_vec());
+            self.runtime.spawn_blocking(move || files.store(&share));
+        }
+    }
+
+    fn store(&self, runs: &[PageRun]) {
+        let (Some(source), Some(notifier)) = (self.source.lock().clone(), self.notifier.get())
+        else {
+            return;
+        };
+        let mut buffer = Vec::new();
+        for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
+            buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
+            if !source.space.read_cached(group, &mut buffer) {
+                continue;
+            }
+            let mut rest = &buffer[..];
+            for run in group {
+                let pages;
+                (pages, rest) = rest.split_at(run.count as usize * PAGE_BYTES);
+                // What is not installed is read on demand.
+                let _ = notifier.store(MEMORY.0, run.first * PAGE_BYTES as u64, pages);
+            }
+        }
+    }
+
+    fn read_memory(&self, offset: u64, size: u32, reply: ReplyData) {
+        let first = offset / PAGE_BYTES as u64;
+        let count =
+            (u64::from(size) / PAGE_BYTES as u64).min(self.memory_pages.saturating_sub(first));
+        let is_whole = (offset | u64::from(size)).is_multiple_of(PAGE_BYTES as u64);
+        if !is_whole || count == 0 {
+            return reply.error(Errno::EIO);
+        }
+        let Some(source) = self.source.lock().clone() else {
+            // A boot begins from zeros. A pooled process must cache none, or its machine would see
+            // them.
+            return match self.boot.lock().kernel.is_empty() {
+                true => reply.error(Errno::EIO),
+                false => reply.data(&vec![0; count as usize * PAGE_BYTES]),
+            };
+        };
+        metrics::counter!("roost_linux_faults_total").increment(1);
+        let run = PageRun { first, count: count as u32 };
+        let mut pages = vec![0; count as usize * PAGE_BYTES];
+        if source.space.read_cached(&[run], &mut pages) {
+            return reply.data(&pages);
+        }
+        let stop = self.stop.clone();
+        // QEMU cannot die while it waits for a reply, so it always gets one.
+        self.runtime.spawn(async move {
+            match stop.run_until_cancelled(source.fetch(run)).await {
+                Some(Ok(pages)) => return reply.data(&pages),
+                Some(Err(error)) => tracing::error!(%error, "a guest's page cannot be had"),
+                None => {}
+            }
+            stop.cancel();
+            reply.error(Errno::EIO);
+        });
+    }
+
+    fn contents(&self, inode: INodeNo) -> Bytes {
+        match inode {
+            _ if inode == KERNEL.0 => self.boot.lock().kernel.clone(),
+            _ if inode == INITRD.0 => self.boot.lock().initrd.clone(),
+            _ if inode == STATE.0 => self.state.lock().clone().into(),
+            _ => Bytes::new(),
+        }
+    }
+
+    /// The files belong to whoever asks: the kernel opens none whose owner is outside the jail.
+    fn attributes(&self, ino: INodeNo, asker: &Request) -> FileAttr {
+        let size = match ino {
+            _ if ino == MEMORY.0 => self.memory_pages * PAGE_BYTES as u64,
+            _ => self.contents(ino).len() as u64,
+        };
+        FileAttr {
+            ino,
+            size,
+            blocks: 0,
+            atime: UNIX_EPOCH,
+            mtime: UNIX_EPOCH,
+            ctime: UNIX_EPOCH,
+            crtime: UNIX_EPOCH,
+            kind: if ino == INodeNo::ROOT { FileType::Directory } else { FileType::RegularFile },
+            perm: 0o755,
+            nlink: 1,
+            uid: asker.uid().unwrap_or_default(),
+            gid: asker.gid().unwrap_or_default(),
+            rdev: 0,
+            blksize: PAGE_BYTES as u32,
+            flags: 0,
+        }
+    }
+}
+
+struct Server(Arc<FuseFiles>);
+
+impl fuser::Filesystem for Server {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // QEMU empties the state file as it opens it, and this makes that one request.
+        let _ = config.add_capabilities(fuser::InitFlags::FUSE_ATOMIC_O_TRUNC);
+        // Memory is all zeros at a boot. Otherwise the kernel's reading ahead would make a guest
+        // wait for pages that it has not asked for, and put them in its working set.
+        if self.0.boot.lock().kernel.is_empty() {
+            let _ = config.set_max_readahead(1);
+        }
+        Ok(())
+    }
+
+    fn lookup(&self, asker: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        match [MEMORY, KERNEL, INITRD, STATE].into_iter().find(|entry| name == entry.1) {
+            Some(entry) => {
+                reply.entry(&ATTRIBUTE_TTL, &self.0.attributes(entry.0, asker), Generation(0))
+            }
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn getattr(&self, asker: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply.attr(&ATTRIBUTE_TTL, &self.0.attributes(inode, asker));
+    }
+
+    fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        let caching = if inode == STATE.0 {
+            FopenFlags::FOPEN_DIRECT_IO
+        } else {
+            FopenFlags::FOPEN_KEEP_CACHE
+        };
+        reply.opened(FileHandle(0), caching | FopenFlags::FOPEN_NOFLUSH);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        if inode == MEMORY.0 {
+            return self.0.read_memory(offset, size, reply);
+        }
+        let contents = self.0.contents(inode);
+        let rest = contents.get(offset as usize..).unwrap_or_default();
+        reply.data(&rest[..rest.len().min(size as usize)]);
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        data: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let mut state = self.0.state.lock();
+        let is_append = inode == STATE.0 && offset == state.len() as u64;
+        if !is_append || state.len() + data.len() > FuseFiles::MAX_STATE_BYTES {
+            return reply.error(Errno::EPERM);
+        }
+        state.extend(data);
+        reply.written(data.len() as u32);
+    }
+}

@@ -1,0 +1,189 @@
+//! One QEMU process, and the tasks that serve it. Until it is given a machine it holds nothing of
+//! one.
+
+mod config;
+mod priority;
+mod qmp;
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::process::Stdio;
+use std::sync::{Arc, OnceLock};
+
+use roost_driver::{Console, Disk, Launch};
+use tokio::io::{AsyncReadExt, Interest};
+use tokio::net::UnixStream;
+use tokio::process::{Child, Command};
+use tokio::sync::SetOnce;
+use tokio::task::JoinSet;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+pub use self::config::VmConfig;
+use self::qmp::Qmp;
+use crate::boot::{AREA_PAGES, Boot};
+use crate::jail;
+use crate::memory::{FuseFiles, Mapping, PageSource};
+use crate::nbd::Export;
+use crate::net::Network;
+use crate::platform::Installed;
+use crate::tuning::{CONSOLE_READ_BYTES, CONSOLE_READ_INTERVAL, FULL_PRIORITY_CPU_TIME};
+
+/// Dropping it kills the process.
+pub struct Qemu {
+    pub qmp: tokio::sync::Mutex<Qmp>,
+    pub files: Arc<FuseFiles>,
+    pub mapping: Arc<Mapping>,
+    pub network: Network,
+    pub lifecycle: Lifecycle,
+    disks: [Arc<SetOnce<Arc<dyn Disk>>>; 2],
+    _stop_when_dropped: DropGuard,
+}
+
+/// How a process is ended, and what is known of its end.
+#[derive(Clone, Default)]
+pub struct Lifecycle {
+    pub stop: CancellationToken,
+    /// Cancelled once the process is reaped, and its disks are no longer used.
+    pub gone: CancellationToken,
+    /// What this process has printed, its guest included.
+    console: Console,
+    /// The machine's console, which gets a copy of that output once a machine is assigned.
+    machines_console: Arc<OnceLock<Console>>,
+}
+
+impl Lifecycle {
+    /// Ends the process, and returns the lines that best tell what went wrong with it.
+    pub async fn kill_and_diagnose(&self) -> String {
+        self.stop.cancel();
+        self.gone.cancelled().await;
+        let console = String::from_utf8_lossy(&self.console.read()).into_owned();
+        let lines: Vec<_> = console.lines().filter(|line| !line.trim().is_empty()).collect();
+        // After a panic's first line come pages of registers.
+        let panic = lines.iter().position(|line| line.contains("Kernel panic"));
+        let end = panic.map_or(lines.len(), |at| at + 1);
+        let printable =
+            |line: &&str| line.chars().filter(|it| !it.is_control()).take(200).collect();
+        lines[end.saturating_sub(3)..end].iter().map(printable).collect::<Vec<String>>().join(" | ")
+    }
+}
+
+impl Qemu {
+    /// Starts a paused QEMU, which will `boot` or else resume.
+    pub async fn start(
+        installed: &Installed,
+        config: VmConfig,
+        boot: Option<Boot>,
+    ) -> io::Result<Self> {
+        let (qmp, qemus_qmp) = std::os::unix::net::UnixStream::pair()?;
+        let (console, qemus_console) = std::os::unix::net::UnixStream::pair()?;
+        let (qmp, console) = (register(qmp)?, register(console)?);
+        let child = Command::new("/proc/self/exe")
+            .arg0(jail::NAME)
+            .arg(&installed.program)
+            .args(config.arguments(boot.as_ref().map(|_| installed.platform.counter_khz)))
+            .env_clear()
+            .process_group(0)
+            .stdin(Stdio::from(OwnedFd::from(qemus_qmp)))
+            .stdout(Stdio::from(OwnedFd::from(qemus_console.try_clone()?)))
+            .stderr(Stdio::from(OwnedFd::from(qemus_console)))
+            .spawn()?;
+        let pid = child.id().expect("it has not been waited for");
+        let lifecycle = Lifecycle::default();
+        let (hand_over, servers) = tokio::sync::oneshot::channel();
+        tokio::spawn(supervise(child, console, servers, lifecycle.clone()));
+
+        let stop_when_dropped = lifecycle.stop.clone().drop_guard();
+        let started = async {
+            let ends = qmp.async_io(Interest::READABLE, || jail::receive(&qmp)).await?;
+            let boot = boot.unwrap_or_default();
+            let files =
+                FuseFiles::serve(ends.fuse, config.memory_pages, boot, lifecycle.stop.clone())?;
+            let (network, mut servers) = (Network::default(), JoinSet::new());
+            let disks = [Arc::default(), Arc::default()];
+            let exports = [
+                (ends.disk, AREA_PAGES, Some(config.disk_pages - AREA_PAGES)),
+                (ends.volume, 0, config.volume_pages),
+            ];
+            for ((socket, first_page, pages), disk) in exports.into_iter().zip(disks.clone()) {
+                if let Some(pages) = pages {
+                    servers.spawn(Export { disk, first_page, pages }.serve(register(socket)?));
+                }
+            }
+            servers.spawn(network.clone().serve(register(ends.network)?));
+            drop(hand_over.send(servers));
+            let qmp = Qmp::open(qmp).await?.into();
+            let mapping = Mapping::find(pid, config.memory_pages)?.into();
+            let (lifecycle, _stop_when_dropped) = (lifecycle.clone(), stop_when_dropped);
+            io::Result::Ok(Self {
+                qmp,
+                files,
+                mapping,
+                network,
+                lifecycle,
+                disks,
+                _stop_when_dropped,
+            })
+        };
+        match started.await {
+            Err(error) => {
+                Err(io::Error::other(format!("{error}: {}", lifecycle.kill_and_diagnose().await)))
+            }
+            started => started,
+        }
+    }
+
+    /// Connects the process to a machine's memory, disks and console.
+    pub fn assign(&self, launch: &Launch) {
+        self.lifecycle.machines_console.get_or_init(|| launch.console.clone());
+        *self.files.source.lock() = Some(PageSource::new(launch.memory.clone()));
+        for (slot, disk) in self.disks.iter().zip([&launch.disk].into_iter().chain(&launch.volume))
+        {
+            let _ = slot.set(disk.clone());
+        }
+    }
+}
+
+fn register(socket: impl Into<OwnedFd>) -> io::Result<UnixStream> {
+    let socket = std::os::unix::net::UnixStream::from(socket.into());
+    socket.set_nonblocking(true)?;
+    UnixStream::from_std(socket)
+}
+
+/// Records the console, and ends the process and its servers as soon as any of them ends.
+async fn supervise(
+    mut child: Child,
+    mut console: UnixStream,
+    servers: tokio::sync::oneshot::Receiver<JoinSet<io::Result<()>>>,
+    lifecycle: Lifecycle,
+) {
+    let _gone_when_dropped = lifecycle.gone.drop_guard_ref();
+    let record = async {
+        let mut bytes = vec![0; CONSOLE_READ_BYTES];
+        while let Ok(count @ 1..) = console.read(&mut bytes).await {
+            for kept in [&lifecycle.console].into_iter().chain(lifecycle.machines_console.get()) {
+                kept.write(&bytes[..count]);
+            }
+            tokio::time::sleep(CONSOLE_READ_INTERVAL).await;
+        }
+    };
+    let watch = async {
+        let mut servers = servers.await.unwrap_or_default();
+        let pid = child.id().expect("it has not been waited for");
+        let deprioritize = async {
+            priority::lower_after(pid, FULL_PRIORITY_CPU_TIME).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = lifecycle.stop.cancelled() => {}
+            status = child.wait() => tracing::debug!(?status, "QEMU has exited"),
+            Some(ended) = servers.join_next() => tracing::debug!(?ended, "QEMU cannot be served"),
+            () = deprioritize => {}
+        }
+        lifecycle.stop.cancel();
+        // An error means that it has gone already.
+        let _ = child.kill().await;
+        servers.shutdown().await;
+    };
+    tokio::join!(record, watch);
+}

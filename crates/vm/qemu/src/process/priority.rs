@@ -1,0 +1,52 @@
+//! Lowers the priority of a guest that has used much processor time, in favour of those that are
+//! booting or waking.
+//!
+//! Raising the others' priority instead would need a privilege, and would put guests ahead of the
+//! host's own lease renewals.
+
+use std::time::Duration;
+
+use rustix::process::{Pid, getpriority_process, setpriority_pgrp};
+
+use crate::tuning::NICER_BY;
+
+/// The unit of the times in `/proc`.
+const TICK: Duration = Duration::from_millis(10);
+
+/// Lowers the priority of the group that `pid` leads, once that has run for `cpu_time`. The process
+/// must not be reaped meanwhile.
+pub async fn lower_after(pid: u32, cpu_time: Duration) -> Option<()> {
+    while let Some(left) = cpu_time.checked_sub(time_used(pid)?) {
+        tokio::time::sleep(left.max(cpu_time / 10)).await;
+    }
+    let pid = Pid::from_raw(pid as i32)?;
+    setpriority_pgrp(Some(pid), getpriority_process(Some(pid)).ok()? + NICER_BY).ok()
+}
+
+fn time_used(pid: u32) -> Option<Duration> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_busy_process_gives_way_and_an_idle_one_does_not() {
+        let children = ["while :; do :; done", "exec sleep 1000"].map(|script| {
+            let mut shell = tokio::process::Command::new("sh");
+            shell.args(["-c", script]).process_group(0).kill_on_drop(true).spawn().unwrap()
+        });
+        let [busy, idle] = children.each_ref().map(|child| child.id().unwrap());
+        let niceness = |pid| getpriority_process(Pid::from_raw(pid as i32)).unwrap();
+        let (usual, cpu_time) = (niceness(idle), Duration::from_millis(200));
+        tokio::select! {
+            biased;
+            _ = lower_after(idle, cpu_time) => panic!("it has hardly run"),
+            lowered = lower_after(busy, cpu_time) => lowered.unwrap(),
+        }
+        assert_eq!([busy, idle].map(niceness), [(usual + NICER_BY).min(19), usual]);
+    }
+}

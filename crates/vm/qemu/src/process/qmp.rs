@@ -1,0 +1,61 @@
+//! A client of QMP, the QEMU Machine Protocol: a line of JSON each way.
+
+use std::io;
+
+use futures::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use tokio::net::UnixStream;
+use tokio_util::codec::{Framed, LinesCodec};
+
+use crate::tuning::MAX_REPLY_BYTES;
+
+pub struct Qmp {
+    lines: Framed<UnixStream, LinesCodec>,
+    /// Numbers the commands, so that the answer to one that was given up on is passed over.
+    sent: u64,
+    is_running: bool,
+}
+
+impl Qmp {
+    /// Returns once QEMU has set up its machine.
+    pub async fn open(socket: UnixStream) -> io::Result<Self> {
+        let lines = Framed::new(socket, LinesCodec::new_with_max_length(MAX_REPLY_BYTES));
+        let mut qmp = Self { lines, sent: 0, is_running: false };
+        qmp.next().await?;
+        qmp.call("qmp_capabilities", json!({})).await?;
+        Ok(qmp)
+    }
+
+    pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        self.sent += 1;
+        let line = json!({"execute": command, "arguments": arguments, "id": self.sent});
+        self.lines.send(line.to_string()).await.map_err(io::Error::other)?;
+        loop {
+            let message = self.next().await?;
+            if message["id"] == self.sent {
+                let failed = || format!("{command}: {}", message["error"]["desc"]);
+                return message.get("return").cloned().ok_or_else(|| io::Error::other(failed()));
+            }
+        }
+    }
+
+    /// Lets the guest run, and waits until it does: its state may still be loading.
+    pub async fn run(&mut self) -> io::Result<()> {
+        self.call("cont", json!({})).await?;
+        while !self.is_running {
+            self.next().await?;
+        }
+        Ok(())
+    }
+
+    async fn next(&mut self) -> io::Result<Value> {
+        let line = self.lines.next().await.ok_or_else(|| io::Error::other("QEMU has exited"))?;
+        let message: Value = serde_json::from_str(&line.map_err(io::Error::other)?)?;
+        match message["event"].as_str() {
+            Some("RESUME") => self.is_running = true,
+            Some("STOP") => self.is_running = false,
+            _ => {}
+        }
+        Ok(message)
+    }
+}

@@ -1,0 +1,103 @@
+//! The durations and limits of this crate.
+
+use std::time::Duration;
+
+use roost_types::tuning::{fraction, is_shorter};
+
+// Starting a guest.
+
+/// How long a boot may take. It is less than a host gives a start, so that the console of a guest
+/// that does not boot can be reported.
+pub const BOOT_TIMEOUT: Duration = Duration::from_secs(28);
+/// How long a wake waits for QEMU to load a guest, and then for the guest's init to answer.
+pub const RESUME_TIMEOUT: Duration = Duration::from_secs(25);
+/// A kernel that KVM really runs is through its start in a fraction of this time.
+pub const KVM_TRIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits concurrent starts. Each keeps a core busy, so too many at once would all be late.
+pub const STARTS_PER_CORE: usize = 2;
+/// How many kinds of virtual hardware have a QEMU started ahead for them.
+pub const MAX_WARM_PROCESSES: usize = 4;
+/// How many images have a warm guest. Each takes some 60 MiB.
+pub const MAX_WARM_GUESTS: usize = 2;
+
+const _: () = assert!(is_shorter(RESUME_TIMEOUT, BOOT_TIMEOUT));
+
+// The QEMU process.
+
+/// Room for translated code. When it is full, all is translated again. A boot needs some 90 MiB,
+/// and gets twice this.
+pub const TRANSLATION_MIB: u32 = 64;
+/// About how much code one wake of an emulated guest translates.
+pub const WAKE_TRANSLATION_BYTES: u64 = 8 << 20;
+/// A guest's priority is lowered once it has used this much processor time, which is more than an
+/// emulated boot and a small server take.
+pub const FULL_PRIORITY_CPU_TIME: Duration = Duration::from_secs(10);
+/// This leaves a guest a third of the usual weight. With much less, a busy guest could be too slow
+/// to pause, and be taken for hung.
+pub const NICER_BY: i32 = 5;
+/// How much of the console is read at a time.
+pub const CONSOLE_READ_BYTES: usize = 8192;
+/// The pause after each read of the console, so that a guest that floods it slows only itself.
+pub const CONSOLE_READ_INTERVAL: Duration = Duration::from_millis(2);
+/// The longest reply that is read from QMP, or from an agent that is being warmed up.
+pub const MAX_REPLY_BYTES: usize = 64 << 10;
+
+// A guest's init and clock.
+
+/// How long init is given for a call that the host can do without.
+pub const INIT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How soon a call to init is sent again, since a datagram may be lost.
+pub const INIT_RESEND_INTERVAL: Duration = fraction(INIT_CALL_TIMEOUT, 1, 4);
+/// The first pause while the host waits for a parked guest to empty its mailbox. Later ones grow.
+pub const MAILBOX_POLL_INTERVAL: Duration = Duration::from_micros(100);
+/// A refresh that took longer than this has left the guest's clock behind, and is made again.
+pub const CLOCK_SLACK: Duration = Duration::from_millis(100);
+/// An emulated guest's clock runs off the host's counter, at the rate that it was told at boot. It
+/// is resumed only where the rate differs by at most one part in this many.
+pub const CLOCK_TOLERANCE: u32 = 500;
+
+// Memory and disks.
+
+/// How many pages are installed or saved in one step.
+pub const BATCH_PAGES: u64 = 64;
+/// How many entries of `pagemap` are read in one call.
+pub const PAGEMAP_BATCH: u64 = 8192;
+/// A thread that installs a working set gets at least this many pages: a millisecond or two of
+/// work.
+pub const PAGES_PER_INSTALLER: usize = 256;
+/// The most threads that install one working set.
+pub const MAX_INSTALLERS: usize = 4;
+/// How many runs of pages a prefetch reads at once.
+pub const MAX_PARALLEL_READS: usize = 16;
+/// The longest gap that one of a boot's prefetching reads spans.
+pub const BOOT_READ_GAP_PAGES: u64 = 16;
+/// How many windows around a guest's misses may be read in the background, for each of its spaces.
+pub const MAX_READAHEADS: usize = 4;
+/// How soon a read is repeated while the bucket is unavailable, or a connection to a new agent.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+// The network.
+
+/// The most TCP connections that one guest may have, in both directions together.
+pub const MAX_CONNECTIONS: usize = 1024;
+/// How many connections and name look-ups a guest may have going outward. The rest of the
+/// connections are kept for requests, so that a guest cannot make itself unreachable.
+pub const MAX_OUTBOUND: usize = MAX_CONNECTIONS / 4;
+/// The longest frame that QEMU may send, which is more than its own buffer holds.
+pub const MAX_FRAME_BYTES: usize = 128 << 10;
+/// With this much waiting for a guest, TCP holds back. At twice this, packets are dropped.
+pub const BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// How long a connection to a guest is kept idle. A server with one thread takes no new connection
+/// until the last is closed, and others close idle ones after a few seconds, which could cross with
+/// a request.
+pub const IDLE_CONNECTION_LIMIT: Duration = Duration::from_millis(500);
+/// How often a guest is pinged while a request waits for it to show that it runs.
+pub const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a guest has to close its side, after the host has let go of a connection.
+pub const LINGER: Duration = Duration::from_secs(10);
+/// How much an outbound connection copies at a time.
+pub const RELAY_BYTES: usize = 32 << 10;
+/// How long an outbound connection may take to open.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the host's name server is given to answer.
+pub const RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);

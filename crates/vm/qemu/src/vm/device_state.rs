@@ -1,0 +1,106 @@
+//! What is saved of a guest besides its memory and disks.
+
+use bytes::Bytes;
+use roost_chunks::prefetch::History;
+use roost_driver::GuestError;
+use roost_types::codec::Format;
+use serde::{Deserialize, Serialize};
+
+use super::parking::Mailbox;
+use crate::memory::FuseFiles;
+use crate::net::NetworkState;
+use crate::platform::Platform;
+
+/// Tells one image's snapshot from every other.
+pub type ImageId = u128;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeviceState {
+    /// Where the guest booted.
+    pub platform: Platform,
+    pub under_kvm: bool,
+    /// QEMU's state of the processor and the devices, compressed: it is mostly zeros.
+    devices: Bytes,
+    pub network: NetworkState,
+    pub history: History,
+    /// Whether its init can be asked to park.
+    pub parks: bool,
+    /// Where it waits, if it was saved while parked.
+    pub mailbox: Option<Mailbox>,
+    /// Set while it is an image's snapshot, which no machine has changed.
+    pub image: Option<ImageId>,
+}
+
+impl Format for DeviceState {
+    const NAME: &'static str = "a Linux guest's device state";
+    const VERSION: u8 = 3;
+}
+
+/// Marks a capture's device state as that of an image, from which many machines will start.
+pub fn as_image(state: &[u8]) -> Result<Bytes, GuestError> {
+    Ok(DeviceState { image: Some(rand::random()), ..DeviceState::read(state)? }.encode().into())
+}
+
+impl DeviceState {
+    /// For a guest that is about to boot.
+    pub fn for_boot(platform: Platform, under_kvm: bool) -> Self {
+        let (devices, network, history) = Default::default();
+        Self {
+            platform,
+            under_kvm,
+            devices,
+            network,
+            history,
+            parks: false,
+            mailbox: None,
+            image: None,
+        }
+    }
+
+    pub fn read(bytes: &[u8]) -> Result<Self, GuestError> {
+        Self::decode(bytes).map_err(|error| GuestError::CannotResume(error.to_string()))
+    }
+
+    pub fn devices(&self) -> Result<Vec<u8>, GuestError> {
+        let unfit = || GuestError::CannotResume("its device state is damaged".into());
+        match lz4_flex::block::uncompressed_size(&self.devices) {
+            Ok((size, block)) if size <= FuseFiles::MAX_STATE_BYTES => {
+                lz4_flex::decompress(block, size).map_err(|_| unfit())
+            }
+            _ => Err(unfit()),
+        }
+    }
+
+    pub fn set_devices(&mut self, devices: &[u8]) {
+        self.devices = lz4_flex::compress_prepend_size(devices).into();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn damaged_state_is_refused_or_bounded(devices: Vec<u8>, at: prop::sample::Index, flip: u8) {
+            let platform = serde_json::json!({"qemu": [10, 0], "processor": vec![0; 8], "counter_khz": 1});
+            let mut saved = DeviceState::for_boot(serde_json::from_value(platform).unwrap(), false);
+            saved.set_devices(&devices);
+            let mut bytes = saved.encode();
+            prop_assert_eq!(DeviceState::read(&bytes).unwrap().devices().unwrap(), devices);
+            *at.get_mut(&mut bytes) ^= flip;
+            if let Ok(devices) = DeviceState::read(&bytes).and_then(|saved| saved.devices()) {
+                prop_assert!(devices.len() <= FuseFiles::MAX_STATE_BYTES);
+            }
+        }
+    }
+
+    #[test]
+    fn fixtures() {
+        use roost_fixtures::{Kept, check_format};
+
+        check_format::<DeviceState>("linux-device-state", Kept::Stored);
+    }
+}

@@ -1,0 +1,313 @@
+//! A Linux guest from its start to its end.
+
+mod device_state;
+mod parking;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_chunks::Space;
+use roost_chunks::prefetch::WorkingSet;
+use roost_driver::{Guest, GuestError, Launch, Stream};
+use roost_init::protocol::{Call, PARKS, Refresh, mailbox};
+use roost_types::Name;
+use roost_types::codec::Format;
+use serde_json::json;
+use tokio::time::{timeout, timeout_at};
+
+pub use self::device_state::{DeviceState, ImageId, as_image};
+use self::parking::Mailbox;
+use crate::boot::Boot;
+use crate::memory::{PageSource, STATE};
+use crate::net::Policy;
+use crate::process::Qemu;
+use crate::tuning::{
+    BOOT_TIMEOUT, CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, RESUME_TIMEOUT,
+};
+
+pub struct Vm {
+    qemu: Arc<Qemu>,
+    name: Name,
+    default_port: u16,
+    memory: Space,
+    saved: DeviceState,
+    /// The working set that was prefetched. A guest that booted has none.
+    working_set: Option<WorkingSet>,
+    /// Where the guest waits, while it is paused after a capture.
+    mailbox: Mutex<Option<Mailbox>>,
+    /// Locked while pages are being copied, which goes on even if the capture is dropped.
+    copying: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Vm {
+    /// A guest that has its memory, and is not yet assigned to a machine.
+    pub fn new(qemu: Qemu, saved: DeviceState, memory: Space) -> Self {
+        *qemu.files.source.lock() = Some(PageSource::new(memory.clone()));
+        Self {
+            qemu: Arc::new(qemu),
+            name: "localhost".parse().expect("it is a DNS label"),
+            default_port: 0,
+            memory,
+            saved,
+            working_set: None,
+            mailbox: Mutex::default(),
+            copying: Arc::default(),
+        }
+    }
+
+    /// Assigns the guest to a machine, whose memory must hold what this guest's began from.
+    pub fn assign(mut self, launch: Launch, policy: &Arc<Policy>) -> Self {
+        self.qemu.assign(&launch);
+        if let Some(gate) = launch.outbound {
+            self.qemu.network.allow_outbound(policy.clone(), gate);
+        }
+        (self.name, self.default_port, self.memory) =
+            (launch.name, launch.settings.port, launch.memory);
+        self.saved.image = None;
+        self.report_crash();
+        self
+    }
+
+    pub async fn boot(mut self) -> Result<Self, GuestError> {
+        let booted = async {
+            self.qemu.qmp.lock().await.run().await.ok()?;
+            self.saved.parks = self.qemu.network.booted().await >= PARKS;
+            refresh(&self.qemu, &self.name).await.ok()
+        };
+        let booted =
+            self.qemu.lifecycle.stop.run_until_cancelled(timeout(BOOT_TIMEOUT, booted)).await;
+        if booted != Some(Ok(Some(()))) {
+            let console = self.qemu.lifecycle.kill_and_diagnose().await;
+            let why = if console.is_empty() { "its console is empty" } else { &console };
+            return Err(GuestError::Unsupported(format!("it did not boot: {why}")));
+        }
+        *self.qemu.files.boot.lock() = Boot::default();
+        Ok(self)
+    }
+
+    /// Loads the saved state, and returns once the guest runs and has been refreshed.
+    pub async fn wake(mut self) -> Result<Self, GuestError> {
+        *self.qemu.files.state.lock() = self.saved.devices()?;
+        let Self { qemu, memory, saved, .. } = &self;
+        let set = WorkingSet::load(&memory.working_set(), &saved.history, memory.pages());
+        qemu.files.install(&set.plan_unstaged());
+
+        let deadline = tokio::time::Instant::now() + RESUME_TIMEOUT;
+        let loaded = async {
+            let from = json!({"uri": format!("file:{}", STATE.path())});
+            qemu.qmp.lock().await.call("migrate-incoming", from).await?;
+            self.run(saved.mailbox).await
+        };
+        let is_back = match timeout_at(deadline, loaded).await {
+            // A guest that runs is kept, however slow it is. One that was parked does nothing else
+            // before it has read its mailbox, and any other is refreshed when its init gets to run.
+            Ok(Ok(began)) => match timeout_at(deadline, self.refreshed(saved.mailbox, began)).await
+            {
+                Ok(refreshed) => refreshed.is_ok(),
+                Err(_) => {
+                    let (qemu, name) = (qemu.clone(), self.name.clone());
+                    tokio::spawn(async move { refresh(&qemu, &name).await });
+                    true
+                }
+            },
+            _ => false,
+        };
+        if !is_back {
+            let console = qemu.lifecycle.kill_and_diagnose().await;
+            // The saved memory is given up only for a failure that would happen again.
+            let is_lasting =
+                console.contains("load of migration failed") || console.contains("Kernel panic");
+            let why = format!("it did not come back: {console}");
+            return Err(if is_lasting {
+                GuestError::CannotResume(why)
+            } else {
+                GuestError::unavailable(why)
+            });
+        }
+        qemu.network.reset(&saved.network);
+        self.working_set = Some(set);
+        Ok(self)
+    }
+
+    /// Pauses a guest for the warm pool, and says whether it is parked.
+    pub async fn pause_parked(&self) -> bool {
+        self.pause().await.is_ok_and(|mailbox| mailbox.is_some())
+    }
+
+    /// Lets a guest from the warm pool run on, now that it has a machine.
+    pub async fn activate(self) -> Result<Self, GuestError> {
+        let mailbox = self.mailbox.lock().take();
+        let refreshed = async { self.refreshed(mailbox, self.run(mailbox).await?).await };
+        timeout(RESUME_TIMEOUT, refreshed)
+            .await
+            .map_err(GuestError::unavailable)?
+            .map_err(GuestError::unavailable)?;
+        Ok(self)
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !self.qemu.lifecycle.stop.is_cancelled()
+    }
+
+    /// Parks the guest if it can, and stops it once its disk requests are done.
+    async fn pause(&self) -> io::Result<Option<Mailbox>> {
+        let parked = self.park().await;
+        self.qemu.qmp.lock().await.call("stop", json!({})).await?;
+        let mapping = self.qemu.mapping.clone();
+        let find = move || parked.and_then(|(page, nonce)| Mailbox::find(&mapping, page, nonce));
+        let mailbox = tokio::task::spawn_blocking(find).await?;
+        *self.mailbox.lock() = mailbox;
+        Ok(mailbox)
+    }
+
+    /// Lets the guest run, after posting a refresh if it is parked. Returns the time of that
+    /// refresh.
+    async fn run(&self, mailbox: Option<Mailbox>) -> io::Result<Instant> {
+        let began = Instant::now();
+        if let Some(mailbox) = mailbox {
+            mailbox.post(&self.qemu.mapping, &new_refresh(&self.name)).await?;
+        }
+        self.qemu.qmp.lock().await.run().await.map(|()| began)
+    }
+
+    /// Completes once the running guest has the time, fresh randomness and its name.
+    async fn refreshed(&self, mailbox: Option<Mailbox>, began: Instant) -> io::Result<()> {
+        match mailbox {
+            Some(mailbox) => mailbox.emptied(&self.qemu.mapping).await?,
+            None => refresh(&self.qemu, &self.name).await.map_err(io::Error::other)?,
+        }
+        if began.elapsed() > CLOCK_SLACK {
+            let (qemu, name) = (self.qemu.clone(), self.name.clone());
+            tokio::spawn(async move { timeout(INIT_CALL_TIMEOUT, refresh(&qemu, &name)).await });
+        }
+        Ok(())
+    }
+
+    /// Asks init to park. Returns its mailbox's physical page, and the nonce that should be there.
+    async fn park(&self) -> Option<(u64, u64)> {
+        let nonce = rand::random_range(mailbox::POSTED + 1..u64::MAX);
+        let call = self.saved.parks.then(|| self.qemu.network.call(|| Call::Park { nonce }))?;
+        let page =
+            self.qemu.lifecycle.stop.run_until_cancelled(timeout(INIT_CALL_TIMEOUT, call)).await;
+        Some((page?.ok()?, nonce))
+    }
+
+    fn report_crash(&self) {
+        let (lifecycle, machine) = (self.qemu.lifecycle.clone(), self.name.clone());
+        tokio::spawn(async move {
+            lifecycle.gone.cancelled().await;
+            let console = lifecycle.kill_and_diagnose().await;
+            if console.contains("Kernel panic") {
+                tracing::warn!(%machine, console, "a guest's kernel has panicked");
+            }
+        });
+    }
+
+    /// Kills the guest after a failure of QMP, which happens only when it is beyond saving.
+    fn lost(&self, error: io::Error) -> GuestError {
+        tracing::warn!(machine = %self.name, %error, "QEMU has failed");
+        self.qemu.lifecycle.stop.cancel();
+        GuestError::Gone
+    }
+}
+
+fn new_refresh(name: &Name) -> Refresh {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Refresh { unix_ns: now.as_nanos() as u64, seed: rand::random(), name: name.clone() }
+}
+
+/// Refreshes a guest that is not parked, by a call to its init.
+async fn refresh(qemu: &Qemu, name: &Name) -> Result<(), GuestError> {
+    let call = || Call::Refresh(new_refresh(name));
+    let answered = qemu.lifecycle.stop.run_until_cancelled(qemu.network.call(call)).await;
+    answered.map(drop).ok_or(GuestError::Gone)
+}
+
+#[async_trait]
+impl Guest for Vm {
+    async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError> {
+        Ok(Box::new(self.qemu.network.connect(port.unwrap_or(self.default_port)).await?))
+    }
+
+    fn idle_connection_limit(&self) -> Option<Duration> {
+        Some(IDLE_CONNECTION_LIMIT)
+    }
+
+    async fn is_busy(&self) -> bool {
+        timeout(INIT_CALL_TIMEOUT, self.qemu.network.call(|| Call::IsBusy)).await == Ok(1)
+    }
+
+    async fn flush_caches(&self) -> Result<(), GuestError> {
+        let synced = self.qemu.network.call(|| Call::Sync);
+        self.qemu.lifecycle.stop.run_until_cancelled(synced).await.map(drop).ok_or(GuestError::Gone)
+    }
+
+    fn hang_up(&self) -> bool {
+        self.qemu.network.hang_up();
+        true
+    }
+
+    async fn capture(&self) -> Result<Bytes, GuestError> {
+        // The guest flushes first, so that its disks are worth having even if this memory is never
+        // resumed.
+        let _ = timeout(INIT_CALL_TIMEOUT, self.flush_caches()).await;
+        let copying = self.copying.clone().lock_owned().await;
+        let captured = async {
+            let mailbox = self.pause().await?;
+            self.qemu.files.state.lock().clear();
+            // For all its name, this is QEMU's one way to save all but memory.
+            let to = json!({"filename": STATE.path(), "live": false});
+            self.qemu.qmp.lock().await.call("xen-save-devices-state", to).await?;
+            let (mapping, memory) = (self.qemu.mapping.clone(), self.memory.clone());
+            let save = move || {
+                let _copying = copying;
+                mapping.save(&memory)
+            };
+            Ok((tokio::task::spawn_blocking(save).await??, mailbox))
+        };
+        let (used, mailbox) = captured.await.map_err(|error| self.lost(error))?;
+
+        if mailbox.is_none() {
+            metrics::counter!("roost_linux_unparked_captures_total").increment(1);
+        }
+        let mut saved = self.saved.clone();
+        saved.mailbox = mailbox;
+        saved.set_devices(&std::mem::take(&mut *self.qemu.files.state.lock()));
+        saved.network = self.qemu.network.state();
+        // A boot touches far more than any wake, and so teaches nothing.
+        if let Some(working_set) = &self.working_set {
+            let runs;
+            (runs, saved.history) = working_set.learn_unstaged(&used).save();
+            self.memory.set_working_set(runs);
+        }
+        Ok(saved.encode().into())
+    }
+
+    async fn resume(&self) -> Result<(), GuestError> {
+        drop(self.copying.lock().await);
+        let mailbox = self.mailbox.lock().take();
+        let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
+        // The guest's clock stood still while it was paused.
+        let _ = timeout(INIT_CALL_TIMEOUT, self.refreshed(mailbox, began)).await;
+        Ok(())
+    }
+
+    async fn kill(&self) {
+        self.qemu.lifecycle.stop.cancel();
+        self.qemu.lifecycle.gone.cancelled().await;
+    }
+
+    async fn exited(&self) {
+        self.qemu.lifecycle.gone.cancelled().await;
+    }
+}
+
+impl Drop for Vm {
+    fn drop(&mut self) {
+        self.qemu.lifecycle.stop.cancel();
+    }
+}
