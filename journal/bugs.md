@@ -143,3 +143,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A restore cut a start short and was then refused,** because its checkpoint's drop was queued, and a second guest started in the same epoch. A command now overtakes only once it has been accepted. Reading the drivers showed a second gap: both end an abandoned guest in the background, and a microVM could write to its disks until then. The owner now waits until the driver has let go of them. `a_restore_whose_checkpoint_is_being_dropped_does_not_cut_a_start_short`; `a_guest_whose_start_was_cut_short_cannot_write_to_the_volume_of_the_next`.
 - **A token reached the guest when a letter or a digit touched it,** as in `Bearer%20e2b_…`. Only whole words were compared. Found by a check made separately, without sight of the code. Now only an operator's token of under 16 bytes has to be a whole word. `a_long_token_is_found_whatever_touches_it`.
 - **Unread TCP buffers left a Linux guest `running` and unreachable for a minute or more,** and other commands were then killed. Init's killer counted the inodes of open sockets as reclaimable, and blamed nobody for memory that the kernel held; see [guest-limits.md](decisions/guest-limits.md). e2e `linux::exhaustion::unread_sockets_leave_a_machine_reachable`.
+- **A delete waited 26 s behind its machine's upload** to a bucket capped at 5 MiB/s, because it cancelled only the commits that had not begun. It now abandons the packing and the side packs of the one under way, but never an entry that has been sent, whose outcome decides where the tombstone goes. A side pack that had been sent can land after the collection has removed the intent record, so the host collects again after 4, 24 and 144 s. Letting those uploads finish would have held their memory and bandwidth for a machine that is gone. e2e `slow_bucket::a_delete_does_not_wait_for_an_upload_and_a_pack_that_lands_late_is_collected`.

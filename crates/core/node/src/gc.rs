@@ -9,24 +9,37 @@ use roost_fence::{Fence, FenceError};
 use roost_store::Class;
 use roost_types::{Env, LogName, Position};
 
-use crate::tuning::reconcile::MAX_ANCESTORS;
+use crate::tuning::reconcile::{LATE_PACK_DELAYS, MAX_ANCESTORS};
 
 /// Begins to collect what was just deleted. If that is cut short, an index scan finishes it.
 pub(crate) fn collect_deleted(env: &Env, fence: &Fence, log: LogName, birth: Position) {
     let (fence, intent) = (fence.clone(), Intent { log, position: birth });
+    env.spawn(async move { collect_if_deleted(&fence, &intent).await });
+}
+
+/// Collects a machine a few more times, because its delete has abandoned an upload. A pack that had
+/// been sent may land after the first collection, and no index scan would find it then.
+pub(crate) fn collect_late_packs(env: &Env, fence: &Fence, log: LogName, birth: Position) {
+    let (clock, fence, intent) = (env.clone(), fence.clone(), Intent { log, position: birth });
     env.spawn(async move {
-        let Ok(BirthOutcome::Over(tail)) = fence.birth_outcome(&intent, Class::Background).await
-        else {
-            return;
-        };
-        let is_pinned = matches!(collect_with_ancestors(&fence, &intent, &tail).await, Ok(false));
-        // Forks keep the birth's intent record in the index. If it stood alone there, a scan
-        // would take a row from before the delete to be right, so the tombstone gets one too.
-        if is_pinned && tail.record.birth().is_none() {
-            let tombstone = Intent { log: intent.log, position: tail.record.position };
-            let _ = fence.write_intent(&tombstone, Class::Background).await;
+        for delay in LATE_PACK_DELAYS {
+            clock.sleep(delay).await;
+            collect_if_deleted(&fence, &intent).await;
         }
     });
+}
+
+async fn collect_if_deleted(fence: &Fence, intent: &Intent) {
+    let Ok(BirthOutcome::Over(tail)) = fence.birth_outcome(intent, Class::Background).await else {
+        return;
+    };
+    let is_pinned = matches!(collect_with_ancestors(fence, intent, &tail).await, Ok(false));
+    // Forks keep the birth's intent record in the index. If it stood alone there, a scan would take
+    // a row from before the delete to be right, so the tombstone gets one too.
+    if is_pinned && tail.record.birth().is_none() {
+        let tombstone = Intent { log: intent.log.clone(), position: tail.record.position };
+        let _ = fence.write_intent(&tombstone, Class::Background).await;
+    }
 }
 
 /// Clears a tombstone, and then those of the ancestors that only it had pinned. Returns false if

@@ -224,3 +224,37 @@ async fn a_move_does_not_undo_a_suspend_that_overlaps_it() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(new.machine("vole").await.unwrap().state, "asleep");
 }
+
+#[tokio::test]
+async fn a_delete_does_not_wait_for_an_upload_and_a_pack_that_lands_late_is_collected() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    client.make("vole").await;
+    // These pages overflow the entry, so the commit's first write is a side pack.
+    client.fill("vole", Memory, 100..6100, 1).await;
+    let hold = lab.tap.hold_next_write("machines/vole/", Stage::Request);
+    let delete = async {
+        hold.caught_one().await;
+        client.delete("vole").await.unwrap();
+    };
+    assert_eq!(refusal(tokio::join!(client.suspend("vole"), delete).0), 404);
+
+    until("it has been collected", async || lab.objects("index/").await.is_empty()).await;
+    assert!(hold.release().await[0].is_success());
+    until_within(PATIENCE, "only the fence entries are left", async || {
+        lab.objects("machines/vole/").await.iter().all(|(_, size)| *size < 1024)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_delete_waits_for_an_entry_that_has_been_sent() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0).with_timeout(PATIENCE);
+    client.make("vole").await;
+    client.mark("vole", 1).await;
+    // A tombstone that did not wait would aim at this entry's position, and be refused.
+    let hold = lab.tap.hold_next_write("machines/vole/", Stage::Answer);
+    let delete = while_held(&lab, &hold, Duration::from_secs(1), client.delete("vole"));
+    tokio::join!(client.suspend("vole"), delete).1.unwrap();
+}

@@ -36,6 +36,8 @@ pub enum CommitError {
     Damaged(#[from] roost_chunks::DraftError),
     #[error(transparent)]
     Volume(#[from] DiskError),
+    #[error("its machine is being deleted")]
+    Abandoned,
 }
 
 /// Packs `spaces` for `writer`'s next entry, trying for as long as the bucket is merely away.

@@ -16,6 +16,7 @@ use roost_fence::record::{Machine, Record, State};
 use roost_store::Class;
 use roost_types::{Code, Env, Error, Name, PAGE_BYTES, Task};
 use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{Edit, checkpoint};
@@ -24,6 +25,7 @@ use super::message::Reply;
 use super::status::MachineStatus;
 use crate::admission::{CommitQueue, QueuedCommit};
 use crate::calls::{Detail, Report, RouteError};
+use crate::gc::collect_late_packs;
 use crate::machine::table::Machines;
 use crate::tuning::machine::LARGE_COMMIT_PAGES;
 
@@ -56,6 +58,7 @@ pub struct LogWriter {
     drops: Mutex<Vec<Weak<str>>>,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
     is_cancelled: Arc<AtomicBool>,
+    deleting: CancellationToken,
     failure: mpsc::Receiver<WriterFailure>,
     _task: Task,
 }
@@ -66,7 +69,14 @@ impl LogWriter {
         let (failures, failure) = mpsc::channel(1);
         let name = writer.log().name().name.clone();
         let commits = status.commits.clone();
-        let context = WriterTask { machines: machines.clone(), name, status, failures };
+        let deleting = CancellationToken::new();
+        let context = WriterTask {
+            machines: machines.clone(),
+            name,
+            status,
+            failures,
+            deleting: deleting.clone(),
+        };
         context.publish(writer.last(), true);
         let task = machines.env.spawn_aside(context.work(writer, queue));
         Self {
@@ -75,6 +85,7 @@ impl LogWriter {
             queue: commits,
             drops: Mutex::default(),
             is_cancelled: Arc::default(),
+            deleting,
             failure,
             _task: task,
         }
@@ -84,6 +95,13 @@ impl LogWriter {
     /// epoch.
     pub fn cancel_waiting(&mut self) {
         std::mem::take(&mut self.is_cancelled).store(true, SeqCst);
+    }
+
+    /// Writes the machine's tombstone, in place of every entry that has not been sent yet.
+    pub async fn delete(&mut self) -> Result<Report, RouteError> {
+        self.cancel_waiting();
+        self.deleting.cancel();
+        self.commit(Edit::Delete).await
     }
 
     /// Whether some job that is not done yet will drop the checkpoint `id`.
@@ -143,6 +161,8 @@ struct WriterTask {
     name: Name,
     status: Arc<MachineStatus>,
     failures: mpsc::Sender<WriterFailure>,
+    /// Cancelled once a tombstone is waiting to be written.
+    deleting: CancellationToken,
 }
 
 impl WriterTask {
@@ -179,6 +199,12 @@ impl WriterTask {
                     Ok(detail) => Ok(self.status.report(&self.name, writer.last(), detail)),
                     Err(refusal) => Err(RouteError::Failed(refusal)),
                 }),
+                Err(CommitError::Abandoned) => {
+                    let birth = writer.last().birth().expect("a machine's writer holds a machine");
+                    let (machines, log) = (&self.machines, writer.log().name().clone());
+                    collect_late_packs(&machines.env, &machines.fence, log, birth.position);
+                    answer(Err(preempted(&self.name)));
+                }
                 Err(CommitError::Fenced(_)) => {
                     tracing::error!(machine = %self.name, "the bucket refused a commit");
                     return answer(Err(RouteError::Unanswered));
@@ -210,15 +236,16 @@ impl WriterTask {
             // The memory is tied to the volume by its count of writes. If those writes were lost,
             // later ones could reach the same count with other contents.
             if let Some(volume) = &capture.spaces.volume {
-                volume.until_durable(capture.resume.volume_writes).await?;
+                self.unless_deleted(volume.until_durable(capture.resume.volume_writes)).await??;
             }
         }
         let frozen = contents.to_pack();
         let (added, pack, staged) = match frozen.is_empty() {
             true => (Vec::new(), Vec::new(), None),
             false => {
-                let (added, pack, staged) =
-                    disks::draft(&self.machines, writer, &frozen, class).await?;
+                let (added, pack, staged) = self
+                    .unless_deleted(disks::draft(&self.machines, writer, &frozen, class))
+                    .await??;
                 (added, pack, Some(staged))
             }
         };
@@ -239,6 +266,16 @@ impl WriterTask {
         }
         contents.mark_durable();
         Ok(detail)
+    }
+
+    /// Waits for `work` that prepares an entry. The write of the entry itself must never be
+    /// abandoned, because its outcome decides at which position the tombstone goes.
+    async fn unless_deleted<T>(&self, work: impl Future<Output = T>) -> Result<T, CommitError> {
+        tokio::select! {
+            biased;
+            () = self.deleting.cancelled() => Err(CommitError::Abandoned),
+            done = work => Ok(done),
+        }
     }
 
     async fn resign(&self, writer: Writer, edit: &Edit) -> Result<Report, RouteError> {

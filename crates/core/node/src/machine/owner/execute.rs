@@ -193,9 +193,8 @@ impl Owner<'_> {
 
     pub(super) async fn delete(&mut self, reply: Reply<Report>) -> Step {
         self.stop_answering().await;
-        self.log_writer.cancel_waiting();
         let birth = machine_of(&self.record()).birth;
-        let deleted = self.log_writer.commit(Edit::Delete).await;
+        let deleted = self.log_writer.delete().await;
         if deleted.is_ok() {
             let machines = &self.context.machines;
             collect_deleted(
