@@ -169,6 +169,9 @@ impl Fence {
     }
 
     /// Replaces the fleet's keys, whatever they were, unless a host is renewing its lease.
+    ///
+    /// A silent host may only be frozen, so its lease is revoked. It then needs a new one, for which
+    /// the record refuses it.
     pub async fn set_fleet_keys(
         &self,
         fingerprints: impl Fn(&str) -> Vec<String>,
@@ -183,7 +186,15 @@ impl Fence {
         }
         let keys = fingerprints(&record.id);
         self.write_fleet(FleetRecord { keys, ..record }, Some(etag)).await?;
-        Ok(())
+        // This listing follows the write, so a lease that it lacks is checked against the new keys.
+        let revocations = stream::iter(self.leases(Class::Waiting).await?).map(async |holder| {
+            match self.revoke(holder).await {
+                // The holder of a lease that cannot be read ends it by itself.
+                Ok(_) | Err(FenceError::Unreadable { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        });
+        Ok(revocations.buffered(LEASES_READ_AT_ONCE).try_collect().await?)
     }
 
     /// The leases that have not ended. One that cannot be read is being renewed by nobody.

@@ -179,3 +179,13 @@ async fn a_fleet_on_a_copy_of_a_running_fleets_prefix_does_not_gossip_with_it() 
     assert_eq!(first.machines().await.unwrap().len(), 1);
     assert!(lab.total("roost_peer_dropped_total").await > 0.0, "the copy never tried");
 }
+
+#[tokio::test]
+async fn a_host_that_was_only_frozen_while_the_key_was_replaced_exits() {
+    let lab = Lab::start(1).await;
+    lab.signal(0, Signal::STOP);
+    succeeds(&mut tool(&lab, "fleet set-key", NEW_KEY)).await;
+    lab.signal(0, Signal::CONT);
+    assert_eq!(lab.wait_exit(0, PATIENCE).await.unwrap().code(), Some(1));
+    assert!(lab.log_tail(0, 1).contains("cluster key"));
+}
