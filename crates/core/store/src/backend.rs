@@ -1,6 +1,7 @@
 //! What Roost asks of an object store.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -150,6 +151,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Deletes objects, not atomically. A missing key is fine.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+
+    /// The same store one folder up, and the name that this prefix has there. None at the top.
+    fn parent(&self) -> Option<(Arc<dyn Backend>, String)> {
+        None
+    }
 
     /// The store's own date on its latest answer, in whole seconds, if it gives one.
     fn last_date_unix_ms(&self) -> Option<u64> {

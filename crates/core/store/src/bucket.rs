@@ -92,6 +92,12 @@ impl Bucket {
         Self { for_leases, ..self }
     }
 
+    /// The same bucket one folder up, and the name that this prefix has there. None at the top.
+    pub fn parent(&self) -> Option<(Self, String)> {
+        let (backend, folder) = self.backend.parent()?;
+        Some((Self { for_leases: backend.clone(), backend, ..self.clone() }, folder))
+    }
+
     fn backend(&self, class: Class) -> &dyn Backend {
         if class == Class::Lease { &*self.for_leases } else { &*self.backend }
     }

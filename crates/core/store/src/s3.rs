@@ -4,6 +4,7 @@ mod transport;
 
 use std::error::Error;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -233,6 +234,13 @@ impl Backend for S3Backend {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let deletions = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         deletions.try_for_each(|_| async { Ok(()) }).await.map_err(sort)
+    }
+
+    fn parent(&self) -> Option<(Arc<dyn Backend>, String)> {
+        let path = self.prefix.strip_suffix('/')?;
+        let (prefix, folder) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
+        let (store, last_date) = (self.store.clone(), self.last_date.clone());
+        Some((Arc::new(Self { store, prefix: prefix.into(), last_date }), folder.into()))
     }
 
     fn last_date_unix_ms(&self) -> Option<u64> {

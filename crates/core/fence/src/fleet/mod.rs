@@ -48,9 +48,15 @@ pub enum FleetError {
     #[error(
         "this prefix holds a fleet's data but no {KEY}. Either it is from before Roost 0.2.0, and \
          cannot be read, or {KEY} has been deleted. Use an empty prefix, or put {KEY} back as \
-         docs/internals/formats.md describes"
+         docs/internals/formats.md describes. If another fleet's prefix lies in one of the folders \
+         that this one would use, only an empty prefix will do"
     )]
     Unmarked,
+    #[error(
+        "this prefix lies inside another fleet's, in its folder {0}/. Check --bucket, and use a \
+         prefix of its own"
+    )]
+    Nested(String),
     #[error(
         "{KEY} has been deleted, or replaced by another fleet's, since this host started. Find out \
          why before you start the host again"
@@ -221,7 +227,9 @@ impl Fence {
     async fn find_fleet(&self) -> Result<Option<(FleetRecord, ETag)>, FleetError> {
         let (record, etag) = match self.read_tagged_fleet(Class::Waiting).await? {
             Some(found) => found,
-            None if !self.holds_data().await? => return Ok(None),
+            None if !self.holds_data().await? => {
+                return self.check_ancestors().await.map(|()| None);
+            }
             // A host that won the race may have written that data since, but after the record.
             None => self.read_tagged_fleet(Class::Waiting).await?.ok_or(FleetError::Unmarked)?,
         };
@@ -231,11 +239,28 @@ impl Fence {
 
     /// Only Roost's own folders count, because other fleets' prefixes may lie under this one.
     async fn holds_data(&self) -> Result<bool, StoreError> {
-        let folders = Kind::ALL.map(Kind::as_str).into_iter().chain(["lease"]);
-        let prefixes: Vec<_> = folders.map(|folder| format!("{folder}s/")).collect();
+        let prefixes: Vec<_> = folders().map(|folder| format!("{folder}/")).collect();
         let pages = prefixes.iter().map(|prefix| self.bucket.list(prefix, None, Class::Waiting));
         let pages = futures::future::try_join_all(pages).await?;
         Ok(pages.iter().any(|page| !page.objects.is_empty()))
+    }
+
+    /// Fails if this prefix lies in one of the folders of a fleet further up.
+    async fn check_ancestors(&self) -> Result<(), FleetError> {
+        let ancestors = std::iter::successors(self.bucket.parent(), |(bucket, _)| bucket.parent());
+        for (bucket, folder) in ancestors {
+            if folders().any(|own| own == folder) {
+                match bucket.get(KEY, Part::Whole, Class::Waiting).await {
+                    Ok(_) => return Err(FleetError::Nested(folder)),
+                    Err(StoreError::NotFound) => {}
+                    // Credentials may well be limited to this prefix.
+                    Err(error) => {
+                        tracing::warn!(%error, folder, "cannot look for a fleet above this prefix");
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Replaces the version tagged `etag`, or creates the record if there is no tag.
@@ -264,6 +289,12 @@ impl Fence {
             Err(cause) => Err(FenceError::Unreadable { key: KEY.into(), cause }),
         }
     }
+}
+
+/// The folders under its prefix in which a fleet keeps its data.
+fn folders() -> impl Iterator<Item = String> {
+    let logs = Kind::ALL.map(|kind| format!("{}s", kind.as_str()));
+    logs.into_iter().chain(["leases", "index", "forks", "registers"].map(String::from))
 }
 
 fn parse(bytes: &[u8]) -> Result<FleetRecord, DecodeError> {

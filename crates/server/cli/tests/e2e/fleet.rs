@@ -189,3 +189,33 @@ async fn a_host_that_was_only_frozen_while_the_key_was_replaced_exits() {
     assert_eq!(lab.wait_exit(0, PATIENCE).await.unwrap().code(), Some(1));
     assert!(lab.log_tail(0, 1).contains("cluster key"));
 }
+
+/// Starts a fleet of one host under `folder` of the lab's prefix.
+async fn start_under(lab: &Lab, folder: &str) -> Result<Fleet, String> {
+    let ((endpoint, url), mut spec) = (lab.bucket_location(), lab.spec().clone());
+    spec.bucket = BucketSpec::Outside { endpoint, url: format!("{url}/{folder}") };
+    Fleet::start(spec).await.map_err(|error| format!("{error:#}"))
+}
+
+#[tokio::test]
+async fn no_fleet_is_founded_in_a_folder_that_another_fleet_uses() {
+    let lab = Lab::start(1).await;
+    for folder in ["machines", "leases", "index/0/0"] {
+        let complaint = start_under(&lab, folder).await.err().expect("it is refused");
+        assert!(complaint.contains("inside another fleet"), "{complaint}");
+        assert_eq!(lab.objects(&format!("{folder}/{RECORD}")).await, []);
+    }
+    start_under(&lab, "staging/machines").await.unwrap();
+}
+
+#[tokio::test]
+async fn no_fleet_is_founded_around_one_that_lies_in_a_folder_which_it_would_use() {
+    let lab = Lab::start(0).await;
+    for folder in ["machines", "index", "forks", "registers"] {
+        let inner = format!("{folder}/{RECORD}");
+        lab.store.put(&inner, vec!["{}".into()], Condition::None).await.unwrap();
+        let complaint = refused(&lab, HostSpec::default()).await;
+        assert!(complaint.contains("empty prefix"), "{complaint}");
+        lab.store.delete(&[inner]).await.unwrap();
+    }
+}
