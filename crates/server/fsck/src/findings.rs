@@ -22,6 +22,8 @@ pub enum Problem {
     NoIntent(String),
     /// The generation that has no entry.
     NoSeal(u32),
+    /// Why one of its earlier fence entries cannot be read.
+    UnreadableFence(String),
     /// The key that its pin should have, if that is known.
     NoPin(Option<String>),
     /// Its volume, and what shows that the volume lacks entries.
@@ -49,6 +51,10 @@ pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -
             "{log} has lost the entry that ended generation {generation:08x}, so an old owner that \
              was paused is not fenced off. Its data is not affected. Put that entry back, or restart \
              every host that has been running since."
+        ),
+        Problem::UnreadableFence(why) => format!(
+            "{log}: {why}. Its pages are not affected. Do not delete that entry, since it still \
+             fences off an old owner. Put it back from a copy, or delete {log} itself."
         ),
         Problem::NoPin(key) => format!(
             "{log} reads its parent's packs, but has no pin on them, so they may be collected. {}.",

@@ -59,17 +59,21 @@ pub async fn walk(
     bucket: Bucket,
     progress: impl Fn(usize, usize),
 ) -> Result<Report, FenceError> {
+    let mut report = Report::default();
     let mut sizes = BTreeMap::new();
     for kind in Kind::ALL {
-        let listed = bucket.list_all(&format!("{}s/", kind.as_str()), CLASS).await?;
-        sizes.extend(listed.iter().filter_map(|o| Some((PackId::parse(&o.key)?, o.size))));
+        for object in bucket.list_all(&format!("{}s/", kind.as_str()), CLASS).await? {
+            match PackId::parse(&object.key) {
+                Some(pack) => drop(sizes.insert(pack, object.size)),
+                None => report.problems.push(findings::foreign(&object.key)),
+            }
+        }
     }
     let mut logs = BTreeMap::<LogName, Vec<PackId>>::new();
     for pack in sizes.keys() {
         logs.entry(pack.log.clone()).or_default().push(pack.clone());
     }
     let fence = Fence::new(env, bucket.clone());
-    let mut report = Report::default();
     let mut intents = BTreeMap::new();
     for object in bucket.list_all("index/", CLASS).await? {
         match Intent::parse(&object.key).filter(|intent| intent.key() == object.key) {
@@ -225,10 +229,19 @@ impl Walker {
             if !self.intents.contains_key(&intent) && !self.exists(&intent.key()).await? {
                 problems.push(Problem::NoIntent(intent.key()));
             }
-            let sealed: BTreeSet<_> =
-                fence_entries(&tail.objects).iter().map(|it| it.generation).collect();
+            let fences = fence_entries(&tail.objects);
+            let sealed: BTreeSet<_> = fences.iter().map(|it| it.generation).collect();
             let lived = birth.position.generation..record.position.generation;
             problems.extend(lived.filter(|it| !sealed.contains(it)).take(1).map(Problem::NoSeal));
+            let log = self.fence.log(log.clone());
+            for &position in fences.range(birth.position..record.position) {
+                match log.read(position, CLASS).await {
+                    Err(error) if error.is_damage() => {
+                        problems.push(Problem::UnreadableFence(error.to_string()));
+                    }
+                    read => drop(read?),
+                }
+            }
         }
         if let Some(machine) = record.machine().filter(|machine| machine.inherits(log)) {
             let pin =

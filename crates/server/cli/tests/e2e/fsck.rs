@@ -91,3 +91,31 @@ async fn a_flipped_bit_is_reported_and_never_read() {
     lab.store.put(&key, vec![bytes.into()], Condition::None).await.unwrap();
     check_damage_is_reported_and_never_read(&lab).await;
 }
+
+#[tokio::test]
+async fn an_object_under_a_log_that_roost_did_not_write_is_reported() {
+    let lab = Lab::start(1).await;
+    lab.client(0).make("vole").await;
+    let key = "machines/vole/zzz";
+    lab.store.put(key, vec!["junk".into()], Condition::None).await.unwrap();
+    check_the_only_problem_names(&lab, key).await;
+}
+
+#[tokio::test]
+async fn an_unreadable_first_entry_is_reported_until_its_machine_is_deleted() {
+    let lab = Lab::start(1).await;
+    two_machines(&lab).await;
+    let (first, _) = lab.objects("machines/vole/").await.remove(0);
+    lab.store.put(&first, vec!["x".into()], Condition::None).await.unwrap();
+    check_the_only_problem_names(&lab, &first).await;
+    lab.client(0).delete("vole").await.unwrap();
+    succeeds(&mut fsck(&lab)).await;
+}
+
+async fn check_the_only_problem_names(lab: &Lab, key: &str) {
+    let output = fsck(lab).arg("--json").output().await.unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let problems = report["problems"].as_array().unwrap();
+    assert!(problems.len() == 1 && problems[0].as_str().unwrap().contains(key), "{report}");
+    assert_eq!(output.status.code(), Some(1));
+}
