@@ -5,7 +5,7 @@
 //! rules only now and then may pass.
 
 use bytes::Bytes;
-use futures::future::{join, join_all, try_join};
+use futures::future::{join, join_all, try_join, try_join_all};
 
 use crate::tuning::MAX_FAILURES;
 use crate::{Bucket, Class, Condition, ETag, Part, StoreError};
@@ -40,14 +40,18 @@ impl Bucket {
         let mut rounds = 0;
         loop {
             let prefix = format!("selftest/{:016x}/", self.env.random());
-            let keys = ["create", "swap", "log/0", "log/1", "log/2"].map(|it| prefix.clone() + it);
-            let (create, swap, list) = futures::join!(
+            let keys = ["create", "swap", "gone/0", "log/0", "log/1", "log/2"];
+            let keys = keys.map(|it| prefix.clone() + it);
+            // Each test is three round trips, and they run side by side: after a whole fleet has
+            // been lost, every request waits for this.
+            let (create, swap, delete, list) = futures::join!(
                 self.test_create(&keys[0]),
                 self.test_swap(&keys[1]),
-                self.test_listings(prefix + "log/", &keys[2..]),
+                self.test_delete(prefix.clone() + "gone/", &keys[2]),
+                self.test_listings(prefix + "log/", &keys[3..]),
             );
             // Proof that the store is unfit counts for more than a call that failed.
-            let errors = [create, swap, list].into_iter().filter_map(Result::err);
+            let errors = [create, swap, delete, list].into_iter().filter_map(Result::err);
             let worst = errors.min_by_key(|error| matches!(error, Unavailable(_)));
             let verdict = worst.map_or(Ok(()), Err);
             let cleaned = self.delete(&keys, Class::Waiting).await;
@@ -88,32 +92,42 @@ impl Bucket {
         }
     }
 
-    /// Uses `keys`, which are three under `prefix` in ascending order, as a log's entries are used.
-    async fn test_listings(&self, prefix: String, keys: &[String]) -> Result<(), ConditionsError> {
-        let put = |key, condition| self.put(key, vec!["entry".into()], condition, Class::Waiting);
-        let list = async |after| {
-            let listed = self.list_rest(&prefix, after, Class::Waiting).await;
-            Ok(listed.map_err(Unavailable)?.into_iter().map(|it| it.key).collect::<Vec<_>>())
-        };
-        let demand = |holds: bool, why| holds.then_some(()).ok_or(Unfit(why));
+    /// Uses `key`, which is the only one under `prefix`, as a lease that is removed is used.
+    async fn test_delete(&self, prefix: String, key: &str) -> Result<(), ConditionsError> {
+        let put = |condition| self.put(key, vec!["lease".into()], condition, Class::Waiting);
+        let etag = put(Condition::None).await.map_err(Unavailable)?;
+        self.delete(&[key.into()], Class::Waiting).await.map_err(Unavailable)?;
+        match join(put(Condition::Matches(etag)), self.keys_after(&prefix, None)).await {
+            (Ok(_), _) => {
+                Err(Unfit("it brought a deleted object back (If-Match on a missing key)"))
+            }
+            (Err(StoreError::Refused), listed) => {
+                demand(listed?.is_empty(), "a listing showed an object that was deleted")
+            }
+            (Err(error), _) => Err(Unavailable(error)),
+        }
+    }
 
+    /// Uses `keys`, which are under `prefix` and in ascending order, as a log's entries are used.
+    async fn test_listings(&self, prefix: String, keys: &[String]) -> Result<(), ConditionsError> {
         // The first listing gives a store that caches its listings something stale to answer with.
-        let last = put(&keys[2], Condition::None).await.map_err(Unavailable)?;
-        demand(list(None).await? == keys[2..], "a listing lacked an object just written")?;
-        let earlier = try_join(put(&keys[1], Condition::None), put(&keys[0], Condition::None));
-        earlier.await.map_err(Unavailable)?;
-        let (all, rest) = try_join(list(None), list(Some(&keys[0]))).await?;
+        self.keys_after(&prefix, None).await?;
+        let put = |key| self.put(key, vec!["entry".into()], Condition::None, Class::Waiting);
+        try_join_all(keys.iter().rev().map(String::as_str).map(put)).await.map_err(Unavailable)?;
+        let rest = self.keys_after(&prefix, Some(&keys[0]));
+        let (all, rest) = try_join(self.keys_after(&prefix, None), rest).await?;
         demand(keys.iter().all(|it| all.contains(it)), "a listing lacked an object just written")?;
         demand(all == keys, "a listing was not in ascending order")?;
-        demand(rest == keys[1..], "a listing did not begin after the given key (start-after)")?;
+        demand(rest == keys[1..], "a listing did not begin after the given key (start-after)")
+    }
 
-        self.delete(&keys[2..], Class::Waiting).await.map_err(Unavailable)?;
-        demand(list(None).await? == keys[..2], "a listing showed an object that was deleted")?;
-        match put(&keys[2], Condition::Matches(last)).await {
-            Ok(_) => Err(Unfit("it brought a deleted object back (If-Match on a missing key)")),
-            Err(StoreError::Refused) => Ok(()),
-            Err(error) => Err(Unavailable(error)),
-        }
+    async fn keys_after(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<Vec<String>, ConditionsError> {
+        let listed = self.list_rest(prefix, after, Class::Waiting).await.map_err(Unavailable)?;
+        Ok(listed.into_iter().map(|object| object.key).collect())
     }
 
     /// Sends different bodies at once under one condition, and returns those that were accepted.
@@ -141,4 +155,8 @@ impl Bucket {
             _ => Ok(winners),
         }
     }
+}
+
+fn demand(holds: bool, why: &'static str) -> Result<(), ConditionsError> {
+    holds.then_some(()).ok_or(Unfit(why))
 }
