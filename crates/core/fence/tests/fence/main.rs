@@ -440,3 +440,13 @@ async fn a_damaged_entry_goes_on_fencing_whether_or_not_it_was_a_seal() {
         assert_eq!(old.tail().await.position, tombstone.position);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_born_in_the_place_of_a_log_that_was_lost() {
+    let [host] = hosts();
+    let born = host.log.claim_for_birth(None, |_| state(0), CLASS).await.unwrap().unwrap();
+    sleep(Duration::from_secs(1)).await;
+    host.link.delete(&[host.log.entry(born.last().position).key()]).await.unwrap();
+    let again = host.log.claim_for_birth(None, |_| state(0), CLASS).await;
+    assert!(matches!(again, Err(FenceError::Incomplete { .. })));
+}
