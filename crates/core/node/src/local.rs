@@ -11,7 +11,7 @@ use crate::calls::{LatestAttempts, Peers};
 use crate::host::Host;
 use crate::liveness::{Backlog, FailureDetector, Membership};
 use crate::machine::Machines;
-use crate::ranking::Ranking;
+use crate::ranking::{Ranking, Survey};
 use crate::replica::Replica;
 
 /// Holds the parts of one incarnation. Each part owns its state, and none outlasts the lease.
@@ -27,6 +27,8 @@ pub(crate) struct LocalIncarnation {
     pub detector: Arc<FailureDetector>,
     pub backlog: Backlog,
     pub attempts: LatestAttempts,
+    /// Kept here so that a new incarnation never waits behind a survey of the last one.
+    pub last_survey: tokio::sync::Mutex<Option<Arc<Survey>>>,
     pub machines: Arc<Machines>,
 }
 
@@ -60,6 +62,7 @@ impl LocalIncarnation {
         machines.advertise();
         let (backlog, attempts) = (Backlog::default(), LatestAttempts::new());
         Arc::new(Self {
+            last_survey: Default::default(),
             host,
             env,
             fence,

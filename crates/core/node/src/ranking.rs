@@ -4,7 +4,7 @@
 //! won.
 
 use roost_gossip::{Gossip, Member, Status, Summary};
-use roost_types::{Drivers, IncarnationId, LogName, Name};
+use roost_types::{Drivers, Incarnation, IncarnationId, Instant, LogName, Name};
 
 use crate::liveness::FailureDetector;
 use crate::machine::Machines;
@@ -98,4 +98,13 @@ impl Ranking<'_> {
 
 pub(crate) fn has_room(summary: &Summary) -> bool {
     summary.machines < summary.slots
+}
+
+/// What the holders of the bucket's leases said of their slots.
+pub(crate) struct Survey {
+    pub began: Instant,
+    /// The hosts with a slot to give.
+    pub vacancies: Vec<(Incarnation, Drivers)>,
+    /// Whether every host answered.
+    pub is_whole: bool,
 }

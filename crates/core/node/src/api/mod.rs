@@ -32,7 +32,6 @@ use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 pub use self::hosts::{HostInfo, HostStatus};
 pub use self::images::ImageInfo;
 use self::images::KnownImages;
-use self::placement::Surveys;
 pub use self::profiles::Extras;
 pub use self::status::{MachineInfo, MachineState};
 pub use self::tokens::TokenInfo;
@@ -59,7 +58,6 @@ pub(crate) struct NodeState {
     /// until gossip has had time to bring the news.
     awake_hints: Recent<Name, bool>,
     draining_hints: Recent<IncarnationId, bool>,
-    surveys: Surveys,
     token_lookups: TokenLookups,
     images: KnownImages,
 }
@@ -89,7 +87,6 @@ impl Node {
             is_leaving: AtomicBool::new(false),
             awake_hints: Recent::new(HINTS_LAST),
             draining_hints: Recent::new(HINTS_LAST),
-            surveys: Surveys::default(),
             token_lookups: TokenLookups::default(),
             images: KnownImages::default(),
         };

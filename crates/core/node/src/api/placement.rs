@@ -6,14 +6,14 @@ use futures::{StreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::record::Receipt;
 use roost_types::{
-    Code, Drivers, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Settings,
+    Code, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Settings,
 };
 
 use super::Node;
 use crate::calls::{Answer, Call, Command, Create, Detail, Offer, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::ranking::has_room;
+use crate::ranking::{Survey, has_room};
 use crate::tuning::api::{FULL_HOSTS_ASKED, PLACE_AGAIN_AFTER};
 use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 
@@ -22,7 +22,6 @@ pub(super) type Placed = (Settings, Receipt);
 
 /// One call's attempts to have a machine made under one name.
 struct Placement<'a> {
-    surveys: &'a Surveys,
     name: &'a Name,
     create: &'a Create,
     since: Position,
@@ -40,14 +39,7 @@ impl Node {
         deadline: Instant,
     ) -> Result<Placed> {
         let since = self.local().replica.known_position(&LogName::machine(name));
-        let mut placement = Placement {
-            surveys: &self.state.surveys,
-            name,
-            create,
-            since,
-            deadline,
-            unanswered: Vec::new(),
-        };
+        let mut placement = Placement { name, create, since, deadline, unanswered: Vec::new() };
         let refusal = loop {
             let local = self.local();
             match placement.attempt(&local).await {
@@ -92,7 +84,7 @@ impl Placement<'_> {
             outcome => return outcome,
         }
 
-        let survey = local.env.timeout_at(self.deadline, self.surveys.take(local)).await;
+        let survey = local.env.timeout_at(self.deadline, survey(local)).await;
         let too_slow =
             Code::Unavailable.because("the bucket or the other hosts did not answer in time");
         let survey = survey.map_err(|_| RouteError::Later(too_slow))??;
@@ -169,49 +161,35 @@ impl Placement<'_> {
     }
 }
 
-/// What the holders of the bucket's leases said of their slots.
-struct Survey {
-    began: Instant,
-    /// The hosts with a slot to give.
-    vacancies: Vec<(Incarnation, Drivers)>,
-    /// Whether every host answered.
-    is_whole: bool,
-}
-
-/// Asks every host whether it has a free slot, and keeps the last answers.
-#[derive(Default)]
-pub(super) struct Surveys(tokio::sync::Mutex<Option<Arc<Survey>>>);
-
-impl Surveys {
-    /// A survey that began no earlier than now. Callers that wait together share one, so a full
-    /// fleet that is asked for machines by the thousand makes one at a time on each host.
-    async fn take(&self, local: &Arc<LocalIncarnation>) -> Result<Arc<Survey>, FenceError> {
-        let asked = local.env.now();
-        let mut last = self.0.lock().await;
-        if let Some(survey) = last.as_ref().filter(|survey| survey.began > asked) {
-            return Ok(survey.clone());
-        }
-        let mut survey = Survey { began: local.env.now(), vacancies: Vec::new(), is_whole: true };
-        let ask = async |peer| {
-            let Some(host) = local.membership.holder_of(peer).await? else { return Ok(None) };
-            let deadline = local.env.now() + PING_TIMEOUT;
-            let answer = call_on(local, &host, Call::Vacancy, deadline).await;
-            Ok::<_, FenceError>(Some((host, answer)))
-        };
-        let leases = local.membership.lease_holders().await?;
-        let mut answers = stream::iter(leases).map(&ask).buffered(FAN_OUT);
-        while let Some(answer) = answers.next().await {
-            match answer? {
-                Some((host, Ok(Answer::Vacancy(drivers)))) => {
-                    survey.vacancies.extend(drivers.map(|drivers| (host, drivers)));
-                }
-                Some((host, _)) => {
-                    local.detector.suspect(host.id);
-                    survey.is_whole = false;
-                }
-                None => {}
-            }
-        }
-        Ok(last.insert(Arc::new(survey)).clone())
+/// Asks every host whether it has a free slot, in a survey that began no earlier than now. Callers
+/// that wait together share one, so a full fleet that is asked for machines by the thousand makes
+/// one at a time on each host.
+async fn survey(local: &Arc<LocalIncarnation>) -> Result<Arc<Survey>, FenceError> {
+    let asked = local.env.now();
+    let mut last = local.last_survey.lock().await;
+    if let Some(survey) = last.as_ref().filter(|survey| survey.began > asked) {
+        return Ok(survey.clone());
     }
+    let mut survey = Survey { began: local.env.now(), vacancies: Vec::new(), is_whole: true };
+    let ask = async |peer| {
+        let Some(host) = local.membership.holder_of(peer).await? else { return Ok(None) };
+        let deadline = local.env.now() + PING_TIMEOUT;
+        let answer = call_on(local, &host, Call::Vacancy, deadline).await;
+        Ok::<_, FenceError>(Some((host, answer)))
+    };
+    let leases = local.membership.lease_holders().await?;
+    let mut answers = stream::iter(leases).map(&ask).buffered(FAN_OUT);
+    while let Some(answer) = answers.next().await {
+        match answer? {
+            Some((host, Ok(Answer::Vacancy(drivers)))) => {
+                survey.vacancies.extend(drivers.map(|drivers| (host, drivers)));
+            }
+            Some((host, _)) => {
+                local.detector.suspect(host.id);
+                survey.is_whole = false;
+            }
+            None => {}
+        }
+    }
+    Ok(last.insert(Arc::new(survey)).clone())
 }
