@@ -65,6 +65,11 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | understudy, spare, nursery | warm pool |
 | line, link | peer connection, guest connection |
 | ticket, parcel, receipt | request head, body, response head |
+| census, hearing, detour, glance, stand-in | quorum check, confirming pings, relay, crash check, backup watcher |
+| fate, fact | departure |
+| tenure | ownership |
+| go back | roll back |
+| slot (of a pack, or of the cache) | index, or block |
 | patience, nap, doze | deadline, timeout, interval |
 | the crates model, modelcheck, wire and guest | `crates/core/types`, `testing/model`, `crates/server/peer` and `crates/vm/driver` |
 | roost bench, roost soak, roost trial | `roost-test bench`, `roost-test soak`, `roost-test trial` |
