@@ -12,6 +12,8 @@ from it. A step is one call to the bucket, and a host can stop between any two.
 
     cargo test -p roost-model -- --nocapture     # counts, and every counterexample
 
+The crate also holds a separate, small model of [witnesses](witnesses.md), which are not built yet.
+
 ## Keeping it finite
 
 | option | outcome |

@@ -15,6 +15,8 @@
 //!
 //! The model shares no code with those. Whoever changes the order of their calls to the bucket
 //! changes it here too. The simulator is what runs the code itself.
+//!
+//! [`witnesses`] stands apart. It is a small model of a design for the lease that is not built yet.
 
 mod bucket;
 mod host;
@@ -23,6 +25,7 @@ mod promise;
 #[allow(missing_docs, reason = "roost_fence::record explains each field")]
 mod record;
 mod safeguard;
+pub mod witnesses;
 mod world;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,178 @@
+# Witnesses
+
+**This is a checked design. It is not built yet.** [The lease](lease.md) and
+[the protocol](../../docs/internals/protocol.md) describe what runs today.
+
+## The problem
+
+Failure detection has grown one mechanism for each failure that a run showed: watches, requests to
+watch, backup watchers, majority checks, confirming pings and revocation. On 400 hosts at the peak,
+`ebe6d54` still ended 9 healthy leases when the bucket froze for 10 s, and revoked 14 healthy hosts
+after a partition had healed. A host also stops answering one term into any outage of the bucket.
+
+We sketched one design to replace all of that, and modelled it before writing any of it.
+
+    cargo test -p roost-model --test witnesses -- --nocapture     # counts and counterexamples
+
+## The design
+
+Each version of a lease has a number, records a **ride-out**, and names its **witnesses**: about
+three live incarnations, first in the holder's rendezvous ranking. A version without witnesses
+records one term as its ride-out. A **grant** is a witness's promise not to end the lease for a
+term. An **ending** is a write of the state `ended`, with `If-Match`. Every host plays three roles.
+
+**The holder** keeps `written` (when it sent its last acknowledged write), `needed` (a set of
+witnesses), `ride_out`, and for each witness the time at which it sent the last heartbeat that was
+granted. It **may answer** if it has not stopped, and either `written` is under a term old, or
+`written` is younger than `ride_out` and every witness in `needed` has a grant under a term old.
+
+| event | new state | effect |
+| --- | --- | --- |
+| the heartbeat timer | | a heartbeat to each incarnation in `needed`, with the number of the last *acknowledged* version |
+| a grant | it counts from when that heartbeat was sent | |
+| `written` is `interval` old; or it is `grant_overdue` old, and either a needed grant is that old too or `ride_out` is one term | the write's witnesses join `needed`, and `ride_out` falls to the write's if that is shorter | a write, which may replace witnesses |
+| the write is acknowledged | `written`, `needed` and `ride_out` become that write's | |
+| it times out or is refused | only the ETag changes, whatever is read back | read the lease back, and write again |
+| the lease reads as ended | stopped | take a new lease, and claim each machine again |
+| it is told to resign | stopped, for good | an ending, afterwards |
+
+**A witness** has one of four states for each holder. The first needs no memory and no read.
+
+| state | event | new state | effect |
+| --- | --- | --- | --- |
+| granting, watching | a heartbeat to this very incarnation | granting | a grant, whatever the state of its own lease |
+| granting | heartbeats are overdue, or a peer misses the holder | | read the lease |
+| granting, watching | a read shows a new live version that names it | watching, from now | probe the bucket |
+| watching | a read shows an end, or a version that does not name it | granting | |
+| watching | a probe fails or is late | watching, with its term begun again | |
+| watching | a term has passed, and all its probes were acknowledged | ending | an ending |
+| ending | a timeout, or a read of the same version | ending | the same ending again |
+| ending | a read or a heartbeat shows a later live version | granting | |
+| ending | the lease has ended | ended | report the end |
+| ended | the longest allowed ride-out has passed | granting | |
+
+A **probe** is a write of the watcher's own lease. One serves all of a host's watches.
+
+**An observer** is any host. It may end a version once that has stood for the ride-out recorded in
+it, counted from when the observer saw it, if its own probes were acknowledged throughout the last
+term. Heartbeats do not cancel this watch, so it covers a host that has lost only the bucket. The
+crash monitor stays as it is.
+
+**A host whose lease was ended** keeps its guests paused and takes a new lease. For the machine's log
+and then the volume's, it sends again any commit that is in doubt, and then claims *at the position
+after its own last entry*. It reads a refused write back. If both claims land, no other host has
+written, and the guest carries on. If another host's entry is in the way, the guest is killed.
+
+## What was checked
+
+1. The holder never answers once anyone could have read its lease as ended. This assumes no timing.
+2. An outage of the bucket for all hosts, of any length and however often, ends no lease of a living
+   holder, during it or after.
+3. Nobody ends a living holder's lease, even if every heartbeat is lost.
+4. A guest that carries on has current memory, and its volume holds the write that it has seen. No
+   guest is killed unless another host has written.
+
+For 2 and 3, a holder is *living* if, while the bucket is up, a write that is due is acknowledged
+within `delay`. That covers pauses, retries and reading back. The constants must satisfy
+
+    grant_overdue + 2 * delay < term        interval + 2 * delay < ride_out
+
+and a test shows that one tick more of `delay`, `grant_overdue` or `interval` loses the lease. An
+outage that is too short for a watcher's probes to notice counts towards `delay`.
+
+| world | what is in it | term, ride-out | states |
+| --- | --- | --- | ---: |
+| `slow_messages` | two witnesses; heartbeats and grants take any time | 2, 5 | 312,950 |
+| `replacement` | two witnesses, dropped and named again | 2, 5 | 139,446 |
+| `three_witnesses` | three, of which one comes and goes | 2, 3 | 219,620 |
+| `no_witnesses` | versions with one witness or none, and an observer | 2, 5 | 687,392 |
+| `exits` | resigning, the crash monitor, witnesses that restart, an observer | 2, 4 | 638,328 |
+| `living_holder` | promise 3, with replacement and an observer | 4, 8 | 1,081,792 |
+| `living_holder_with_slow_messages` | promise 3, with one witness | 4, 8 | 64,946 |
+| `outages` | promise 2, with outages of all calls or of writes alone | 4, 8 | 1,693,292 |
+| `reclaim` | promise 4 | | 311 |
+
+In every world of the lease, writes time out, land late or are refused, and anyone can pause. Each of
+the lease's 22 rules and the second claim's 5 has a test that finds a counterexample without it.
+Each world also has states that it must reach, such as an answer on grants alone. All the tests
+together take 26 core-seconds, and 360 MB when four run at once.
+
+## Counterexamples that changed the design
+
+The checker found the first two in a model that we expected to pass. We saw the others while writing
+the model, and it confirms each one when the rule in brackets is taken out.
+
+1. **A write without witnesses was in doubt, and nothing made the holder write again.** It landed
+   and recorded one term. The holder still had grants from its old witness, so no write was due, and
+   an observer ended a living host's lease. Now the shortest ride-out in doubt decides when a write is
+   due (`ShortestRideOut`).
+2. **"A host that is never stopped for a whole term keeps its lease" is false.** A write lands, a
+   witness that hears no heartbeats begins its term, and the acknowledgement is slow. The next write
+   is slow too. Both delays fall in one term, so half a term each is enough. We changed the promise to
+   the inequality above. With today's 2.5 s and a `grant_overdue` of 0.5 s, `delay` must be under 1 s.
+   To tolerate more, witnesses must watch for longer, and every failover waits as much longer.
+3. **The same write also let the holder answer after the end.** The sketch asked only for the
+   *witnesses* of writes in doubt, and this write has none. The holder rode on with its old grants
+   while the observer ended the lease after a term. Grants now stop counting when such a write is sent
+   (`ShortestRideOut`).
+4. **A witness ended the lease, forgot it, and granted again.** A witness must grant for versions
+   that it has not seen, or a new one would be useless in an outage, so it cannot tell an ended lease
+   from a new one. Now it remembers for a ride-out, after which no grant counts (`RememberEnding`).
+5. **A heartbeat named a write that was still under way.** The witness took that for a later live
+   version and granted, although its ending had won. Heartbeats now name only acknowledged versions
+   (`OnlyAcknowledgedVersions`).
+6. **Reading the old version back seemed to settle a doubt.** The write landed afterwards, and its new
+   witness ended the lease while the holder relied on the old one. Only an acknowledged write now
+   shrinks `needed` (`OnlyAWriteClearsDoubt`).
+7. **The bucket answered reads and failed writes.** The sketch asked that the bucket "answer" a watcher,
+   so the watcher's term ran while the holder could not renew, and its ending won the race when writes
+   came back. Probes are now writes (`ProbeWithWrites`).
+8. **A grant that has run out is missed too late.** The witness's term ends at the same moment, so the
+   holder's write loses the race. It now writes when a grant is overdue (`WriteBeforeGrantExpires`).
+
+One thing became simpler. The sketch gave a witness two timers, one since its last grant and one since
+it read the version. A grant now cancels the watch, so one timer does for both. A witness that is
+dropped and named again then needs no rule of its own, since every new version begins a new watch.
+
+We could remove 1 and 3 by recording the same ride-out in every version, with witnesses or without.
+We did not, because a host that dies alone would then always keep its machines for the whole ride-out.
+
+## What the model leaves out
+
+- **Clocks run at one rate.** The code must shorten the holder's term, grants and ride-out by the
+  margin that `LEASE_HELD_FOR` has now.
+- **It does not show that anything happens soon.** It shows that a silent lease can be ended, but not
+  how quickly, nor that a holder answers throughout an outage. One that loses a witness during an
+  outage pauses, because it cannot replace it.
+- **There is one lease.** Witnesses have no leases of their own, and probes are not calls: an outage
+  simply restarts every watcher's term. Choosing witnesses, reporting an end and load are absent.
+- **The worlds are small, and none has everything.** One heartbeat to each witness is under way at a
+  time, and only two worlds delay them. A restarted witness's new incarnation is not modelled apart
+  from any other witness. Version numbers, removed leases and unreadable leases are absent.
+- **Leaving is absent:** when a host that is cut off or slow should save its machines and resign.
+- **The second claim has a model of its own,** with no epochs, no garbage collection and a new lease
+  that stays live. It relies on fence entries never being deleted, which [the main model](model.md)
+  checks. Move it there when it is built.
+
+## The order in which to build it
+
+Each step is meant to be released alone, with the simulator checking the promises that it concerns.
+
+1. **The second claim,** in `node/src/machine` and `fence/src/claim.rs`. It needs no witnesses, and makes
+   every wrong verdict cheap, including those of the old detector.
+2. **Resigning in place of revocation.** A host that is cut off saves its machines and resigns, as
+   `background/leave.rs` does on shutdown. This removes `liveness/quorum.rs`, and `try_to_revoke`,
+   `revoke_from_majority` and `stays_unreachable` from `liveness/failure_detector.rs`. It must come
+   before step 5: ending a revoked lease after one term is unsafe once grants count
+   (`OnlyNamedWitnessesEnd`). Replacing the fleet's key also revokes leases, and such a lease must
+   then stand for its ride-out.
+3. **The three roles, as state machines without I/O,** in `fence`. They replace the decisions in
+   `Lease::renew_until_ended` and all of `Watch`. The lease's record gains witnesses and a ride-out, at
+   a new version. Every host still names no witnesses, so everyone is an observer, as today.
+4. **Heartbeats and grants** in `node/src/liveness`, on a thread that load cannot delay. Hosts name
+   witnesses, and whoever misses a host tells those. This replaces the rest of the failure detector's
+   watches (`watch`, `await_watch_permit`, `ask_watchers`), `watchers_of` and `is_watcher_of` in
+   `membership.rs`, and their constants in `tuning/liveness.rs`. `check_for_crash`, the relays,
+   `backlog.rs` and the rest of `membership.rs` stay.
+5. **A ride-out longer than a term,** and last of all a longer `interval`. Until then no grant extends
+   any answer, so steps 3 and 4 can run in a fleet without safety resting on them.
