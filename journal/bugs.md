@@ -148,3 +148,6 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A fleet could be founded inside another's folders,** as at `s3://b/f/machines`, where the outer fleet took its objects for junk. A founder now looks for a fleet record above each part of its prefix that is named like one of Roost's folders. Refusing such names outright would have been simpler, but would have refused a harmless `s3://b/machines`. Founding around such a fleet was refused already, except for `index/`, `forks/` and `registers/`. e2e `fleet::no_fleet_is_founded_in_a_folder_that_another_fleet_uses`, `no_fleet_is_founded_around_one_that_lies_in_a_folder_which_it_would_use`.
 - **`roost fsck` passed junk under a log, and an overwritten first entry.** It skipped every key that was not a pack's, and read only a log's last entry. It now reports such keys, and reads every fence entry since the birth. e2e `fsck::an_object_under_a_log_that_roost_did_not_write_is_reported`, `an_unreadable_first_entry_is_reported_until_its_machine_is_deleted`.
 - **A machine whose whole log had been lost left its tokens good for the name's next holder.** The new machine began again at epoch 1, and its intent record overwrote the one that showed the loss. Found separately, without sight of the code. An intent record is now written only where there is none, and a create is refused as `damaged` if the one that is there says that its birth landed. If the index has been lost too, nothing can tell. `nothing_is_born_in_the_place_of_a_log_that_was_lost`, in the fence's tests.
+- **A restore could undo answers that were given long after it had got 502.** Once it had cut a capture short it counted as begun, and then waited for queued commits with the guest still answering. Found by a review, made separately, of a fix that was an hour old. `a_restore_that_has_begun_lets_its_guest_acknowledge_nothing_more`, in the simulator.
+- **A second signal gave a leaving host's uploads 5 s, and not 45.** Found by the same review. `a_host_that_stops_waiting_for_a_guest_still_waits_for_a_slow_bucket`, in the simulator.
+- **The reconciler dropped the lookup of a row that vanished while it was queued,** so the row stayed missing until the next scan of the index. Found by the same review. It has no test.

@@ -171,13 +171,15 @@ impl Backend for Remote {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
+        let lister = self.process;
         self.call(prefix, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
             let unlisted_percent = *world.unlisted_lease_percent.lock();
             if owned == "leases/" && unlisted_percent > 0 {
                 let unlisted =
                     page.objects.extract_if(.., |_| world.chance.percent(unlisted_percent));
-                unlisted.for_each(|lease| world.oracle().lease_was_unlisted(&lease.key));
+                let known = world.processes_known_to(lister);
+                unlisted.for_each(|lease| world.oracle().lease_was_unlisted(&lease.key, &known));
             }
             if page.objects.len() > MANY_PAGES * world.setup.listing_page {
                 world.oracle().listing_is_long(&owned);

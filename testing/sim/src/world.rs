@@ -250,6 +250,15 @@ impl World {
         self.hosts.lock().values().flatten().cloned().collect()
     }
 
+    /// The process `id`, and those that gossip has told it are alive.
+    pub(crate) fn processes_known_to(&self, id: ProcessId) -> Vec<ProcessId> {
+        let node =
+            self.hosts().into_iter().find(|it| it.process.id() == id).and_then(|it| it.node());
+        let peers = node.map(|node| node.peers()).unwrap_or_default();
+        let peers = peers.into_iter().filter_map(|address| self.listener(address));
+        peers.map(|host| host.process.id()).chain([id]).collect()
+    }
+
     pub(crate) fn listener(&self, address: SocketAddr) -> Option<Arc<Host>> {
         self.hosts.lock().get(&address).cloned().flatten()
     }

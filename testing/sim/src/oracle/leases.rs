@@ -19,7 +19,7 @@ pub struct Seen {
     pub is_removed: bool,
     pub began_at: Duration,
     pub changed_at: Duration,
-    /// When a listing last left it out.
+    /// When a listing last hid it from a host that did not otherwise know of it.
     pub unlisted_at: Option<Duration>,
 }
 
@@ -82,10 +82,13 @@ impl Oracle {
         );
     }
 
-    /// Notes that a listing has left out the lease at `key`.
-    pub(crate) fn lease_was_unlisted(&mut self, key: &str) {
+    /// Notes that a listing has left out the lease at `key`, unless its holder is among those
+    /// that the host which listed has `known` of anyway.
+    pub(crate) fn lease_was_unlisted(&mut self, key: &str, known: &[ProcessId]) {
         let now = self.now();
-        if let Some(seen) = run_of(key).and_then(|it| self.leases.get_mut(&it)) {
+        if let Some(seen) = run_of(key).and_then(|it| self.leases.get_mut(&it))
+            && !known.contains(&seen.holder)
+        {
             seen.unlisted_at = Some(now);
         }
     }

@@ -401,3 +401,55 @@ fn a_busy_guest_is_left_running_by_every_save_and_sleeps_when_it_is_done() {
         count(world, name).await.expect("it has moved with all that it had");
     });
 }
+
+#[test]
+fn a_restore_that_has_begun_lets_its_guest_acknowledge_nothing_more() {
+    scenario(hosts(1), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let made = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        let id = made.checkpoint.expect("a checkpoint has an id");
+        world.call(Ask::Request(Work::Disk).of(name)).await.expect("all is well");
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let (held, _busy) = (world.break_bucket(held), world.trouble(Trouble::Guest));
+        let call_after = async |ms, ask: Ask| {
+            world.pass_ms(ms).await;
+            world.call(ask.of(name)).await
+        };
+        // The flush is held up, and the restore cuts the checkpoint's wait for the guest short.
+        let (_, (), _, restored) = futures::join!(
+            call_after(0, Ask::Flush),
+            async {
+                world.pass_ms(100).await;
+                world.guests()[0].keep_busy(seconds(2));
+            },
+            call_after(200, Ask::Checkpoint),
+            call_after(400, Ask::Restore(id.clone())),
+        );
+        assert_eq!(code(&restored), Some(Code::Interrupted));
+        assert!(count(world, name).await.is_err(), "the restore would undo this answer");
+        drop(held);
+        assert_eq!(count(world, name).await.map(|reply| reply.epoch), Ok(Epoch(2)));
+    });
+}
+
+#[test]
+fn a_host_that_stops_waiting_for_a_guest_still_waits_for_a_slow_bucket() {
+    scenario(hosts(1), async |world| {
+        populate(world, "m", 1, 0).await;
+        let (owner, guest) = (world.hosts().remove(0), world.guests().remove(0));
+        guest.hang();
+        world.pass_ms(10).await;
+        let node = owner.node().expect("it is up");
+        let leaving = owner.process.run(async move { node.shut_down().await });
+        let (outcome, ()) = futures::join!(leaving, async {
+            world.pass_ms(60_000).await;
+            guest.excuse_its_end();
+            let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+            let _held = world.break_bucket(held);
+            owner.node().expect("it is up").stop_waiting_for_guests();
+            world.pass_ms(20_000).await;
+        });
+        let complaint = outcome.expect("it is up").expect_err("memory was lost").to_string();
+        assert!(complaint.contains("their disks are saved"), "{complaint}");
+    });
+}

@@ -42,7 +42,7 @@ pub async fn leave(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
     let never_paused = local.machines.summary().running as usize;
     if has_stopped_waiting {
         // Guests die with their host. One that is killed here first keeps what it wrote to disk.
-        command_each(local, &awake(local), Command::Kill, local.env.now() + LEAVE_STEP_FOR).await;
+        command_each(local, &awake(local), Command::Kill, local.env.now() + SAVE_FOR).await;
     }
     await_transfers(local).await;
     let outcome = match awake(local).len() {

@@ -146,12 +146,13 @@ impl Reconciler {
         })
     }
 
-    /// Takes the next lookup whose row has not changed while it waited. Many hosts often doubt the
+    /// Takes the next lookup whose row has not been replaced while it waited. Many hosts often doubt the
     /// same row, and the first to publish it spares the others their lookups.
     fn pop(&self) -> Option<Lookup> {
         loop {
             let (lookup, stamp) = self.queue.lock().waiting.pop_front()?;
-            if self.stamp(&lookup) == stamp {
+            // A row that has vanished meanwhile needs its lookup all the more.
+            if self.stamp(&lookup).is_none_or(|now| Some(now) == stamp) {
                 return Some(lookup);
             }
             self.queue.lock().open.remove(&lookup);

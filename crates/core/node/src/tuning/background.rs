@@ -27,7 +27,7 @@ pub const DRAIN_AT_ONCE: usize = 64;
 pub const HAND_OVER_FOR: Duration = Duration::from_secs(30);
 /// How long it then waits for the bucket. For a guest that has not paused it waits without limit.
 pub const SAVE_FOR: Duration = Duration::from_secs(45);
-/// How long it waits for machines in transit, and for the disks of guests that it kills.
+/// How long it waits for machines in transit.
 pub const LEAVE_STEP_FOR: Duration = Duration::from_secs(5);
 /// How long it tries to end its lease.
 pub const RESIGN_FOR: Duration = Duration::from_secs(3);

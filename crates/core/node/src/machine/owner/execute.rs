@@ -80,9 +80,12 @@ impl Owner<'_> {
         self.validate(command, envelope)?;
         if let Command::Restore { id } = command {
             // The guest is about to be killed, so earlier commands on checkpoints must be done.
-            let _ = self
-                .unless_preempted(Priority::Restore, self.log_writer.commit(Edit::None))
-                .await?;
+            // A restore that has preempted other work found none under way. It can no longer be
+            // refused as late, so it must not leave the guest answering while it waits.
+            if !envelope.has_begun() {
+                let earlier_commits = self.log_writer.commit(Edit::None);
+                let _ = self.unless_preempted(Priority::Restore, earlier_commits).await?;
+            }
             log_writer::checkpoint(machine_of(&self.record()), id).map_err(RouteError::Failed)?;
         }
         self.begin(envelope)
