@@ -1,9 +1,9 @@
 //! Tests of real fleets. This crate depends on none of the host's crates: it knows the public
 //! interface and nothing else, so what it checks is what a user can rely on.
 //!
-//! The `generator` sends requests, the `nemesis` injects faults, a [`history`] records both, and the
-//! [`checker`] judges what came back. [`bench`](mod@bench), [`soak`] and [`trial`] are the three commands that
-//! put them together.
+//! The `generator` sends requests, the `nemesis` injects faults, a [`history`] records both, and
+//! the [`checker`] judges what came back. [`bench`](mod@bench), [`soak`] and [`trial`] are the
+//! three commands that put them together.
 
 pub mod bench;
 pub mod checker;
@@ -20,7 +20,8 @@ use anyhow::ensure;
 /// The flag that says which build of Roost to test.
 #[derive(Clone, Debug, clap::Args)]
 struct Binary {
-    /// The `roost` binary to run fleets of, which may be an older build [default: the one beside this program]
+    /// The `roost` binary to run fleets of, which may be an older build [default: the one beside
+    /// this program]
     #[arg(long, env = "ROOST_BINARY")]
     binary: Option<PathBuf>,
 }

@@ -1,4 +1,5 @@
-//! `roost-test bench`, at a size that any computer can hold. Nothing here depends on how fast it is.
+//! `roost-test bench`, at a size that any computer can hold. Nothing here depends on how fast it
+//! is.
 
 #![allow(clippy::unwrap_used, reason = "a test")]
 

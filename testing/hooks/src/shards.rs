@@ -24,7 +24,8 @@ use roost_store::{
 /// Has the first server to itself, so that a renewal never queues behind an upload.
 const LEASES: &str = "leases/";
 
-/// The most calls that one host has in flight to a server, and what is left of that when it is slow.
+/// The most calls that one host has in flight to a server, and what is left of that when it is
+/// slow.
 const WIDEST: u32 = 32;
 const NARROWEST: u32 = 2;
 const SLOW: Duration = Duration::from_millis(800);

@@ -85,8 +85,8 @@ pub enum BirthOutcome {
 impl Fence {
     /// Writes the intent record that must exist before a birth is attempted.
     ///
-    /// This fails if an earlier birth landed there and its log has been lost. Otherwise a new machine
-    /// would begin again at the lost one's epoch, and so be open to the lost one's tokens.
+    /// This fails if an earlier birth landed there and its log has been lost. Otherwise a new
+    /// machine would begin again at the lost one's epoch, and so be open to the lost one's tokens.
     pub async fn write_intent(&self, intent: &Intent, class: Class) -> Result<(), FenceError> {
         match self.bucket.put(&intent.key(), Vec::new(), Condition::Absent, class).await {
             Err(StoreError::Refused) => self.check_birth(intent, class).await,

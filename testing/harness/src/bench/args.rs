@@ -25,7 +25,8 @@ pub struct Args {
     #[arg(long, env = "ROOST_JSON")]
     pub(super) json: bool,
 
-    /// Hosts to start; with --addresses, the size of that fleet [default: 8, or the number of addresses]
+    /// Hosts to start; with --addresses, the size of that fleet [default: 8, or the number of
+    /// addresses]
     #[arg(long, env = "ROOST_HOSTS", help_heading = OWN, value_parser = clap::value_parser!(u16).range(1..))]
     pub(super) hosts: Option<u16>,
     #[command(flatten)]
@@ -67,7 +68,8 @@ pub struct Args {
     /// Leave the machines there afterwards
     #[arg(long, env = "ROOST_KEEP_MACHINES", help_heading = GIVEN)]
     pub(super) keep_machines: bool,
-    /// Hosts that someone else kills during the run: their machines are reported apart, and may go back
+    /// Hosts that someone else kills during the run: their machines are reported apart, and may go
+    /// back
     #[arg(long, env = "ROOST_KILLED", help_heading = GIVEN, value_delimiter = ',')]
     pub(super) killed: Vec<String>,
 
@@ -92,7 +94,8 @@ pub struct Args {
     /// The share of it that moves from wake to wake
     #[arg(long, env = "ROOST_MOVING_SHARE", default_value_t = 0.05, help_heading = LOAD)]
     moving_share: f64,
-    /// Move to random places, not neighbouring ones; all memory then holds data, unless --fill-mib says less
+    /// Move to random places, not neighbouring ones; all memory then holds data, unless --fill-mib
+    /// says less
     #[arg(long, env = "ROOST_MOVE_RANDOMLY", help_heading = LOAD)]
     move_randomly: bool,
     /// The share of machines with a volume
@@ -114,7 +117,8 @@ pub struct Args {
     #[arg(long, env = "ROOST_SPIN_US", default_value_t = 150, help_heading = LOAD)]
     spin_us: u16,
 
-    /// Restart every host with an empty cache before the load, so that each machine's first wake is cold
+    /// Restart every host with an empty cache before the load, so that each machine's first wake is
+    /// cold
     #[arg(long, env = "ROOST_COLD", help_heading = EVENTS, conflicts_with = "addresses")]
     pub(super) cold: bool,
     /// Delete every running host's cache directory this often
@@ -130,10 +134,12 @@ pub struct Args {
     #[arg(long, env = "ROOST_DEATH", help_heading = EVENTS, default_value = "family")]
     pub(super) death: Death,
 
-    /// Be generator I of N, from 0, with that part of the machines and the rate. All N start together
+    /// Be generator I of N, from 0, with that part of the machines and the rate. All N start
+    /// together
     #[arg(long, env = "ROOST_SHARD", value_name = "I/N", help_heading = SHARDS, value_parser = shard, requires_all = ["addresses", "name_prefix"])]
     pub(super) shard: Option<Shard>,
-    /// What machines' names start with: the same for all shards, and new for each run [default: random]
+    /// What machines' names start with: the same for all shards, and new for each run [default:
+    /// random]
     #[arg(long, env = "ROOST_NAME_PREFIX", help_heading = SHARDS)]
     pub(super) name_prefix: Option<String>,
     /// Begin the warm-up no sooner than this Unix time
@@ -142,7 +148,8 @@ pub struct Args {
     /// The most machines that this generator creates at once. It fills an eighth as many
     #[arg(long, env = "ROOST_AT_ONCE", default_value_t = 1024, help_heading = SHARDS)]
     at_once: usize,
-    /// Write each second's waits to this file as the run goes, and no report. SIGUSR1 ends the load early
+    /// Write each second's waits to this file as the run goes, and no report. SIGUSR1 ends the load
+    /// early
     #[arg(long, env = "ROOST_TIMELINE", help_heading = SHARDS, requires = "addresses", conflicts_with_all = ["save", "merge", "json", "killed"])]
     pub(super) timeline: Option<PathBuf>,
     /// Write the run's record to this file
@@ -176,7 +183,8 @@ pub(super) enum Death {
     Crash,
     /// kill -9 of the host and all its children; its computer still refuses connections
     Family,
-    /// SIGSTOP for good: as with a lost computer, what peers send it is neither answered nor refused
+    /// SIGSTOP for good: as with a lost computer, what peers send it is neither answered nor
+    /// refused
     Silence,
 }
 

@@ -21,7 +21,8 @@ pub(super) struct Bucket {
 }
 
 impl Bucket {
-    /// Writes, reads and deletes objects of one page. Gives the reads' and the writes' microseconds.
+    /// Writes, reads and deletes objects of one page. Gives the reads' and the writes'
+    /// microseconds.
     pub async fn measure(&self) -> anyhow::Result<(Vec<u32>, Vec<u32>)> {
         let folder = format!("/roost/bench-{:016x}", rand::random::<u64>());
         let writes = self.time(Method::PUT, &folder, page_bytes(1, 0).into()).await?;

@@ -234,7 +234,8 @@ fn ready_marker(args: &Args, shard: usize) -> String {
     format!("{}-ready-{shard}", args.name_prefix.as_deref().unwrap_or_default())
 }
 
-/// Generators have nothing in common but the fleet, so each says that it is ready by making a volume.
+/// Generators have nothing in common but the fleet, so each says that it is ready by making a
+/// volume.
 async fn meet_other_shards(args: &Args, shard: Shard, target: &Target) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {

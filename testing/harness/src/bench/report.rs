@@ -273,7 +273,8 @@ impl Requests {
 impl Answers {
     fn new(record: &Record) -> Self {
         let mut verdict = record.verdict.clone();
-        // Generators that are merged have no clock in common, so each fault counts for the whole run.
+        // Generators that are merged have no clock in common, so each fault counts for the whole
+        // run.
         let throughout = |kind, hosts| Fault {
             start_us: 0,
             end_us: u64::MAX,
@@ -345,7 +346,8 @@ impl Spending {
         let per_wake = |amount: f64| per_s(amount) / wakes_per_s;
         let per_host_s = |amount: f64| per_s(amount) / hosts as f64;
         let counter = |name: &str, labels: &[&str]| {
-            // A counter that never rose may be absent; hosts that were not read are taken to be like the rest.
+            // A counter that never rose may be absent; hosts that were not read are taken to be
+            // like the rest.
             let sum = costs.counters.sum(name, &labels.join(",")).unwrap_or(0.0);
             (costs.hosts_read > 0).then(|| sum * hosts as f64 / costs.hosts_read as f64)
         };

@@ -110,7 +110,8 @@ impl Target {
         self.settle(machines).await
     }
 
-    /// Waits until every host sees all the others, the replicas agree, and `machines` have living owners.
+    /// Waits until every host sees all the others, the replicas agree, and `machines` have living
+    /// owners.
     pub async fn settle(&self, machines: &[String]) -> anyhow::Result<()> {
         let started = Instant::now();
         while self.is_settled(machines).await != Some(true) {

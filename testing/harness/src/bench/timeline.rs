@@ -20,7 +20,8 @@ use crate::generator::open_loop::{CancellationToken, Load, Progress, Timeline};
 
 const EVERY: Duration = Duration::from_secs(1);
 
-/// Fails if an answer was wrong. Whether a machine had reason to go back is for the reader to judge.
+/// Fails if an answer was wrong. Whether a machine had reason to go back is for the reader to
+/// judge.
 pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
     let (load, target) = (workload(args)?, Target::given(args).await?);
     let progress = Arc::new(Progress::default());
@@ -84,8 +85,8 @@ impl Writer {
         }
     }
 
-    /// The verdicts are running totals. Machines that went back are counted by the host that they had.
-    /// The last line says whether every volume has been read back.
+    /// The verdicts are running totals. Machines that went back are counted by the host that they
+    /// had. The last line says whether every volume has been read back.
     fn write(&self, read_back: bool) -> std::io::Result<()> {
         let found = self.generator.verdict();
         let mut went_back = BTreeMap::<_, u64>::new();

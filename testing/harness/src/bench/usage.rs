@@ -60,7 +60,8 @@ impl Processes {
     }
 }
 
-/// The CPU time that the whole computer has spent other than idle, time stolen by a hypervisor included.
+/// The CPU time that the whole computer has spent other than idle, time stolen by a hypervisor
+/// included.
 pub(super) fn computer_cpu_s() -> Option<f64> {
     let stat = fs::read_to_string("/proc/stat").ok()?;
     let fields: Vec<_> = stat.lines().next()?.split_whitespace().collect();

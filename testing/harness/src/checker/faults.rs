@@ -38,7 +38,8 @@ impl<'r> Faults<'r> {
     }
 
     /// Whether a guest of `machine` can have crashed or been fenced between two times. It had been
-    /// awake since `woke_us` on `host`, which is none if it may have run on hosts that no client saw.
+    /// awake since `woke_us` on `host`, which is none if it may have run on hosts that no client
+    /// saw.
     pub fn may_lose(
         &self,
         machine: &str,
@@ -69,8 +70,9 @@ impl<'r> Faults<'r> {
             })
     }
 
-    /// Whether a stream that entered at `via` may stay open in silence. A stopped host ends nothing,
-    /// a stopped guest says nothing, and an answer waits at its owner while the bucket is away or slow.
+    /// Whether a stream that entered at `via` may stay open in silence. A stopped host ends
+    /// nothing, a stopped guest says nothing, and an answer waits at its owner while the bucket is
+    /// away or slow.
     pub fn may_hold_stream(&self, machine: &str, via: &str, from_us: u64, to_us: u64) -> bool {
         self.during(from_us, to_us).any(|fault| match fault.kind {
             FaultKind::Pause => fault.hits(via),

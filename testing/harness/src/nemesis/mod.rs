@@ -1,4 +1,5 @@
-//! The nemesis: the faults that a trial injects. Each records itself, and is undone before it returns.
+//! The nemesis: the faults that a trial injects. Each records itself, and is undone before it
+//! returns.
 
 mod caches;
 mod family;

@@ -94,7 +94,8 @@ impl Rig {
         })
     }
 
-    /// The nearest host whose cache can be filled up. The others' can be deleted, directory and all.
+    /// The nearest host whose cache can be filled up. The others' can be deleted, directory and
+    /// all.
     pub fn fillable(host: usize) -> usize {
         host & !1
     }

@@ -1,5 +1,5 @@
-//! `roost-test soak`: machines come and go under load for a long time, while everything that could grow
-//! is watched.
+//! `roost-test soak`: machines come and go under load for a long time, while everything that could
+//! grow is watched.
 
 mod plot;
 

@@ -161,7 +161,8 @@ fn each_planted_bug_is_caught_once() {
             (vec![promise], 1),
             "bug {nth}:\n{online}"
         );
-        // A wrong epoch or counter sorts this answer among earlier ones, and it disagrees with those too.
+        // A wrong epoch or counter sorts this answer among earlier ones, and it disagrees with
+        // those too.
         assert!(whole.broken().contains(&promise), "bug {nth}:\n{whole}");
     }
 }

@@ -7,7 +7,8 @@ const A: Witnesses = 1;
 const B: Witnesses = 2;
 const C: Witnesses = 4;
 
-/// The ride-out is over two terms, so a witness can end a second version within the first's ride-out.
+/// The ride-out is over two terms, so a witness can end a second version within the first's
+/// ride-out.
 const PLAIN: World = World {
     term: 2,
     ride_out: 5,

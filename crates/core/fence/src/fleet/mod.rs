@@ -176,8 +176,8 @@ impl Fence {
 
     /// Replaces the fleet's keys, whatever they were, unless a host is renewing its lease.
     ///
-    /// A silent host may only be frozen, so its lease is revoked. It then needs a new one, for which
-    /// the record refuses it.
+    /// A silent host may only be frozen, so its lease is revoked. It then needs a new one, for
+    /// which the record refuses it.
     pub async fn set_fleet_keys(
         &self,
         fingerprints: impl Fn(&str) -> Vec<String>,

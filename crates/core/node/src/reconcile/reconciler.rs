@@ -146,8 +146,8 @@ impl Reconciler {
         })
     }
 
-    /// Takes the next lookup whose row has not been replaced while it waited. Many hosts often doubt the
-    /// same row, and the first to publish it spares the others their lookups.
+    /// Takes the next lookup whose row has not been replaced while it waited. Many hosts often
+    /// doubt the same row, and the first to publish it spares the others their lookups.
     fn pop(&self) -> Option<Lookup> {
         loop {
             let (lookup, stamp) = self.queue.lock().waiting.pop_front()?;

@@ -113,10 +113,10 @@ async fn a_host_that_is_starting_refuses_a_stranger_with_401_unless_the_machine_
     let lab = Lab::start(1).await;
     lab.client(0).make("vole").await;
     lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("open") }).await.unwrap();
-    lab.terminate(0, PATIENCE).await.unwrap();
+    lab.terminate(0, TEST_TIMEOUT).await.unwrap();
     lab.tap.set(Mode::Away);
     lab.spawn(0).unwrap();
-    let stranger = Client::new(lab.client(0).addr()).with_timeout(PATIENCE);
+    let stranger = Client::new(lab.client(0).addr()).with_timeout(TEST_TIMEOUT);
     until("it listens", async || stranger.metrics().await.is_ok()).await;
     assert_eq!(refusal(stranger.status("vole").await), 401);
 

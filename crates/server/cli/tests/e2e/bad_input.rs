@@ -157,7 +157,8 @@ async fn junk_on_the_peer_port_is_dropped_and_counted() {
             let mut tcp = TcpStream::connect(address).await.unwrap();
             // The host may hang up at any point.
             let _ = (tcp.write_all(&junk).await, tcp.shutdown().await);
-            let _ = tokio::time::timeout(PATIENCE, tcp.read_to_end(&mut Vec::new())).await.unwrap();
+            let _ =
+                tokio::time::timeout(TEST_TIMEOUT, tcp.read_to_end(&mut Vec::new())).await.unwrap();
         }
     }
     for client in lab.clients() {

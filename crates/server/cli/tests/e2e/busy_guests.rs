@@ -1,6 +1,7 @@
 //! Guests that are slow to pause, that crash in the middle of a call, or that are saved too often.
 //!
-//! A guest that has been stopped with SIGSTOP stands for a busy one: its host cannot tell them apart.
+//! A guest that has been stopped with SIGSTOP stands for a busy one: its host cannot tell them
+//! apart.
 
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ async fn make_busy(client: &Client, name: &str) -> u32 {
 #[tokio::test]
 async fn a_busy_guest_keeps_its_state_through_every_kind_of_save() {
     let lab = Lab::start(2).await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     let idle = NewMachine { idle_timeout_ms: Some(1000), ..NewMachine::named("idle") };
     client.create(&idle).await.unwrap();
     let mut guests = Vec::new();
@@ -84,7 +85,7 @@ async fn a_further_signal_ends_the_wait_for_a_busy_guest_once_the_host_has_logge
     processes::signal(lab.pid(0).unwrap(), Signal::INT);
     until("it says what it waits for", async || log().contains("waiting for guests")).await;
     assert!(processes::exists(guest), "the guest was killed");
-    assert_eq!(lab.terminate(0, PATIENCE).await.unwrap().code(), Some(1));
+    assert_eq!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().code(), Some(1));
     assert!(log().contains("their disks are saved"));
 }
 

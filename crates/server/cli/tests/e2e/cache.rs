@@ -80,7 +80,7 @@ async fn a_host_starts_on_a_corrupted_cache() {
     let client = lab.client(0);
     client.make("vole").await;
     client.mark("vole", 1).await;
-    assert!(lab.terminate(0, PATIENCE).await.unwrap().success());
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
     harm_files(&lab, corrupt);
 
     lab.restart(0).await.unwrap();
@@ -93,7 +93,7 @@ async fn a_host_starts_though_a_file_has_taken_its_caches_place() {
     let client = lab.client(0);
     client.make("vole").await;
     client.mark("vole", 1).await;
-    assert!(lab.terminate(0, PATIENCE).await.unwrap().success());
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
     fs::remove_dir_all(lab.cache_dir(0)).unwrap();
     fs::write(lab.cache_dir(0), "not Roost's").unwrap();
 
@@ -148,7 +148,7 @@ async fn a_host_keeps_no_file_outside_its_cache() {
 #[tokio::test]
 async fn a_host_leaves_alone_the_files_that_it_did_not_make() {
     let lab = Lab::start(1).await;
-    assert!(lab.terminate(0, PATIENCE).await.unwrap().success());
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
     lab.wipe_cache(0).unwrap();
     let dir = lab.cache_dir(0);
     fs::create_dir_all(dir.join("chunks")).unwrap();

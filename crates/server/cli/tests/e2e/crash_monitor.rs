@@ -64,6 +64,6 @@ async fn a_frozen_host_is_not_dead_and_its_next_run_has_a_crash_monitor_too() {
     lab.signal(0, Signal::CONT);
     let second = crash_monitor_of(&lab, 0, Some(first)).await;
     assert!(!processes::exists(first));
-    lab.terminate(0, PATIENCE).await.unwrap();
+    lab.terminate(0, TEST_TIMEOUT).await.unwrap();
     assert!(!processes::exists(second), "a host that leaves in good order takes it along");
 }

@@ -44,7 +44,7 @@ impl Dev {
     async fn read_until(&mut self, text: &str) -> Vec<String> {
         let mut lines: Vec<String> = Vec::new();
         while !lines.last().is_some_and(|line| line.contains(text)) {
-            let line = timeout(PATIENCE, self.output.next_line()).await.unwrap().unwrap();
+            let line = timeout(TEST_TIMEOUT, self.output.next_line()).await.unwrap().unwrap();
             lines.push(line.unwrap_or_else(|| panic!("it ended after {lines:?}")));
         }
         lines
@@ -67,7 +67,7 @@ impl Dev {
         let pid = self.process.id().unwrap();
         let children = processes::children(pid);
         kill_process_group(Pid::from_raw(pid as i32).unwrap(), Signal::INT).unwrap();
-        assert!(timeout(PATIENCE, self.process.wait()).await.unwrap().unwrap().success());
+        assert!(timeout(TEST_TIMEOUT, self.process.wait()).await.unwrap().unwrap().success());
         assert!(!children.is_empty() && !children.into_iter().any(processes::exists));
     }
 }
@@ -161,7 +161,7 @@ async fn it_fails_if_a_host_does_not_get_to_save_its_machines() {
     processes::signal(frozen, Signal::KILL);
 
     dev.read_until("Putting the machines to sleep").await;
-    let output = timeout(PATIENCE, dev.process.wait_with_output()).await.unwrap().unwrap();
+    let output = timeout(TEST_TIMEOUT, dev.process.wait_with_output()).await.unwrap().unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8(output.stderr).unwrap().contains("host-1 ended badly"));
 }

@@ -17,7 +17,7 @@ async fn examine(lab: &Lab, flags: &str) -> (bool, String) {
         ("AWS_ACCESS_KEY_ID", &spec.access_key_id),
         ("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key),
     ]);
-    let output = tokio::time::timeout(PATIENCE, command.output()).await.unwrap().unwrap();
+    let output = tokio::time::timeout(TEST_TIMEOUT, command.output()).await.unwrap().unwrap();
     let report = String::from_utf8(output.stdout).unwrap();
     for secret in [&spec.token, &spec.cluster_key, &spec.secret_access_key] {
         assert!(!report.contains(secret));

@@ -54,7 +54,7 @@ fn writes(lab: &Lab) -> Vec<String> {
 
 async fn stop_every_host(lab: &Lab) {
     for host in lab.running() {
-        assert!(lab.terminate(host, PATIENCE).await.unwrap().success());
+        assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
     }
     lab.tap.take_calls("");
 }
@@ -140,7 +140,7 @@ async fn a_lost_key_is_replaced_once_every_host_has_stopped_and_no_machine_is_lo
     until("the old leases have been ended", async || held_leases(&lab).await == 1).await;
     let leases = lab.objects("leases/").await.len();
     lab.signal(1, Signal::CONT);
-    assert_eq!(lab.wait_exit(1, PATIENCE).await.unwrap().code(), Some(1));
+    assert_eq!(lab.wait_exit(1, TEST_TIMEOUT).await.unwrap().code(), Some(1));
     assert!(lab.log_tail(1, 1).contains("cluster key"));
     assert!(lab.objects("leases/").await.len() <= leases, "it took another lease");
 }
@@ -186,7 +186,7 @@ async fn a_host_that_was_only_frozen_while_the_key_was_replaced_exits() {
     lab.signal(0, Signal::STOP);
     succeeds(&mut tool(&lab, "fleet set-key", NEW_KEY)).await;
     lab.signal(0, Signal::CONT);
-    assert_eq!(lab.wait_exit(0, PATIENCE).await.unwrap().code(), Some(1));
+    assert_eq!(lab.wait_exit(0, TEST_TIMEOUT).await.unwrap().code(), Some(1));
     assert!(lab.log_tail(0, 1).contains("cluster key"));
 }
 

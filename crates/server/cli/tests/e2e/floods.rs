@@ -153,7 +153,7 @@ async fn squat(lab: &Lab, client: &Client, address: SocketAddr, opening: &[u8]) 
             stream.write_all(opening).await.unwrap();
             if !opening.is_empty() {
                 let heard =
-                    tokio::time::timeout(PATIENCE, stream.read(&mut [0; 512])).await.is_ok();
+                    tokio::time::timeout(TEST_TIMEOUT, stream.read(&mut [0; 512])).await.is_ok();
                 assert!(heard, "connection {} was never accepted", squatters.len());
             }
             squatters.push(stream);

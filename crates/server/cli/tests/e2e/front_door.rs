@@ -34,7 +34,7 @@ async fn write(lab: &Lab, host: usize, text: &str) -> TcpStream {
 /// All that the host sends before it hangs up.
 async fn read(mut stream: TcpStream) -> String {
     let mut bytes = Vec::new();
-    let _ = timeout(PATIENCE, stream.read_to_end(&mut bytes)).await.unwrap();
+    let _ = timeout(TEST_TIMEOUT, stream.read_to_end(&mut bytes)).await.unwrap();
     String::from_utf8_lossy(&bytes).into_owned()
 }
 

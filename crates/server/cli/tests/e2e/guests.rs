@@ -188,7 +188,7 @@ async fn a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_
     lab.client(0).make("vole").await;
     let (before, _) = lab.client(0).count("vole").await.unwrap();
     processes::freeze(before.pid).await;
-    let count = async |host: Client| refusal(host.with_timeout(PATIENCE).count("vole").await);
+    let count = async |host: Client| refusal(host.with_timeout(TEST_TIMEOUT).count("vole").await);
     for status in futures::future::join_all(lab.clients().into_iter().map(count)).await {
         assert!(matches!(status, 502 | 503));
     }
@@ -199,7 +199,8 @@ async fn a_request_that_a_stalled_guest_has_not_read_by_its_deadline_is_refused_
     }
 }
 
-/// A wake takes a spare and has another made, so the blow finds processes at every stage of their making.
+/// A wake takes a spare and has another made, so the blow finds processes at every stage of their
+/// making.
 #[tokio::test]
 async fn children_that_are_killed_in_the_middle_of_a_wake_cost_no_saved_state() {
     let lab = Lab::start(1).await;

@@ -57,7 +57,7 @@ fn respawn_with(lab: &Lab, chain: &str, key: &str) {
 /// Restarts the first host so that it serves HTTPS.
 pub async fn secure(lab: &Lab) -> Issued {
     let issued = Issued::new(lab, "first.pem");
-    lab.terminate(0, PATIENCE).await.unwrap();
+    lab.terminate(0, TEST_TIMEOUT).await.unwrap();
     respawn_with(lab, &issued.chain, &issued.key);
     let client = issued.client(lab);
     until("it serves HTTPS", async || client.is_healthy().await).await;
@@ -106,7 +106,7 @@ async fn https_carries_http1_http2_and_websockets_and_nothing_in_the_clear() {
     socket.send(Message::text("hello")).await.unwrap();
     assert_eq!(socket.next().await.unwrap().unwrap(), Message::text("hello"));
 
-    let hung_up = tokio::time::timeout(PATIENCE, silent.read(&mut [0; 64])).await;
+    let hung_up = tokio::time::timeout(TEST_TIMEOUT, silent.read(&mut [0; 64])).await;
     assert_eq!(hung_up.expect("a handshake that never begins is cut off").unwrap(), 0);
 }
 
@@ -133,7 +133,7 @@ async fn a_new_certificate_is_served_without_a_restart_and_half_of_one_never() {
 async fn a_host_does_not_start_with_a_key_that_is_not_its_certificates() {
     let lab = Lab::start(1).await;
     respawn_with(&lab, &Issued::new(&lab, "one.pem").chain, &Issued::new(&lab, "other.pem").key);
-    assert_eq!(lab.wait_exit(0, PATIENCE).await.unwrap().code(), Some(1));
+    assert_eq!(lab.wait_exit(0, TEST_TIMEOUT).await.unwrap().code(), Some(1));
     assert!(lab.log_tail(0, 1).contains("is not the key of"), "{}", lab.log_tail(0, 5));
 }
 

@@ -77,7 +77,7 @@ async fn sigterm_hands_machines_over_with_their_memory() {
     let owner = lab.owner("vole-0").await;
     let guest = lab.client(owner).status("vole-0").await.unwrap().0.pid;
 
-    assert!(lab.terminate(owner, PATIENCE).await.unwrap().success());
+    assert!(lab.terminate(owner, TEST_TIMEOUT).await.unwrap().success());
     assert!(!processes::exists(guest));
     lab.wipe_cache(owner).unwrap();
     check_all(&lab.besides(owner), 20).await;
@@ -88,7 +88,7 @@ async fn sigterm_hands_machines_over_with_their_memory() {
 async fn a_whole_fleet_stopped_at_once_keeps_every_machines_memory() {
     let lab = Lab::start(3).await;
     populate(&lab, 20).await;
-    for status in join_all((0..3).map(|host| lab.terminate(host, PATIENCE))).await {
+    for status in join_all((0..3).map(|host| lab.terminate(host, TEST_TIMEOUT))).await {
         assert!(status.unwrap().success());
     }
     lab.replace_every_host().await;
@@ -131,7 +131,7 @@ async fn a_rolling_restart_under_load_loses_nothing_and_refuses_nothing() {
         lab.converged(12).await;
         for host in [0, 1, 2, 0] {
             *restarting.write().await = Some(host);
-            assert!(lab.terminate(host, PATIENCE).await.unwrap().success());
+            assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
             lab.restart(host).await.unwrap();
         }
         done.set(true);

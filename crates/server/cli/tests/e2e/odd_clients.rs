@@ -25,7 +25,7 @@ async fn write(client: &Client, text: &str) -> TcpStream {
 
 async fn read_to_end(mut stream: TcpStream) -> Vec<u8> {
     let mut bytes = Vec::new();
-    timeout(PATIENCE, stream.read_to_end(&mut bytes)).await.unwrap().unwrap();
+    timeout(TEST_TIMEOUT, stream.read_to_end(&mut bytes)).await.unwrap().unwrap();
     bytes
 }
 
@@ -36,7 +36,7 @@ async fn ask(client: &Client, text: &str) -> String {
 async fn read_head(stream: &mut TcpStream) -> String {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {
-        head.push(timeout(PATIENCE, stream.read_u8()).await.unwrap().unwrap().into());
+        head.push(timeout(TEST_TIMEOUT, stream.read_u8()).await.unwrap().unwrap().into());
     }
     head
 }
@@ -146,7 +146,7 @@ async fn an_upload_that_is_broken_off_after_a_whole_page_writes_nothing() {
             stream.shutdown().await.unwrap();
             let mut answer = Vec::new();
             // The connection may end with a reset.
-            let _ = timeout(PATIENCE, stream.read_to_end(&mut answer)).await.unwrap();
+            let _ = timeout(TEST_TIMEOUT, stream.read_to_end(&mut answer)).await.unwrap();
             assert!(!answer.starts_with(b"HTTP/1.1 2"));
             client.check("vole", Disk, 7..8, None).await;
         }

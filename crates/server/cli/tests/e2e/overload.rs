@@ -11,7 +11,8 @@ use crate::harness::*;
 
 const SLEEPERS: usize = 150;
 const CLIENTS_OF_THE_BUSY_MACHINE: usize = 32;
-/// The flood goes on until this many wakes have been refused, and as many served since the first was.
+/// The flood goes on until this many wakes have been refused, and as many served since the first
+/// was.
 const ENOUGH: usize = 200;
 const WORKING_SET: Read = Read { space: Memory, page: 16, count: 1024 };
 const MAX_RESIDENT_BYTES: f64 = 400e6;
@@ -88,7 +89,7 @@ async fn an_overloaded_host_refuses_without_effect_goes_on_waking_and_loses_noth
         let requests = join_all((0..CLIENTS_OF_THE_BUSY_MACHINE).map(hammer));
         tokio::join!(wakes, requests, ask_now_and_then).1.into_iter().sum::<u64>()
     };
-    let served = tokio::time::timeout(PATIENCE, flood).await;
+    let served = tokio::time::timeout(TEST_TIMEOUT, flood).await;
     let served = served.unwrap_or_else(|_| panic!("{refused:?} refused, {woken_since:?} woken"));
 
     assert_eq!(retried(async || client.status("busy").await).await.0.counter, served);

@@ -37,7 +37,7 @@ async fn ask(stream: &mut TcpStream, request: &str, last: &str) -> String {
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut text = String::new();
     while !text.ends_with(last) {
-        text.push(timeout(PATIENCE, stream.read_u8()).await.unwrap().unwrap().into());
+        text.push(timeout(TEST_TIMEOUT, stream.read_u8()).await.unwrap().unwrap().into());
     }
     text
 }
@@ -88,7 +88,8 @@ async fn a_host_that_keeps_pausing_keeps_serving() {
     processes::signal(pid, Signal::CONT);
 }
 
-/// The kernel knows only when a connection's latest bytes came, which would make the request look new.
+/// The kernel knows only when a connection's latest bytes came, which would make the request look
+/// new.
 #[tokio::test]
 async fn a_request_that_lay_in_the_kernel_is_refused_though_fresh_bytes_came_behind_it() {
     let lab = Lab::start(1).await;
@@ -148,7 +149,8 @@ async fn answers_that_have_begun_are_broken_off_when_their_owner_freezes_and_not
         assert_eq!(quiet, Err(ErrorKind::WouldBlock));
     }
     processes::freeze(lab.pid(owner).unwrap()).await;
-    // No closing message and no last chunk. HTTP/1.0 has neither, so only a reset can tell its client.
+    // No closing message and no last chunk. HTTP/1.0 has neither, so only a reset can tell its
+    // client.
     let expected = [Ok(vec![]), Ok(vec![]), Err(ErrorKind::ConnectionReset)];
     assert_eq!(join_all(streams.map(rest)).await, expected);
 }

@@ -34,7 +34,7 @@ async fn is_draining(client: &Client) -> bool {
 async fn play(to: SocketAddr, bytes: &[u8]) {
     let mut stream = TcpStream::connect(to).await.unwrap();
     let _ = stream.write_all(bytes).await;
-    let _ = tokio::time::timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+    let _ = tokio::time::timeout(TEST_TIMEOUT, stream.read_to_end(&mut Vec::new())).await.unwrap();
 }
 
 #[tokio::test]

@@ -44,7 +44,7 @@ async fn a_frozen_owners_commit_is_refused_and_it_answers_nothing_stale() {
     let lab = Lab::start(3).await;
     lab.client(0).make("vole").await;
     let owner = lab.owner("vole").await;
-    let (frozen, other) = (lab.client(owner).with_timeout(PATIENCE), lab.besides(owner));
+    let (frozen, other) = (lab.client(owner).with_timeout(TEST_TIMEOUT), lab.besides(owner));
     frozen.fill("vole", Disk, 0..8, 1).await;
     let old_epoch = frozen.flush("vole").await.unwrap().epoch();
     let old_guest = frozen.fill("vole", Disk, 0..8, 2).await.pid;
@@ -95,7 +95,7 @@ async fn a_frozen_owners_volume_write_is_refused_and_never_acknowledged() {
     let lab = Lab::start(3).await;
     lab.client(0).make_with_volume("vole", "data").await;
     let owner = lab.owner("vole").await;
-    let (frozen, other) = (lab.client(owner).with_timeout(PATIENCE), lab.besides(owner));
+    let (frozen, other) = (lab.client(owner).with_timeout(TEST_TIMEOUT), lab.besides(owner));
     frozen.fill("vole", Volume, 0..1, 1).await;
 
     let hold = lab.tap.hold_writes("volumes/data/", Stage::Request);
@@ -169,7 +169,8 @@ async fn a_lone_host_comes_back_under_its_old_name() {
 #[tokio::test]
 async fn a_rescued_machines_pages_are_read_beside_its_claim_and_its_wake_is_still_cold() {
     let lab = Lab::start(1).await;
-    // Several, since the rescue of those that nobody asks for may reach the first before its request.
+    // Several, since the rescue of those that nobody asks for may reach the first before its
+    // request.
     let names: Vec<_> = (1..=24).map(|mark| (format!("vole-{mark}"), mark)).collect();
     for (name, mark) in &names {
         lab.client(0).make(name).await;

@@ -83,7 +83,7 @@ async fn the_cluster_key_is_rotated_under_load_and_no_request_fails() {
         for (key, also) in [(old, new), (new, old), (new, "")] {
             for (host, door) in doors.iter().enumerate() {
                 let closed = door.write().await;
-                assert!(lab.terminate(host, PATIENCE).await.unwrap().success());
+                assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
                 lab.set_env(host, &[("ROOST_CLUSTER_KEY", key), ("ROOST_CLUSTER_KEY_ALSO", also)]);
                 lab.restart(host).await.unwrap();
                 drop(closed);

@@ -33,7 +33,7 @@ async fn while_held<F: Future>(lab: &Lab, hold: &Hold, length: Duration, action:
 async fn a_create_that_was_stuck_does_not_bring_back_a_deleted_machine() {
     let lab = Lab::start(2).await;
     send_machines_to(&lab, 0).await;
-    let [first, second] = [0, 1].map(|host| lab.client(host).with_timeout(PATIENCE));
+    let [first, second] = [0, 1].map(|host| lab.client(host).with_timeout(TEST_TIMEOUT));
     let create = post("/v1/machines").json(&sleepless("vole")).header("Idempotency-Key", "k");
     let hold = lab.tap.hold_next_write("machines/vole/", Stage::Request);
     assert_eq!(refusal(first.call(&create).await), 502);
@@ -60,7 +60,7 @@ async fn a_stray_create_brings_nothing_back_when_the_name_has_had_other_lives_me
 
 async fn delete_under_a_stray_create(later_lives: usize) {
     let lab = Lab::start(1).await;
-    let (client, mut relay) = (lab.client(0).with_timeout(PATIENCE), Relay::bind().await);
+    let (client, mut relay) = (lab.client(0).with_timeout(TEST_TIMEOUT), Relay::bind().await);
     let mut spec = HostSpec::default();
     spec.process.args = vec![format!("--peer-advertise={}", relay.front)];
     let far = lab.add_host(spec).await.unwrap();
@@ -107,7 +107,7 @@ async fn delete_under_a_stray_create(later_lives: usize) {
 #[tokio::test]
 async fn a_delete_that_was_stuck_does_not_destroy_a_volume_that_has_been_used_since() {
     let lab = Lab::start(1).await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     client.create_volume("data", 16).await.unwrap();
     let hold = lab.tap.hold_next_write("volumes/data/", Stage::Request);
     assert_eq!(refusal(client.delete_volume("data").await), 502);
@@ -127,7 +127,7 @@ async fn a_delete_that_was_stuck_does_not_destroy_a_volume_that_has_been_used_si
 #[tokio::test]
 async fn an_owner_says_nothing_of_a_machine_once_it_has_sent_its_last_entry() {
     let lab = Lab::start(1).await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     client.make("vole").await;
     let hold = lab.tap.hold_next_write("machines/vole/", Stage::Answer);
     let status = async {
@@ -143,7 +143,7 @@ async fn an_owner_says_nothing_of_a_machine_once_it_has_sent_its_last_entry() {
 #[tokio::test]
 async fn a_guest_that_is_waiting_for_a_flush_is_not_taken_for_hung() {
     let lab = Lab::start(1).await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     client.create(&NewMachine { disk_mib: Some(512), ..sleepless("vole") }).await.unwrap();
     let before = client.mark("vole", 1).await;
 
@@ -163,7 +163,7 @@ async fn a_host_that_is_told_to_stop_finishes_the_create_that_it_has_in_hand() {
     let lab = Lab::start(2).await;
     send_machines_to(&lab, 0).await;
     let hold = lab.tap.hold_writes("machines/vole/", Stage::Request);
-    let stop = while_held(&lab, &hold, Duration::from_secs(2), lab.terminate(0, PATIENCE));
+    let stop = while_held(&lab, &hold, Duration::from_secs(2), lab.terminate(0, TEST_TIMEOUT));
     let (client, vole) = (lab.client(0), sleepless("vole"));
     let (created, status) = tokio::join!(client.create(&vole), stop);
     created.unwrap();
@@ -185,7 +185,7 @@ async fn with_a_page_in_the_bucket() -> (Lab, u64) {
 #[tokio::test]
 async fn a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again() {
     let (lab, epoch) = with_a_page_in_the_bucket().await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     let hold = lab.tap.hold_reads("machines/vole/");
     assert!(matches!(refusal(client.get_pages("vole", Disk, 1000, 1).await), 502 | 503));
 
@@ -198,7 +198,7 @@ async fn a_request_whose_guest_gets_no_page_is_refused_and_can_be_sent_again() {
 #[tokio::test]
 async fn a_guest_that_is_waiting_for_a_page_is_not_taken_for_hung() {
     let (lab, epoch) = with_a_page_in_the_bucket().await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     let hold = lab.tap.hold_reads("machines/vole/");
     let suspend = while_held(&lab, &hold, LONGER_THAN_A_HANG, client.suspend("vole"));
     drop(tokio::join!(client.get_pages("vole", Disk, 1000, 1), suspend));
@@ -213,7 +213,7 @@ async fn a_move_does_not_undo_a_suspend_that_overlaps_it() {
     lab.client(0).make("vole").await;
     lab.client(0).wake("vole").await.unwrap();
     let old = lab.owner("vole").await;
-    let new = lab.besides(old).with_timeout(PATIENCE);
+    let new = lab.besides(old).with_timeout(TEST_TIMEOUT);
 
     // The birth and the release each end a generation, so this is the new host's claim.
     let hold = lab.tap.hold_writes("machines/vole/00000002-", Stage::Answer);
@@ -228,7 +228,7 @@ async fn a_move_does_not_undo_a_suspend_that_overlaps_it() {
 #[tokio::test]
 async fn a_delete_does_not_wait_for_an_upload_and_a_pack_that_lands_late_is_collected() {
     let lab = Lab::start(1).await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     client.make("vole").await;
     // These pages overflow the entry, so the commit's first write is a side pack.
     client.fill("vole", Memory, 100..6100, 1).await;
@@ -241,7 +241,7 @@ async fn a_delete_does_not_wait_for_an_upload_and_a_pack_that_lands_late_is_coll
 
     until("it has been collected", async || lab.objects("index/").await.is_empty()).await;
     assert!(hold.release().await[0].is_success());
-    until_within(PATIENCE, "only the fence entries are left", async || {
+    until_within(TEST_TIMEOUT, "only the fence entries are left", async || {
         lab.objects("machines/vole/").await.iter().all(|(_, size)| *size < 1024)
     })
     .await;
@@ -250,7 +250,7 @@ async fn a_delete_does_not_wait_for_an_upload_and_a_pack_that_lands_late_is_coll
 #[tokio::test]
 async fn a_delete_waits_for_an_entry_that_has_been_sent() {
     let lab = Lab::start(1).await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     client.make("vole").await;
     client.mark("vole", 1).await;
     // A tombstone that did not wait would aim at this entry's position, and be refused.

@@ -44,11 +44,11 @@ async fn open_echo(lab: &Lab, entry: &Client) -> WebSocketStream<TcpStream> {
 
 async fn check_echo(socket: &mut WebSocketStream<TcpStream>, message: Message) {
     socket.send(message.clone()).await.unwrap();
-    assert!(timeout(PATIENCE, socket.next()).await.unwrap().unwrap().unwrap() == message);
+    assert!(timeout(TEST_TIMEOUT, socket.next()).await.unwrap().unwrap().unwrap() == message);
 }
 
 async fn check_ends(mut socket: WebSocketStream<TcpStream>) {
-    let last = timeout(PATIENCE, socket.next()).await.unwrap();
+    let last = timeout(TEST_TIMEOUT, socket.next()).await.unwrap();
     assert!(matches!(last, None | Some(Err(_) | Ok(Message::Close(_)))), "{last:?}");
 }
 

@@ -86,7 +86,7 @@ async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_
     };
     let restart = async |host: usize, release: &[&str]| {
         let out_of_service = in_service[host].write().await;
-        assert!(lab.terminate(host, PATIENCE).await.unwrap().success());
+        assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
         lab.set_args(host, release);
         lab.restart(host).await.unwrap();
         drop(out_of_service);
@@ -162,7 +162,7 @@ async fn save_bucket(format: FleetFormat, folder: &Path) {
     client.fill("mole", Volume, 0..1, 3).await;
     client.make("shrew").await;
     client.delete("shrew").await.unwrap();
-    assert!(lab.terminate(0, PATIENCE).await.unwrap().success());
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().success());
     for (key, _) in lab.objects("").await {
         save_file(&folder.join(&key), &lab.store.get(&key, Part::Whole).await.unwrap().bytes);
     }

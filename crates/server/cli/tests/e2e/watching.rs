@@ -136,7 +136,7 @@ async fn a_host_that_leaves_a_machine_unsaved_exits_with_a_failure() {
     lab.client(0).create(&sleepless("vole")).await.unwrap();
     lab.client(0).mark("vole", 1).await;
     lab.tap.set(Mode::Away);
-    assert_eq!(lab.terminate(0, PATIENCE).await.unwrap().code(), Some(1));
+    assert_eq!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().code(), Some(1));
     assert!(fs::read_to_string(lab.log_path(0)).unwrap().contains("unsaved state of 1 machine"));
 }
 
@@ -145,7 +145,7 @@ async fn a_host_does_not_depend_on_whoever_reads_its_log() {
     let lab = Lab::start(1).await;
     let ((endpoint, url), spec, client) = (lab.bucket_location(), lab.spec(), lab.client(0));
     client.make("vole").await;
-    lab.terminate(0, PATIENCE).await.unwrap();
+    lab.terminate(0, TEST_TIMEOUT).await.unwrap();
     for reader_leaves in [false, true] {
         let words = format!(
             "host --name unread --listen {} --peer-listen 127.0.0.1:0 --cache unread \
@@ -167,6 +167,6 @@ async fn a_host_does_not_depend_on_whoever_reads_its_log() {
             retried(async || client.status("vole").await).await;
         }
         signal(host.id().unwrap(), Signal::TERM);
-        assert!(tokio::time::timeout(PATIENCE, host.wait()).await.unwrap().unwrap().success());
+        assert!(tokio::time::timeout(TEST_TIMEOUT, host.wait()).await.unwrap().unwrap().success());
     }
 }

@@ -1,5 +1,6 @@
-//! Replays each machine of a sequential client, request by request, against every state it may be in.
-//! This is where the promises about the root disk, resumed memory, restores and forks are checked.
+//! Replays each machine of a sequential client, request by request, against every state it may be
+//! in. This is where the promises about the root disk, resumed memory, restores and forks are
+//! checked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,9 +46,9 @@ pub(super) fn check(lives: &[Life<'_>], faults: &Faults<'_>, report: &mut Report
     }
 }
 
-/// The request after a suspend, or after a status of `asleep`, has to wake the machine, unless a stray
-/// one got there first. A move or a rescue leaves it asleep. But during a fault the request itself may
-/// wake it on one host and be served on the next.
+/// The request after a suspend, or after a status of `asleep`, has to wake the machine, unless a
+/// stray one got there first. A move or a rescue leaves it asleep. But during a fault the request
+/// itself may wake it on one host and be served on the next.
 fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
     let mut stray_until_us = 0;
     for pair in life.ops.windows(2) {
@@ -173,8 +174,8 @@ impl<'a, 'h> Replay<'a, 'h> {
         can_go_on
     }
 
-    /// Whether a status says that all that the guest has answered is in the bucket. No fault excuses
-    /// saying so untruly.
+    /// Whether a status says that all that the guest has answered is in the bucket. No fault
+    /// excuses saying so untruly.
     fn fell_asleep(&self, status: &Op<'_>) -> bool {
         let (machine, last) = (status.json(), self.last_answer);
         machine["state"] == "asleep"

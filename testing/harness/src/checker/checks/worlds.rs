@@ -2,7 +2,8 @@
 //!
 //! A client cannot know whether a lost request was handled, nor how far a crash took the machine
 //! back. So every possibility is kept as a [`World`] until an answer rules it out. Unlawful worlds
-//! are kept as well, each with its [`Charge`]: if only those are left, the charge names the promise.
+//! are kept as well, each with its [`Charge`]: if only those are left, the charge names the
+//! promise.
 
 use std::collections::{BTreeMap, BTreeSet};
 

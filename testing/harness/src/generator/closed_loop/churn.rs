@@ -145,7 +145,8 @@ impl<'a> Family<'a> {
     /// Reads all of a member's memory, so that a pack collected too soon is found out.
     async fn read(&mut self, member: usize) -> anyhow::Result<()> {
         let count = RUNS as u64 * RUN_PAGES;
-        // The checker counts a fork or a restore as tested only once the root disk has been read too.
+        // The checker counts a fork or a restore as tested only once the root disk has been read
+        // too.
         let read = vec![
             Read { space: Space::Memory, page: FIRST_FREE_PAGE, count },
             Read { space: Space::Disk, page: 0, count: 1 },

@@ -1,5 +1,6 @@
 //! After the healing: every machine is listed, answers and is read back, and the replicas agree.
-//! These reads only ask, until they get the expected answer or time out. The checker judges the answers.
+//! These reads only ask, until they get the expected answer or time out. The checker judges the
+//! answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

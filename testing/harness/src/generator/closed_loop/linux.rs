@@ -1,4 +1,5 @@
-//! Linux machines that answer as probes do, so that sequential clients can use them and be replayed.
+//! Linux machines that answer as probes do, so that sequential clients can use them and be
+//! replayed.
 
 use anyhow::{Context, ensure};
 use roost_client::{Method, Request};

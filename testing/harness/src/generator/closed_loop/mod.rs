@@ -43,10 +43,11 @@ const FOR_EVER: Duration = Duration::from_secs(30 * 24 * 3600);
 pub enum Mix {
     /// None: for measurements.
     LoadOnly,
-    /// Clients that PUT pages, clients that keep WebSockets open, and sequential clients that write,
-    /// suspend and flush. They leave the set of machines and their epochs as they are.
+    /// Clients that PUT pages, clients that keep WebSockets open, and sequential clients that
+    /// write, suspend and flush. They leave the set of machines and their epochs as they are.
     FixedMachines,
-    /// Also clients that race for names and use tokens; the sequential ones make every kind of call.
+    /// Also clients that race for names and use tokens; the sequential ones make every kind of
+    /// call.
     Everything,
     /// `FixedMachines`, and a sequential client of each kind whose machine runs Linux.
     Linux,

@@ -1,5 +1,5 @@
-//! These clients overwrite one span of pages in each space with `PUT`, and read it back. Two share a
-//! machine, so that a `PUT` which is delivered twice can land on top of the other's.
+//! These clients overwrite one span of pages in each space with `PUT`, and read it back. Two share
+//! a machine, so that a `PUT` which is delivered twice can land on top of the other's.
 
 use std::time::Duration;
 

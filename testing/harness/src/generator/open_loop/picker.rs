@@ -81,7 +81,8 @@ impl Picker {
         Some(machine)
     }
 
-    /// The request that `machine` was picked for is over. Gives how much longer that keeps it awake.
+    /// The request that `machine` was picked for is over. Gives how much longer that keeps it
+    /// awake.
     pub fn finished(&mut self, machine: usize, served: bool, now: Instant) -> Duration {
         let tracked = &mut self.machines[machine];
         tracked.in_flight -= 1;

@@ -31,7 +31,8 @@ struct Width {
     divisor: usize,
 }
 
-/// When the machines were created, by the wall clock so that several generators' spans can be joined.
+/// When the machines were created, by the wall clock so that several generators' spans can be
+/// joined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Creation {
     /// Before the first create or fork was sent.
@@ -77,7 +78,8 @@ impl Setup {
                 let (load, name) = (&setup.load, format!("{}-{number}", setup.load.name_prefix));
                 match parent {
                     Some(parent) => setup.fork(&parent, name).await,
-                    // A fork cannot have a volume; and among forks there is no room for whole fills.
+                    // A fork cannot have a volume; and among forks there is no room for whole
+                    // fills.
                     None => {
                         setup
                             .create(
@@ -100,8 +102,9 @@ impl Setup {
             |setup, machine| async move { setup.fill(&machine).await },
         )
         .await?;
-        // A filled machine starts in its host's cache. One fork's wake does that for all its kin there.
-        // They go in the map's random order, which spreads them over the hosts and the parents.
+        // A filled machine starts in its host's cache. One fork's wake does that for all its kin
+        // there. They go in the map's random order, which spreads them over the hosts and the
+        // parents.
         let forks = (0..load.machines).filter(|number| parent_of(*number).is_some());
         let kin = |fork: usize| (machines[fork].state.lock().owner.clone(), fork % parents.len());
         let firsts: HashMap<_, _> = forks.map(|fork| (kin(fork), machines[fork].clone())).collect();
@@ -186,7 +189,8 @@ impl Setup {
             self.send(machine, plan).await?;
         }
         self.suspend(machine).await?;
-        // Otherwise the last thing that its host saw it do would be the fill, which no wake resembles.
+        // Otherwise the last thing that its host saw it do would be the fill, which no wake
+        // resembles.
         self.cycle(machine).await
     }
 

@@ -23,7 +23,8 @@ use super::timer::Timer;
 use super::{Schedule, Shared};
 use crate::generator::Balancer;
 
-/// Each request in flight holds a socket. Past this a request waits for one, and that is part of its wait.
+/// Each request in flight holds a socket. Past this a request waits for one, and that is part of
+/// its wait.
 const MAX_IN_FLIGHT: usize = 16_384;
 
 pub(super) struct Worker {

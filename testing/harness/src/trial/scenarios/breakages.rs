@@ -151,8 +151,9 @@ async fn leases_lost(rig: &Rig) -> anyhow::Result<f64> {
     Ok(lost)
 }
 
-/// The answers that show one of the `few` taking a machine from the other side. A majority may revoke
-/// the few, and a revoked host owns nothing; in an `even` split neither side may take from the other.
+/// The answers that show one of the `few` taking a machine from the other side. A majority may
+/// revoke the few, and a revoked host owns nothing; in an `even` split neither side may take from
+/// the other.
 fn taken_by<'r>(
     few: &[String],
     even: bool,

@@ -71,7 +71,8 @@ impl Scenario {
         }
     }
 
-    /// The clients that run beside the reference load; none if the scenario brings all its own traffic.
+    /// The clients that run beside the reference load; none if the scenario brings all its own
+    /// traffic.
     fn mix(self) -> Option<Mix> {
         match self {
             Self::Stampede | Self::HalfStampede => None,

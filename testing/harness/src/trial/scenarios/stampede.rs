@@ -25,7 +25,8 @@ const BYSTANDER_WAKE_EVERY: Duration = Duration::from_millis(25);
 const IDLE_TIMEOUT_MS: u64 = 300;
 const WORKING_SET: Read = Read { space: Space::Memory, page: 16, count: 256 };
 const WORKING_SET_BYTES: u64 = WORKING_SET.count * PAGE_BYTES as u64;
-/// Twice what a map needs, at 64 bytes for a page's hash and place. Any more is the pages themselves.
+/// Twice what a map needs, at 64 bytes for a page's hash and place. Any more is the pages
+/// themselves.
 const MAX_MAP_BYTES: u64 = 2 * 64 * WORKING_SET.count;
 const TIMEOUT: Duration = Duration::from_secs(90);
 const BASELINE: Duration = Duration::from_secs(20);

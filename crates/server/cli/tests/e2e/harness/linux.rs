@@ -1,4 +1,5 @@
-//! Fleets with Linux machines. The image is built once for each build of `roost`, and kept as files.
+//! Fleets with Linux machines. The image is built once for each build of `roost`, and kept as
+//! files.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -77,7 +78,8 @@ impl Lab {
         command
     }
 
-    /// Creates a machine of the image `base`, which sleeps only when told unless `flags` say otherwise.
+    /// Creates a machine of the image `base`, which sleeps only when told unless `flags` say
+    /// otherwise.
     pub async fn create_linux(&self, name: &str, flags: &str) {
         let mut command = self.cli(&format!("create {name} {flags}"));
         succeeds(command.env("ROOST_IMAGE", "base").env("ROOST_IDLE_TIMEOUT_MS", "0")).await;

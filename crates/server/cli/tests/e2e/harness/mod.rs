@@ -22,7 +22,7 @@ pub use self::tap::{Hold, Mode, Stage, Tap};
 
 pub const ROOST: &str = env!("CARGO_BIN_EXE_roost");
 /// For what has no promised time. Only a failing test waits this long.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// A fleet whose calls to the bucket pass through a [`Tap`].
@@ -170,7 +170,7 @@ async fn started(spec: FleetSpec) -> Fleet {
 
 /// Waits for a condition.
 pub async fn until(what: &str, holds: impl AsyncFnMut() -> bool) {
-    until_within(PATIENCE, what, holds).await;
+    until_within(TEST_TIMEOUT, what, holds).await;
 }
 
 /// Waits for a condition that has a promised time.
@@ -188,13 +188,16 @@ pub async fn retried<T>(mut call: impl AsyncFnMut() -> Result<T, CallError>) -> 
     loop {
         match call().await {
             Ok(result) => return result,
-            Err(error) => assert!(error.is_retryable() && started.elapsed() < PATIENCE, "{error}"),
+            Err(error) => {
+                assert!(error.is_retryable() && started.elapsed() < TEST_TIMEOUT, "{error}")
+            }
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-/// Checks that an answer is one of Roost's own errors, in the documented shape, and gives its status.
+/// Checks that an answer is one of Roost's own errors, in the documented shape, and gives its
+/// status.
 #[track_caller]
 pub fn error_status(answer: &Answer) -> u16 {
     let status = answer.status.as_u16();

@@ -7,7 +7,7 @@ use std::process::{Output, Stdio};
 use rustix::process::{Pid, kill_process};
 use tokio::process::Command;
 
-use super::{PATIENCE, ROOST, Signal, until};
+use super::{ROOST, Signal, TEST_TIMEOUT, until};
 
 /// Whether a process exists at all, even as a zombie.
 pub fn exists(pid: u32) -> bool {
@@ -19,8 +19,8 @@ pub fn is_alive(pid: u32) -> bool {
     status_field(pid, "State").is_some_and(|state| !state.starts_with(['Z', 'X']))
 }
 
-/// Sends SIGSTOP and waits for it to take hold. `kill` returns at once, and each thread runs on until
-/// the kernel gets to it.
+/// Sends SIGSTOP and waits for it to take hold. `kill` returns at once, and each thread runs on
+/// until the kernel gets to it.
 pub async fn freeze(pid: u32) {
     signal(pid, Signal::STOP);
     until("every thread has stopped", async || {
@@ -78,6 +78,6 @@ pub async fn fails(command: &mut Command) -> String {
 }
 
 async fn finish(command: &mut Command) -> Output {
-    let output = tokio::time::timeout(PATIENCE, command.output()).await;
+    let output = tokio::time::timeout(TEST_TIMEOUT, command.output()).await;
     output.unwrap_or_else(|_| panic!("{command:?} did not end")).unwrap()
 }

@@ -14,8 +14,9 @@ while True: time.sleep(1)' 2>/dev/null & done | cat"#;
 const FORK_BOMB: &str = r#"(setsid perl -e '
 while (1) { defined fork or close STDOUT, select undef, undef, undef, 0.2 }' 2>/dev/null &) | cat"#;
 
-/// Fills loopback connections that nobody reads until it is killed. It stays smaller than the server,
-/// since its memory is all the kernel's. The file takes half of the memory, to shorten the test.
+/// Fills loopback connections that nobody reads until it is killed. It stays smaller than the
+/// server, since its memory is all the kernel's. The file takes half of the memory, to shorten the
+/// test.
 const UNREAD_SOCKETS: &str = r#"head -c 80M /dev/zero >/dev/shm/ballast; ulimit -n 65536
 python3 -c '
 import socket
@@ -28,7 +29,8 @@ while True:
         end.detach()'
 test $? = 137"#;
 
-/// Checks that commands run in `vole`, also after a suspend and in a fork, and that nothing crashed.
+/// Checks that commands run in `vole`, also after a suspend and in a fork, and that nothing
+/// crashed.
 async fn assert_reachable(lab: &Lab) {
     let client = lab.client(0);
     // The pipeline needs processes of its own.

@@ -102,7 +102,8 @@ async fn a_guest_reaches_only_the_internet_and_only_when_allowed_and_under_a_lea
     until("the guest is heard again", async || bytes_heard() > at_the_lapse).await;
 }
 
-/// A server in another network namespace, with several addresses, which writes what it hears to a file.
+/// A server in another network namespace, with several addresses, which writes what it hears to a
+/// file.
 async fn start_internet(heard: &std::path::Path) -> tokio::process::Child {
     let program = "import socket, sys
 server, heard = socket.create_server(('', 8000)), open(sys.argv[1], 'wb', 0)

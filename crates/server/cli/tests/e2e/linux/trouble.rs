@@ -165,7 +165,7 @@ async fn a_guest_that_panics_fills_its_disk_or_talks_nonsense_harms_only_itself(
 #[tokio::test]
 async fn a_guest_that_cannot_pause_is_refused_every_save_and_carries_on_or_is_rebooted() {
     let lab = Lab::with_linux(1).await;
-    let client = lab.client(0).with_timeout(PATIENCE);
+    let client = lab.client(0).with_timeout(TEST_TIMEOUT);
     start_counter(&lab, "vole", "").await;
     lab.sh("vole", "echo disk >file; sync; touch /dev/shm/memory").await;
     let (before, _) = ask(&client, "vole", Method::POST).await;

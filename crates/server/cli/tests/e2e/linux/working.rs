@@ -47,7 +47,7 @@ impl Talk {
     }
 
     async fn hear(&mut self) -> Option<String> {
-        tokio::time::timeout(PATIENCE, self.lines.next_line()).await.unwrap().unwrap()
+        tokio::time::timeout(TEST_TIMEOUT, self.lines.next_line()).await.unwrap().unwrap()
     }
 
     /// Its exit code and its complaint, once it has no more to say.
@@ -152,7 +152,8 @@ async fn a_shell_gets_a_terminal_if_it_is_run_on_one() {
     let is_raw = || !tcgetattr(&ours).unwrap().local_modes.contains(LocalModes::ICANON);
     until("keys go straight through", async || is_raw()).await;
     rustix::io::write(&ours, b"stty size; exit 5\r").unwrap();
-    let output = tokio::time::timeout(PATIENCE, shell.wait_with_output()).await.unwrap().unwrap();
+    let output =
+        tokio::time::timeout(TEST_TIMEOUT, shell.wait_with_output()).await.unwrap().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("31 97"), "{output:?}");
     assert_eq!((output.status.code(), is_raw()), (Some(5), false));
 }
