@@ -162,9 +162,9 @@ impl Port {
     }
 }
 
-#[async_trait]
-impl Network for Port {
-    fn send(&self, to: SocketAddr, datagram: Bytes) {
+impl Port {
+    /// Sends a datagram, which is for the receiver's liveness thread if `is_liveness`.
+    fn send_datagram(&self, to: SocketAddr, datagram: Bytes, is_liveness: bool) {
         let world = &self.world;
         let path = world.path(self.address, to);
         let is_lost = path.is_cut || path.is_deaf || world.chance.percent(path.loss_percent);
@@ -175,11 +175,31 @@ impl Network for Port {
             let (arrival, datagram) =
                 (world.executor.sleep(world.latency(&path)), datagram.clone());
             let receiver = host.clone();
-            host.process.spawn(Box::pin(async move {
+            let deliver = Box::pin(async move {
                 arrival.await;
-                receiver.node().inspect(|node| node.on_datagram(&datagram));
-            }));
+                match receiver.node() {
+                    Some(node) if is_liveness => node.on_liveness_datagram(&datagram),
+                    Some(node) => node.on_datagram(&datagram),
+                    None => {}
+                }
+            });
+            if is_liveness {
+                host.process.spawn_liveness(deliver);
+            } else {
+                host.process.spawn(deliver);
+            }
         }
+    }
+}
+
+#[async_trait]
+impl Network for Port {
+    fn send(&self, to: SocketAddr, datagram: Bytes) {
+        self.send_datagram(to, datagram, false);
+    }
+
+    fn send_liveness(&self, to: SocketAddr, datagram: Bytes) {
+        self.send_datagram(to, datagram, true);
     }
 
     async fn call(

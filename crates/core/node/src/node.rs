@@ -139,6 +139,9 @@ impl Node {
         self.host.gossip.on_datagram(datagram);
     }
 
+    /// Takes a liveness datagram from a peer. It must be called on the liveness thread.
+    pub fn on_liveness_datagram(&self, _datagram: &[u8]) {}
+
     /// Answers a call from a peer.
     pub async fn on_call(&self, service: Service, request: Bytes, deadline: Instant) -> Bytes {
         match service {

@@ -81,6 +81,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn spawn_aside(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
+    /// Runs a task that keeps the host's lease, if possible on a thread that load cannot delay.
+    fn spawn_liveness(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// Runs work that blocks or computes for long, away from the tasks.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     /// A random number, unpredictable outside the simulator.
@@ -103,6 +107,8 @@ pub struct Env {
     /// Ticks count from here, so that hosts which share a computer do not all wake together.
     first_tick: Instant,
     formats: Arc<Formats>,
+    /// Whether [`Env::spawn`] starts its tasks on the liveness thread.
+    is_liveness: bool,
 }
 
 /// A deadline passed first.
@@ -115,7 +121,8 @@ impl Env {
     pub fn new(runtime: impl Runtime) -> Self {
         let first_tick = runtime.now();
         let formats = Arc::new(Formats::up_to(FleetFormat::NEWEST));
-        Self { runtime: Arc::new(runtime), scope: CancellationToken::new(), first_tick, formats }
+        let (runtime, scope) = (Arc::new(runtime), CancellationToken::new());
+        Self { runtime, scope, first_tick, formats, is_liveness: false }
     }
 
     /// The same, for a process that neither reads nor writes any format above `max`.
@@ -131,6 +138,15 @@ impl Env {
     /// A scope within this one, whose tasks can be ended together.
     pub fn scoped(&self) -> Self {
         Self { scope: self.scope.child_token(), ..self.clone() }
+    }
+
+    /// The same scope, but its tasks run on the liveness thread, which serves no request and no
+    /// guest.
+    ///
+    /// A lease is lost if that thread waits. So its tasks must be short, must not log (a write to a
+    /// file can block), and must take no lock that another thread holds for more than a moment.
+    pub fn liveness(&self) -> Self {
+        Self { is_liveness: true, ..self.clone() }
     }
 
     /// Ends every task of this scope and of the scopes within it.
@@ -187,7 +203,8 @@ impl Env {
 
     /// Runs `task` until it is done or this scope is cancelled.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.spawn(self.within_scope(task));
+        let task = self.within_scope(task);
+        if self.is_liveness { self.runtime.spawn_liveness(task) } else { self.runtime.spawn(task) }
     }
 
     fn within_scope(

@@ -37,6 +37,10 @@ pub trait Network: Send + Sync + 'static {
     /// Sends at most [`MAX_DATAGRAM_BYTES`], which may be lost, late or repeated.
     fn send(&self, to: SocketAddr, datagram: Bytes);
 
+    /// Like [`Network::send`], but the datagram is handled on the receiver's liveness thread, and
+    /// waits for no request and no gossip at either end.
+    fn send_liveness(&self, to: SocketAddr, datagram: Bytes);
+
     /// Makes a call, which is delivered at most once, and returns by `deadline`.
     ///
     /// The receiver is handed a deadline on its own clock that is no later than this one, however

@@ -14,18 +14,25 @@ use crate::{Instant, Runtime};
 pub struct SystemRuntime {
     main: Handle,
     aside: Handle,
+    liveness: Handle,
 }
 
 impl SystemRuntime {
     /// Uses the tokio runtime that the caller is on.
     pub fn current() -> Self {
-        Self { main: Handle::current(), aside: Handle::current() }
+        Self { main: Handle::current(), aside: Handle::current(), liveness: Handle::current() }
     }
 
     /// Gives the tasks of [`Runtime::spawn_aside`] to another tokio runtime.
     #[must_use]
     pub fn with_aside(self, aside: Handle) -> Self {
         Self { aside, ..self }
+    }
+
+    /// Gives the tasks of [`Runtime::spawn_liveness`] to another tokio runtime.
+    #[must_use]
+    pub fn with_liveness(self, liveness: Handle) -> Self {
+        Self { liveness, ..self }
     }
 }
 
@@ -45,6 +52,10 @@ impl Runtime for SystemRuntime {
 
     fn spawn_aside(&self, task: BoxFuture<'static, ()>) {
         self.aside.spawn(task);
+    }
+
+    fn spawn_liveness(&self, task: BoxFuture<'static, ()>) {
+        self.liveness.spawn(task);
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {

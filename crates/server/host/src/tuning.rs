@@ -136,3 +136,8 @@ pub const SLOW_WAKE: Duration = Duration::from_secs(1);
 pub const TIMED_WRITES: usize = 5;
 /// A lease is renewed with one write, and lapses if a few writes in a row are slower than this.
 pub const SLOW_WRITE: Duration = fraction(LEASE_TERM, 3, 25);
+
+// The liveness thread.
+
+/// Its priority, where the host may raise it. This weighs as much as 28 ordinary threads.
+pub const LIVENESS_NICE: i32 = -15;

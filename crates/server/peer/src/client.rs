@@ -12,7 +12,7 @@ use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Env, Instant, Network, Service};
 use tokio_rustls::TlsConnector;
 
-use crate::datagram::{DatagramCipher, Received};
+use crate::datagram::{Channel, DatagramCipher, Received};
 use crate::frame::{Envelope, Purpose};
 use crate::peer::Peer;
 use crate::tuning::{FLEET_DIALS_PER_ROUND, MAX_CALL_BYTES, MAX_DIALS_PER_ROUND};
@@ -24,18 +24,21 @@ pub struct PeerClient {
     pub(crate) env: Env,
     tls: TlsConnector,
     udp: UdpSocket,
-    cipher: Mutex<DatagramCipher>,
+    gossip_cipher: Mutex<DatagramCipher>,
+    liveness_cipher: Mutex<DatagramCipher>,
     peers: Mutex<HashMap<SocketAddr, Arc<Peer>>>,
     datagram_bytes: Counter,
 }
 
 impl PeerClient {
     pub(crate) fn new(env: Env, keys: &Keys, udp: UdpSocket, address: SocketAddr) -> Self {
+        let cipher = |channel| DatagramCipher::new(channel, keys.datagram_secrets.clone(), address);
         Self {
             env,
             tls: keys.client_config().into(),
             udp,
-            cipher: Mutex::new(DatagramCipher::new(keys.datagram_secrets.clone(), address)),
+            gossip_cipher: cipher(Channel::Gossip).into(),
+            liveness_cipher: cipher(Channel::Liveness).into(),
             peers: Mutex::default(),
             datagram_bytes: metrics::counter!("roost_peer_datagram_sent_bytes_total"),
         }
@@ -89,9 +92,16 @@ impl PeerClient {
         self.peers.lock().entry(address).or_insert_with(new).clone()
     }
 
+    fn cipher(&self, channel: Channel) -> &Mutex<DatagramCipher> {
+        match channel {
+            Channel::Gossip => &self.gossip_cipher,
+            Channel::Liveness => &self.liveness_cipher,
+        }
+    }
+
     /// The payload of a datagram that has arrived, if it has one that is authentic and new.
-    pub(crate) fn decrypt(&self, datagram: &[u8]) -> Option<Bytes> {
-        let received = self.cipher.lock().decrypt(datagram);
+    pub(crate) fn decrypt(&self, channel: Channel, datagram: &[u8]) -> Option<Bytes> {
+        let received = self.cipher(channel).lock().decrypt(datagram);
         match received {
             Received::Payload(payload) => return Some(payload),
             Received::Reply(to, reply) => self.transmit(to, &reply),
@@ -112,7 +122,12 @@ impl PeerClient {
 #[async_trait]
 impl Network for PeerClient {
     fn send(&self, to: SocketAddr, datagram: Bytes) {
-        let encrypted = self.cipher.lock().encrypt(to, datagram);
+        let encrypted = self.gossip_cipher.lock().encrypt(to, datagram);
+        self.transmit(to, &encrypted);
+    }
+
+    fn send_liveness(&self, to: SocketAddr, datagram: Bytes) {
+        let encrypted = self.liveness_cipher.lock().encrypt(to, datagram);
         self.transmit(to, &encrypted);
     }
 

@@ -1,13 +1,15 @@
 //! Authenticated encryption of datagrams, with protection against replay. This module does no I/O.
 //!
 //! ```text
-//! version: 1 | sender's session: 8 | counter: 8 | encrypted (addressing, payload) | tag: 16
+//! channel: 1 | sender's session: 8 | counter: 8 | encrypted (addressing, payload) | tag: 16
 //! ```
 //!
 //! A session is a random number that a process picks when it starts. It selects the key, and the
 //! counter is the nonce. The addressing names the *receiver's* session, so a recorded datagram is
 //! refused at another host or after a restart, and within a session each counter is accepted once.
 //! A sender that names the wrong session is told the right one, and sends again.
+//!
+//! Each [`Channel`] has a cipher and a session of its own, so that they share no lock.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -18,8 +20,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::tuning::{MAX_SESSIONS, REORDER_WINDOW, RESEND_WINDOW};
 
-const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 17;
+
+/// Which thread a datagram is for. This is its first byte, and a new encoding takes new values.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Channel {
+    Gossip = 1,
+    Liveness = 2,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Addressing {
@@ -51,6 +59,7 @@ struct Peer {
 
 /// One process's end of the datagram protocol.
 pub struct DatagramCipher {
+    channel: Channel,
     secrets: Vec<[u8; 32]>,
     address: SocketAddr,
     session: [u8; 8],
@@ -62,9 +71,9 @@ pub struct DatagramCipher {
 
 impl DatagramCipher {
     /// Encrypts with the first of `secrets`, for the host that others know by `address`.
-    pub fn new(secrets: Vec<[u8; 32]>, address: SocketAddr) -> Self {
+    pub fn new(channel: Channel, secrets: Vec<[u8; 32]>, address: SocketAddr) -> Self {
         let (peers, taken) = Default::default();
-        Self { secrets, address, session: rand::random(), counter: 0, peers, taken }
+        Self { channel, secrets, address, session: rand::random(), counter: 0, peers, taken }
     }
 
     /// The datagram that carries `payload` to `to`.
@@ -93,7 +102,7 @@ impl DatagramCipher {
         }
         if self.taken.len() > MAX_SESSIONS {
             // Forgetting is safe only with a new session, which voids all that was ever sent here.
-            *self = Self::new(self.secrets.clone(), self.address);
+            *self = Self::new(self.channel, self.secrets.clone(), self.address);
         }
         if addressing.receiver_session != self.session {
             if addressing.corrects.is_some() {
@@ -121,7 +130,8 @@ impl DatagramCipher {
 
     fn encode(&mut self, addressing: &Addressing, payload: &[u8]) -> Vec<u8> {
         self.counter += 1;
-        let header = [&[VERSION][..], &self.session, &self.counter.to_le_bytes()].concat();
+        let header =
+            [&[self.channel as u8][..], &self.session, &self.counter.to_le_bytes()].concat();
         let mut body = postcard::to_stdvec(addressing).expect("encoding into memory cannot fail");
         body.extend_from_slice(payload);
         session_key(&self.secrets[0], self.session)
@@ -132,7 +142,7 @@ impl DatagramCipher {
 
     fn decode(&self, datagram: &[u8]) -> Option<([u8; 8], u64, Addressing, Bytes)> {
         let (header, body) = datagram.split_first_chunk::<HEADER_BYTES>()?;
-        let (session, counter) = header.strip_prefix(&[VERSION])?.split_first_chunk()?;
+        let (session, counter) = header.strip_prefix(&[self.channel as u8])?.split_first_chunk()?;
         let counter = u64::from_le_bytes(counter.try_into().ok()?);
         self.secrets.iter().find_map(|secret| {
             let mut body = body.to_vec();
@@ -179,7 +189,7 @@ mod tests {
 
     fn host(port: u16, secrets: &[u8]) -> DatagramCipher {
         let secrets = secrets.iter().map(|byte| [*byte; 32]).collect();
-        DatagramCipher::new(secrets, ([127, 0, 0, 1], port).into())
+        DatagramCipher::new(Channel::Gossip, secrets, ([127, 0, 0, 1], port).into())
     }
 
     /// Plays the exchange out, and returns the datagram that delivered the payload.
@@ -241,7 +251,9 @@ mod tests {
         let address: SocketAddr = "[2001:db8::1]:65535".parse().unwrap();
         let payload = vec![0; roost_types::MAX_DATAGRAM_BYTES].into();
         assert!(
-            DatagramCipher::new(vec![[0; 32]], address).encrypt(address, payload).len()
+            DatagramCipher::new(Channel::Gossip, vec![[0; 32]], address)
+                .encrypt(address, payload)
+                .len()
                 <= 1500 - 48
         );
     }

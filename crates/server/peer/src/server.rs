@@ -11,22 +11,27 @@ use roost_types::{Env, Instant, Service};
 use rustix::process::{Resource, getrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::connection::{Connection, IncomingRequest};
+use crate::datagram::Channel;
 use crate::exchange::Exchange;
 use crate::frame::{Envelope, PROTOCOL_VERSION, Purpose};
 use crate::tuning::{
     ACCEPTED_HANDSHAKE_TIMEOUT, DESCRIPTORS_PER_HANDSHAKE, MAX_BIND_ATTEMPTS, MAX_CALL_BYTES,
-    MAX_CONCURRENT_CALLS, MAX_CONNECTIONS, MAX_HANDSHAKES, RECEIVE_BUFFER_BYTES,
+    MAX_CONCURRENT_CALLS, MAX_CONNECTIONS, MAX_HANDSHAKES, MAX_WAITING_DATAGRAMS,
+    RECEIVE_BUFFER_BYTES,
 };
 use crate::{Content, Keys, Message, PeerClient, count_dropped, socket};
 
 /// What a host does with whatever its peers send. Deadlines are on its own clock, and not yet past.
 pub trait Handler: Send + Sync + 'static {
-    /// A datagram has arrived.
+    /// A datagram of gossip has arrived.
     fn on_datagram(&self, datagram: &[u8]);
+
+    /// A liveness datagram has arrived. This is called on the liveness thread.
+    fn on_liveness_datagram(&self, datagram: &[u8]);
 
     /// Responses a call. The future is run to its end, even if the caller goes away.
     fn on_call(
@@ -50,7 +55,7 @@ pub struct PeerPort {
     address: SocketAddr,
     tls: TlsAcceptor,
     tcp: TcpListener,
-    udp: UdpSocket,
+    udp: std::net::UdpSocket,
 }
 
 /// A peer port that is bound, for a host that has yet to learn its fleet and so its keys.
@@ -81,7 +86,7 @@ impl PeerSockets {
         let Self { address, tcp, udp } = self;
         let peer_client = Arc::new(PeerClient::new(env, keys, udp.try_clone()?, address));
         let tls = keys.server_config().into();
-        Ok(PeerPort { peer_client, address, tls, tcp, udp: UdpSocket::from_std(udp)? })
+        Ok(PeerPort { peer_client, address, tls, tcp, udp })
     }
 }
 
@@ -119,7 +124,10 @@ impl PeerPort {
             calls: Semaphore::new(MAX_CONCURRENT_CALLS),
             relays: Semaphore::new(MAX_CONCURRENT_CALLS),
         });
-        tokio::join!(server.receive_datagrams(self.udp), server.accept_connections(self.tcp));
+        let (sender, gossip) = mpsc::channel(MAX_WAITING_DATAGRAMS);
+        let liveness = server.peer_client.env.liveness();
+        let _receiving = liveness.spawn_owned(server.clone().receive_datagrams(self.udp, sender));
+        tokio::join!(server.handle_gossip(gossip), server.accept_connections(self.tcp));
     }
 }
 
@@ -139,12 +147,29 @@ struct Server<H> {
 }
 
 impl<H: Handler> Server<H> {
-    async fn receive_datagrams(&self, socket: UdpSocket) {
+    /// Runs on the liveness thread, which handles its own datagrams and passes the rest on unread.
+    /// So however far gossip falls behind, no heartbeat waits behind it in the socket's buffer.
+    async fn receive_datagrams(
+        self: Arc<Self>,
+        socket: std::net::UdpSocket,
+        gossip: mpsc::Sender<Vec<u8>>,
+    ) {
+        let socket = UdpSocket::from_std(socket).expect("the runtime can watch one more socket");
         let mut buffer = [0; 1500];
         loop {
-            if let Ok(length) = socket.recv(&mut buffer).await
-                && let Some(payload) = self.peer_client.decrypt(&buffer[..length])
-            {
+            let Ok(length) = socket.recv(&mut buffer).await else { continue };
+            let datagram = &buffer[..length];
+            if datagram.first() != Some(&(Channel::Liveness as u8)) {
+                gossip.try_send(datagram.to_vec()).unwrap_or_else(|_| count_dropped("overload"));
+            } else if let Some(payload) = self.peer_client.decrypt(Channel::Liveness, datagram) {
+                self.handler.on_liveness_datagram(&payload);
+            }
+        }
+    }
+
+    async fn handle_gossip(&self, mut datagrams: mpsc::Receiver<Vec<u8>>) {
+        while let Some(datagram) = datagrams.recv().await {
+            if let Some(payload) = self.peer_client.decrypt(Channel::Gossip, &datagram) {
                 self.handler.on_datagram(&payload);
             }
         }

@@ -89,6 +89,8 @@ pub const MAX_BIND_ATTEMPTS: usize = 16;
 // Datagrams.
 
 pub const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// How many datagrams of gossip may wait for the threads that serve requests.
+pub const MAX_WAITING_DATAGRAMS: usize = 2048;
 /// How many later datagrams of one sender may overtake one that is still accepted.
 pub const REORDER_WINDOW: usize = 32;
 /// How many datagrams to each peer are kept, to be sent again if that peer has a new session.

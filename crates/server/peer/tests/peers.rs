@@ -59,6 +59,10 @@ impl Handler for Echo {
         self.datagrams.send(datagram.to_vec()).unwrap();
     }
 
+    fn on_liveness_datagram(&self, datagram: &[u8]) {
+        self.datagrams.send([b"liveness: ", datagram].concat()).unwrap();
+    }
+
     async fn on_call(&self, _: Service, request: Bytes, deadline: Instant) -> Bytes {
         self.calls.lock().push((request.clone(), deadline));
         if request == "hang" {

@@ -235,6 +235,10 @@ impl Network for Port {
         }
     }
 
+    fn send_liveness(&self, _: SocketAddr, _: Bytes) {
+        unreachable!("gossip sends no liveness datagrams");
+    }
+
     async fn call(
         &self,
         to: SocketAddr,

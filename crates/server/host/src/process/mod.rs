@@ -5,6 +5,7 @@ pub mod crash_monitor;
 pub mod descriptors;
 mod drivers;
 mod join;
+mod liveness_thread;
 
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
@@ -60,7 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     let commits = commits.transpose()?;
     let aside = commits.as_ref().unwrap_or(&runtime).handle().clone();
-    let outcome = runtime.block_on(serve(args, secrets, aside));
+    let outcome = runtime.block_on(serve(args, secrets, aside, liveness_thread::start()?));
     runtime.shutdown_background();
     commits.into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
     outcome
@@ -70,11 +71,17 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
-async fn serve(args: Args, secrets: Secrets, aside: Handle) -> anyhow::Result<()> {
+async fn serve(
+    args: Args,
+    secrets: Secrets,
+    aside: Handle,
+    liveness: Handle,
+) -> anyhow::Result<()> {
     let mut signals = Signals::catch()?;
     let limit = max_client_connections(raise_descriptor_limit());
     let metrics = crate::metrics::install()?;
-    let env = Env::new(SystemRuntime::current().with_aside(aside)).with_max_format(args.max_format);
+    let runtime = SystemRuntime::current().with_aside(aside).with_liveness(liveness);
+    let env = Env::new(runtime).with_max_format(args.max_format);
     let files = args.tls_cert.clone().zip(args.tls_key.clone());
     let tls = files.map(|(chain, key)| listener::tls::acceptor(&env, chain, key)).transpose()?;
     let poll_clock = PollClock::start(&env)?;
@@ -215,6 +222,10 @@ struct Peers {
 impl Handler for Peers {
     fn on_datagram(&self, datagram: &[u8]) {
         self.node.on_datagram(datagram);
+    }
+
+    fn on_liveness_datagram(&self, datagram: &[u8]) {
+        self.node.on_liveness_datagram(datagram);
     }
 
     async fn on_call(&self, service: Service, request: Bytes, deadline: Instant) -> Bytes {
