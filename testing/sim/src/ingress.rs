@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use roost_node::{Admission, Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall};
+use roost_node::{Access, Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall};
 use roost_types::{CallError, Code, Epoch, Instant, Name, Result};
 
 use crate::guest::{SimGuest, Work};
@@ -102,8 +102,8 @@ async fn visit(
     request: &Request,
     deadline: Instant,
 ) -> Result<Epoch, RouteError> {
-    let admission = Admission { deadline, port: None, credential: Credential::Operator };
-    let pass = node.admit(&request.name, admission).await?;
+    let access = Access { deadline, port: None, credential: Credential::Operator };
+    let pass = node.admit(&request.name, access).await?;
     let guest: Arc<dyn Any + Send + Sync> = pass.guest().clone();
     let guest = guest.downcast::<SimGuest>().expect("a simulated host has simulated guests");
     if !guest.is_alive() {

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_store::Class;
 use roost_types::PAGE_BYTES;
+use roost_types::tuning::RETRY_INTERVAL;
 
 use crate::fetch::Source;
 use crate::map::{Found, MapReader, NodeCache};
@@ -118,6 +119,18 @@ impl Space {
             };
             if !self.was_superseded(&manifest, &outcome) {
                 return outcome;
+            }
+        }
+    }
+
+    /// Like [`Space::read`], for a guest. While the bucket is away the guest stalls, rather than
+    /// being lost, so an error is final.
+    pub async fn read_or_stall(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), ReadError> {
+        let env = &self.0.chunks.0.env;
+        loop {
+            match self.read(runs, out).await {
+                Err(error) if error.is_retryable() => env.sleep(env.jitter(RETRY_INTERVAL)).await,
+                outcome => return outcome,
             }
         }
     }

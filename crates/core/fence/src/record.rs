@@ -372,11 +372,11 @@ impl Record {
 
 impl Birth {
     /// One attempt at a birth, on behalf of a `call` that may have gone to other hosts too.
-    pub fn attempt(position: Position, call: u32, chance: u64) -> Self {
+    pub fn for_call(position: Position, call: u32, chance: u64) -> Self {
         Self { position, nonce: u64::from(call) << 32 | chance >> 32 }
     }
 
-    /// The call that [`Birth::attempt`] was given.
+    /// The call that [`Birth::for_call`] was given.
     pub fn call(&self) -> u32 {
         (self.nonce >> 32) as u32
     }

@@ -65,7 +65,7 @@ mod replica;
 mod routing;
 mod tuning;
 
-pub use admission::{Admission, Credential};
+pub use admission::{Access, Credential};
 pub use api::{
     Extras, HostInfo, HostStatus, ImageInfo, MachineInfo, MachineState, Node, Target, TokenInfo,
     VolumeInfo,

@@ -12,7 +12,7 @@ use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
-use crate::admission::Admission;
+use crate::admission::Access;
 use crate::api::Node;
 use crate::calls::RouteError;
 use crate::host::{Config, Host, Parts};
@@ -118,8 +118,8 @@ impl Node {
 
     /// Holds a request until its machine runs on this host, taking the machine over and waking it
     /// if need be.
-    pub async fn admit(&self, name: &Name, admission: Admission) -> Result<Permit, RouteError> {
-        self.local().machines.admit(name, admission).await
+    pub async fn admit(&self, name: &Name, access: Access) -> Result<Permit, RouteError> {
+        self.local().machines.admit(name, access).await
     }
 
     /// Completes once this host has heard that the lease of `incarnation` has ended, and no sooner

@@ -13,7 +13,11 @@ pub const REQUEST_DEADLINE: Duration = fraction(PROMISED_WAIT, 9, 10);
 /// Clients are promised that a saved root disk is never more than this much older than an answer.
 pub const PROMISED_DISK_AGE: Duration = Duration::from_secs(60);
 /// Periodic background tasks wake together, at multiples of this. See `Env::sleep_coarsely`.
-pub(crate) const TICK: Duration = Duration::from_millis(200);
+pub const TICK: Duration = Duration::from_millis(200);
+/// How soon a task looks again at a condition that sends no notification and seldom lasts.
+pub const SHORT_PAUSE: Duration = Duration::from_millis(20);
+/// How soon a task tries again after the bucket, a peer or a guest could not serve it just then.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 // A request that arrives as its machine's host dies must be able to wait out that host's lease.
 const _: () = assert!(is_shorter(fraction(LEASE_TERM, 2, 1), REQUEST_DEADLINE));

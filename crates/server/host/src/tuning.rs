@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use roost_types::tuning::{LEASE_TERM, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
+use roost_types::tuning::{
+    LEASE_TERM, PROMISED_WAIT, REQUEST_DEADLINE, TICK, fraction, is_shorter,
+};
 
 // The process.
 
@@ -15,7 +17,6 @@ pub const MAX_STARTS_AT_ONCE: usize = 2 * DEFAULT_THREADS;
 pub const EXPECTED_DESCRIPTORS: u64 = 16_384;
 /// How long a starting host, or `roost doctor`, waits for a bucket that does not answer.
 pub const BUCKET_STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
-pub const BUCKET_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How often peer connections, the outbound policy, metrics and the crash monitor are seen to.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// `--tls-cert` documents this. Reading follows links and renames, which watching would not.
@@ -28,14 +29,13 @@ pub const CRASH_MONITOR_TIMEOUT: Duration = fraction(LEASE_TERM, 2, 5);
 
 // Stalls of this host.
 
-pub const POLL_CLOCK_INTERVAL: Duration = Duration::from_millis(200);
 /// A longer gap between two ticks of the poll clock is a stall. A request that cannot have waited
 /// longer than this in the kernel counts as new.
 pub const STALL_THRESHOLD: Duration = Duration::from_millis(700);
 
 // A request that counts as new must still reach its guest within the promised wait, or never.
 const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(STALL_THRESHOLD), PROMISED_WAIT));
-const _: () = assert!(is_shorter(POLL_CLOCK_INTERVAL, STALL_THRESHOLD));
+const _: () = assert!(is_shorter(TICK, STALL_THRESHOLD));
 
 // Clients' connections.
 
@@ -71,9 +71,6 @@ pub const MAX_IN_FLIGHT_PER_MACHINE: usize = MAX_IN_FLIGHT / 4;
 pub const CROWDED_IN_FLIGHT: usize = MAX_IN_FLIGHT - MAX_IN_FLIGHT_PER_MACHINE;
 /// With this limit, it takes hundreds of busy machines to crowd out a quiet one.
 pub const CROWDED_IN_FLIGHT_PER_MACHINE: usize = 16;
-/// How often a request without a token looks again at a replica that cannot yet say whether its
-/// machine is public.
-pub const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(16);
 
 // Memory for requests and responses.
 

@@ -38,6 +38,12 @@ pub trait Disk: Send + Sync + 'static {
 #[error("{0}")]
 pub struct DiskError(pub String);
 
+impl From<ReadError> for DiskError {
+    fn from(error: ReadError) -> Self {
+        Self(error.to_string())
+    }
+}
+
 /// What a guest's own traffic to the outside must pass.
 #[async_trait]
 pub trait Gate: Send + Sync + 'static {

@@ -73,8 +73,6 @@ pub const MAX_IDLE_BUFFERS: usize = 4;
 /// A fault that comes this soon after the last is part of a burst, and the pager spins for the
 /// next.
 pub const FAULT_BURST_GAP: Duration = Duration::from_micros(200);
-/// How soon the read of a page is repeated while the bucket is unavailable.
-pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Scanning this many empty page-table entries costs about as much as another system call.
 pub const SCAN_GAP_PAGES: u64 = 64;
 

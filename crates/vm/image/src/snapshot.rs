@@ -167,7 +167,7 @@ impl Disk for RootDisk {
 
     async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
         runs.iter().for_each(|run| self.1.lock().insert(run.pages()));
-        self.0.read(runs, out).await.map_err(|error| DiskError(error.to_string()))
+        Ok(self.0.read(runs, out).await?)
     }
 
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {

@@ -73,8 +73,6 @@ pub const MAX_PARALLEL_READS: usize = 16;
 pub const BOOT_READ_GAP_PAGES: u64 = 16;
 /// How many windows around a guest's misses may be read in the background, for each of its spaces.
 pub const MAX_READAHEADS: usize = 4;
-/// How soon a read is repeated while the bucket is unavailable, or a connection to a new agent.
-pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 // The network.
 

@@ -2,9 +2,10 @@
 
 use roost_driver::{Guest, GuestError};
 use roost_types::Settings;
+use roost_types::tuning::RETRY_INTERVAL;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::tuning::{MAX_REPLY_BYTES, RETRY_INTERVAL};
+use crate::tuning::MAX_REPLY_BYTES;
 
 /// Has the agent run a command as the SDKs do, which tests an image and uses what commands use.
 pub async fn run_a_command(guest: &dyn Guest) -> anyhow::Result<()> {

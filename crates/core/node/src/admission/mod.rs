@@ -13,5 +13,5 @@ mod request;
 mod wake_queue;
 
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit};
-pub use request::{Admission, Credential};
+pub use request::{Access, Credential};
 pub(crate) use wake_queue::WakeQueue;

@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::RouteError;
 
-/// What admission control knows of a request.
+/// What a request asks to reach, with which token, and by when.
 #[derive(Clone, Copy, Debug)]
-pub struct Admission {
+pub struct Access {
     /// After this the request must not reach the guest.
     pub deadline: Instant,
     /// The port that it asks for, unless that is the default one.
@@ -35,7 +35,7 @@ impl Credential {
     }
 }
 
-impl Admission {
+impl Access {
     /// Whether the request may reach the machine that has these `settings`, and this `life`.
     pub(crate) fn check(self, settings: &Settings, life: Life) -> Result<(), RouteError> {
         match self.credential {

@@ -4,7 +4,7 @@ use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, Instant, LogName, Result};
 
 use super::{Node, Target};
-use crate::calls::{Answer, Attempt, Call, Command, Report, Route, RouteError};
+use crate::calls::{Answer, AttemptId, Call, Command, Report, Route, RouteError};
 use crate::handler::execute;
 use crate::routing::RoutedCall;
 use crate::tuning::api::LONGEST_UPLOAD;
@@ -24,7 +24,7 @@ impl Node {
     ) -> Result<Report> {
         let (name, began) = (target.name, self.env().now());
         let mut is_under_way = false;
-        let attempt = Attempt { call: self.env().random(), unanswered: 0, last_epoch: None };
+        let attempt = AttemptId { call: self.env().random(), unanswered: 0, last_epoch: None };
         let mut routed = RoutedCommand { node: self, target, command: &command, deadline, attempt };
         while self.env().now() - began < LONGEST_UPLOAD {
             match self.dispatch(name, routed.deadline, &mut routed).await {
@@ -54,14 +54,14 @@ struct RoutedCommand<'a> {
     target: Target<'a>,
     command: &'a Command,
     deadline: Instant,
-    attempt: Attempt,
+    attempt: AttemptId,
 }
 
 impl RoutedCommand<'_> {
     fn call(&self, last_epoch: Option<Epoch>) -> Call {
         let Target { name, if_epoch, life } = self.target;
         let (name, command) = (name.clone(), self.command.clone());
-        let attempt = Some(Attempt { last_epoch, ..self.attempt });
+        let attempt = Some(AttemptId { last_epoch, ..self.attempt });
         Call::Command { name, command, if_epoch, life, attempt }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::record::Receipt;
+use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{
     Code, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Settings,
 };
@@ -14,7 +15,7 @@ use crate::calls::{Answer, Call, Command, Create, Detail, Offer, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::ranking::{Survey, has_room};
-use crate::tuning::api::{FULL_HOSTS_ASKED, PLACE_AGAIN_AFTER};
+use crate::tuning::api::FULL_HOSTS_ASKED;
 use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 
 /// What a new machine was made with, and what its client is told.
@@ -44,8 +45,8 @@ impl Node {
             let local = self.local();
             match placement.attempt(&local).await {
                 Ok(placed) => return Ok(placed),
-                Err(RouteError::Later(_)) if local.env.now() + 2 * PLACE_AGAIN_AFTER < deadline => {
-                    local.env.sleep(local.env.jitter(PLACE_AGAIN_AFTER)).await;
+                Err(RouteError::Later(_)) if local.env.now() + 2 * RETRY_INTERVAL < deadline => {
+                    local.env.sleep(local.env.jitter(RETRY_INTERVAL)).await;
                 }
                 Err(RouteError::Later(error) | RouteError::Failed(error)) => break error,
                 Err(_) => {

@@ -15,7 +15,8 @@ use crate::calls::{Answer, Call, Detail, Report};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
-use crate::tuning::api::{PAGE_ROWS, STATUS_TIMEOUT};
+use crate::tuning::api::STATUS_TIMEOUT;
+use crate::tuning::reconcile::ROWS_PER_PAGE;
 
 /// A machine, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -220,7 +221,7 @@ async fn has_lost_its_owner(local: &Arc<LocalIncarnation>, row: &Row, deadline: 
 /// Every machine in the replica, by name. The replica is locked for only a page at a time.
 pub(crate) fn machine_rows(gossip: &Gossip, mut after: Option<Name>) -> impl Iterator<Item = Row> {
     let pages = std::iter::from_fn(move || {
-        let page = gossip.list(Kind::Machine, after.as_ref(), PAGE_ROWS);
+        let page = gossip.list(Kind::Machine, after.as_ref(), ROWS_PER_PAGE);
         after = Some(page.last()?.name().clone());
         Some(page)
     });

@@ -10,14 +10,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::record::{Machine, Record, State, Token};
 use roost_store::Class;
-use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Code, Instant, Kind, Life, LogName, Name, Result, Row, Value};
 
 use super::Node;
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
 use crate::replica::not_found;
-use crate::tuning::api::{CATCH_UP_POLL, MAX_REVOKED_TOKENS, TOKEN_LOOKUPS_AT_ONCE};
+use crate::tuning::api::{MAX_REVOKED_TOKENS, TOKEN_LOOKUPS_AT_ONCE};
 
 /// A token, as the API lists it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,7 +105,7 @@ impl Node {
             if env.now() >= deadline {
                 return Err(Code::Unavailable.because("this host has not caught up with the fleet"));
             }
-            env.sleep(CATCH_UP_POLL).await;
+            env.sleep(SHORT_PAUSE).await;
         }
         match self.known_to_be_valid(&log) {
             None if seems_ours => Box::pin(self.look_up_token(&log, deadline)).await,

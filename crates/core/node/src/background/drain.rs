@@ -7,13 +7,13 @@ use std::sync::Arc;
 use roost_fence::record::Record;
 use roost_gossip::Member;
 use roost_types::Name;
-use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::tuning::{REQUEST_DEADLINE, TICK};
 
 use crate::calls::{Answer, Call, Command, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
-use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S, DRAIN_POLL};
+use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S};
 
 /// Drains this host whenever an operator has asked for that.
 pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
@@ -21,7 +21,7 @@ pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
         if local.machines.summary().draining {
             offer_all(&local, local.machines.owned()).await;
         }
-        local.env.sleep_coarsely(DRAIN_POLL).await;
+        local.env.sleep_coarsely(TICK).await;
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, join_all};
-use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Instant, Name};
 
 use super::drain::offer_all;
@@ -13,7 +13,7 @@ use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::tuning::background::{
-    ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_POLL, LEAVE_STEP_FOR, RESIGN_FOR, SAVE_FOR,
+    ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_STEP_FOR, RESIGN_FOR, SAVE_FOR,
 };
 
 /// Why a host has left with guests whose state may not be in the bucket.
@@ -75,7 +75,7 @@ async fn hand_over_all(local: &Arc<LocalIncarnation>) {
 async fn await_transfers(local: &LocalIncarnation) {
     let transfers = async {
         while local.machines.summary().machines as usize > local.machines.owned().len() {
-            local.env.sleep(LEAVE_POLL).await;
+            local.env.sleep(SHORT_PAUSE).await;
         }
     };
     let _ = local.env.timeout(LEAVE_STEP_FOR, transfers).await;
@@ -100,7 +100,7 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
                 asleep.retain(|(_, _, is_awake)| !*is_awake);
                 let _ = env.timeout(REQUEST_DEADLINE, offer_all(local, asleep)).await;
             }
-            env.sleep(LEAVE_POLL).await;
+            env.sleep(SHORT_PAUSE).await;
         };
         tokio::select! {
             biased;

@@ -19,7 +19,7 @@ pub(crate) enum Call {
         command: Command,
         if_epoch: Option<Epoch>,
         life: Option<Life>,
-        attempt: Option<Attempt>,
+        attempt: Option<AttemptId>,
     },
     /// Asks the owner about a machine. Nobody becomes the owner for this.
     Status { name: Name },
@@ -37,7 +37,7 @@ pub(crate) enum Call {
 
 /// Tells one attempt at a client's call from the others.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Attempt {
+pub(crate) struct AttemptId {
     pub call: u64,
     /// How many attempts before this one got no answer, and may yet arrive.
     pub unanswered: u32,
@@ -46,7 +46,7 @@ pub(crate) struct Attempt {
     pub last_epoch: Option<Epoch>,
 }
 
-/// For each call that has been tried again, [`Attempt::unanswered`] of its latest attempt.
+/// For each call that has been tried again, [`AttemptId::unanswered`] of its latest attempt.
 pub(crate) struct LatestAttempts(Recent<u64, u32>);
 
 impl LatestAttempts {
@@ -56,7 +56,11 @@ impl LatestAttempts {
 
     /// Whether a later attempt has come first. The client may have its answer and have moved on, so
     /// this one must have no effect.
-    pub fn is_overtaken(&self, Attempt { call, unanswered, .. }: Attempt, now: Instant) -> bool {
+    pub fn is_overtaken(
+        &self,
+        AttemptId { call, unanswered, .. }: AttemptId,
+        now: Instant,
+    ) -> bool {
         let latest = self.0.get(&call, now).unwrap_or(0);
         if unanswered > latest {
             self.0.insert(call, unanswered, now);
@@ -154,7 +158,7 @@ mod tests {
         let request = roost_fence::record::RequestId([1; 16]);
         let create =
             Create { request, call: 1, life, settings, profile: Arc::default(), forked: None };
-        let attempt = Some(Attempt { call: 1, unanswered: 2, last_epoch: Some(epoch) });
+        let attempt = Some(AttemptId { call: 1, unanswered: 2, last_epoch: Some(epoch) });
         let offer = Offer { create, since: Position::default() };
         let call = Call::Command {
             name,

@@ -14,7 +14,7 @@ pub use self::command::{CheckpointInfo, Timeout};
 pub(crate) use self::command::{
     Command, Create, Detail, ForkCleanup, Forked, Offer, Priority, Report,
 };
-pub(crate) use self::message::{Answer, Attempt, Call, LatestAttempts, Request, Response};
+pub(crate) use self::message::{Answer, AttemptId, Call, LatestAttempts, Request, Response};
 pub use self::route::{Route, RouteError};
 
 /// Sends calls to other hosts.

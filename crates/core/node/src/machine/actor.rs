@@ -1,12 +1,12 @@
 //! The task of one name. It acquires the machine, serves it, and ends when it has nothing to do.
 
+use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_types::LogName;
 
 use super::context::{Acquired, ActorContext};
 use super::message::Message;
 use super::owner::Owner;
 use crate::calls::{Command, RouteError};
-use crate::tuning::machine::CLAIM_ATTEMPTS;
 
 impl ActorContext {
     /// Handles `message` and all that follow it. Returns when the actor owns no machine and has no
@@ -82,6 +82,7 @@ impl ActorContext {
             }
             Message::Request { .. } => true,
         };
+        // This is `Log::retry_claim`, whose attempts cannot borrow the context mutably.
         for _ in 0..CLAIM_ATTEMPTS {
             if let Ok(machine) = self.take_over_when_admitted(&log, message, needs_slot).await? {
                 let wakes = wake_in == Some(machine.last().epoch);

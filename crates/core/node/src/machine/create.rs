@@ -1,5 +1,8 @@
 //! Creating a machine on this host.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
 use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log};
 use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
@@ -9,7 +12,6 @@ use roost_types::{Code, Life};
 use super::context::{Acquired, ActorContext, answer_repeated_create, lapsed};
 use super::message::Envelope;
 use crate::calls::{Create, Offer, RouteError};
-use crate::tuning::machine::CLAIM_ATTEMPTS;
 
 impl ActorContext {
     pub(super) async fn create(
@@ -26,20 +28,22 @@ impl ActorContext {
         let has_slot = self.take_slot(true);
         // Most names are new, so the first attempt skips reading the log. If that guess is wrong,
         // only an intent record is written.
-        let mut is_guessing = has_slot.is_ok()
-            && create.settings.volume.is_none()
-            && create.life.is_none()
-            && self.machines.gossip().get(log.name()).is_none();
-        let mut volume_refusal = None;
-        for _ in 0..CLAIM_ATTEMPTS {
-            let tail = match std::mem::take(&mut is_guessing) {
+        let is_guessing = AtomicBool::new(
+            has_slot.is_ok()
+                && create.settings.volume.is_none()
+                && create.life.is_none()
+                && self.machines.gossip().get(log.name()).is_none(),
+        );
+        let volume_refusal = Mutex::new(None);
+        log.retry_claim(|| async {
+            let tail = match is_guessing.swap(false, Relaxed) {
                 true => None,
                 false => log.tail_near(*since, Class::Waiting).await?,
             };
             let last = tail.as_ref().map(|tail| &tail.record);
             if let Some(last) = last.filter(|last| last.machine().is_some()) {
                 self.machines.replica.observe(log.name(), last);
-                return answer_repeated_create(self, last, create).map(Acquired::Repeated);
+                return answer_repeated_create(self, last, create).map(Acquired::Repeated).map(Ok);
             }
             if let Some(tail) = &tail
                 && log.has_tombstone_of(create.call, tail, *since).await?
@@ -48,18 +52,17 @@ impl ActorContext {
                 return Err(RouteError::Failed(Code::Interrupted.because(why)));
             }
             Record::next_life(last).check(create.life)?;
-            volume_refusal.take().map_or(has_slot.clone(), Err)?;
+            volume_refusal.lock().take().map_or(has_slot.clone(), Err)?;
             match self.write_birth(log, last, create, envelope).await {
-                Ok(Ok(arrival)) => return Ok(arrival),
-                Ok(Err(Fenced)) => {}
                 // The volume may have gone to an earlier copy of this very request.
                 Err(RouteError::Failed(error)) if error.code == Code::VolumeAttached => {
-                    volume_refusal = Some(RouteError::Failed(error));
+                    *volume_refusal.lock() = Some(RouteError::Failed(error));
+                    Ok(Err(Fenced))
                 }
-                Err(error) => return Err(error),
+                outcome => outcome,
             }
-        }
-        Err(RouteError::Later(Code::Unavailable.because(format!("{} is contended", log.name()))))
+        })
+        .await
     }
 
     /// Writes all that must exist before a birth, and then the birth.
@@ -72,7 +75,7 @@ impl ActorContext {
     ) -> Result<Result<Acquired, Fenced>, RouteError> {
         let (machines, class) = (&self.machines, Class::Waiting);
         let position = last.map(Record::next).unwrap_or_default();
-        let birth = Birth::attempt(position, create.call, machines.env.random());
+        let birth = Birth::for_call(position, create.call, machines.env.random());
         let Life(epoch) = Record::next_life(last);
 
         let intent = Intent { log: log.name().clone(), position };

@@ -10,7 +10,7 @@ use super::context::ActorContext;
 use super::gate::Permit;
 use super::message::{Envelope, Message, Preconditions};
 use super::table::{Machines, NewActor};
-use crate::admission::Admission;
+use crate::admission::Access;
 use crate::calls::{Answer, Command, RouteError};
 
 impl Machines {
@@ -22,7 +22,7 @@ impl Machines {
     pub async fn admit(
         self: &Arc<Self>,
         name: &Name,
-        admission: Admission,
+        access: Access,
     ) -> Result<Permit, RouteError> {
         let arrived = self.env.now();
         self.check_lease()?;
@@ -31,7 +31,7 @@ impl Machines {
         }
         let gate = self.status(name).and_then(|status| status.gate.lock().clone());
         if let Some(gate) = gate
-            && let Some(permit) = gate.enter(admission, None)
+            && let Some(permit) = gate.enter(access, None)
         {
             // A request that is shed still counts as activity, because a later wake would cost
             // more.
@@ -41,8 +41,8 @@ impl Machines {
             return Ok(permit);
         }
         let (reply, replied) = oneshot::channel();
-        self.post(name, Message::Request { admission, arrived, reply })?;
-        match self.env.timeout_at(admission.deadline, replied).await {
+        self.post(name, Message::Request { access, arrived, reply })?;
+        match self.env.timeout_at(access.deadline, replied).await {
             Ok(reply) => reply.unwrap_or(Err(RouteError::Moved(None))),
             Err(_) => {
                 let late = format!("machine {name} did not wake in time");

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::disks::Spaces;
 use super::ownership::Ownership;
-use crate::admission::Admission;
+use crate::admission::Access;
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;
 use crate::tuning::machine::{
@@ -102,16 +102,16 @@ impl RequestGate {
     /// Lets in a request that `waited` for the wake or not, unless the gate has been closed.
     pub fn enter(
         self: &Arc<Self>,
-        admission: Admission,
+        access: Access,
         waited: Option<Duration>,
     ) -> Option<Result<Permit, RouteError>> {
-        if let Err(error) = admission.check(&self.ownership.settings, self.ownership.life) {
+        if let Err(error) = access.check(&self.ownership.settings, self.ownership.life) {
             return Some(Err(error));
         }
         let mut activity = self.activity.lock();
         activity.is_open.then(|| {
             activity.permits += 1;
-            let deadline = admission.deadline;
+            let deadline = access.deadline;
             Ok(Permit {
                 gate: self.clone(),
                 deadline,

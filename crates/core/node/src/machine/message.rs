@@ -7,13 +7,13 @@ use roost_types::{Epoch, Instant, Life};
 use tokio::sync::oneshot;
 
 use super::gate::Permit;
-use crate::admission::Admission;
+use crate::admission::Access;
 use crate::calls::{Command, Priority, Report, RouteError};
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, RouteError>>;
 
 pub(super) enum Message {
-    Request { admission: Admission, arrived: Instant, reply: Reply<Permit> },
+    Request { access: Access, arrived: Instant, reply: Reply<Permit> },
     Command { command: Command, envelope: Envelope, reply: Reply<Report> },
 }
 
@@ -69,7 +69,7 @@ impl Message {
     /// Refuses a caller whose token is not good for `machine`.
     pub fn check_token(&self, machine: &Machine) -> Result<(), RouteError> {
         match self {
-            Self::Request { admission, .. } => admission.check(&machine.settings, machine.life()),
+            Self::Request { access, .. } => access.check(&machine.settings, machine.life()),
             Self::Command { envelope, .. } => {
                 Ok(machine.life().check(envelope.preconditions.life)?)
             }

@@ -8,10 +8,10 @@ use async_trait::async_trait;
 use roost_chunks::Chunks;
 use roost_driver::Gate;
 use roost_fence::lease::Lease;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Epoch, Life, Profile, Settings};
 
 use super::disks::RootDisk;
-use crate::tuning::machine::POLL_INTERVAL;
 
 /// This host's right to answer for a machine in one epoch.
 pub(super) struct Ownership {
@@ -42,7 +42,7 @@ impl Ownership {
                 return false;
             }
             if !self.is_clear(disk) {
-                self.env.sleep(POLL_INTERVAL).await;
+                self.env.sleep(SHORT_PAUSE).await;
             }
         }
         true

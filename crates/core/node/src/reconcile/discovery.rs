@@ -10,6 +10,7 @@ use roost_fence::FenceError;
 use roost_fence::lease::LeaseState;
 use roost_gossip::Status;
 use roost_store::Class;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Incarnation, IncarnationId, Instant};
 
 use super::index_scan;
@@ -17,7 +18,7 @@ use super::reconciler::Reconciler;
 use crate::local::LocalIncarnation;
 use crate::tuning::reconcile::{
     ENDED_LEASE_RETENTION, LEASE_LISTING_INTERVAL, LEASE_READS_AT_ONCE, LEASES_LISTED_PER_S,
-    MEETING_TIMEOUT, SHORT_PAUSE,
+    MEETING_TIMEOUT,
 };
 
 struct Discovery {

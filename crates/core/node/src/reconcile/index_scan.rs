@@ -10,6 +10,7 @@ use std::sync::Arc;
 use roost_fence::FenceError;
 use roost_fence::index::{Intent, Shard};
 use roost_store::Class;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Instant, Kind, Row, Value};
 
 use super::garbage;
@@ -18,7 +19,7 @@ use super::snapshots::{self, SavedSnapshots};
 use crate::local::LocalIncarnation;
 use crate::tuning::reconcile::{
     FLEET_REBUILD_LOOKUPS, MEETING_TIME_PER_HOST, POLL_INTERVAL, REBUILDERS_PER_SHARD,
-    REPLICA_WALK_INTERVAL_PER_ROW, ROWS_PER_PAGE, SCAN_INTERVAL, SCAN_RETRY_INTERVAL, SHORT_PAUSE,
+    REPLICA_WALK_INTERVAL_PER_ROW, ROWS_PER_PAGE, SCAN_INTERVAL, SCAN_RETRY_INTERVAL,
 };
 
 /// Scans this host's shards for as long as the incarnation lasts.

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use roost_fence::FenceError;
 use roost_fence::index::{BirthOutcome, Intent, Shard};
 use roost_store::Class;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{LogName, Position};
 
 use super::garbage::Collector;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
-use crate::tuning::reconcile::{FLEET_LOOKUPS_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL, SHORT_PAUSE};
+use crate::tuning::reconcile::{FLEET_LOOKUPS_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL};
 
 /// A row to be checked against its log.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,8 +10,6 @@ pub const LONGEST_UPLOAD: Duration = Duration::from_secs(15 * 60);
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long listings show the effect of a call that this host answered, in place of gossip's news.
 pub const HINTS_LAST: Duration = Duration::from_secs(8);
-/// How many rows are copied out of the replica while it is locked.
-pub const PAGE_ROWS: usize = 500;
 /// How many ready images a host remembers.
 pub const MAX_KNOWN_IMAGES: usize = 256;
 
@@ -21,15 +19,11 @@ pub const MAX_KNOWN_IMAGES: usize = 256;
 pub const TOKEN_LOOKUPS_AT_ONCE: usize = 32;
 /// How many revoked tokens a host remembers, so that showing one again costs no lookup.
 pub const MAX_REVOKED_TOKENS: usize = 1 << 16;
-/// How soon a request with a token notices that the replica has caught up.
-pub const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
 // Placing a new machine.
 
 /// How many hosts that were last heard to be full are offered a machine all the same.
 pub const FULL_HOSTS_ASKED: usize = 4;
-/// The pause before the hosts are asked again, when one of them said to try later.
-pub const PLACE_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// The least time that a fork is given to find a host once its parent has been saved.
 pub const PLACE_WITHIN: Duration = Duration::from_millis(800);
 

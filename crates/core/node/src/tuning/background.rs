@@ -15,8 +15,6 @@ pub const SHARE_ROUND_PER_SHARE: Duration = Duration::from_millis(400);
 
 // Draining.
 
-/// How soon a host notices that it has been told to drain.
-pub const DRAIN_POLL: Duration = Duration::from_millis(200);
 /// How many machines a draining host hands over each second, and at once.
 pub const DRAIN_PER_S: u32 = 150;
 pub const DRAIN_AT_ONCE: usize = 64;
@@ -33,7 +31,6 @@ pub const LEAVE_STEP_FOR: Duration = Duration::from_secs(5);
 pub const RESIGN_FOR: Duration = Duration::from_secs(3);
 /// How long it then stays, so that gossip sends the news.
 pub const ANNOUNCE_FOR: Duration = Duration::from_millis(100);
-pub const LEAVE_POLL: Duration = Duration::from_millis(10);
 
 // Balancing.
 

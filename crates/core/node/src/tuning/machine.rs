@@ -7,16 +7,7 @@ use roost_types::tuning::{
     PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
 };
 
-// Waiting.
-
-/// How often a task checks a condition that sends no notification and seldom lasts.
-pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a read of a guest's pages waits before it asks a bucket that is away again.
-pub const BUCKET_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// How long an answer that has been given needs to reach whoever asked.
-pub const ANSWER_TIME: Duration = Duration::from_millis(250);
-/// How often a claim is tried again after another host has written its position first.
-pub const CLAIM_ATTEMPTS: usize = 4;
+use super::routing::NETWORK_DELAY;
 
 // Guests.
 
@@ -48,7 +39,7 @@ pub const STARVED_AFTER: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 pub const MIN_PROGRESS_READS: u64 = 4;
 /// For this long after a request's deadline, a refusal still reaches its client in time.
 pub const OVERDUE_WINDOW: Duration =
-    PROMISED_WAIT.saturating_sub(REQUEST_DEADLINE).saturating_sub(ANSWER_TIME);
+    PROMISED_WAIT.saturating_sub(REQUEST_DEADLINE).saturating_sub(NETWORK_DELAY);
 /// How often an overdue request checks that its answer could still be released. Within
 /// [`OVERDUE_WINDOW`], a guest counts as starved after this long already.
 pub const OVERDUE_CHECK_INTERVAL: Duration = fraction(OVERDUE_WINDOW, 2, 3);

@@ -10,8 +10,6 @@ use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter}
 
 /// How often a task asks gossip whether there is work for it, which costs no call to the bucket.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a task that has work waits for a rate limit or a peer, or makes way for requests.
-pub const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How many rows the whole fleet may look up in a second. A lookup is two or three bucket calls.
 pub const FLEET_LOOKUPS_PER_S: u32 = 3000;
 /// How many lookups one host may have under way. It may have half as many rescues.

@@ -14,10 +14,9 @@ mod redact;
 
 use roost_node::{Credential, Node, TokenInfo};
 use roost_types::codec::Format;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Env, Epoch, Error, Instant, Life, Name, Result};
 use serde::{Deserialize, Serialize};
-
-use crate::tuning::REPLICA_POLL_INTERVAL;
 
 const PREFIX: &str = "e2b_";
 /// About 180 machines with the longest names, and 450 with generated ones.
@@ -211,7 +210,7 @@ pub async fn is_public<'a>(
     let mut doubt = None;
     loop {
         match node().and_then(|node| node.is_public(machine, port, &mut doubt)) {
-            None if env.now() < deadline => env.sleep(REPLICA_POLL_INTERVAL).await,
+            None if env.now() < deadline => env.sleep(SHORT_PAUSE).await,
             answer => return answer == Some(true),
         }
     }

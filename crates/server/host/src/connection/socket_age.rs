@@ -19,13 +19,14 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use parking_lot::Mutex;
 use roost_peer::socket::{self, MAX_UNACCEPTED};
+use roost_types::tuning::TICK;
 use roost_types::{Env, Instant};
 use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpStream, UnixDatagram};
 use tokio::task::coop;
 
-use crate::tuning::{POLL_CLOCK_INTERVAL, STALL_THRESHOLD};
+use crate::tuning::STALL_THRESHOLD;
 
 /// A time such that every socket that was readable then has had its reader woken.
 pub struct PollClock {
@@ -66,7 +67,7 @@ impl PollClock {
                     tracing::warn!(?gap, "this host stalled");
                 }
             }
-            self.env.sleep_coarsely(POLL_CLOCK_INTERVAL).await;
+            self.env.sleep_coarsely(TICK).await;
         }
     }
 

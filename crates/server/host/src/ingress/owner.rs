@@ -7,7 +7,7 @@
 use std::fmt::Display;
 
 use futures::{StreamExt, stream};
-use roost_node::{Admission, Node, Permit, RouteError, Wake};
+use roost_node::{Access, Node, Permit, RouteError, Wake};
 use roost_peer::{Broken, Content, Piece, RequestBody};
 use roost_types::{Code, Env, Instant};
 
@@ -26,8 +26,8 @@ pub async fn call_guest(
     body: &RequestBody,
     deadline: Instant,
 ) -> Result<GuestResponse, RouteError> {
-    let admission = Admission { deadline, port: request.port, credential: request.credential };
-    let mut permit = node.admit(&request.machine, admission).await?;
+    let access = Access { deadline, port: request.port, credential: request.credential };
+    let mut permit = node.admit(&request.machine, access).await?;
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), permit.wake_time(), None);
     let mut pause = MIN_CONNECT_BACKOFF;
     let (mut connection, head) = loop {
@@ -45,7 +45,7 @@ pub async fn call_guest(
         drop(permit);
         env.sleep(pause).await;
         pause = MAX_CONNECT_BACKOFF.min(2 * pause);
-        permit = node.admit(&request.machine, admission).await?;
+        permit = node.admit(&request.machine, access).await?;
         wake_time += permit.wake_time();
         admitted = admitted + permit.wake_time();
     };

@@ -5,8 +5,9 @@ use roost_fence::{Fence, FenceError};
 use roost_peer::Keys;
 use roost_store::{Bucket, ConditionsError};
 use roost_types::Env;
+use roost_types::tuning::RETRY_INTERVAL;
 
-use crate::tuning::{BUCKET_RETRY_INTERVAL, BUCKET_STARTUP_TIMEOUT};
+use crate::tuning::BUCKET_STARTUP_TIMEOUT;
 
 /// Joins the fleet, waiting for a bucket that is only just starting.
 pub async fn join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<FleetMember> {
@@ -24,7 +25,7 @@ pub async fn join(env: &Env, bucket: &Bucket, keys: &Keys) -> anyhow::Result<Fle
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(%error, "waiting for the bucket");
         }
-        env.sleep(env.jitter(BUCKET_RETRY_INTERVAL)).await;
+        env.sleep(env.jitter(RETRY_INTERVAL)).await;
     }
 }
 

@@ -15,7 +15,6 @@ use roost_types::PAGE_BYTES;
 pub use self::fuse::{FuseFiles, INITRD, KERNEL, MEMORY, STATE};
 pub use self::pagemap::Mapping;
 use crate::readahead::ReadaheadTasks;
-use crate::tuning::RETRY_INTERVAL;
 
 /// Where a running guest's pages come from.
 pub struct PageSource {
@@ -35,11 +34,6 @@ impl PageSource {
             let _ = space.read(&[run], &mut out).await;
         });
         let mut pages = vec![0; run.count as usize * PAGE_BYTES];
-        loop {
-            match self.space.read(&[run], &mut pages).await {
-                Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_INTERVAL).await,
-                outcome => return outcome.map(|()| pages),
-            }
-        }
+        self.space.read_or_stall(&[run], &mut pages).await.map(|()| pages)
     }
 }

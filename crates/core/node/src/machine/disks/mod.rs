@@ -11,10 +11,9 @@ use bytes::Bytes;
 use roost_chunks::{Manifest, PageRun, Space};
 use roost_driver::DiskError;
 use roost_fence::record::{DeviceState, Snapshot};
-use roost_types::{Env, PAGE_BYTES, PAGES_PER_MIB, Settings};
+use roost_types::{PAGE_BYTES, PAGES_PER_MIB, Settings};
 
 pub use self::loan::Loan;
-use self::retry::read;
 pub use self::retry::{CommitError, draft};
 pub use self::root::{FrozenDisk, RootDisk};
 pub use self::volume::Volume;
@@ -78,7 +77,7 @@ impl Spaces {
         })
     }
 
-    pub async fn load_devices(&self, env: &Env, state: &DeviceState) -> Result<Bytes, DiskError> {
+    pub async fn load_devices(&self, state: &DeviceState) -> Result<Bytes, DiskError> {
         let length = match state {
             DeviceState::Inline(state) => return Ok(state.clone()),
             DeviceState::Paged { bytes } => *bytes as usize,
@@ -86,7 +85,7 @@ impl Spaces {
         let runs = [PageRun { first: 0, count: length.div_ceil(PAGE_BYTES) as u32 }];
         let mut pages = vec![0; length.next_multiple_of(PAGE_BYTES)];
         // The driver would fetch the working set next, so that is fetched at the same time.
-        futures::join!(read(env, &self.devices, &runs, &mut pages), self.memory.prefetch()).0?;
+        futures::join!(self.devices.read_or_stall(&runs, &mut pages), self.memory.prefetch()).0?;
         pages.truncate(length);
         Ok(pages.into())
     }

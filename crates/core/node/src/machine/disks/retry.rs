@@ -1,31 +1,13 @@
-//! Reading and packing pages, for as long as the bucket is merely away.
+//! Packing pages, for as long as the bucket is merely away.
 
 use bytes::Bytes;
-use roost_chunks::{Draft, Frozen, PageRun, Space};
+use roost_chunks::{Draft, Frozen};
 use roost_driver::DiskError;
 use roost_fence::log::{Fenced, Writer};
 use roost_store::Class;
-use roost_types::Env;
+use roost_types::tuning::RETRY_INTERVAL;
 
 use crate::machine::table::Machines;
-use crate::tuning::machine::BUCKET_RETRY_INTERVAL;
-
-/// Reads for a guest. While the bucket is away the guest stalls, rather than being lost.
-pub(super) async fn read(
-    env: &Env,
-    space: &Space,
-    runs: &[PageRun],
-    out: &mut [u8],
-) -> Result<(), DiskError> {
-    loop {
-        match space.read(runs, out).await {
-            Err(error) if error.is_retryable() => {
-                env.sleep(env.jitter(BUCKET_RETRY_INTERVAL)).await
-            }
-            outcome => return outcome.map_err(|error| DiskError(error.to_string())),
-        }
-    }
-}
 
 /// Why a commit will never succeed.
 #[derive(Debug, thiserror::Error)]
@@ -61,7 +43,7 @@ pub async fn draft(
         };
         match attempt.await {
             Err(error) if error.is_retryable() => {
-                machines.env.sleep(machines.env.jitter(BUCKET_RETRY_INTERVAL)).await
+                machines.env.sleep(machines.env.jitter(RETRY_INTERVAL)).await
             }
             outcome => return Ok(outcome?),
         }

@@ -9,7 +9,6 @@ use roost_driver::{Disk, DiskError};
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
-use super::retry::read;
 use crate::tuning::machine::{COMMIT_AT_PAGES, FLUSH_AFTER, MAX_UNSAVED_PAGES, OVERDUE_AFTER};
 
 /// The root disk. Writes are acknowledged at once, and become durable with the next commit.
@@ -99,7 +98,7 @@ impl Disk for RootDisk {
     }
 
     async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
-        read(&self.env, &self.space, runs, out).await
+        Ok(self.space.read_or_stall(runs, out).await?)
     }
 
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {

@@ -14,7 +14,7 @@ use roost_types::{Env, Instant, PAGES_PER_MIB, Safeguard, Task};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::retry::{CommitError, draft, read};
+use super::retry::{CommitError, draft};
 use crate::machine::table::Machines;
 use crate::tuning::machine::{COMMIT_AT_PAGES, HURRY_FOR};
 
@@ -149,7 +149,7 @@ impl Disk for Volume {
     }
 
     async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
-        read(&self.env, &self.space, runs, out).await
+        Ok(self.space.read_or_stall(runs, out).await?)
     }
 
     async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {

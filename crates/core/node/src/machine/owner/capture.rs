@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_driver::GuestError;
 use roost_fence::record::Resume;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Instant};
 use tokio::sync::OwnedMutexGuard;
 
@@ -18,7 +19,8 @@ use crate::calls::{Command, Priority, Report, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Capture, Contents, Edit};
 use crate::machine::message::{Message, Reply};
-use crate::tuning::machine::{ANSWER_TIME, IDLE_PAUSE_TIMEOUT, POLL_INTERVAL};
+use crate::tuning::machine::IDLE_PAUSE_TIMEOUT;
+use crate::tuning::routing::NETWORK_DELAY;
 
 /// Why a guest's state was not taken.
 pub(super) enum Uncaptured {
@@ -51,7 +53,7 @@ impl Owner<'_> {
                 why => why,
             }
         })?;
-        gate.close(ANSWER_TIME).await;
+        gate.close(NETWORK_DELAY).await;
         capture.is_sleep = true;
         self.guest = Guest::Gone(Some(capture.resume.clone()));
         gate.kill_guest().await;
@@ -152,7 +154,7 @@ impl Owner<'_> {
             loop {
                 match gate.guest.capture().await {
                     Err(error) if error.is_retryable() && env.now() < by => {
-                        env.sleep(POLL_INTERVAL).await;
+                        env.sleep(SHORT_PAUSE).await;
                     }
                     captured => return captured,
                 }

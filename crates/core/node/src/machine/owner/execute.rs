@@ -12,7 +12,8 @@ use crate::gc::collect_deleted;
 use crate::machine::context::answer_repeated_create;
 use crate::machine::log_writer::{self, Contents, Edit};
 use crate::machine::message::{Envelope, Reply};
-use crate::tuning::machine::{ANSWER_TIME, REBOOT_SYNC_TIMEOUT};
+use crate::tuning::machine::REBOOT_SYNC_TIMEOUT;
+use crate::tuning::routing::NETWORK_DELAY;
 
 impl Owner<'_> {
     pub(super) async fn execute(
@@ -24,7 +25,7 @@ impl Owner<'_> {
         if let Err(refusal) = self.accept(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }
-        let by = envelope.deadline - ANSWER_TIME;
+        let by = envelope.deadline - NETWORK_DELAY;
         let edit = match command {
             Command::Create(offer) => {
                 let record = self.record();

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Instant, Settings, Task};
 
 use self::roll_back::Loss;
@@ -27,7 +28,6 @@ use super::message::Message;
 use super::ownership::Ownership;
 use crate::calls::{Command, Detail, Priority, Report, RouteError};
 use crate::machine::log_writer::{self};
-use crate::tuning::machine::POLL_INTERVAL;
 
 /// Whether the machine is still this host's.
 type Step = ControlFlow<()>;
@@ -144,7 +144,7 @@ impl<'a> Owner<'a> {
                 match &message {
                     Some(_) => {}
                     None if context.mailbox.is_empty() => context.mailbox.posted().await,
-                    None => drop(env.timeout(POLL_INTERVAL, context.mailbox.posted()).await),
+                    None => drop(env.timeout(SHORT_PAUSE, context.mailbox.posted()).await),
                 }
                 message
             };
@@ -215,8 +215,8 @@ impl<'a> Owner<'a> {
             Event::TimedOut => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
             Event::Message(message) if message.is_abandoned() => Continue(()),
             Event::Message(message) => match *message {
-                Message::Request { admission, arrived, reply } => {
-                    drop(reply.send(Box::pin(self.admit(admission, arrived)).await));
+                Message::Request { access, arrived, reply } => {
+                    drop(reply.send(Box::pin(self.admit(access, arrived)).await));
                     Continue(())
                 }
                 Message::Command { command, envelope, reply } => {

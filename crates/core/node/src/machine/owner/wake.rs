@@ -11,7 +11,7 @@ use roost_types::{Code, Drivers, Error, Instant};
 
 use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
-use crate::admission::Admission;
+use crate::admission::Access;
 use crate::calls::{Priority, RouteError};
 use crate::machine::disks::{Loan, Spaces, Volume};
 use crate::machine::gate::{Permit, RequestGate};
@@ -22,14 +22,14 @@ use crate::tuning::machine::{MAX_TICK_INTERVAL, START_TIMEOUT};
 impl Owner<'_> {
     pub(super) async fn admit(
         &mut self,
-        admission: Admission,
+        access: Access,
         arrived: Instant,
     ) -> Result<Permit, RouteError> {
-        admission.check(&self.settings, self.ownership.life)?;
+        access.check(&self.settings, self.ownership.life)?;
         let gate = self.wake().await?;
         let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
         // The end of the incarnation closes the gate, perhaps before it has stopped this task.
-        gate.enter(admission, waited).unwrap_or(Err(RouteError::Moved(None)))
+        gate.enter(access, waited).unwrap_or(Err(RouteError::Moved(None)))
     }
 
     pub async fn wake(&mut self) -> Result<Arc<RequestGate>, RouteError> {
@@ -138,7 +138,7 @@ impl Owner<'_> {
         let too_late = |late| RouteError::Later(self.cannot_start(late));
         let resume = match resume {
             Some(resume) => {
-                let loading = self.spaces.load_devices(env, &resume.devices);
+                let loading = self.spaces.load_devices(&resume.devices);
                 Some(env.timeout_at(deadline, loading).await.map_err(too_late)?)
             }
             None => None,

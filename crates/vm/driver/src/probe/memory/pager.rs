@@ -18,7 +18,7 @@ use super::parallel;
 use super::prefetch::Prefetch;
 use super::userfaultfd::{Fault, GuestMemory};
 use crate::probe::failure::Failure;
-use crate::tuning::{BATCH_PAGES, FAULT_BURST_GAP, RETRY_INTERVAL, SCAN_GAP_PAGES};
+use crate::tuning::{BATCH_PAGES, FAULT_BURST_GAP, SCAN_GAP_PAGES};
 
 static FAULTS: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_faults_total"));
 static SAVED: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_saved_total"));
@@ -86,14 +86,7 @@ impl Pager {
 
     async fn serve(&self, Fault { page, write }: Fault) -> Result<(), Failure> {
         let wanted = self.state.lock().window_for(page, self.space.pages());
-        let (window, mut buffer) = loop {
-            match self.read(page, &wanted).await {
-                // The bucket is unavailable. The guest stalls until it is back, or until the guest
-                // is killed.
-                Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_INTERVAL).await,
-                read => break read?,
-            }
-        };
+        let (window, mut buffer) = self.read(page, &wanted).await?;
         // A guest that writes will show which neighbours it used by writing them too.
         let placement = if write { Placement::Mapped } else { Placement::Staged };
         let data = buffer.pages((window.end - window.start) as usize);
@@ -124,11 +117,10 @@ impl Pager {
             return Ok((window.clone(), buffer));
         }
         if !self.space.read_cached(&one, buffer.pages(1)) {
-            match self.space.read(&all, buffer.pages(count)).await {
-                Ok(()) => return Ok((window.clone(), buffer)),
-                Err(error) if error.is_retryable() => return Err(error),
-                Err(_) => self.space.read(&one, buffer.pages(1)).await?,
+            if self.space.read_or_stall(&all, buffer.pages(count)).await.is_ok() {
+                return Ok((window.clone(), buffer));
             }
+            self.space.read_or_stall(&one, buffer.pages(1)).await?;
         }
         Ok((page..page + 1, buffer))
     }
