@@ -98,3 +98,20 @@ be suspended. A request to a stopped guest waited without end, which has [since 
 
 A second client compared every byte with a model through sleeps, forks, restores, drains, kills and damaged caches of 2 MiB and
 up. Unlike a trial's, its pages were also zeros, duplicates and text, and its machines up to 2 GiB. In 34 runs of 90 s no byte was wrong.
+
+## The tests that changed between `ebe6d54` and `18303d2`
+
+Two reviews were made separately from the changes, each from the differences in the tests, the
+checker and the simulator's oracle.
+
+| Change | Verdict |
+| --- | --- |
+| The load's ledger and the trial's checker became one checker. | It catches every planted bug that either caught. It is looser than the ledger in three small ways, which were accepted. |
+| Two tests were found too lenient. | Tightened in `249c130`. |
+| The oracle excuses a 507 that overlooks a host which a listing left out. | Too wide. Since `e5bd1c2` the excuse holds only if gossip had not told of that host. |
+| Four seeds that `scripts/test` pinned were removed in `22e4daa`. | They no longer replayed the runs that had lost a machine from a list. The gossip crate has a scripted test for each of the two conditions that they found. |
+| The simulator's oracle no longer excuses a loss by a guest that hung, and the checker no longer excuses a false `asleep`. | Stricter. |
+
+The same reviews read the fixes too, and found seven faults in them, all in [bugs.md](bugs.md): a
+lock-out by any one token, a way round the check for damage, a wrong 409, two ways for a restore to
+cut other work short, a second signal that cut uploads short, and a lookup that was dropped.

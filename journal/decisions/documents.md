@@ -26,3 +26,23 @@ in the guides. Those of the README and of the first two guides were run by hand.
 
 Most of the older figures were copied into the records by hand from the journal's entries, because
 the reports that they came from were not kept.
+
+## A reading that started from the README
+
+On `18303d2` the project was read separately, starting from the README alone, to find where a wake, a
+failover and a garbage collection happen and to explain each. All three explanations were right. The
+reading stumbled in eleven places, and each has been mended.
+
+| Where | The stumble |
+| --- | --- |
+| the architecture, a wake | It left out the listener's first decision, between the API and a machine. |
+| the same | It said that all wakes pass the wake queue, but Linux machines had a queue of their own. |
+| the node's first page | It said that a wake resumes the last commit. It resumes the last capture, which may not have landed. |
+| the lease | "Ended" was defined as "revoked and run out", though most leases end without a revocation. |
+| the glossary | "Claim" was used everywhere and defined nowhere. |
+| the protocol | It said that every entry holds a whole record, and did not mention bases. |
+| the same | It said that every reader of a fence entry lists the log again. Only two kinds do. |
+| the architecture, a failover | It named three files for the takeover, but not the chain of functions that joins them. |
+| the architecture, a collection | It did not say which function decides that a pack is no longer needed. |
+| `unneeded` | Its comment gave a conclusion, and not the rule that it corrects. |
+| three words | `Admission` meant credentials beside admission control, "cleared" meant both checked and collected, and "driver" meant both a guest's and the router's. |

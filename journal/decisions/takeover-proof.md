@@ -46,7 +46,7 @@ bound on what it misses. [docs/internals/store.md](../../docs/internals/store.md
 
 ## How it is held
 
-The simulator's faults now include listings that lack leases, and that fault excuses one thing: a 507 that overlooks the slots of the very host that was left out. Seed 1478 showed that a host which has just joined can be known from the listing alone. Its oracle had
+The simulator's faults now include listings that lack leases, and that fault excuses one thing: a 507 that overlooks the slots of the very host that was left out, and only if gossip had not told the listing's reader of that host. Seed 1478 showed that a host which has just joined can be known from the listing alone. Its oracle had
 accepted a takeover under a lease that was revoked and not ended, and now does not. The model has rumours that
 may be false at any time, removed leases, terms counted from a listing, and the crash monitor.
 

@@ -82,7 +82,8 @@ fn unneeded(
     kept: &BTreeSet<PackId>,
 ) -> Vec<PackId> {
     let mut fence_entries = fence_entries(objects);
-    // The listing may be from before `last` was written, and then ends with an ordinary entry.
+    // The last listed entry of each generation is taken for its fence entry. In the generation of
+    // `last` it may be an ordinary entry, since the listing may be older than `last`.
     fence_entries.retain(|fence_entry| fence_entry.generation < last.generation);
     let is_fixed = |pack: &PackId| {
         pack.side.is_none() && (pack.position == last || fence_entries.contains(&pack.position))
@@ -95,7 +96,7 @@ fn unneeded(
         .collect()
 }
 
-/// How far the clearing of a tombstone got.
+/// How far the collection of a deleted life got.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Collected {
     /// Whether it is finished. If not, forks still read some of its packs.
@@ -120,7 +121,7 @@ impl Fence {
         intent: &Intent,
         tail: &Tail,
     ) -> Result<Collected, FenceError> {
-        let mut cleared = Collected { done: true, parent: None };
+        let mut collected = Collected { done: true, parent: None };
         if let Some((position, birth, tombstone)) = self.find_tombstone(intent, tail).await? {
             assert!(birth.position < position, "a tombstone follows the birth that it ends");
             let name = &intent.log.name;
@@ -137,24 +138,24 @@ impl Fence {
             {
                 self.unpin(origin, name, birth).await?;
                 let log = origin.parent.clone();
-                cleared.parent = Some(Intent { log, position: origin.parent_birth });
+                collected.parent = Some(Intent { log, position: origin.parent_birth });
             }
             self.end_life(&intent.log, birth, position, &tail.objects, &kept).await?;
-            cleared.done = pinned.is_empty();
-            if cleared.done {
+            collected.done = pinned.is_empty();
+            if collected.done {
                 let life = birth.position..position;
                 let objects = tail.objects.iter().filter(|object| life.contains(&object.position));
                 self.log(intent.log.clone()).erase_damaged(objects).await?;
             }
             // Only now has nobody any more use for its shares and its origin.
-            if cleared.done && (tombstone.origin.is_some() || !tombstone.shares.is_empty()) {
+            if collected.done && (tombstone.origin.is_some() || !tombstone.shares.is_empty()) {
                 self.redact(PackId { log: intent.log.clone(), position, side: None }).await?;
             }
         }
-        if cleared.done {
+        if collected.done {
             self.bucket.delete(&[intent.key()], Class::Background).await?;
         }
-        Ok(cleared)
+        Ok(collected)
     }
 
     /// Detaches the volume of what lived from `birth` until `tombstone`, and redacts the entries
@@ -244,7 +245,7 @@ impl Fence {
         let is_held = |volume: &&Volume| volume.holder.as_ref().is_some_and(|it| it.birth == birth);
         if let Some(volume) = record.volume().filter(is_held) {
             let free = State::Volume(Box::new(Volume { holder: None, ..volume.clone() }));
-            // A last commit may have landed first. The tombstone is then cleared again later.
+            // A last commit may have landed first. The tombstone is then collected again later.
             let claimed = log.claim(Some(&record), record.epoch, free, class).await;
             record = claimed.map_err(|Fenced| StoreError::Busy)?.last().clone();
         }

@@ -1,6 +1,6 @@
 //! The state machine that takes one call to its machine's owner.
 //!
-//! The driver gives the [`Router`] an [`Event`], carries out the [`Action`] that it gets back, and
+//! `driver.rs` gives the [`Router`] an [`Event`], carries out the [`Action`] that it gets back, and
 //! gives it the outcome as the next event. Each [`State`] names what the router is waiting for.
 //!
 //! ```text
