@@ -81,6 +81,7 @@ impl Driver for SimDriver {
         state.dirty.retain(|_, _| io.launch.resume.is_none());
         let guest = Arc::new(SimGuest {
             id,
+            process: self.process,
             scope: self.env.scoped(),
             io: Arc::new(io),
             state: Arc::new(state.into()),
@@ -119,6 +120,7 @@ impl Driver for SimDriver {
 /// One guest.
 pub struct SimGuest {
     id: GuestId,
+    process: ProcessId,
     /// Cancelled once it is gone.
     scope: Env,
     io: Arc<GuestIo>,
@@ -381,7 +383,7 @@ impl Guest for SimGuest {
 
     async fn kill(&self) {
         self.scope.cancel();
-        self.io.world.oracle().guest_ended(self.id);
+        self.io.world.oracle().guest_ended(self.id, self.process, self.pause.lock().is_some());
         self.io.env.sleep(self.io.world.chance.millis(0..2)).await;
     }
 

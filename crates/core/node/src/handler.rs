@@ -84,7 +84,11 @@ pub(crate) async fn execute(
                 .await
         }
         Call::Status { name } => {
+            // A machine that is yet to be claimed again is neither certainly here nor elsewhere.
             let report = local.machines.report(&name);
+            if report.is_none() && local.machines.is_unclaimed(&name) {
+                return Err(RouteError::Moved(None));
+            }
             let answer = report.map_or(Answer::NotHere, |it| Answer::Report(Box::new(it)));
             local.lease.is_live().then_some(answer).ok_or(RouteError::Moved(None))
         }

@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use roost_chunks::Chunks;
 use roost_driver::Driver;
+use roost_fence::Fence;
 use roost_fence::fleet::FleetMember;
 use roost_fence::gc::DeleteQueue;
 use roost_gossip::Gossip;
 use roost_store::Bucket;
 use roost_types::{Env, HostName, Network};
+
+use crate::replica::Replica;
 
 /// What a host is told about itself.
 #[derive(Clone, Debug)]
@@ -45,6 +48,8 @@ pub struct Parts {
 pub(crate) struct Host {
     pub config: Config,
     pub parts: Parts,
+    pub fence: Fence,
     pub gossip: Gossip,
+    pub replica: Arc<Replica>,
     pub delete_queue: DeleteQueue,
 }

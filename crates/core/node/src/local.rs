@@ -1,4 +1,4 @@
-//! One incarnation of a host: a lease, and what is owned under it. All of it ends with the lease.
+//! One incarnation of a host: a lease, and the work that is done under it.
 
 use std::sync::Arc;
 
@@ -14,7 +14,8 @@ use crate::machine::Machines;
 use crate::ranking::{Ranking, Survey};
 use crate::replica::Replica;
 
-/// Holds the parts of one incarnation. Each part owns its state, and none outlasts the lease.
+/// Holds the parts of one incarnation. Each part owns its state. The fence, the replica and the
+/// machines are the host's, and pass to the next incarnation. The rest ends with the lease.
 pub(crate) struct LocalIncarnation {
     pub host: Arc<Host>,
     /// The tasks that are started through this end with the incarnation.
@@ -33,15 +34,13 @@ pub(crate) struct LocalIncarnation {
 }
 
 impl LocalIncarnation {
-    /// `on_probation` is for a host whose last incarnation was revoked. It may still be cut off and
-    /// be revoked again, so it takes no machine until it has reached a majority.
-    pub fn new(host: Arc<Host>, lease: Lease, on_probation: bool) -> Arc<Self> {
+    /// Begins an incarnation, which inherits the machines of the `previous` one.
+    pub fn new(host: Arc<Host>, lease: Lease, previous: Option<&Self>) -> Arc<Self> {
         let env = host.parts.env.scoped();
         let (gossip, peers) = (&host.gossip, Peers(host.parts.network.clone()));
-        let fence = Fence::new(env.clone(), host.parts.bucket.clone());
+        let (fence, replica) = (host.fence.clone(), host.replica.clone());
         let membership =
             Arc::new(Membership::new(lease.incarnation().id, gossip.clone(), fence.clone()));
-        let replica = Arc::new(Replica::new(env.clone(), gossip.clone(), fence.clone()));
         let detector = FailureDetector::new(
             env.clone(),
             fence.clone(),
@@ -50,15 +49,13 @@ impl LocalIncarnation {
             membership.clone(),
             peers.clone(),
         );
-        let machines = Arc::new(Machines::new(
-            host.clone(),
-            env.clone(),
-            fence.clone(),
-            lease.clone(),
-            replica.clone(),
-            detector.clone(),
-            on_probation,
-        ));
+        let machines = match previous {
+            None => Arc::new(Machines::new(host.clone(), lease.clone(), detector.clone())),
+            Some(previous) => {
+                previous.machines.rejoin(lease.clone(), detector.clone());
+                previous.machines.clone()
+            }
+        };
         machines.advertise();
         let (backlog, attempts) = (Backlog::default(), LatestAttempts::new());
         Arc::new(Self {
@@ -92,11 +89,5 @@ impl LocalIncarnation {
             detector: &self.detector,
             machines: &self.machines,
         }
-    }
-
-    /// Stops everything that was done under the lease.
-    pub async fn end(&self) {
-        self.env.cancel();
-        self.machines.abandon().await;
     }
 }

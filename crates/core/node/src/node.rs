@@ -1,4 +1,4 @@
-//! The life of a host: it takes a lease, serves, takes a new lease if that one is revoked, and
+//! The life of a host: it takes a lease, serves, takes a new lease if that one is ended, and
 //! leaves. This is also where requests, calls and datagrams enter the crate.
 
 use std::net::SocketAddr;
@@ -10,6 +10,7 @@ use roost_fence::Fence;
 use roost_fence::gc::DeleteQueue;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
 use crate::admission::Access;
@@ -18,6 +19,7 @@ use crate::calls::RouteError;
 use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
 use crate::machine::Permit;
+use crate::replica::Replica;
 use crate::tuning::liveness::LAST_ANSWERS;
 use crate::tuning::routing::NETWORK_DELAY;
 use crate::{background, handler, reconcile};
@@ -28,42 +30,41 @@ impl Node {
         let env = parts.env.clone();
         let (lease, watched) = take_lease(&config, &parts).await;
         let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.incarnation().clone());
-        let delete_queue = DeleteQueue::start(Fence::new(env.clone(), parts.bucket.clone()));
-        let host = Arc::new(Host { config, parts, gossip, delete_queue });
-        let local = LocalIncarnation::new(host, lease, false);
+        let fence = Fence::new(env.clone(), parts.bucket.clone());
+        let delete_queue = DeleteQueue::start(fence.clone());
+        let replica = Arc::new(Replica::new(env.clone(), gossip.clone(), fence.clone()));
+        let host = Arc::new(Host { config, parts, fence, gossip, replica, delete_queue });
+        let local = LocalIncarnation::new(host, lease, None);
         watched.get_or_init(|| Arc::downgrade(&local));
         let node = Self::new(local);
-        env.spawn(node.clone().rejoin_when_revoked());
+        env.spawn(node.clone().rejoin_when_ended());
         node
     }
 
-    /// Runs one incarnation after another. A host that finds its lease revoked kills its guests,
-    /// and rejoins as a new incarnation that owns nothing.
-    async fn rejoin_when_revoked(self) {
+    /// Runs one incarnation after another. A host that finds its lease ended keeps its guests and
+    /// takes a new lease, under which each machine's actor claims its machine again.
+    async fn rejoin_when_ended(self) {
         loop {
             let local = self.local();
             reconcile::start(&self, &local);
             background::start(&local);
             local.lease.over().await;
-            local.end().await;
-            if self.state.is_leaving.load(SeqCst) {
-                return;
+            local.env.cancel();
+            if self.state.has_left.load(SeqCst) {
+                return local.machines.abandon().await;
             }
-            tracing::error!(incarnation = %local.id(), "this host's lease was revoked; rejoining");
+            tracing::error!(incarnation = %local.id(), "this host's lease was ended; rejoining");
             metrics::counter!("roost_leases_lost_total").increment(1);
 
             let (lease, watched) = take_lease(&self.host.config, &self.host.parts).await;
             self.host.gossip.begin_incarnation(lease.incarnation().clone());
             self.host.gossip.announce_ended(local.id());
-            let next = LocalIncarnation::new(self.host.clone(), lease, true);
+            let next = LocalIncarnation::new(self.host.clone(), lease, Some(&local));
             watched.get_or_init(|| Arc::downgrade(&next));
             *self.state.current.write() = next.clone();
-            // `shut_down` may have found the old incarnation, and nobody would hand over for this
-            // one.
-            if self.state.is_leaving.load(SeqCst) {
-                // The new incarnation has had no time to run a guest, so nothing can be lost.
-                let _ = background::leave(&next).await;
-                return;
+            // `shut_down` may have found the old incarnation, and nobody would end this one.
+            if self.state.has_left.load(SeqCst) {
+                background::resign(&next).await;
             }
         }
     }
@@ -154,8 +155,24 @@ impl Node {
     /// lease. It waits for as long as a guest is busy. The host can still forward requests
     /// afterwards.
     pub async fn shut_down(&self) -> Result<(), background::Unsaved> {
-        self.state.is_leaving.store(true, SeqCst);
-        background::leave(&self.local()).await
+        let outcome = loop {
+            let local = self.local();
+            // If the lease is ended meanwhile, the guests are saved under the next one.
+            let rejoined = async {
+                local.lease.over().await;
+                while self.incarnation_id() == local.id() {
+                    self.env().sleep(SHORT_PAUSE).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = rejoined => {}
+                outcome = background::vacate(&local) => break outcome,
+            }
+        };
+        self.state.has_left.store(true, SeqCst);
+        background::resign(&self.local()).await;
+        outcome
     }
 
     /// Has [`Node::shut_down`] end the guests that have not paused, and save their disks. This does

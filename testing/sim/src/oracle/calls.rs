@@ -40,6 +40,18 @@ pub struct Attempt {
     pub outcome: Option<Result<Reply, Failure>>,
 }
 
+impl Attempt {
+    /// Whether it may still have effect. One that got a 2xx has had all of that, unless it has a
+    /// key.
+    fn is_open(&self) -> bool {
+        match &self.outcome {
+            None => true,
+            Some(Err(failure)) => !failure.is_refusal(),
+            Some(Ok(_)) => false,
+        }
+    }
+}
+
 /// A change in the bucket that only a client may ask for.
 #[derive(Clone, Debug)]
 pub enum Effect {
@@ -144,6 +156,13 @@ impl Oracle {
         recent.any(|it| it.outcome.is_none())
     }
 
+    /// Whether some call that ends the guest of `name` may still have effect.
+    pub(super) fn may_be_ended_by_a_call(&self, name: &Name) -> bool {
+        let ends_it = |ask: &Ask| matches!(ask, Ask::Delete | Ask::Reboot | Ask::Restore(_));
+        let mut attempts = self.ledger.attempts.iter();
+        attempts.any(|it| it.call.name == *name && ends_it(&it.call.ask) && it.is_open())
+    }
+
     pub(crate) fn has_reached_guest(&self, id: CallId) -> bool {
         self.ledger.attempts[id.0].deliveries > 0
     }
@@ -159,14 +178,8 @@ impl Oracle {
     }
 
     pub(super) fn effect(&mut self, name: &Name, effect: Effect) {
-        // One that has been answered with a 2xx has had all its effect, unless it has a key.
-        let is_open = |attempt: &Attempt| match &attempt.outcome {
-            None => true,
-            Some(Err(failure)) => !failure.is_refusal(),
-            Some(Ok(_)) => false,
-        };
         let attempts = self.ledger.attempts.iter().enumerate();
-        let suspects = attempts.filter(|(_, it)| is_open(it) && self.explains(it, name, &effect));
+        let suspects = attempts.filter(|(_, it)| it.is_open() && self.explains(it, name, &effect));
         let suspects: Vec<_> = suspects.map(|(index, _)| CallId(index)).collect();
         let (label, promise) = match &effect {
             Effect::Born { parent: Some(_), .. } => ("forks", "fork"),

@@ -112,6 +112,9 @@ impl Oracle {
                 if epoch == record.epoch {
                     return self.saved_within_epoch(name, epoch, machine, saved);
                 }
+                if before.owner != machine.owner && !record.is_fence {
+                    return self.claimed_again(name, epoch, record, before, saved);
+                }
                 self.epoch_ended(name, epoch, before, machine, saved);
             }
         }
@@ -148,6 +151,35 @@ impl Oracle {
         epoch_state.unflushed.retain(|(version, _)| *version > saved.root);
     }
 
+    /// The process that owned a machine in `epoch` has claimed it under a new lease. All that it
+    /// had passes to the new epoch, so the checks within an epoch now forbid losing any of it.
+    fn claimed_again(
+        &mut self,
+        name: &Name,
+        epoch: Epoch,
+        record: &Record,
+        before: &Machine,
+        saved: Saved,
+    ) {
+        let is_same = record.machine().is_some_and(|it| self.has_same_process(before, it));
+        demand!(self, is_same, "one-host", "{name} changed hosts without a fence entry");
+        let old = self.epoch_states.get_mut(&(name.clone(), epoch)).expect("it had an owner");
+        let (durable, unflushed) = (old.durable(), old.unflushed.clone());
+        let new = EpochState { saved: vec![saved], unflushed, ..*old };
+        demand!(self, saved == durable, "disk-flushed", "{name} had {durable:?}, now {saved:?}");
+        for guest in self.guests.iter_mut().filter(|it| it.name == *name && it.epoch == Some(epoch))
+        {
+            guest.epoch = Some(record.epoch);
+        }
+        self.count(if new.guest.is_some() { "guests kept" } else { "sleeping machines kept" });
+        self.epoch_states.insert((name.clone(), record.epoch), new);
+    }
+
+    fn has_same_process(&self, before: &Machine, after: &Machine) -> bool {
+        let holder = |it: &Machine| it.owner.as_ref().map(|owner| self.leases[&owner.id].holder);
+        holder(before) == holder(after)
+    }
+
     fn epoch_ended(
         &mut self,
         name: &Name,
@@ -173,9 +205,11 @@ impl Oracle {
         let Some(owner) = &before.owner else { return self.count("moves") };
         let lease = &self.leases[&owner.id];
         let since = lease.changed_at.saturating_sub(LEAVING_TAKES);
+        // The end of a lease excuses nothing by itself. Another host must have claimed the machine.
         let is_excused = has_failed
-            || lease.was_taken
-            || self.troubles.any_since(since, |it| it.hinders(lease.holder));
+            || !self.has_same_process(before, after)
+                && (lease.was_taken
+                    || self.troubles.any_since(since, |it| it.hinders(lease.holder)));
         let is_whole = live.is_none_or(|live| saved.covers(live));
         demand!(self, is_whole || is_excused, "back-only-on-crash", "{name} lost {live:?}");
         self.count("rescues");
@@ -304,11 +338,28 @@ impl Oracle {
         (epoch_state.has_failed, epoch_state.may_lose_writes) = (true, true);
     }
 
-    pub(crate) fn guest_ended(&mut self, guest: GuestId) {
+    /// A host kills a guest. Unless that `was_captured`, its memory is gone, which needs a reason
+    /// for as long as no other host has claimed the machine.
+    pub(crate) fn guest_ended(&mut self, guest: GuestId, process: ProcessId, was_captured: bool) {
         tracing::debug!(?guest, "a guest is killed");
-        if let Some(epoch_state) = self.epoch_state_of(guest) {
-            epoch_state.guest.take_if(|running| *running == guest);
+        let Some(epoch_state) = self.epoch_state_of(guest) else {
+            return self.count("guests taken from a living host");
+        };
+        let was_running = epoch_state.guest.take_if(|running| *running == guest).is_some();
+        if !was_running || was_captured || epoch_state.has_failed {
+            return;
         }
+        let name = &self.guests[guest.0].name;
+        let has_reason = self.may_be_ended_by_a_call(name)
+            || self.tail(&LogName::machine(name)).is_some_and(|it| self.has_timed_out(it))
+            || self.ledger.unwilling.contains_key(&process)
+                && self.troubles.any_since(Duration::ZERO, |it| it.hinders(process));
+        demand!(
+            self,
+            has_reason,
+            "back-only-on-crash",
+            "the guest of {name} was killed for nothing"
+        );
     }
 
     /// Only the guest of a host that has lost its lease may be refused by a disk.

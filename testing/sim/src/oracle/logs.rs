@@ -46,7 +46,7 @@ impl Oracle {
     }
 
     /// Whether the machine in `record` is due to be deleted, by the true date.
-    fn has_timed_out(&self, record: &Record) -> bool {
+    pub(super) fn has_timed_out(&self, record: &Record) -> bool {
         let Some(profile) = record.machine().map(|machine| &machine.profile) else { return false };
         // A host reads the date to within 2 s, and counts what is left on a clock that is 2% out.
         let now_unix_ms = START_UNIX_MS + self.now().mul_f64(1.02).as_millis() as u64 + 2000;

@@ -53,7 +53,8 @@ pub struct Node {
 pub(crate) struct NodeState {
     /// The incarnation that holds this host's lease, or last held it.
     pub current: RwLock<Arc<LocalIncarnation>>,
-    pub is_leaving: AtomicBool,
+    /// Whether the host has shut down, and so takes no further lease.
+    pub has_left: AtomicBool,
     /// What the calls that this host answered did to machines and to hosts. Listings show these
     /// until gossip has had time to bring the news.
     awake_hints: Recent<Name, bool>,
@@ -84,7 +85,7 @@ impl Node {
         let host = first.host.clone();
         let state = NodeState {
             current: RwLock::new(first),
-            is_leaving: AtomicBool::new(false),
+            has_left: AtomicBool::new(false),
             awake_hints: Recent::new(HINTS_LAST),
             draining_hints: Recent::new(HINTS_LAST),
             token_lookups: TokenLookups::default(),

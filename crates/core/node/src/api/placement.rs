@@ -63,7 +63,7 @@ fn out_of_reach(local: &LocalIncarnation) -> RouteError {
     let why = local.ranking().why_out_of_reach();
     local
         .machines
-        .check_lease()
+        .live_lease()
         .err()
         .unwrap_or_else(|| RouteError::Later(Code::Unavailable.because(why)))
 }

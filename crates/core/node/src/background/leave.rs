@@ -25,14 +25,13 @@ pub enum Unsaved {
     /// So many guests had not paused when the host was told to stop waiting.
     #[error("the memory of {0} machine(s) is lost, but their disks are saved: they never paused")]
     NeverPaused(usize),
-    /// The host's guests were killed before it had finished.
-    #[error("this host's lease was revoked as it left; its guests' unsaved state is lost")]
-    Revoked,
+    /// The host's lease was ended, and others took so many machines before it had saved them.
+    #[error("the unsaved state of {0} machine(s) is lost: other hosts took them over first")]
+    Taken(usize),
 }
 
-/// Hands over every machine that another host will take, saves the rest, and ends the lease.
-pub async fn leave(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
-    let had_guests = !awake(local).is_empty();
+/// Hands over every machine that another host will take, and saves the rest.
+pub async fn vacate(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
     local.machines.begin_leaving();
     local.machines.advertise();
     let _ = local.env.timeout(HAND_OVER_FOR, hand_over_all(local)).await;
@@ -45,17 +44,20 @@ pub async fn leave(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
         command_each(local, &awake(local), Command::Kill, local.env.now() + SAVE_FOR).await;
     }
     await_transfers(local).await;
-    let outcome = match awake(local).len() {
-        0 if had_guests && local.lease.over().now_or_never().is_some() => Err(Unsaved::Revoked),
-        0 if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
-        0 => Ok(()),
-        machines => Err(Unsaved::OutOfTime(machines)),
-    };
+    match (awake(local).len(), local.machines.taken_while_leaving()) {
+        (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
+        (0, 0) => Ok(()),
+        (0, taken) => Err(Unsaved::Taken(taken)),
+        (machines, _) => Err(Unsaved::OutOfTime(machines)),
+    }
+}
+
+/// Ends the lease, and tells the fleet.
+pub async fn resign(local: &Arc<LocalIncarnation>) {
     if local.env.timeout(RESIGN_FOR, local.lease.resign()).await.is_ok() {
         local.gossip().announce_ended(local.id());
         local.host.parts.env.sleep(ANNOUNCE_FOR).await;
     }
-    outcome
 }
 
 /// Drains until a pass moves no machine.

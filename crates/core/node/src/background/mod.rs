@@ -11,7 +11,7 @@ mod suspicion;
 use std::sync::Arc;
 
 pub use leave::Unsaved;
-pub(crate) use leave::leave;
+pub(crate) use leave::{resign, vacate};
 
 use crate::local::LocalIncarnation;
 use crate::tuning::background::AWAKE_REPORT_EVERY;

@@ -27,6 +27,7 @@ impl ActorContext {
     async fn acquire_and_serve(&mut self, message: Box<Message>) {
         let is_create = matches!(*message, Message::Command { command: Command::Create(_), .. });
         let class = self.class_for(&message);
+        self.lease = self.machines.lease();
         match (Box::pin(self.acquire(&message)).await, *message) {
             (Ok(Acquired::Claimed { machine, volume, wakes }), message) => {
                 let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));

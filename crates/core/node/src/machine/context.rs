@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_fence::lease::Lease;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record};
 use roost_store::Class;
@@ -18,6 +19,8 @@ use crate::calls::{Command, Create, Detail, Report, RouteError};
 /// What the actor of one name works with, whether or not it owns a machine of that name.
 pub(super) struct ActorContext {
     pub machines: Arc<Machines>,
+    /// The lease under which the machine was claimed, or is being acquired.
+    pub lease: Lease,
     pub name: Name,
     pub status: Arc<MachineStatus>,
     pub mailbox: Mailbox,

@@ -101,7 +101,7 @@ impl ActorContext {
         // The deadline is checked on every attempt. Once the caller has given up, it may create the
         // machine elsewhere and delete it again. A birth whose position was chosen before then will
         // find that position taken.
-        if !machines.lease.is_live() {
+        if !self.lease.is_live() {
             return Err(lapsed());
         }
         let now = machines.env.now();
@@ -109,7 +109,7 @@ impl ActorContext {
             return Err(RouteError::Failed(Code::Unavailable.because("the bucket was too slow")));
         }
 
-        let owner = machines.lease.incarnation().clone();
+        let owner = self.lease.incarnation().clone();
         let machine = Machine {
             birth,
             receipt: Receipt {

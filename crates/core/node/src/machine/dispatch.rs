@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
+use roost_fence::lease::Lease;
 use roost_types::{Code, Instant, LogName, Name, Safeguard};
 use tokio::sync::oneshot;
 
@@ -14,23 +15,19 @@ use crate::admission::Access;
 use crate::calls::{Answer, Command, RouteError};
 
 impl Machines {
-    pub fn owns(&self, name: &Name) -> bool {
-        let status = self.status(name);
-        status.is_some_and(|status| status.record.lock().is_some())
-    }
-
     pub async fn admit(
         self: &Arc<Self>,
         name: &Name,
         access: Access,
     ) -> Result<Permit, RouteError> {
         let arrived = self.env.now();
-        self.check_lease()?;
+        let lease = self.live_lease()?;
         if !self.env.upholds(Safeguard::QuietActivity) {
             self.gossip_activity(name);
         }
         let gate = self.status(name).and_then(|status| status.gate.lock().clone());
         if let Some(gate) = gate
+            && gate.is_claimed_under(&lease)
             && let Some(permit) = gate.enter(access, None)
         {
             // A request that is shed still counts as activity, because a later wake would cost
@@ -42,7 +39,7 @@ impl Machines {
         }
         let (reply, replied) = oneshot::channel();
         self.post(name, Message::Request { access, arrived, reply })?;
-        match self.env.timeout_at(access.deadline, replied).await {
+        match self.env.timeout_at(access.deadline, unless_over(&lease, replied)).await {
             Ok(reply) => reply.unwrap_or(Err(RouteError::Moved(None))),
             Err(_) => {
                 let late = format!("machine {name} did not wake in time");
@@ -66,26 +63,26 @@ impl Machines {
         preconditions: Preconditions,
         deadline: Instant,
     ) -> Result<Answer, RouteError> {
-        self.check_lease()?;
+        let lease = self.live_lease()?;
         let may_repeat = command.may_repeat();
         let decided = Arc::new(OnceLock::new());
+        let (arrived, incarnation) = (self.env.now(), lease.incarnation().id);
         let envelope =
-            Envelope { preconditions, arrived: self.env.now(), deadline, decided: decided.clone() };
+            Envelope { preconditions, incarnation, arrived, deadline, decided: decided.clone() };
         let (reply, replied) = oneshot::channel();
         self.post(name, Message::Command { command, envelope, reply })?;
 
-        let outcome = self.env.timeout_at(deadline, replied).await;
+        let outcome = self.env.timeout_at(deadline, unless_over(&lease, replied)).await;
         let has_begun = *decided.get_or_init(|| false);
         let is_uploading = || self.status(name).is_some_and(|n| n.is_uploading.load(SeqCst));
         let late = || format!("machine {name} is waiting for the bucket or for its guest");
+        let is_live = async || self.env.timeout_at(deadline, lease.until_live()).await == Ok(true);
         match outcome {
-            Ok(Ok(Ok(report))) if self.await_lease(deadline).await => {
-                Ok(Answer::Report(Box::new(report)))
-            }
-            Ok(Ok(Err(error))) => Err(error),
-            Ok(Err(_)) if !has_begun => Err(RouteError::Moved(None)),
+            Ok(Some(Ok(report))) if is_live().await => Ok(Answer::Report(Box::new(report))),
+            Ok(Some(Err(error))) => Err(error),
+            Ok(None) if !has_begun => Err(RouteError::Moved(None)),
             Ok(_) => Err(RouteError::Unanswered),
-            Err(_) if (may_repeat || !has_begun) && self.lease.is_live() && is_uploading() => {
+            Err(_) if (may_repeat || !has_begun) && lease.is_live() && is_uploading() => {
                 Ok(Answer::Working)
             }
             Err(_) if has_begun => Err(RouteError::Failed(Code::Interrupted.because(late()))),
@@ -99,6 +96,7 @@ impl Machines {
         if let Some(NewActor { status, mailbox, first }) = new {
             let context = ActorContext {
                 machines: self.clone(),
+                lease: self.lease(),
                 name: name.clone(),
                 status,
                 mailbox,
@@ -109,5 +107,15 @@ impl Machines {
             self.env.spawn(context.run(first));
         }
         Ok(())
+    }
+}
+
+/// Waits for an actor's reply. A message is given up when the `lease` under which it arrived is
+/// over, because its sender stops waiting then and may send it elsewhere.
+async fn unless_over<T>(lease: &Lease, replied: oneshot::Receiver<T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        () = lease.over() => None,
+        reply = replied => reply.ok(),
     }
 }

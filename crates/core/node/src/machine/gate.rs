@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_driver::Guest;
+use roost_fence::lease::Lease;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, HostName, Instant, Pairs, Result};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::disks::Spaces;
-use super::ownership::Ownership;
+use super::ownership::{Claim, Ownership};
 use crate::admission::Access;
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;
@@ -114,11 +115,16 @@ impl RequestGate {
             let deadline = access.deadline;
             Ok(Permit {
                 gate: self.clone(),
+                claim: self.ownership.claim(),
                 deadline,
                 waited,
                 is_long_lived: AtomicBool::new(false),
             })
         })
+    }
+
+    pub fn is_claimed_under(&self, lease: &Lease) -> bool {
+        self.ownership.claim.lock().lease.incarnation().id == lease.incarnation().id
     }
 
     /// Whether no request has ended lately.
@@ -201,6 +207,8 @@ impl Activity {
 /// One request's hold on a running guest. The machine stays awake until it is dropped.
 pub struct Permit {
     gate: Arc<RequestGate>,
+    /// The claim when the request was let in. Its answer leaves under that one, or never.
+    claim: Claim,
     deadline: Instant,
     waited: Option<Duration>,
     is_long_lived: AtomicBool,
@@ -220,7 +228,7 @@ impl Permit {
 
     /// The epoch that answers.
     pub fn epoch(&self) -> Epoch {
-        self.gate.ownership.epoch
+        self.claim.epoch
     }
 
     /// The environment variables of every process that is started in the machine.
@@ -230,7 +238,7 @@ impl Permit {
 
     /// The host that answers.
     pub fn host(&self) -> &HostName {
-        &self.gate.ownership.lease.incarnation().host
+        &self.claim.lease.incarnation().host
     }
 
     /// What the request waited for. Ask once the guest has answered: pages are fetched lazily.
@@ -258,7 +266,7 @@ impl Permit {
 
     /// Whether bytes that the guest has *already* produced may leave the host now.
     fn is_clear(&self) -> bool {
-        self.gate.ownership.is_clear(&self.gate.spaces.disk)
+        self.gate.ownership.is_clear(&self.claim, &self.gate.spaces.disk)
     }
 
     /// Completes when the guest's answer is no longer worth waiting for.
@@ -326,7 +334,7 @@ impl Permit {
         let env = &ownership.env;
         let wait = async {
             let moved = || Code::Interrupted.because("the machine has moved on meanwhile");
-            ownership.cleared(&spaces.disk).await.then_some(()).ok_or_else(moved)
+            ownership.cleared(&self.claim, &spaces.disk).await.then_some(()).ok_or_else(moved)
         };
         let now = env.now();
         let deadline = if now < self.deadline { self.deadline } else { now + REQUEST_DEADLINE };
@@ -334,9 +342,13 @@ impl Permit {
         env.timeout_at(deadline, wait).await.map_err(late)?
     }
 
-    /// Completes when the guest is being stopped.
+    /// Completes when the guest is being stopped, or the lease has ended.
     pub async fn closed(&self) {
-        self.gate.closed.cancelled().await;
+        tokio::select! {
+            biased;
+            () = self.gate.closed.cancelled() => {}
+            () = self.claim.lease.over() => {}
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use roost_fence::record::Machine;
-use roost_types::{Epoch, Instant, Life};
+use roost_types::{Epoch, IncarnationId, Instant, Life};
 use tokio::sync::oneshot;
 
 use super::gate::Permit;
@@ -32,6 +32,8 @@ pub(crate) struct Preconditions {
 /// What comes with a command: its preconditions, its deadline, and whether it has begun.
 pub(super) struct Envelope {
     pub preconditions: Preconditions,
+    /// Whose lease it arrived under. That lease is checked before its answer leaves.
+    pub incarnation: IncarnationId,
     pub arrived: Instant,
     pub deadline: Instant,
     /// Whether the command has begun. The actor sets this to true before the command has any

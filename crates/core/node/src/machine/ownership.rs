@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use roost_chunks::Chunks;
 use roost_driver::Gate;
 use roost_fence::lease::Lease;
@@ -13,35 +14,50 @@ use roost_types::{Env, Epoch, Life, Profile, Settings};
 
 use super::disks::RootDisk;
 
-/// This host's right to answer for a machine in one epoch.
+/// The lease under which a machine was claimed, and the epoch that it has under that lease.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub lease: Lease,
+    pub epoch: Epoch,
+}
+
+/// This host's right to answer for a machine, until the machine leaves or its state goes back.
 pub(super) struct Ownership {
     pub env: Env,
-    pub lease: Lease,
+    /// Replaced when the machine has been claimed again, under a new lease.
+    pub claim: Mutex<Claim>,
     pub chunks: Chunks,
-    pub epoch: Epoch,
     pub life: Life,
     pub settings: Settings,
-    /// The profile when the epoch began. Only the fields that never change may be read from it.
+    /// The profile when this began. Only the fields that never change may be read from it.
     pub profile: Arc<Profile>,
-    /// Set *before* the write that ends the epoch is sent.
+    /// Set *before* the write that ends this is sent.
     pub is_over: AtomicBool,
 }
 
 impl Ownership {
+    pub fn claim(&self) -> Claim {
+        self.claim.lock().clone()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.claim.lock().epoch
+    }
+
     /// Whether bytes that a guest with this root disk has *already* produced may leave the host
-    /// now.
-    pub fn is_clear(&self, disk: &RootDisk) -> bool {
-        !self.is_over.load(SeqCst) && self.lease.is_live() && !disk.is_overdue(self.env.now())
+    /// now, under `claim`.
+    pub fn is_clear(&self, claim: &Claim, disk: &RootDisk) -> bool {
+        !self.is_over.load(SeqCst) && claim.lease.is_live() && !disk.is_overdue(self.env.now())
     }
 
     /// Waits until such bytes may leave, through a lapse of the lease or a late flush. Returns
-    /// false if they never may.
-    pub async fn cleared(&self, disk: &RootDisk) -> bool {
-        while !self.is_clear(disk) {
-            if self.is_over.load(SeqCst) || !self.lease.until_live().await {
+    /// false if they never may under `claim`.
+    pub async fn cleared(&self, claim: &Claim, disk: &RootDisk) -> bool {
+        while !self.is_clear(claim, disk) {
+            if self.is_over.load(SeqCst) || !claim.lease.until_live().await {
                 return false;
             }
-            if !self.is_clear(disk) {
+            if !self.is_clear(claim, disk) {
                 self.env.sleep(SHORT_PAUSE).await;
             }
         }
@@ -49,12 +65,20 @@ impl Ownership {
     }
 }
 
-/// Holds back a guest's outbound traffic whenever its answers would be held back.
+/// Holds back a guest's outbound traffic whenever its answers would be held back. That traffic
+/// names no epoch, so unlike an answer it can wait for the machine to be claimed again.
 pub(super) struct EgressGate(pub Arc<Ownership>, pub Arc<RootDisk>);
 
 #[async_trait]
 impl Gate for EgressGate {
     async fn cleared(&self) -> bool {
-        self.0.cleared(&self.1).await
+        let Self(ownership, disk) = self;
+        while !ownership.cleared(&ownership.claim(), disk).await {
+            if ownership.is_over.load(SeqCst) {
+                return false;
+            }
+            ownership.env.sleep(SHORT_PAUSE).await;
+        }
+        true
     }
 }

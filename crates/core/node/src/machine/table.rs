@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
 use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Summary};
-use roost_types::{Code, Drivers, Env, Instant, Life, Name};
+use roost_types::{Code, Drivers, Env, Instant, Life, LogName, Name};
 
 use super::gate::RequestGate;
 use super::mailbox::{self, Mailbox};
@@ -21,14 +21,18 @@ use crate::liveness::FailureDetector;
 use crate::replica::Replica;
 use crate::tuning::admission::MAX_SPARE_ACTORS;
 
-/// The machines that one incarnation owns, and what their actors share.
+/// The machines that this host owns, and what their actors share. They outlive its leases.
 pub(crate) struct Machines {
     pub(super) host: Arc<Host>,
     pub(super) env: Env,
     pub(super) fence: Fence,
-    pub(super) lease: Lease,
     pub(super) replica: Arc<Replica>,
-    pub(super) detector: Arc<FailureDetector>,
+    /// The lease and the failure detector of the host's latest incarnation.
+    current: RwLock<(Lease, Arc<FailureDetector>)>,
+    /// Tells the actors that they may be able to claim their machines again.
+    pub(super) rejoined: tokio::sync::Notify,
+    /// Sleeping machines queue here to be claimed again.
+    pub(super) reclaim_queue: tokio::sync::Mutex<()>,
     slots: u32,
     drivers: Drivers,
     inner: Mutex<Inner>,
@@ -49,6 +53,8 @@ struct Inner {
     leaving: bool,
     /// The process is about to exit: nothing may be woken.
     closing: bool,
+    /// How many machines with unsaved state other hosts have taken since this one began to leave.
+    taken_while_leaving: usize,
 }
 
 /// An actor that is in the table, and has yet to be started.
@@ -85,37 +91,77 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         self.0.inner.lock().slots_taken -= 1;
-        if self.0.lease.is_live() {
+        if self.0.lease().is_live() {
             self.0.advertise();
         }
     }
 }
 
 impl Machines {
-    pub fn new(
-        host: Arc<Host>,
-        env: Env,
-        fence: Fence,
-        lease: Lease,
-        replica: Arc<Replica>,
-        detector: Arc<FailureDetector>,
-        on_probation: bool,
-    ) -> Self {
-        let inner = Mutex::new(Inner { on_probation, ..Inner::default() });
+    pub fn new(host: Arc<Host>, lease: Lease, detector: Arc<FailureDetector>) -> Self {
         Self {
+            env: host.parts.env.scoped(),
+            fence: host.fence.clone(),
+            replica: host.replica.clone(),
+            current: RwLock::new((lease, detector)),
+            rejoined: Default::default(),
+            reclaim_queue: Default::default(),
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),
-            inner,
+            inner: Mutex::default(),
             commits: HostCommits::default(),
             stop_waiting: Default::default(),
             wake_queue: WakeQueue::new(host.config.starts_at_once),
             host,
-            env,
-            fence,
-            lease,
-            replica,
-            detector,
         }
+    }
+
+    /// Passes the machines to a new incarnation. The host may still be cut off and be revoked
+    /// again, so it is on probation: it claims no machine until it has reached a majority.
+    pub fn rejoin(&self, lease: Lease, detector: Arc<FailureDetector>) {
+        self.inner.lock().on_probation = true;
+        *self.current.write() = (lease, detector);
+        self.rejoined.notify_waiters();
+    }
+
+    /// The host's latest lease. A machine may have been claimed under an earlier one.
+    pub(super) fn lease(&self) -> Lease {
+        self.current.read().0.clone()
+    }
+
+    pub(super) fn detector(&self) -> Arc<FailureDetector> {
+        self.current.read().1.clone()
+    }
+
+    /// Whether machines may be claimed again just now. A host that is leaving does that only to
+    /// save them.
+    pub(super) fn may_claim(&self) -> bool {
+        self.lease().is_live() && (!self.is_on_probation() || self.is_leaving())
+    }
+
+    /// Whether `record` names the host's latest incarnation as the owner.
+    fn is_claimed(&self, record: &Record) -> bool {
+        let owner = record.machine().and_then(|machine| machine.owner.as_ref());
+        owner.is_some_and(|owner| owner.id == self.current.read().0.incarnation().id)
+    }
+
+    /// Whether the replica shows that another host has written to the log of `name` after `record`.
+    pub(super) fn is_superseded(&self, name: &Name, record: &Record) -> bool {
+        self.replica.known_position(&LogName::machine(name)) > record.position
+    }
+
+    fn record(&self, name: &Name) -> Option<Arc<Record>> {
+        self.status(name)?.record.lock().clone()
+    }
+
+    /// Whether this host owns the machine, or did under an earlier lease and may yet keep it.
+    pub fn owns(&self, name: &Name) -> bool {
+        self.record(name).is_some_and(|it| self.is_claimed(&it) || !self.is_superseded(name, &it))
+    }
+
+    /// Whether this host has the machine from an earlier lease, and has yet to claim it again.
+    pub fn is_unclaimed(&self, name: &Name) -> bool {
+        self.record(name).is_some_and(|record| !self.is_claimed(&record))
     }
 
     pub(super) fn gossip(&self) -> &Gossip {
@@ -131,11 +177,13 @@ impl Machines {
         self.gossip().set_summary(summary);
     }
 
-    /// Sends a request back while the lease has lapsed, to wait at the host where it entered. If it
-    /// waited here and the lease then ended, that host could not know that it had had no effect.
-    pub fn check_lease(&self) -> Result<(), RouteError> {
-        if self.lease.is_live() {
-            return Ok(());
+    /// The lease under which a request arrives. While that has lapsed, the request is sent back to
+    /// wait at the host where it entered. If it waited here and the lease then ended, that host
+    /// could not know that it had had no effect.
+    pub fn live_lease(&self) -> Result<Lease, RouteError> {
+        let lease = self.lease();
+        if lease.is_live() {
+            return Ok(lease);
         }
         let host = &self.host.config.host;
         let why = format!("host {host} cannot renew its lease; the bucket may be unreachable");
@@ -144,7 +192,7 @@ impl Machines {
 
     /// Waits out a lapse of the lease. Returns false if the lease ends, or `deadline` comes.
     pub async fn await_lease(&self, deadline: Instant) -> bool {
-        self.env.timeout_at(deadline, self.lease.until_live()).await == Ok(true)
+        self.env.timeout_at(deadline, self.lease().until_live()).await == Ok(true)
     }
 
     pub fn summary(&self) -> Summary {
@@ -158,10 +206,11 @@ impl Machines {
         }
     }
 
-    /// What this host can run, if it has a slot to give. A slot that is held for a create or a
-    /// takeover may yet come free, and a host that is being restarted does not make the fleet full.
+    /// What this host can run, if it has a slot to give. A slot whose machine is not claimed may
+    /// yet come free, and a host that is being restarted does not make the fleet full.
     pub fn vacancy(&self) -> Option<Drivers> {
-        let has_room = self.owned().len() < self.slots as usize;
+        let claimed = self.owned().iter().filter(|(_, record, _)| self.is_claimed(record)).count();
+        let has_room = claimed < self.slots as usize;
         let inner = self.inner.lock();
         (has_room && (inner.leaving || !inner.draining)).then_some(self.drivers)
     }
@@ -172,6 +221,7 @@ impl Machines {
 
     pub fn end_probation(&self) {
         self.inner.lock().on_probation = false;
+        self.rejoined.notify_waiters();
     }
 
     pub fn set_draining(&self, draining: bool) {
@@ -186,6 +236,16 @@ impl Machines {
 
     pub fn is_leaving(&self) -> bool {
         self.inner.lock().leaving
+    }
+
+    /// Notes that another host has taken a machine whose state this one had not saved.
+    pub(super) fn note_taken(&self) {
+        let mut inner = self.inner.lock();
+        inner.taken_while_leaving += usize::from(inner.leaving);
+    }
+
+    pub fn taken_while_leaving(&self) -> usize {
+        self.inner.lock().taken_while_leaving
     }
 
     pub fn close(&self) {
@@ -205,7 +265,7 @@ impl Machines {
         let status = self.status(name)?;
         // This is read before the record, or an epoch that ends meanwhile could be shown as asleep.
         let was_asleep = status.is_asleep();
-        let record = status.record.lock().clone()?;
+        let record = status.record.lock().clone().filter(|record| self.is_claimed(record))?;
         let report =
             status.report(name, &record, Detail::Profile(record.machine()?.profile.clone()));
         Some(Report { is_awake: report.is_awake || !was_asleep, ..report })
@@ -215,10 +275,12 @@ impl Machines {
     pub fn console(&self, name: &Name, life: Life) -> Option<Vec<u8>> {
         let status = self.status(name)?;
         let record = status.record.lock();
-        (record.as_ref()?.machine()?.life() == life).then(|| status.console.read())
+        let record = record.as_ref().filter(|record| self.is_claimed(record))?;
+        (record.machine()?.life() == life).then(|| status.console.read())
     }
 
-    /// Each machine that this host owns: its name, its last commit, and whether it is awake.
+    /// Each machine that this host owns or has yet to claim again: its name, its last commit, and
+    /// whether it is awake.
     pub fn owned(&self) -> Vec<(Name, Arc<Record>, bool)> {
         let inner = self.inner.lock();
         let owned = inner.actors.iter().filter_map(|(name, Handle { status, .. })| {
@@ -269,8 +331,9 @@ impl Machines {
         message
     }
 
-    /// Kills every guest, once the actors have been stopped.
+    /// Stops every actor and kills every guest, for a host that has shut down.
     pub async fn abandon(&self) {
+        self.env.cancel();
         let actors = std::mem::take(&mut self.inner.lock().actors);
         let gates = actors.values().filter_map(|handle| handle.status.gate.lock().clone());
         futures::future::join_all(gates.map(|gate| async move { gate.kill_guest().await })).await;

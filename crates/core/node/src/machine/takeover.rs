@@ -24,7 +24,7 @@ impl ActorContext {
     ) -> Result<Option<Epoch>, RouteError> {
         self.take_slot(true)?;
         let call = Call::command(&self.name, Command::Release { even_if_awake });
-        let Answer::Report(report) = self.machines.detector.call(from, call, deadline).await?
+        let Answer::Report(report) = self.machines.detector().call(from, call, deadline).await?
         else {
             return Ok(None);
         };
@@ -73,11 +73,10 @@ impl ActorContext {
         let last = &tail.record;
         let moved = || RouteError::Moved(Some(machines.replica.observe(log.name(), last)));
         let machine = last.machine().ok_or_else(moved)?;
-        let vacancy =
-            machines.fence.vacancy(last, &machines.lease, self.class_for(message)).await?;
+        let vacancy = machines.fence.vacancy(last, &self.lease, self.class_for(message)).await?;
         let vacancy = vacancy.ok_or_else(moved)?;
         if let Some(owner) =
-            machine.owner.as_ref().filter(|owner| owner.id != machines.lease.incarnation().id)
+            machine.owner.as_ref().filter(|owner| owner.id != self.lease.incarnation().id)
         {
             machines.gossip().announce_ended(owner.id);
         }
@@ -100,11 +99,11 @@ impl ActorContext {
             return Err(RouteError::Full);
         }
         self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
-        if !machines.lease.is_live() {
+        if !self.lease.is_live() {
             return Err(lapsed());
         }
 
-        let (owner, saved) = (Some(machines.lease.incarnation().clone()), machine.saved.usable());
+        let (owner, saved) = (Some(self.lease.incarnation().clone()), machine.saved.usable());
         let prefetched = self.prefetch_for(message, &machine.settings, &saved);
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
         let claimed = log.take_over(vacancy, state, self.class_for(message)).await;

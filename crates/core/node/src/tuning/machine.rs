@@ -9,6 +9,13 @@ use roost_types::tuning::{
 
 use super::routing::NETWORK_DELAY;
 
+// The second claim, after the host's lease has been ended.
+
+/// The time between the claims of two sleeping machines. Each is one write and one row of gossip.
+pub const SLEEPING_RECLAIM_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a machine that cannot be claimed yet checks whether another host has taken it.
+pub const UNCLAIMED_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 // Guests.
 
 /// How long a guest has to start, unless giving up on it would lose something.

@@ -10,7 +10,7 @@ use roost_driver::{Disk, DiskError};
 use roost_fence::log::Writer;
 use roost_fence::record::State;
 use roost_store::Class;
-use roost_types::{Env, Instant, PAGES_PER_MIB, Safeguard, Task};
+use roost_types::{Env, Epoch, Instant, PAGES_PER_MIB, Safeguard, Task};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -29,11 +29,13 @@ pub struct Volume {
     failed: CancellationToken,
 }
 
-/// Counts of writes, as in the volume's record.
+/// Counts of writes, and epochs, as in the volume's record.
 struct Progress {
     written: u64,
     wanted: u64,
     durable: u64,
+    wanted_epoch: Epoch,
+    durable_epoch: Epoch,
 }
 
 impl Progress {
@@ -56,6 +58,8 @@ impl Volume {
                 written: record.writes,
                 wanted: 0,
                 durable: record.writes,
+                wanted_epoch: writer.last().epoch,
+                durable_epoch: writer.last().epoch,
             }),
             wanted: Notify::new(),
             committed: Notify::new(),
@@ -68,9 +72,21 @@ impl Volume {
 
     /// Waits until the first `writes` writes are in the bucket.
     pub async fn until_durable(&self, writes: u64) -> Result<(), DiskError> {
+        self.until(|progress| progress.want(writes)).await
+    }
+
+    /// Claims the volume again for its machine's new `epoch`, by a commit that follows this host's
+    /// last one. That fails if any other host has written to the volume's log.
+    pub async fn reclaim(&self, epoch: Epoch) -> Result<(), DiskError> {
+        self.progress.lock().wanted_epoch = epoch;
+        self.until(|progress| progress.durable_epoch >= epoch).await
+    }
+
+    /// Asks for commits until one `is_enough`.
+    async fn until(&self, is_enough: impl Fn(&mut Progress) -> bool) -> Result<(), DiskError> {
         loop {
             let committed = self.committed.notified();
-            if self.progress.lock().want(writes) {
+            if is_enough(&mut self.progress.lock()) {
                 return Ok(());
             }
             self.wanted.notify_one();
@@ -119,24 +135,29 @@ impl Volume {
     }
 
     async fn commit(&self, machines: &Machines, writer: &mut Writer) -> Result<(), CommitError> {
-        let (frozen, writes) = {
+        let (frozen, writes, epoch) = {
             let progress = self.progress.lock();
-            if progress.durable == progress.written {
+            let frozen = (progress.durable < progress.written).then(|| self.space.freeze());
+            if frozen.is_none() && progress.durable_epoch == progress.wanted_epoch {
                 return Ok(());
             }
-            (self.space.freeze(), progress.written)
+            (frozen, progress.written, progress.wanted_epoch)
         };
         let class = Class::Waiting;
-        let (added, pack, staged) = draft(machines, writer, &[&frozen], class).await?;
         let mut record = writer.last().volume().expect("a volume's writer holds a volume").clone();
-        assert!(writes > record.writes, "a volume's count of writes must rise with each commit");
-        (record.data, record.writes) = (added[0].manifest.clone(), writes);
-        let state = State::Volume(Box::new(record));
-        let dropped = writer.append(pack, writer.last().epoch, state, class).await?;
-        staged.committed();
+        let (mut pack, mut staged) = (Vec::new(), None);
+        if let Some(frozen) = &frozen {
+            let (added, bytes, chunks) = draft(machines, writer, &[frozen], class).await?;
+            assert!(writes > record.writes, "a volume's count of writes must rise with its data");
+            (record.data, record.writes) = (added[0].manifest.clone(), writes);
+            (pack, staged) = (bytes, Some(chunks));
+        }
+        let dropped = writer.append(pack, epoch, State::Volume(Box::new(record)), class).await?;
+        staged.into_iter().for_each(roost_chunks::Staged::committed);
         machines.host.delete_queue.discard(dropped);
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);
-        self.progress.lock().durable = writes;
+        let mut progress = self.progress.lock();
+        (progress.durable, progress.durable_epoch) = (writes, epoch);
         self.committed.notify_waiters();
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
 use roost_fence::record::{Checkpoint, Machine, Origin};
-use roost_types::{Code, Error};
+use roost_types::{Code, Error, Incarnation};
 
 use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
 use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
@@ -24,11 +24,17 @@ pub enum Edit {
     RollBack(Option<String>),
     /// Begin a new epoch from the saved root disk alone.
     ForgetMemory,
+    /// Begin a new epoch under this host's new lease, and change nothing else.
+    Reclaim(Incarnation),
     Release,
     Delete,
 }
 
 impl Edit {
+    pub(super) fn begins_epoch(&self) -> bool {
+        matches!(self, Self::RollBack(_) | Self::ForgetMemory | Self::Reclaim(_))
+    }
+
     pub(super) fn apply(
         &self,
         machine: &mut Machine,
@@ -71,6 +77,7 @@ impl Edit {
             Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
+            Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
             Self::None | Self::Release | Self::Delete => {}
         }
         Ok(Detail::None)

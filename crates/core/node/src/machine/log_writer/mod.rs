@@ -255,13 +255,13 @@ impl WriterTask {
         contents.apply(&mut machine.saved, added);
         let detail =
             edit.apply(&mut machine, writer, self.machines.host.parts.bucket.unix_time_ms());
-        let rolls_back = matches!(edit, Edit::RollBack(_) | Edit::ForgetMemory) && detail.is_ok();
-        if staged.is_some() || rolls_back || machine != *before {
-            let epoch = if rolls_back { writer.last().epoch.next() } else { writer.last().epoch };
+        let is_new_epoch = edit.begins_epoch() && detail.is_ok();
+        if staged.is_some() || is_new_epoch || machine != *before {
+            let epoch = if is_new_epoch { writer.last().epoch.next() } else { writer.last().epoch };
             let dropped = writer.append(pack, epoch, State::Machine(machine.into()), class).await?;
             staged.into_iter().for_each(roost_chunks::Staged::committed);
             self.machines.host.delete_queue.discard(dropped);
-            self.publish(writer.last(), rolls_back);
+            self.publish(writer.last(), is_new_epoch);
             metrics::counter!("roost_commits_total", "of" => contents.label()).increment(1);
         }
         contents.mark_durable();

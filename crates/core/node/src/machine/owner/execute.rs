@@ -53,7 +53,7 @@ impl Owner<'_> {
             }
             Command::Suspend => match self.sleep(by).await {
                 Ok(()) => {
-                    *self.context.status.suspended_in.lock() = Some(self.ownership.epoch);
+                    *self.context.status.suspended_in.lock() = Some(self.ownership.epoch());
                     Edit::None
                 }
                 Err(why) => return self.fail_to_save(why, reply).await,
@@ -99,7 +99,10 @@ impl Owner<'_> {
         envelope: &Envelope,
     ) -> Result<(), RouteError> {
         let refuse = |code: Code, why: String| Err(RouteError::Failed(code.because(why)));
-        let (name, epoch) = (&self.context.name, self.ownership.epoch);
+        let (name, epoch) = (&self.context.name, self.ownership.epoch());
+        if envelope.incarnation != self.context.lease.incarnation().id {
+            return Err(self.unclaimed());
+        }
         self.ownership.life.check(envelope.preconditions.life)?;
         if envelope.preconditions.last.is_some_and(|last| epoch > last) {
             return Err(RouteError::Moved(Some(self.report().row)));

@@ -2,6 +2,7 @@
 
 mod capture;
 mod execute;
+mod reclaim;
 mod roll_back;
 mod tick;
 mod timer;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use parking_lot::Mutex;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::SHORT_PAUSE;
@@ -25,7 +27,7 @@ use super::disks::Spaces;
 use super::gate::RequestGate;
 use super::log_writer::{Edit, LogWriter, WriterFailure};
 use super::message::Message;
-use super::ownership::Ownership;
+use super::ownership::{Claim, Ownership};
 use crate::calls::{Command, Detail, Priority, Report, RouteError};
 use crate::machine::log_writer::{self};
 
@@ -62,6 +64,8 @@ enum Event {
     Crashed,
     Tick,
     TimedOut,
+    /// The machine's lease has ended, and it is time to claim it under the next one.
+    ReclaimDue,
     Message(Box<Message>),
 }
 
@@ -91,17 +95,20 @@ impl<'a> Owner<'a> {
     pub async fn serve(mut self, first: Box<Message>) {
         let mut event = Event::Message(first);
         let damaged_in =
-            std::mem::take(&mut self.context.is_damaged).then_some(self.ownership.epoch);
+            std::mem::take(&mut self.context.is_damaged).then_some(self.ownership.epoch());
         while self.handle(event).await.is_continue() {
             // The restore or delete was refused. Whoever takes the machine next will find the
             // damage.
-            if damaged_in == Some(self.ownership.epoch) {
+            if damaged_in == Some(self.ownership.epoch()) {
                 let _ = self.log_writer.commit(Edit::Release).await;
                 break;
             }
             // A mailbox that is never empty must not keep this thread from other work.
             tokio::task::coop::consume_budget().await;
             event = self.next_event().await;
+        }
+        if self.context.status.gate.lock().is_some() {
+            self.note_taken();
         }
         self.stop_answering().await;
         *self.context.status.record.lock() = None;
@@ -125,6 +132,7 @@ impl<'a> Owner<'a> {
             }
         };
         let mut running = std::pin::pin!(running);
+        let mut reclaim_due = std::pin::pin!(context.reclaim_due());
         loop {
             // A command to save a running guest stays in the mailbox until there is room for its
             // pages.
@@ -151,6 +159,7 @@ impl<'a> Owner<'a> {
             return tokio::select! {
                 biased;
                 failure = log_writer.failure() => Event::WriterFailure(failure),
+                () = &mut reclaim_due => Event::ReclaimDue,
                 () = timer.deletion_due(env) => Event::TimedOut,
                 event = &mut running => event,
                 message = message => match message {
@@ -186,6 +195,10 @@ impl<'a> Owner<'a> {
                     continue;
                 };
                 match &*message {
+                    // It can be neither accepted nor refused until the machine is claimed again.
+                    _ if !self.context.is_claimed() && !message.is_abandoned() => {
+                        return mailbox.put_back(message);
+                    }
                     Message::Command { command, envelope, .. } if !message.is_abandoned() => {
                         match self.validate(command, envelope).and_then(|()| self.begin(envelope)) {
                             Ok(()) => return mailbox.put_back(message),
@@ -213,7 +226,11 @@ impl<'a> Owner<'a> {
             Event::Crashed => Box::pin(self.recover(Loss::Crashed)).await,
             Event::Tick => Box::pin(self.tick()).await,
             Event::TimedOut => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
+            Event::ReclaimDue => Box::pin(self.reclaim()).await,
             Event::Message(message) if message.is_abandoned() => Continue(()),
+            Event::Message(message) if !self.context.is_claimed() => {
+                Box::pin(self.reclaim_for(message)).await
+            }
             Event::Message(message) => match *message {
                 Message::Request { access, arrived, reply } => {
                     drop(reply.send(Box::pin(self.admit(access, arrived)).await));
@@ -247,9 +264,8 @@ fn machine_of(record: &Record) -> &Machine {
 fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
     Arc::new(Ownership {
         env: context.machines.env.clone(),
-        lease: context.machines.lease.clone(),
+        claim: Mutex::new(Claim { lease: context.lease.clone(), epoch: record.epoch }),
         chunks: context.machines.host.parts.chunks.clone(),
-        epoch: record.epoch,
         life: machine_of(record).life(),
         settings: machine_of(record).settings.clone(),
         profile: machine_of(record).profile.clone(),

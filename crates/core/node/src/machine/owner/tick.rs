@@ -19,7 +19,7 @@ impl Owner<'_> {
         *tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
         // With the bucket away, a sleep would only move the guest's pages into this process.
         let can_sleep =
-            machines.lease.is_live() && self.context.status.commits.admits_idle_sleep(now);
+            self.context.lease.is_live() && self.context.status.commits.admits_idle_sleep(now);
         match self.timer.idle_timeout(self.settings.idle_timeout(), gate.opened, now) {
             Some(timeout) if can_sleep => match gate.close_if_idle(timeout).await {
                 Ok(()) => return self.sleep_for_idleness().await,

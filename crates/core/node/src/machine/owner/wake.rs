@@ -28,7 +28,7 @@ impl Owner<'_> {
         access.check(&self.settings, self.ownership.life)?;
         let gate = self.wake().await?;
         let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
-        // The end of the incarnation closes the gate, perhaps before it has stopped this task.
+        // A host that has shut down closes the gate, perhaps before it has stopped this task.
         gate.enter(access, waited).unwrap_or(Err(RouteError::Moved(None)))
     }
 
@@ -147,7 +147,7 @@ impl Owner<'_> {
             resume.transpose().map_err(|error| RouteError::Failed(self.cannot_start(error)))?;
         let (console, is_resuming) = (&self.context.status.console, resume.is_some());
         if resume.is_none() {
-            console.note(format_args!("booting, in epoch {}", self.ownership.epoch));
+            console.note(format_args!("booting, in epoch {}", self.ownership.epoch()));
         }
         let launch = Launch {
             console: console.clone(),
