@@ -8,6 +8,8 @@ use futures::FutureExt;
 use roost_store::{Backend, Condition, ETag, Object, Page, Part, StoreError};
 use tokio::sync::oneshot;
 
+use crate::costs;
+use crate::cpu::charge;
 use crate::executor::ProcessId;
 use crate::oracle::Trouble;
 use crate::world::World;
@@ -90,14 +92,18 @@ impl Remote {
     }
 
     /// Makes a call. Once sent, it has effect whatever becomes of its caller.
+    /// `bytes` is what it weighs.
     async fn call<T: Send + 'static>(
         &self,
         key: &str,
+        bytes: u64,
         effect: impl FnOnce(&World) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
         let (world, symptom) = (self.world.clone(), self.symptom(key));
         let is_lease = key.starts_with("leases/");
         world.oracle().count(if is_lease { "calls on leases" } else { "other calls" });
+        world.oracle().add("bytes of bucket calls", bytes);
+        charge(costs::bucket_call(bytes));
         let leg = || world.chance.millis(0..world.setup.bucket_ms);
         let (mut there, mut back) = (leg(), leg());
         let mut lateness = None;
@@ -119,6 +125,8 @@ impl Remote {
             Some(Symptom::Late(ms)) => lateness = Some(world.chance.millis(0..ms)),
             Some(Symptom::AnswerLost) | None => {}
         }
+        let now = world.now();
+        there += world.equipment.queue_call(key, bytes, now).map_or(Duration::ZERO, |at| at - now);
         let answered = world.executor.sleep(there + back);
         let trouble = symptom.map(|_| world.trouble(Trouble::Bucket(Some(self.process))));
         let (sender, outcome) = oneshot::channel();
@@ -140,7 +148,8 @@ impl Remote {
 impl Backend for Remote {
     async fn get(&self, key: &str, part: Part) -> Result<Object, StoreError> {
         let owned = key.to_owned();
-        self.call(key, move |world| {
+        let bytes = if matches!(part, Part::Range(_)) { costs::CHUNK_READ_BYTES } else { 0 };
+        self.call(key, bytes, move |world| {
             if matches!(part, Part::Range(_)) {
                 world.oracle().chunks_were_read(&owned);
             } else if owned.starts_with("leases/") {
@@ -161,7 +170,8 @@ impl Backend for Remote {
         if !key.starts_with("leases/") {
             self.world.next_writer.lock().take().map(|next_writer| next_writer.send(writer));
         }
-        self.call(key, move |world| {
+        let bytes = self.world.oracle().weight_of_put(key);
+        self.call(key, bytes, move |world| {
             let etag = at_once(world.store.put(&owned, body, condition))?;
             world.oracle().was_put(&owned, writer);
             Ok(etag)
@@ -172,7 +182,7 @@ impl Backend for Remote {
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Page, StoreError> {
         let (owned, after) = (prefix.to_owned(), after.map(str::to_owned));
         let lister = self.process;
-        self.call(prefix, move |world| {
+        self.call(prefix, 0, move |world| {
             let mut page = at_once(world.store.list(&owned, after.as_deref()))?;
             let unlisted_percent = *world.unlisted_lease_percent.lock();
             if owned == "leases/" && unlisted_percent > 0 {
@@ -193,7 +203,7 @@ impl Backend for Remote {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let (owned, deleter) = (keys.to_vec(), self.process);
-        self.call("", move |world| {
+        self.call("", 0, move |world| {
             owned.iter().for_each(|key| world.oracle().was_deleted(key, deleter));
             at_once(world.store.delete(&owned))
         })

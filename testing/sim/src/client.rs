@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_node::{Extras, MachineState, Node, Target};
-use roost_types::{Epoch, Error, Name, OnTimeout, Settings};
+use roost_types::{Epoch, Error, Instant, Name, OnTimeout, Settings};
 
 use crate::guest::Work;
 use crate::ingress::{self, Request};
@@ -101,10 +101,14 @@ impl World {
     pub async fn call_at(&self, host: &Arc<Host>, call: Call) -> Result<Reply, Failure> {
         let node = host.node().ok_or(Failure::NoAnswer)?;
         let (world, entry) = (self.clone(), host.clone());
+        // A real host knows how long a request lay in its socket while its threads were busy.
+        let arrived = self.setup.hardware.map(|_| host.env.now());
         // The call begins when the host gets to it, and its answer counts from when it is given.
         let served = host.process.run(async move {
             let id = world.oracle().call_began(&call, entry.process.id());
-            let outcome = serve(&world, entry, &node, id, call).await.map_err(Failure::Error);
+            let arrived = arrived.unwrap_or_else(|| entry.env.now());
+            let outcome =
+                serve(&world, entry, &node, id, call, arrived).await.map_err(Failure::Error);
             world.oracle().call_ended(id, &outcome);
             outcome
         });
@@ -126,12 +130,15 @@ async fn serve(
     node: &Node,
     id: CallId,
     call: Call,
+    arrived: Instant,
 ) -> Result<Reply, Error> {
     let Call { name, ask, key, if_epoch } = call;
     let (target, key) = (Target { name: &name, if_epoch, life: None }, key.as_deref());
     let (mut reply, extras) = (Reply::default(), with_a_secret(id, key));
     reply.epoch = match ask {
-        Ask::Request(work) => ingress::enter(host, node, Request { call: id, name, work }).await?,
+        Ask::Request(work) => {
+            ingress::enter(host, node, Request { call: id, name, work }, arrived).await?
+        }
         Ask::Create { settings, is_named } => {
             let timeout_s = world.setup.timeout_s;
             let on_timeout = timeout_s.map(|_| OnTimeout::Delete);

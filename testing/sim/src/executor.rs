@@ -1,6 +1,7 @@
 //! One thread, virtual time, and a seed that decides which ready task runs next.
 //!
-//! Tasks belong to a [`Process`], which has a clock of its own and can be paused or killed.
+//! Tasks belong to a [`Process`], which has a clock of its own and can be paused or killed. They
+//! take no time, unless they are [put on threads](Process::on_threads) of a computer.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use roost_types::{Instant, Runtime, Safeguard};
 use tokio::sync::oneshot;
 
 use crate::Chance;
+use crate::cpu::{Computer, Pool};
 
 /// So many polls at one instant mean that something is spinning.
 const MAX_POLLS_AT_ONE_INSTANT: u64 = 1_000_000;
@@ -67,7 +69,7 @@ impl Queues {
     }
 }
 
-struct Task {
+pub(crate) struct Task {
     number: u64,
     process: Process,
     future: Mutex<Option<BoxFuture<'static, ()>>>,
@@ -76,9 +78,12 @@ struct Task {
 
 impl Wake for Task {
     fn wake(self: Arc<Self>) {
-        if !self.is_queued.swap(true, Relaxed)
-            && let Some(core) = self.process.0.core.upgrade()
-        {
+        if self.is_queued.swap(true, Relaxed) {
+            return;
+        }
+        if let Some(pool) = self.process.pool.clone() {
+            pool.push(self);
+        } else if let Some(core) = self.process.inner.core.upgrade() {
             core.queues.lock().ready.push(self);
         }
     }
@@ -133,7 +138,7 @@ impl Executor {
     /// A new process whose clock runs at `rate_ppm` millionths of the true rate.
     pub fn process(&self, rate_ppm: u64, removed: Option<Safeguard>) -> Process {
         let mut queues = self.0.queues.lock();
-        let process = Process(Arc::new(Inner {
+        let inner = Arc::new(Inner {
             id: ProcessId(queues.processes.len() as u64),
             core: Arc::downgrade(&self.0),
             origin_nanos: self.0.chance.within(1 << 30..1 << 50),
@@ -141,7 +146,8 @@ impl Executor {
             removed,
             wall_offset_ms: AtomicU64::new(START_UNIX_MS),
             tasks: Mutex::default(),
-        }));
+        });
+        let process = Process { inner, pool: None, aside: None, liveness: None };
         queues.processes.push(process.clone());
         process
     }
@@ -181,6 +187,7 @@ impl Executor {
         let chosen = core.chance.within(0..queues.ready.len() as u64);
         let task = queues.ready.swap_remove(chosen as usize);
         let now_nanos = core.now_nanos.load(Relaxed);
+        RUNNING.set((self.now(), ProcessId(0)));
         if core.chance.percent(core.hiccup_percent) {
             let timer = (now_nanos + core.chance.within(1..MAX_HICCUP_NANOS), queues.number());
             queues.timers.insert(timer, Waker::from(Arc::new(Release(task))));
@@ -191,7 +198,6 @@ impl Executor {
         let mixed = queues.fingerprint.rotate_left(23) ^ now_nanos ^ task.number << 40;
         queues.fingerprint = mixed.wrapping_mul(0x9E37_79B9_7F4A_7C15);
         drop(queues);
-        RUNNING.set((self.now(), task.process.id()));
         task.run();
     }
 
@@ -219,8 +225,9 @@ impl Task {
         self.wake();
     }
 
-    fn run(self: Arc<Self>) {
-        let mut tasks = self.process.0.tasks.lock();
+    pub(crate) fn run(self: Arc<Self>) {
+        RUNNING.set((running().0, self.process.id()));
+        let mut tasks = self.process.inner.tasks.lock();
         if tasks.pauses > 0 {
             return tasks.parked.push(self.clone());
         }
@@ -230,7 +237,7 @@ impl Task {
         if future.as_mut().poll(&mut Context::from_waker(&self.clone().into())).is_pending() {
             *self.future.lock() = Some(future);
         } else {
-            self.process.0.tasks.lock().all.remove(&self.number);
+            self.process.inner.tasks.lock().all.remove(&self.number);
         }
     }
 }
@@ -268,9 +275,17 @@ impl Drop for Sleep {
     }
 }
 
-/// Tasks that share a clock and a birth_outcome. Clones are the same process.
+/// Tasks that share a clock, and are paused and killed together. Clones are the same process.
 #[derive(Clone)]
-pub struct Process(Arc<Inner>);
+pub struct Process {
+    inner: Arc<Inner>,
+    /// Where the tasks that are spawned through this handle wait for a thread, if they need one.
+    pool: Option<Arc<Pool>>,
+    /// The same for those that are spawned aside or offloaded, if they have threads of their own.
+    aside: Option<Arc<Pool>>,
+    /// The same for those that keep the host's lease.
+    liveness: Option<Arc<Pool>>,
+}
 
 struct Inner {
     id: ProcessId,
@@ -286,18 +301,37 @@ struct Inner {
 struct Tasks {
     all: BTreeMap<u64, Arc<Task>>,
     parked: Vec<Arc<Task>>,
+    pools: Vec<Arc<Pool>>,
     pauses: u32,
     is_dead: bool,
 }
 
 impl Process {
     fn executor(&self) -> Executor {
-        Executor(self.0.core.upgrade().expect("the executor outlives what runs on it"))
+        Executor(self.inner.core.upgrade().expect("the executor outlives what runs on it"))
     }
 
     /// Which process this is.
     pub fn id(&self) -> ProcessId {
-        self.0.id
+        self.inner.id
+    }
+
+    /// The same process, as a runtime whose tasks share `count` new threads of `computer`. The
+    /// threads are tasks of `kernel`, so that a pause or a kill does not leave one holding a core.
+    pub(crate) fn on_threads(&self, computer: &Computer, count: usize, kernel: &Self) -> Self {
+        let pool = Arc::new(Pool::default());
+        (0..count).for_each(|_| kernel.spawn(Box::pin(pool.clone().serve(computer.thread()))));
+        self.inner.tasks.lock().pools.push(pool.clone());
+        Self { pool: Some(pool), ..self.clone() }
+    }
+
+    /// Gives what is spawned aside or offloaded to the threads of `aside`, and likewise `liveness`.
+    pub(crate) fn with_others(self, aside: Self, liveness: Self) -> Self {
+        Self { aside: aside.pool, liveness: liveness.pool, ..self }
+    }
+
+    fn spawn_in(&self, pool: &Option<Arc<Pool>>, future: BoxFuture<'static, ()>) {
+        Self { pool: pool.clone().or_else(|| self.pool.clone()), ..self.clone() }.spawn(future);
     }
 
     /// Runs `work` in this process until it is done or the answer is no longer awaited. None means
@@ -319,12 +353,12 @@ impl Process {
 
     /// Stops its tasks, but not its clock, until a matching [`Process::resume`].
     pub fn pause(&self) {
-        self.0.tasks.lock().pauses += 1;
+        self.inner.tasks.lock().pauses += 1;
     }
 
     /// Undoes one pause.
     pub fn resume(&self) {
-        let mut tasks = self.0.tasks.lock();
+        let mut tasks = self.inner.tasks.lock();
         tasks.pauses -= 1;
         let parked = std::mem::take(&mut tasks.parked);
         drop(tasks);
@@ -333,47 +367,49 @@ impl Process {
 
     /// Drops its tasks where they stand. It must not be the caller's own process.
     pub fn kill(&self) {
-        let mut tasks = self.0.tasks.lock();
+        let mut tasks = self.inner.tasks.lock();
         tasks.is_dead = true;
         let (all, parked) = (std::mem::take(&mut tasks.all), std::mem::take(&mut tasks.parked));
+        let pools = std::mem::take(&mut tasks.pools);
         drop(tasks);
         for task in all.into_values().chain(parked) {
             let future = task.future.lock().take();
             drop(future);
         }
+        pools.iter().for_each(|pool| pool.clear());
     }
 
     /// Whether it has been killed.
     pub fn is_dead(&self) -> bool {
-        self.0.tasks.lock().is_dead
+        self.inner.tasks.lock().is_dead
     }
 
     /// Whether it is neither paused nor dead.
     pub fn is_running(&self) -> bool {
-        let tasks = self.0.tasks.lock();
+        let tasks = self.inner.tasks.lock();
         !tasks.is_dead && tasks.pauses == 0
     }
 
     /// Moves its wall clock forward by `ms`, or back if that is negative.
     pub fn step_wall_clock(&self, ms: i64) {
-        self.0.wall_offset_ms.fetch_add(ms.cast_unsigned(), Relaxed);
+        self.inner.wall_offset_ms.fetch_add(ms.cast_unsigned(), Relaxed);
     }
 
     /// Sets its wall clock to some other time, earlier or later.
     pub fn jump_wall_clock(&self) {
-        self.0.wall_offset_ms.store(self.random() >> 23, Relaxed);
+        self.inner.wall_offset_ms.store(self.random() >> 23, Relaxed);
     }
 
     /// What its clock reads at a true time.
     pub fn reading_at(&self, time: Duration) -> Instant {
-        let elapsed = time.as_nanos() * u128::from(self.0.rate_ppm) / MILLION;
-        Instant::from_nanos(self.0.origin_nanos) + Duration::from_nanos_u128(elapsed)
+        let elapsed = time.as_nanos() * u128::from(self.inner.rate_ppm) / MILLION;
+        Instant::from_nanos(self.inner.origin_nanos) + Duration::from_nanos_u128(elapsed)
     }
 
     /// The true time at which its clock reaches `reading`.
     pub fn time_of(&self, reading: Instant) -> Duration {
-        let elapsed = (reading - Instant::from_nanos(self.0.origin_nanos)).as_nanos();
-        Duration::from_nanos_u128((elapsed * MILLION).div_ceil(self.0.rate_ppm.into()))
+        let elapsed = (reading - Instant::from_nanos(self.inner.origin_nanos)).as_nanos();
+        Duration::from_nanos_u128((elapsed * MILLION).div_ceil(self.inner.rate_ppm.into()))
     }
 }
 
@@ -393,12 +429,20 @@ impl Runtime for Process {
         let number = self.executor().0.queues.lock().number();
         let (future, is_queued) = (Mutex::new(Some(future)), AtomicBool::new(false));
         let task = Arc::new(Task { number, process: self.clone(), future, is_queued });
-        self.0.tasks.lock().all.insert(number, task.clone());
+        self.inner.tasks.lock().all.insert(number, task.clone());
         task.wake();
     }
 
+    fn spawn_aside(&self, future: BoxFuture<'static, ()>) {
+        self.spawn_in(&self.aside, future);
+    }
+
+    fn spawn_liveness(&self, future: BoxFuture<'static, ()>) {
+        self.spawn_in(&self.liveness, future);
+    }
+
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        self.spawn(Box::pin(async move { work() }));
+        self.spawn_aside(Box::pin(async move { work() }));
     }
 
     fn random(&self) -> u64 {
@@ -406,10 +450,10 @@ impl Runtime for Process {
     }
 
     fn unix_time_ms(&self) -> u64 {
-        self.0.wall_offset_ms.load(Relaxed) + self.executor().now().as_millis() as u64
+        self.inner.wall_offset_ms.load(Relaxed) + self.executor().now().as_millis() as u64
     }
 
     fn upholds(&self, safeguard: Safeguard) -> bool {
-        self.0.removed != Some(safeguard)
+        self.inner.removed != Some(safeguard)
     }
 }

@@ -2,6 +2,8 @@
 //! hang.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,6 +15,8 @@ use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, Launch, Stream};
 use roost_types::{Env, PAGE_BYTES};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
+use crate::costs;
+use crate::cpu::spend;
 use crate::executor::ProcessId;
 use crate::oracle::{CallId, GuestId, Moment};
 use crate::versions::{Disks, PageWrite, Version, page_of, word_of};
@@ -65,6 +69,7 @@ pub struct SimDriver {
     pub world: World,
     pub env: Env,
     pub process: ProcessId,
+    pub address: SocketAddr,
 }
 
 #[async_trait]
@@ -72,8 +77,10 @@ impl Driver for SimDriver {
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
         let world = &self.world;
         launch.memory.prefetch().await?;
-        self.env.sleep(world.chance.millis(0..5)).await;
-        let io = GuestIo { world: world.clone(), env: self.env.clone(), launch };
+        let io =
+            GuestIo { world: world.clone(), env: self.env.clone(), address: self.address, launch };
+        spend(costs::WAKE).await;
+        io.take_time(0..5, costs::GUEST_WAKE).await;
         let found = io.look_around().await.map_err(|error| GuestError::Unavailable(error.0))?;
         let (id, moment) = world.oracle().guest_started(&io.launch, self.process, found);
         let mut state = GuestState { moment, dirty: BTreeMap::new(), touched: BTreeSet::new() };
@@ -137,6 +144,7 @@ pub type Guests = BTreeMap<GuestId, Weak<SimGuest>>;
 struct GuestIo {
     world: World,
     env: Env,
+    address: SocketAddr,
     launch: Launch,
 }
 
@@ -148,6 +156,14 @@ struct GuestState {
 }
 
 impl GuestIo {
+    /// Has the guest's own process run for `cost`, or if it has no computer, wait some of `millis`.
+    async fn take_time(&self, millis: Range<u64>, cost: Duration) {
+        match self.world.setup.hardware {
+            Some(_) => self.world.compute_beside(self.address, cost).await,
+            None => self.env.sleep(self.world.chance.millis(millis)).await,
+        }
+    }
+
     /// Reads a page of `disk`, or else of memory.
     async fn read(&self, disk: Option<&Arc<dyn Disk>>, page: u64) -> Result<u64, DiskError> {
         let (incarnations, mut bytes) = ([PageRun { first: page, count: 1 }], vec![0; PAGE_BYTES]);
@@ -177,7 +193,9 @@ impl GuestIo {
 
     fn page(&self) -> u64 {
         let chance = &self.world.chance;
-        chance.within(1..if chance.percent(90) { HOT_PAGES } else { PAGES - HOT_PAGES })
+        // To check a page that is seldom written takes long, once a machine has had many requests.
+        let is_hot = chance.percent(90) || self.world.setup.is_measured;
+        chance.within(1..if is_hot { HOT_PAGES } else { PAGES - HOT_PAGES })
     }
 
     /// Mostly fresh contents, but also zeros and pages that other spaces have too.
@@ -285,7 +303,7 @@ impl SimGuest {
         let (sender, done) = oneshot::channel();
         self.scope.spawn(async move {
             let mut state = state.lock().await;
-            io.env.sleep(io.world.chance.millis(0..4)).await;
+            io.take_time(0..4, costs::GUEST_REQUEST).await;
             match io.work(id, &mut state, work).await {
                 Ok(done) => drop(sender.send(done)),
                 Err(error) => {
@@ -345,14 +363,15 @@ impl Guest for SimGuest {
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
-        let GuestIo { world, env, launch } = &*self.io;
+        let GuestIo { world, env, launch, .. } = &*self.io;
         if let left @ 1.. = &mut *self.shortages.lock() {
             *left -= 1;
             return Err(GuestError::Unavailable("too many open files".into()));
         }
         let paused = async {
             let state = self.state.clone().lock_owned().await;
-            env.sleep(world.chance.millis(0..5)).await;
+            self.io.take_time(0..5, costs::GUEST_REQUEST).await;
+            spend(costs::CAPTURE).await;
             state
         };
         let mut state = tokio::select! {

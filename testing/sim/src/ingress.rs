@@ -10,6 +10,9 @@ use futures::future::BoxFuture;
 use roost_node::{Access, Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall};
 use roost_types::{CallError, Code, Epoch, Instant, Name, Result};
 
+use crate::connections::Purpose;
+use crate::costs;
+use crate::cpu::charge;
 use crate::guest::{SimGuest, Work};
 use crate::oracle::CallId;
 use crate::world::Host;
@@ -26,8 +29,17 @@ pub struct Request {
 }
 
 /// Takes a request in at `host`, and returns the epoch that answered it.
-pub async fn enter(host: Arc<Host>, node: &Node, request: Request) -> Result<Epoch> {
-    let (name, deadline) = (request.name.clone(), host.env.now() + REQUEST_DEADLINE);
+pub async fn enter(
+    host: Arc<Host>,
+    node: &Node,
+    request: Request,
+    arrived: Instant,
+) -> Result<Epoch> {
+    let (name, deadline) = (request.name.clone(), arrived + REQUEST_DEADLINE);
+    charge(costs::INGRESS);
+    if host.env.now() >= deadline {
+        return Err(Code::Unavailable.because("the request waited too long for this host"));
+    }
     node.dispatch(&name, deadline, &mut RoutedRequest { host, node, request, deadline }).await
 }
 
@@ -82,7 +94,7 @@ fn forward(
         let mut so_far = CallError::NotDelivered;
         let outcome = tokio::select! {
             biased;
-            outcome = host.port.exchange(to, deadline, &mut so_far, serve) => Some(outcome),
+            outcome = host.port.exchange(to, Purpose::Forward, deadline, &mut so_far, serve) => Some(outcome),
             () = given_up => None,
         };
         outcome.unwrap_or(Err(so_far)).map_err(|error| match error {
@@ -112,6 +124,7 @@ async fn visit(
     if host.env.now() >= deadline {
         return Err(RouteError::Failed(too_late()));
     }
+    charge(costs::DELIVERY);
     let answered = async {
         let done = guest.handle(request.call, request.work).await?;
         pass.cleared().await.ok().map(|()| done)

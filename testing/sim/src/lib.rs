@@ -7,17 +7,23 @@
 //!                                  └─────► bucket         `settle` checks the final state
 //! ```
 //!
-//! [`simulate`] runs a seed. [`World::run`] runs a script, under the same checks.
+//! [`simulate`] runs a seed. [`World::run`] runs a script, under the same checks. [`peak`] runs
+//! the reference load on [`Hardware`] that can run short, and measures what a fault costs.
 
 mod bucket;
 mod chance;
 mod client;
+mod connections;
+mod costs;
+mod cpu;
 mod executor;
 mod guest;
+mod hardware;
 mod ingress;
 mod nemesis;
 mod network;
 mod oracle;
+pub mod peak;
 mod settle;
 mod versions;
 mod workload;
@@ -30,8 +36,10 @@ use tracing_subscriber::fmt::format::Writer;
 pub use bucket::{BucketFault, Symptom};
 pub use chance::Chance;
 pub use client::{Ask, Call, Failure, Reply};
+pub use cpu::Computer;
 pub use executor::ProcessId;
 pub use guest::Work;
+pub use hardware::Hardware;
 pub use network::NetworkFault;
 pub use oracle::{Trouble, Violation};
 pub use workload::name;
@@ -58,8 +66,17 @@ pub fn simulate(seed: u64, removed: Option<Safeguard>) -> Outcome {
 pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard>) -> Outcome {
     let chance = Chance::new(seed);
     let is_crowded = chance.percent(15);
+    let hosts = hosts.unwrap_or(draw_fleet_size(&chance));
+    // Few seeds have these, because a simulation in which work takes time is slower.
+    let hardware = chance.percent(20).then(|| Hardware {
+        computers: chance.one_of([1, hosts.div_ceil(2), hosts]),
+        cores: chance.one_of([1, 2]),
+        bucket_servers: 1,
+    });
     let setup = Setup {
-        hosts: hosts.unwrap_or(draw_fleet_size(&chance)),
+        hosts,
+        hardware,
+        is_measured: false,
         slots: if is_crowded { chance.within(1..5) as u32 } else { 1000 },
         is_crowded,
         cache_pages: chance.one_of([16, 256, 4096]),
@@ -70,7 +87,8 @@ pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard
         timeout_s: None,
         removed,
     };
-    let (workload, nemesis) = (workload::Workload::draw(&chance), nemesis::Nemesis::draw(&chance));
+    let workload = workload::Workload::draw(&chance);
+    let nemesis = nemesis::Nemesis::draw(&chance, hardware.is_some());
     let (length, clear_out) = (chance.millis(10_000..70_000), chance.percent(50));
     World::run(chance, setup, async |world| {
         tracing::info!(seed, setup = ?world.setup, ?workload, ?nemesis, ?length, "the plan");

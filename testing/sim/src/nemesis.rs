@@ -29,6 +29,7 @@ enum FaultKind {
     Kill,
     KillAll,
     Pause,
+    Starve,
     Partition,
     OneWay,
     Partial,
@@ -50,11 +51,12 @@ enum FaultKind {
 impl Nemesis {
     /// Leaves out some kinds of fault and stresses others. One seed in ten has only planned
     /// changes, under which nothing may be refused.
-    pub fn draw(chance: &Chance) -> Self {
+    pub fn draw(chance: &Chance, has_computers: bool) -> Self {
         let unplanned = [
             (FaultKind::Kill, 4),
             (FaultKind::KillAll, 1),
             (FaultKind::Pause, 6),
+            (FaultKind::Starve, if has_computers { 10 } else { 0 }),
             (FaultKind::Partition, 3),
             (FaultKind::OneWay, 2),
             (FaultKind::Partial, 2),
@@ -119,6 +121,9 @@ impl Injector<'_> {
                 futures::future::join_all(hosts.iter().map(|host| self.kill(host))).await;
             }
             FaultKind::Pause => self.hold(world.pause(&host)).await,
+            FaultKind::Starve => {
+                world.starve(&host, chance.one_of([8, 100, 1000]), self.length()).await;
+            }
             FaultKind::Partition | FaultKind::OneWay | FaultKind::Partial | FaultKind::Lossy => {
                 self.hold(world.break_network(self.network_fault(kind, &host))).await;
             }
@@ -176,11 +181,16 @@ impl Injector<'_> {
         chance.pick(world.hosts())
     }
 
-    /// Keeps a fault up: for less than a lease, for about one, or for much longer.
-    async fn hold<T>(&self, fault: T) {
+    /// How long a fault lasts: less than a lease, about one, or much longer.
+    fn length(&self) -> Duration {
         let weights = [(1000, 6), (4000, 8), (12_000, 8), (30_000, 2), (90_000, 1)];
         let longest_ms = self.chance.weighted(&weights).expect("there are weights");
-        self.world.executor.sleep(self.chance.millis(longest_ms / 4..longest_ms)).await;
+        self.chance.millis(longest_ms / 4..longest_ms)
+    }
+
+    /// Keeps a fault up for a while.
+    async fn hold<T>(&self, fault: T) {
+        self.world.executor.sleep(self.length()).await;
         drop(fault);
     }
 

@@ -11,6 +11,9 @@ use roost_node::Node;
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Instant, Network, Runtime, Service};
 
+use crate::connections::{Peers, Purpose};
+use crate::costs;
+use crate::cpu::charge;
 use crate::executor::Process;
 use crate::world::{Host, World};
 
@@ -44,12 +47,13 @@ struct Path {
     delay_ms: u64,
 }
 
+/// Each fault's pairs are in order.
 fn path(faults: &BTreeMap<u64, NetworkFault>, from: SocketAddr, to: SocketAddr) -> Path {
     let mut path = Path::default();
     for fault in faults.values() {
         match fault {
-            NetworkFault::Cut(pairs) => path.is_cut |= pairs.contains(&(from, to)),
-            NetworkFault::Deaf(pairs) => path.is_deaf |= pairs.contains(&(from, to)),
+            NetworkFault::Cut(pairs) => path.is_cut |= pairs.binary_search(&(from, to)).is_ok(),
+            NetworkFault::Deaf(pairs) => path.is_deaf |= pairs.binary_search(&(from, to)).is_ok(),
             NetworkFault::Lossy { percent, delay_ms } => {
                 path.loss_percent = path.loss_percent.max(*percent);
                 path.delay_ms = path.delay_ms.max(*delay_ms);
@@ -65,6 +69,7 @@ pub struct Port {
     pub world: World,
     pub process: Process,
     pub address: SocketAddr,
+    pub peers: Arc<Peers>,
 }
 
 impl World {
@@ -77,7 +82,7 @@ impl World {
     }
 
     /// Carries part of a stream, for as long as that takes. False if the connection broke instead.
-    async fn carry(&self, from: SocketAddr, to: SocketAddr) -> bool {
+    pub(crate) async fn carry(&self, from: SocketAddr, to: SocketAddr) -> bool {
         loop {
             let path = self.path(from, to);
             if !path.is_cut && !self.chance.percent(path.loss_percent) {
@@ -93,12 +98,16 @@ impl World {
 }
 
 impl Port {
+    pub fn new(world: World, process: Process, address: SocketAddr) -> Self {
+        Self { world, process, address, peers: Arc::default() }
+    }
+
     /// Whether `to` is running, and packets get there and back.
     pub fn hears_from(&self, to: SocketAddr) -> bool {
         self.is_open(to) && self.world.listener(to).is_some_and(|host| host.process.is_running())
     }
 
-    fn is_open(&self, to: SocketAddr) -> bool {
+    pub(crate) fn is_open(&self, to: SocketAddr) -> bool {
         !self.world.path(self.address, to).is_cut && !self.world.path(to, self.address).is_cut
     }
 
@@ -109,6 +118,7 @@ impl Port {
     pub async fn exchange<F>(
         &self,
         to: SocketAddr,
+        purpose: Purpose,
         deadline: Instant,
         so_far: &mut CallError,
         serve: impl FnOnce(Arc<Host>, Node, Instant) -> F + Send + 'static,
@@ -117,8 +127,11 @@ impl Port {
         F: Future<Output: Send> + Send + 'static,
     {
         let (world, from) = (self.world.clone(), self.address);
-        let has_connection = world.chance.percent(70);
-        if !has_connection && !self.is_open(to) {
+        if world.setup.hardware.is_some() {
+            if !self.connect(to, purpose).await {
+                return Err(NotDelivered);
+            }
+        } else if !world.chance.percent(70) && !self.is_open(to) {
             world.executor.sleep(CONNECT_TIMEOUT).await;
             return Err(NotDelivered);
         }
@@ -130,6 +143,9 @@ impl Port {
             return Err(NotDelivered);
         };
         *so_far = Unanswered;
+        let sent = world.now();
+        self.asked(to);
+        charge(costs::PEER_EXCHANGE);
         let slack = world.chance.millis(0..20);
         let deadline = host.process.reading_at(self.process.time_of(deadline)) - slack;
         let (mut sender, answer) = tokio::sync::oneshot::channel();
@@ -143,7 +159,11 @@ impl Port {
             if !world.carry(from, to).await {
                 return;
             }
-            let served = host.process.clone().run(serve(host, node, deadline));
+            let (process, served) = (host.process.clone(), serve(host, node, deadline));
+            let served = process.run(async {
+                charge(costs::PEER_EXCHANGE);
+                served.await
+            });
             let output = tokio::select! {
                 biased;
                 output = served => output,
@@ -158,7 +178,8 @@ impl Port {
         if is_reset {
             return Err(Unanswered);
         }
-        answer.await.map_err(|_| Unanswered)
+        let answer = answer.await.inspect(|_| self.heard(to));
+        answer.inspect_err(|_| self.broke(to, sent)).map_err(|_| Unanswered)
     }
 }
 
@@ -166,6 +187,9 @@ impl Port {
     /// Sends a datagram, which is for the receiver's liveness thread if `is_liveness`.
     fn send_datagram(&self, to: SocketAddr, datagram: Bytes, is_liveness: bool) {
         let world = &self.world;
+        charge(costs::gossip(datagram.len()));
+        let kind = if is_liveness { "bytes of heartbeats" } else { "bytes of gossip" };
+        world.oracle().add(kind, datagram.len() as u64);
         let path = world.path(self.address, to);
         let is_lost = path.is_cut || path.is_deaf || world.chance.percent(path.loss_percent);
         let Some(host) = world.listener(to).filter(|_| !is_lost && !self.process.is_dead()) else {
@@ -177,6 +201,7 @@ impl Port {
             let receiver = host.clone();
             let deliver = Box::pin(async move {
                 arrival.await;
+                charge(costs::gossip(datagram.len()));
                 match receiver.node() {
                     Some(node) if is_liveness => node.on_liveness_datagram(&datagram),
                     Some(node) => node.on_datagram(&datagram),
@@ -212,17 +237,28 @@ impl Network for Port {
         // As on a real host, a call runs to its end even if its caller has gone.
         let serve = move |host: Arc<Host>, node: Node, deadline| async move {
             let (sender, answer) = tokio::sync::oneshot::channel();
+            let world = host.port.world.clone();
             host.env.spawn(async move {
-                drop(sender.send(node.on_call(service, request, deadline).await));
+                let asked_bytes = request.len();
+                let response = node.on_call(service, request, deadline).await;
+                if service == Service::Gossip {
+                    charge(costs::gossip(response.len()));
+                    world.oracle().add("bytes of gossip", (asked_bytes + response.len()) as u64);
+                }
+                drop(sender.send(response));
             });
             answer.await
         };
         let mut so_far = NotDelivered;
         let outcome = tokio::select! {
             biased;
-            outcome = self.exchange(to, deadline, &mut so_far, serve) => Some(outcome),
+            outcome = self.exchange(to, Purpose::Call, deadline, &mut so_far, serve) => Some(outcome),
             () = self.process.sleep_until(deadline) => None,
         };
-        outcome.unwrap_or(Err(so_far))?.map_err(|_| Unanswered)
+        let response: Bytes = outcome.unwrap_or(Err(so_far))?.map_err(|_| Unanswered)?;
+        if service == Service::Gossip {
+            charge(costs::gossip(response.len()));
+        }
+        Ok(response)
     }
 }

@@ -21,11 +21,15 @@ use crate::Chance;
 use crate::bucket::{BucketFault, Remote, Throttle};
 use crate::executor::{Executor, Process, ProcessId};
 use crate::guest::{Guests, SimDriver, SimGuest};
+use crate::hardware::{Equipment, Hardware};
 use crate::network::{NetworkFault, Port};
 use crate::oracle::{Oracle, Trouble, Violation};
 
 /// How long a real host answers its peers after it has left the fleet.
 const LINGER_AFTER_LEAVING: Duration = Duration::from_millis(500);
+/// The threads that a real host has by default, for requests and for commits.
+const SERVING_THREADS: usize = 2;
+const COMMIT_THREADS: usize = 1;
 const TRUE_RATE_PPM: u64 = 1_000_000;
 
 /// What stays the same throughout a simulation.
@@ -33,6 +37,12 @@ const TRUE_RATE_PPM: u64 = 1_000_000;
 pub struct Setup {
     /// How many hosts it starts with.
     pub hosts: usize,
+    /// What they run on, unless work is to take no time.
+    pub hardware: Option<Hardware>,
+    /// Whether this is a measurement under heavy load. The oracle then lets it go on past a late
+    /// answer or a lost lease, and leaves out the checks of names, forks and attachments that look
+    /// through every call or every log.
+    pub is_measured: bool,
     /// The slots of each.
     pub slots: u32,
     /// Whether slots may run out, which excuses refusals.
@@ -57,6 +67,8 @@ impl Default for Setup {
     fn default() -> Self {
         Self {
             hosts: 3,
+            hardware: None,
+            is_measured: false,
             slots: 1000,
             is_crowded: false,
             cache_pages: 4096,
@@ -137,9 +149,10 @@ pub struct Shared {
     /// Has the next guest do this work, and then take two seconds to finish starting.
     pub next_start_lingers: Mutex<Option<crate::guest::Work>>,
     pub(crate) guests: Mutex<Guests>,
+    pub(crate) equipment: Equipment,
     oracle: Mutex<Oracle>,
     /// Runs clients, faults, and whatever is between hosts.
-    process: Process,
+    pub(crate) process: Process,
     /// The process at each address that has been used, unless it has ended.
     hosts: Mutex<BTreeMap<SocketAddr, Option<Arc<Host>>>>,
 }
@@ -177,6 +190,7 @@ impl World {
         let broken = oracle.broken.clone();
         let world = Self(Arc::new(Shared {
             process: executor.process(TRUE_RATE_PPM, None),
+            equipment: setup.hardware.map(|it| Equipment::new(&executor, it)).unwrap_or_default(),
             setup,
             chance,
             executor,
@@ -288,18 +302,21 @@ impl World {
         let drift = self.chance.one_of([0, 2 * drift, self.chance.within(0..2 * drift + 1)]);
         let rate_ppm = TRUE_RATE_PPM - self.setup.drift_ppm + drift;
         let process = self.executor.process(rate_ppm, self.setup.removed);
+        let threads = |count| self.on_threads(&process, address, count);
+        let process = threads(SERVING_THREADS).with_others(threads(COMMIT_THREADS), threads(1));
         let (world, env, id) = (self.clone(), Env::new(process.clone()), process.id());
         tracing::info!(%name, %address, process = id.0, rate_ppm, "starting a host");
 
-        let port = Port { world: world.clone(), process: process.clone(), address };
+        let port = Port::new(world.clone(), process.clone(), address);
         let bucket =
             Bucket::new(env.clone(), Arc::new(Remote { world: world.clone(), process: id }));
         let cache = Cache::in_memory(medium.clone(), self.setup.cache_pages << 12);
         let chunks = Chunks::new(env.clone(), bucket.clone(), cache);
         let network = Arc::new(port.clone());
-        let driver = Arc::new(SimDriver { world, env: env.clone(), process: id });
+        let driver = Arc::new(SimDriver { world, env: env.clone(), process: id, address });
+        let starts_at_once = if self.setup.hardware.is_some() { 2 * SERVING_THREADS } else { 8 };
         let config =
-            Config { host: name.clone(), address, slots: self.setup.slots, starts_at_once: 8 };
+            Config { host: name.clone(), address, slots: self.setup.slots, starts_at_once };
         let (leaving, node) = Default::default();
         let host = Arc::new(Host { name, process, medium, env, port, leaving, node });
         let started = host.clone();
@@ -308,6 +325,9 @@ impl World {
             let fleet = join_fleet(&env, &bucket).await;
             let parts = Parts { env, bucket, fleet, network, chunks, driver };
             let node = Node::start(config, parts).await;
+            if started.port.world.setup.hardware.is_some() {
+                started.env.spawn(started.port.clone().maintain(node.clone()));
+            }
             started.node.get_or_init(|| node);
         });
         self.hosts.lock().insert(address, Some(host.clone()));
@@ -340,7 +360,7 @@ impl World {
         let id = host.node().expect("it has a lease").incarnation_id();
         let victim = Incarnation { id, host: host.name.clone(), address: host.address() };
         let address = SocketAddr::from((Ipv4Addr::BROADCAST, 7000));
-        let port = Port { world: self.clone(), process: self.process.clone(), address };
+        let port = Port::new(self.clone(), self.process.clone(), address);
         let env = Env::new(self.process.clone()).scoped();
         let bystander = Incarnation { id: IncarnationId(env.random()), address, ..victim.clone() };
         let gossip = Gossip::start(env.clone(), Arc::new(port), bystander);
@@ -414,7 +434,10 @@ impl World {
     }
 
     /// Makes the network unwell.
-    pub fn break_network(&self, how: NetworkFault) -> Fault {
+    pub fn break_network(&self, mut how: NetworkFault) -> Fault {
+        if let NetworkFault::Cut(pairs) | NetworkFault::Deaf(pairs) = &mut how {
+            pairs.sort_unstable();
+        }
         tracing::info!(?how, "breaking the network");
         let fault = self.trouble(Trouble::Network);
         self.network_faults.lock().insert(fault.id, how);

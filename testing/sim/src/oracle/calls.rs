@@ -19,6 +19,9 @@ const OVERLOAD_CALLS: usize = 32;
 /// A try at a birth keeps its name busy for many more round trips than a commit does.
 const BIRTH_WEIGHT: usize = 6;
 
+/// A measured run looks for the cause of an effect among only so many of the latest calls.
+const MEASURED_SUSPECTS: usize = 2000;
+
 /// Names one attempt at a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CallId(pub(super) usize);
@@ -120,7 +123,9 @@ impl Oracle {
             outcome: None,
         };
         self.ledger.attempts.push(attempt);
-        self.note_overload();
+        if !self.is_measured {
+            self.note_overload();
+        }
         id
     }
 
@@ -178,7 +183,11 @@ impl Oracle {
     }
 
     pub(super) fn effect(&mut self, name: &Name, effect: Effect) {
-        let attempts = self.ledger.attempts.iter().enumerate();
+        let mut attempts = self.ledger.attempts.iter().enumerate();
+        if self.is_measured {
+            let older = attempts.len().checked_sub(MEASURED_SUSPECTS);
+            older.and_then(|count| attempts.nth(count));
+        }
         let suspects = attempts.filter(|(_, it)| it.is_open() && self.explains(it, name, &effect));
         let suspects: Vec<_> = suspects.map(|(index, _)| CallId(index)).collect();
         let (label, promise) = match &effect {

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use roost_chunks::PackId;
 use roost_driver::{DiskError, Launch};
 use roost_fence::record::{Machine, Record, Snapshot};
-use roost_types::{Epoch, LogName, Name};
+use roost_types::{Epoch, Kind, LogName, Name};
 
 use super::calls::Effect;
 use super::{Oracle, demand};
+use crate::costs::COMMIT_BYTES;
 use crate::executor::ProcessId;
 use crate::guest::{Done, device_state};
 use crate::versions::{Disks, PageWrite, Version};
@@ -82,6 +84,16 @@ impl Oracle {
     pub(super) fn owned_epoch(&self, name: &Name) -> Option<Epoch> {
         let record = self.tail(&LogName::machine(name))?;
         record.machine()?.owner.as_ref().map(|_| record.epoch)
+    }
+
+    /// What a write at `key` weighs: much if its machine has memory to save, and else nothing.
+    pub(crate) fn weight_of_put(&self, key: &str) -> u64 {
+        let has_unsaved = |pack: PackId| {
+            let epoch = self.owned_epoch(&pack.log.name).filter(|_| pack.log.kind == Kind::Machine);
+            let state = self.epoch_states.get(&(pack.log.name, epoch?))?;
+            Some(!state.durable().covers(state.live?))
+        };
+        if PackId::parse(key).and_then(has_unsaved) == Some(true) { COMMIT_BYTES } else { 0 }
     }
 
     /// The epoch of a guest, unless that is over.
@@ -212,6 +224,9 @@ impl Oracle {
                     || self.troubles.any_since(since, |it| it.hinders(lease.holder)));
         let is_whole = live.is_none_or(|live| saved.covers(live));
         demand!(self, is_whole || is_excused, "back-only-on-crash", "{name} lost {live:?}");
+        if !is_whole && !self.troubles.was_killed(lease.holder) {
+            self.count("memories lost on living hosts");
+        }
         self.count("rescues");
     }
 

@@ -64,6 +64,9 @@ impl Oracle {
             let waited = state != LeaseState::Ended || now - before.changed_at >= TERM * 98 / 100;
             demand!(self, waited, "one-host", "the lease of {host} was ended within its term");
             self.count(if state == LeaseState::Ended { "leases ended" } else { "leases revoked" });
+            if !self.leases[&incarnation].was_taken && !self.troubles.was_killed(holder) {
+                self.count("leases taken from living hosts");
+            }
         }
         let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");
         (seen.state, seen.changed_at) = (state, now);

@@ -148,7 +148,7 @@ impl Oracle {
         self.count("commits");
         let commit = Commit { number: self.commits, record, packs, volume };
         self.logs.entry(log).or_default().push(commit);
-        if is_fence {
+        if is_fence && !self.is_measured {
             self.check_attachments();
         }
     }
@@ -170,7 +170,7 @@ impl Oracle {
             let has_ended = self.leases[&owner.id].state == LeaseState::Ended;
             demand!(self, has_ended, "one-host", "{name} was taken from live {}", owner.host);
         }
-        if before.is_none() {
+        if before.is_none() && !self.is_measured {
             let is_twin = |other: &Machine| other.receipt.request == machine.receipt.request;
             let twin = self.living(Kind::Machine).find(|(_, it)| it.machine().is_some_and(is_twin));
             demand!(self, twin.is_none(), "idempotency", "one request made {name} and {twin:?}");
@@ -199,6 +199,10 @@ impl Oracle {
             return Some("the fence".into());
         }
         let needs = |commits: &[Commit]| commits.last().is_some_and(|it| it.packs.contains(pack));
+        if self.is_measured {
+            // It has no forks, so only a pack's own log can need it.
+            return self.logs.get(&pack.log).filter(|it| needs(it)).map(|_| pack.log.to_string());
+        }
         self.logs.iter().find(|(_, commits)| needs(commits)).map(|(log, _)| log.to_string())
     }
 

@@ -32,6 +32,11 @@ use crate::executor::{Executor, ProcessId};
 use crate::versions::Versions;
 use crate::world::Setup;
 
+/// The promises that overload can break without making any answer wrong. A measured run goes on
+/// when they are broken, since it is there to count how often.
+const MEASURED_PROMISES: [&str; 4] =
+    ["all-answer", "answer-in-time", "back-only-on-crash", "no-false-takeover"];
+
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
@@ -71,6 +76,7 @@ pub struct Oracle {
     executor: Executor,
     reader: reader::Reader,
     is_crowded: bool,
+    is_measured: bool,
     /// Of each host.
     slots: usize,
     leases: BTreeMap<IncarnationId, leases::Seen>,
@@ -96,6 +102,7 @@ impl Oracle {
             executor,
             reader: reader::Reader::new(store),
             is_crowded: setup.is_crowded,
+            is_measured: setup.is_measured,
             slots: setup.slots as usize,
             leases: BTreeMap::new(),
             logs: BTreeMap::new(),
@@ -114,13 +121,20 @@ impl Oracle {
 
     /// Ends the simulation with a broken promise.
     pub fn report(&self, promise: &'static str, what: String) {
+        if self.is_measured && MEASURED_PROMISES.contains(&promise) {
+            return;
+        }
         tracing::error!(promise, "BROKEN: {what}");
         self.violation.get_or_init(|| Violation { promise, at: self.now(), what });
         self.broken.cancel();
     }
 
     pub(crate) fn count(&mut self, what: &'static str) {
-        *self.counts.entry(what).or_default() += 1;
+        self.add(what, 1);
+    }
+
+    pub(crate) fn add(&mut self, what: &'static str, amount: u64) {
+        *self.counts.entry(what).or_default() += amount;
     }
 
     /// How often something of note has happened so far.

@@ -22,8 +22,9 @@ impl Oracle {
         self.ledger.attempts[id.0].outcome = Some(outcome.clone());
         let attempt = &self.ledger.attempts[id.0];
         let waited = self.now() - attempt.began;
-        let was_stopped =
-            self.troubles.any_since(attempt.began, |it| it == Trouble::Paused(attempt.entry));
+        let was_stopped = self.troubles.any_since(attempt.began, |it| {
+            it == Trouble::Paused(attempt.entry) || it == Trouble::Starved
+        });
         // A guest may think for as long as it likes.
         let is_in_time = waited <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
         demand!(
@@ -41,7 +42,9 @@ impl Oracle {
             }
             Err(Failure::Error(error)) => {
                 self.check_error(id, attempt, error);
-                self.check_causes();
+                if !self.is_measured {
+                    self.check_causes();
+                }
                 self.count(if error.code.is_retryable() { "retryable errors" } else { "refusals" });
             }
             Err(Failure::NoAnswer) => {}
@@ -132,6 +135,9 @@ impl Oracle {
 
     /// Two calls that are not repeats of each other never make the same machine.
     fn check_sole_maker(&self, id: CallId, attempt: &Attempt, reply: &Reply) {
+        if self.is_measured {
+            return;
+        }
         for (index, other) in self.ledger.attempts.iter().enumerate() {
             let is_same = matches!(&other.outcome, Some(Ok(it)) if it.made == reply.made);
             let is_alone = !is_same || other.first == attempt.first;

@@ -12,6 +12,8 @@ pub enum Trouble {
     Killed(ProcessId),
     /// A host is stopped.
     Paused(ProcessId),
+    /// Some computer has far more to run than it has cores for.
+    Starved,
     /// The bucket is unwell for one host, or for all.
     Bucket(Option<ProcessId>),
     /// The network is unwell.
@@ -27,7 +29,7 @@ impl Trouble {
     pub fn hinders(self, process: ProcessId) -> bool {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
-            Self::Bucket(None) => true,
+            Self::Bucket(None) | Self::Starved => true,
             Self::Network | Self::Guest | Self::Shortage => false,
         }
     }
@@ -60,6 +62,10 @@ impl Troubles {
     pub fn any_since(&self, since: Duration, counts: impl Fn(Trouble) -> bool) -> bool {
         let past = self.last_ended.iter().filter(|(_, ended)| **ended >= since);
         self.present.values().chain(past.map(|(trouble, _)| trouble)).any(|it| counts(*it))
+    }
+
+    pub fn was_killed(&self, process: ProcessId) -> bool {
+        self.last_ended.contains_key(&Trouble::Killed(process))
     }
 
     pub fn is_over(&self) -> bool {

@@ -1,0 +1,123 @@
+//! Prints what each of a list of faults costs a fleet at its peak load, as a table in Markdown.
+//! `journal/decisions/simulated-cpu.md` explains the columns.
+
+use std::time::Duration;
+
+use clap::Parser;
+use roost_sim::peak::{Fault, Report, Scenario, Second, fleet};
+use roost_sim::{Hardware, Setup};
+
+const HEADER: &str = "\
+| fault | leases taken | memories lost | never served | refusals (502s) | refusal p99, slowest \
+| p99: calm wakes | victims | other wakes | wakes 15 s after | CPU %: calm, most \
+| bucket calls/s: calm, most | gossip kB/s: calm, most |";
+
+#[derive(Parser)]
+struct Args {
+    /// The rows to run [default: all]
+    rows: Vec<String>,
+    #[arg(long, default_value_t = 100)]
+    hosts: usize,
+    /// The reference load has 450, which takes longer to set up and makes no more requests
+    #[arg(long, default_value_t = 100)]
+    machines_per_host: usize,
+    /// The cores of each computer
+    #[arg(long, default_value_t = 8)]
+    cores: usize,
+    /// How long the load goes on after a fault
+    #[arg(long, default_value_t = 30)]
+    aftermath_s: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Also print each second
+    #[arg(long)]
+    timeline: bool,
+}
+
+fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
+    let mut setup = fleet(args.hosts);
+    setup.hardware.iter_mut().for_each(|hardware| hardware.cores = args.cores);
+    let scenario = |fault, victims, length_s| Scenario {
+        setup: setup.clone(),
+        machines_per_host: args.machines_per_host,
+        fault,
+        victims,
+        length: Duration::from_secs(length_s),
+        aftermath: Duration::from_secs(args.aftermath_s),
+        load_percent: 100,
+    };
+    let two_cores = Some(Hardware { computers: 1, cores: 2, bucket_servers: 2 });
+    let crowded = Scenario {
+        setup: Setup { hardware: two_cores, ..fleet(48) },
+        load_percent: 24,
+        ..scenario(Fault::Cut, 17, 22)
+    };
+    vec![
+        ("none", scenario(Fault::None, 0, 0)),
+        ("freeze-5", scenario(Fault::Freeze, 0, 5)),
+        ("freeze-10", scenario(Fault::Freeze, 0, 10)),
+        ("freeze-45", scenario(Fault::Freeze, 0, 45)),
+        ("freeze-90", scenario(Fault::Freeze, 0, 90)),
+        ("even-split", scenario(Fault::Cut, args.hosts / 2, 60)),
+        ("tenth-cut", scenario(Fault::Cut, args.hosts / 10, 60)),
+        ("one-lost", scenario(Fault::Lose, 1, 0)),
+        ("tenth-lost", scenario(Fault::Lose, args.hosts / 10, 0)),
+        ("wiped", scenario(Fault::Wipe, 0, 0)),
+        ("starved", scenario(Fault::Starve, 0, 60)),
+        ("two-cores", crowded),
+    ]
+}
+
+fn main() {
+    let args = Args::parse();
+    if std::env::var_os("ROOST_LOG").is_some() {
+        roost_sim::print_logs();
+    }
+    println!("{HEADER}\n{}|", "| --- ".repeat(HEADER.matches('|').count() - 1));
+    for (name, scenario) in scenarios(&args) {
+        if args.rows.is_empty() || args.rows.iter().any(|row| row == name) {
+            let report = scenario.run(args.seed);
+            match &report.violation {
+                Some(violation) => println!("| {name} | {violation} |"),
+                None => println!("| {name} | {} |", cells(&report).join(" | ")),
+            }
+            for (index, second) in report.seconds.iter().enumerate().filter(|_| args.timeline) {
+                println!("{:4} {second:.2?}", index as i64 - CALM_S as i64);
+            }
+        }
+    }
+}
+
+/// How many of a report's seconds are before the fault.
+const CALM_S: usize = 5;
+
+fn cells(report: &Report) -> Vec<String> {
+    let calm_and_most = |figure: fn(&Second) -> f64| {
+        let (calm, rest) = report.seconds.split_at(CALM_S);
+        let calm = calm.iter().map(figure).sum::<f64>() / CALM_S as f64;
+        format!("{calm:.0}, {:.0}", rest.iter().map(figure).fold(0.0, f64::max))
+    };
+    vec![
+        report.leases_taken.to_string(),
+        report.memories_lost.to_string(),
+        report.unserved.to_string(),
+        format!("{} ({})", report.refusals, report.in_doubt),
+        format!("{}, {}", time(report.refusal_p99), time(report.slowest_refusal)),
+        time(report.calm_p99),
+        time(report.victims_p99),
+        time(report.others_p99),
+        time(report.recovered_p99),
+        calm_and_most(|second| 100.0 * second.cpu),
+        calm_and_most(|second| (second.lease_calls + second.other_calls) as f64),
+        calm_and_most(|second| second.gossip_bytes as f64 / 1000.0),
+    ]
+}
+
+fn time(duration: Duration) -> String {
+    match duration {
+        Duration::ZERO => "-".into(),
+        Duration::MAX => "never".into(),
+        _ if duration.as_secs() == 0 => format!("{:.0} ms", duration.as_secs_f64() * 1000.0),
+        _ => format!("{:.1} s", duration.as_secs_f64()),
+    }
+}

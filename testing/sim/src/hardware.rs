@@ -1,0 +1,118 @@
+//! The computers that hosts run on and the servers that hold the bucket, if they have limits.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::costs;
+use crate::cpu::{Computer, TIME_SLICE};
+use crate::executor::{Executor, Process};
+use crate::oracle::Trouble;
+use crate::world::{Host, World};
+
+/// How much a fleet has to run on. Without this, work takes no time.
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    /// How many computers the hosts are dealt to, in turn.
+    pub computers: usize,
+    /// The cores of each.
+    pub cores: usize,
+    /// How many servers share the bucket's keys. The leases have one more to themselves.
+    pub bucket_servers: usize,
+}
+
+/// The computers and servers of one simulation.
+#[derive(Default)]
+pub struct Equipment {
+    pub computers: Vec<Computer>,
+    /// When each server of the bucket will have served all that it has been sent.
+    servers: Mutex<Vec<Duration>>,
+}
+
+impl Equipment {
+    pub fn new(executor: &Executor, hardware: Hardware) -> Self {
+        let computer = |_| Computer::new(executor.clone(), hardware.cores);
+        let servers = vec![Duration::ZERO; hardware.bucket_servers + 1].into();
+        Self { computers: (0..hardware.computers).map(computer).collect(), servers }
+    }
+
+    /// Queues a call at the server of `key`, and says when it will have been served.
+    pub fn queue_call(&self, key: &str, bytes: u64, now: Duration) -> Option<Duration> {
+        let mut servers = self.servers.lock();
+        let (leases, data) = servers.split_first_mut()?;
+        let mut hasher = DefaultHasher::new();
+        key.split('/').take(2).for_each(|directory| directory.hash(&mut hasher));
+        let index = hasher.finish() as usize % data.len();
+        let free_at = if key.starts_with("leases/") { leases } else { &mut data[index] };
+        *free_at = now.max(*free_at) + costs::bucket_service(bytes);
+        Some(*free_at)
+    }
+}
+
+impl World {
+    /// The computers, if the fleet has [`Hardware`].
+    pub fn computers(&self) -> &[Computer] {
+        &self.equipment.computers
+    }
+
+    /// The computer of the host at `address`.
+    pub(crate) fn computer_at(&self, address: SocketAddr) -> Option<&Computer> {
+        let IpAddr::V4(ip) = address.ip() else { return None };
+        let number = (ip.to_bits() & 0xff_ffff) as usize;
+        self.computers().get(number.checked_rem(self.computers().len())?)
+    }
+
+    /// The same process, but with tasks that run on `count` new threads of its computer.
+    pub(crate) fn on_threads(
+        &self,
+        process: &Process,
+        address: SocketAddr,
+        count: usize,
+    ) -> Process {
+        match self.computer_at(address) {
+            Some(computer) => process.on_threads(computer, count, &self.process),
+            None => process.clone(),
+        }
+    }
+
+    /// Has a process beside the host at `address`, such as a guest, run for `cost`.
+    pub(crate) async fn compute_beside(&self, address: SocketAddr, cost: Duration) {
+        let Some(mut thread) = self.computer_at(address).map(Computer::thread) else { return };
+        let (is_done, done) = tokio::sync::oneshot::channel::<()>();
+        self.spawn(async move {
+            thread.compute(cost).await;
+            drop(is_done);
+        });
+        let _ = done.await;
+    }
+
+    /// Has `threads` spin on the computer of `host` for `length`.
+    pub async fn starve(&self, host: &Host, threads: usize, length: Duration) {
+        let Some(computer) = self.computer_at(host.address()) else { return };
+        tracing::info!(name = %host.name, threads, "starving a computer");
+        let trouble = self.trouble(Trouble::Starved);
+        let end = self.now() + length;
+        let spinners = (0..threads).map(|_| {
+            let (mut thread, clock) = (computer.thread(), self.executor.clone());
+            self.process.run(async move {
+                while clock.now() < end {
+                    thread.compute(TIME_SLICE).await;
+                }
+            })
+        });
+        futures::future::join_all(spinners).await;
+        drop(trouble);
+    }
+
+    /// As SIGSTOP of every server of the bucket for `length`: calls wait, and are then served.
+    pub async fn freeze_bucket(&self, length: Duration) {
+        let (_trouble, thaw) = (self.trouble(Trouble::Bucket(None)), self.now() + length);
+        assert!(self.setup.hardware.is_some(), "only a bucket with servers can be frozen");
+        for free_at in self.equipment.servers.lock().iter_mut() {
+            *free_at = thaw.max(*free_at);
+        }
+        self.executor.sleep_until(thaw).await;
+    }
+}

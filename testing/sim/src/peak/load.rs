@@ -1,0 +1,221 @@
+//! The reference load, with clients that retry, as `roost-test bench` makes it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use roost_types::{LogName, Name, Settings};
+use tokio::sync::Semaphore;
+
+use crate::{Ask, Call, Failure, Host, Work, World, name};
+
+/// A host gets this many requests a second, and one in ten wakes a machine.
+const REQUESTS_PER_HOST_S: u32 = 75;
+const WAKE_EVERY: u64 = 10;
+const IDLE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A machine that was woken gets requests for this long, which is too short for it to fall asleep.
+const IN_USE_FOR: Duration = Duration::from_millis(2400);
+/// After that it is left alone for this long, so that the next request finds it asleep.
+const RESTS_FOR: Duration = Duration::from_millis(3500);
+/// Each generator serves this many hosts, has its own popular machines, and has so many sockets.
+const HOSTS_PER_GENERATOR: usize = 50;
+const GENERATOR_SOCKETS: usize = 16_384;
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A request is retried for this long from when it was due.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+
+/// A machine of the load.
+pub struct Machine {
+    name: Name,
+    has_volume: bool,
+}
+
+/// What became of one request.
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub due: Duration,
+    pub machine: usize,
+    /// Whether its machine was meant to be asleep.
+    pub is_wake: bool,
+    /// Whether it had to wait for a write to a volume, and so for the bucket.
+    pub needs_bucket: bool,
+    /// From when it was due, through its retries. [`Duration::MAX`] if it was never served.
+    pub wait: Duration,
+}
+
+/// An attempt that a host answered with an error.
+#[derive(Clone, Copy)]
+pub struct Refusal {
+    pub sent: Duration,
+    pub took: Duration,
+    /// Whether it was a 502, which leaves the client in doubt.
+    pub is_in_doubt: bool,
+}
+
+/// All that clients have seen.
+#[derive(Default)]
+pub struct Record {
+    pub requests: Vec<Request>,
+    pub refusals: Vec<Refusal>,
+}
+
+/// The machines, and their clients.
+pub struct Load {
+    world: World,
+    machines: Vec<Machine>,
+    sockets: Semaphore,
+    /// The hosts that clients try, as they were a moment ago.
+    entrances: Mutex<Vec<Arc<Host>>>,
+    pub record: Mutex<Record>,
+}
+
+impl Load {
+    /// Creates `count` machines, a tenth of them with a volume, and has each answer once.
+    pub async fn prepare(world: &World, count: usize) -> Arc<Self> {
+        let machine = |n| Machine { name: name(format!("m{n}")), has_volume: n % 10 == 0 };
+        let load = Self {
+            world: world.clone(),
+            machines: (0..count).map(machine).collect(),
+            sockets: Semaphore::new(GENERATOR_SOCKETS * world.setup.hosts / HOSTS_PER_GENERATOR),
+            entrances: world.hosts().into(),
+            record: Mutex::default(),
+        };
+        for batch in load.machines.chunks(world.setup.hosts.min(250) * 2) {
+            join_all(batch.iter().map(|machine| load.create(machine))).await;
+        }
+        Arc::new(load)
+    }
+
+    async fn create(&self, Machine { name, has_volume }: &Machine) {
+        let settings = Settings {
+            memory_mib: 8,
+            disk_mib: 8,
+            idle_timeout_ms: IDLE_TIMEOUT.as_millis() as u64,
+            volume: has_volume.then(|| name.clone()),
+            ..Settings::default()
+        };
+        let asks = [Ask::Create { settings, is_named: true }, Ask::Request(Work::Count)];
+        for ask in has_volume.then_some(Ask::CreateVolume).into_iter().chain(asks) {
+            self.call(ask.of(name)).await.expect("nothing is wrong yet");
+        }
+    }
+
+    /// For each machine, whether one of `hosts` owns it.
+    pub fn owned_by(&self, hosts: &[Arc<Host>]) -> Vec<bool> {
+        let oracle = self.world.oracle();
+        let is_theirs = |machine: &Machine| {
+            let record = oracle.tail(&LogName::machine(&machine.name));
+            let owner = record.and_then(|record| record.machine()?.owner.as_ref());
+            owner.is_some_and(|owner| hosts.iter().any(|host| host.name == owner.host))
+        };
+        self.machines.iter().map(is_theirs).collect()
+    }
+
+    /// Sends `percent` of the load's requests until `end`, and waits until the last has ended.
+    pub async fn run(self: &Arc<Self>, percent: u32, end: Duration) {
+        let world = &self.world;
+        let gap =
+            Duration::from_secs(100) / percent / REQUESTS_PER_HOST_S / world.setup.hosts as u32;
+        let mut chooser = Chooser::new(world, self.machines.len(), gap);
+        let (mut due, mut sent) = (world.now(), 0);
+        while due < end {
+            world.executor.sleep_until(due).await;
+            if sent % world.setup.hosts == 0 {
+                let hosts = world.hosts().into_iter().filter(|host| host.node().is_some());
+                *self.entrances.lock() = hosts.collect();
+            }
+            let is_wake = (sent as u64).is_multiple_of(WAKE_EVERY);
+            let machine = if is_wake { chooser.sleeper(due) } else { chooser.popular() };
+            let needs_bucket =
+                !is_wake && self.machines[machine].has_volume && world.chance.percent(10);
+            let request = Request { due, machine, is_wake, needs_bucket, wait: Duration::MAX };
+            world.spawn(self.clone().send(request));
+            (due, sent) = (due + gap, sent + 1);
+        }
+        world.until(2 * GIVE_UP_AFTER, || self.record.lock().requests.len() == sent).await;
+    }
+
+    async fn send(self: Arc<Self>, mut request: Request) {
+        let world = &self.world;
+        let work = if request.needs_bucket { Work::Volume } else { Work::Count };
+        let call = Ask::Request(work).of(&self.machines[request.machine].name);
+        let served = async {
+            let _socket = self.sockets.acquire().await;
+            while self.attempt(call.clone()).await.is_err() {
+                world.executor.sleep(RETRY_AFTER).await;
+            }
+            world.now() - request.due
+        };
+        request.wait = world.executor.within(GIVE_UP_AFTER, served).await.unwrap_or(Duration::MAX);
+        self.record.lock().requests.push(request);
+    }
+
+    async fn attempt(&self, call: Call) -> Result<(), Failure> {
+        let sent = self.world.now();
+        let outcome = self.call(call).await;
+        if let Err(failure @ Failure::Error(_)) = &outcome {
+            let (took, is_in_doubt) = (self.world.now() - sent, !failure.is_refusal());
+            self.record.lock().refusals.push(Refusal { sent, took, is_in_doubt });
+        }
+        outcome
+    }
+
+    async fn call(&self, call: Call) -> Result<(), Failure> {
+        let host = {
+            let hosts = self.entrances.lock();
+            let index = self.world.chance.number().checked_rem(hosts.len() as u64);
+            hosts[index.ok_or(Failure::NoAnswer)? as usize].clone()
+        };
+        self.world.call_at(&host, call).await.map(drop)
+    }
+}
+
+/// Decides which machine each request is for.
+struct Chooser {
+    world: World,
+    asleep: Vec<usize>,
+    /// By rank of popularity, for one generator after another.
+    in_use: Vec<usize>,
+    /// Which of those the next machine to wake replaces.
+    oldest: usize,
+    /// With the time from which each counts as asleep.
+    resting: VecDeque<(Duration, usize)>,
+}
+
+impl Chooser {
+    fn new(world: &World, machines: usize, gap: Duration) -> Self {
+        let in_use = IN_USE_FOR.div_duration_f64(gap * WAKE_EVERY as u32) as usize;
+        Self {
+            world: world.clone(),
+            asleep: (in_use..machines).collect(),
+            in_use: (0..in_use).collect(),
+            oldest: 0,
+            resting: VecDeque::new(),
+        }
+    }
+
+    fn sleeper(&mut self, now: Duration) -> usize {
+        while let Some((_, machine)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
+            self.asleep.push(machine);
+        }
+        assert!(!self.asleep.is_empty(), "the load needs at least 50 machines a host");
+        let index = self.world.chance.within(0..self.asleep.len() as u64);
+        let machine = self.asleep.swap_remove(index as usize);
+        let replaced = std::mem::replace(&mut self.in_use[self.oldest], machine);
+        self.resting.push_back((now + RESTS_FOR, replaced));
+        self.oldest = (self.oldest + 1) % self.in_use.len();
+        machine
+    }
+
+    /// A machine that is awake, by Zipf's law.
+    fn popular(&self) -> usize {
+        let (chance, hosts) = (&self.world.chance, self.world.setup.hosts);
+        let generators = hosts.div_ceil(HOSTS_PER_GENERATOR);
+        let ranks = self.in_use.len() / generators;
+        let share = chance.within(0..1 << 30) as f64 / f64::from(1 << 30);
+        let rank = ((ranks + 1) as f64).powf(share) as usize - 1;
+        self.in_use[chance.within(0..generators as u64) as usize * ranks + rank]
+    }
+}

@@ -1,0 +1,133 @@
+//! What one fault costs a fleet that carries the reference load on hardware that can run short.
+//! `examples/faults_at_peak.rs` prints a table of them.
+
+mod load;
+mod report;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::load::Load;
+pub use self::report::{Report, Second};
+use crate::{Chance, Hardware, Host, NetworkFault, Setup, Trouble, World, ways};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The load runs this long before anything is measured, and as long again before the fault.
+const CALM: Duration = Duration::from_secs(5);
+/// How long after a fault's end the fleet should be as it was.
+const RECOVERY: Duration = Duration::from_secs(15);
+/// How many threads spin on each core of a computer that is starved.
+const SPINNERS_PER_CORE: usize = 64;
+
+/// What goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Nothing.
+    None,
+    /// The bucket's servers are stopped.
+    Freeze,
+    /// The hosts are split from the others, but not from the bucket.
+    Cut,
+    /// The hosts vanish, and refuse nothing.
+    Lose,
+    /// Every host is killed, and starts again with an empty cache.
+    Wipe,
+    /// Other threads spin on the first host's computer.
+    Starve,
+}
+
+/// One run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The fleet, which must have [`Hardware`].
+    pub setup: Setup,
+    /// How many machines there are for each host. The load does not depend on it.
+    pub machines_per_host: usize,
+    /// The rate of requests, where the reference load is 100.
+    pub load_percent: u32,
+    /// What goes wrong.
+    pub fault: Fault,
+    /// How many hosts are cut off or lost.
+    pub victims: usize,
+    /// How long the fault lasts.
+    pub length: Duration,
+    /// How long the load goes on after that.
+    pub aftermath: Duration,
+}
+
+/// A fleet as large as `hosts`, with the share of the hardware that 400 real hosts were run on:
+/// 30 computers of 8 cores, and 17 servers for the bucket's data.
+pub fn fleet(hosts: usize) -> Setup {
+    let share = |of_400: usize| (hosts * of_400).div_ceil(400);
+    Setup {
+        hosts,
+        hardware: Some(Hardware { computers: share(30), cores: 8, bucket_servers: share(17) }),
+        is_measured: true,
+        cache_pages: 16_384,
+        drift_ppm: 100,
+        bucket_ms: 40,
+        hiccup_percent: 0,
+        ..Setup::default()
+    }
+}
+
+impl Scenario {
+    /// Runs it, from `seed`.
+    pub fn run(&self, seed: u64) -> Report {
+        let mut report = Report::default();
+        let outcome = World::run(Chance::new(seed), self.setup.clone(), async |world| {
+            let _refusals_are_measured = world.trouble(Trouble::Shortage);
+            world.gather().await;
+            let load = Load::prepare(&world, self.machines_per_host * self.setup.hosts).await;
+            world.executor.sleep(CALM).await;
+            let began = world.now() + 2 * CALM;
+            let end = began + self.length + self.aftermath;
+            let (theirs, seconds, ()) = futures::join!(
+                self.inject(&world, &load, began),
+                report::watch(&world, began - CALM, end),
+                load.run(self.load_percent, end)
+            );
+            let record = load.record.lock();
+            report = Report::new(&world, &record, seconds, &theirs, began..began + self.length);
+        });
+        Report { violation: outcome.violation, ..report }
+    }
+
+    /// Injects the fault at `time`. Says for each machine whether it was a victim's.
+    async fn inject(&self, world: &World, load: &Load, time: Duration) -> Vec<bool> {
+        world.executor.sleep_until(time).await;
+        let hosts = world.hosts();
+        let (victims, others) = hosts.split_at(self.victims);
+        let theirs = load.owned_by(victims);
+        let cut = || {
+            let both_ways = [ways(victims, others), ways(others, victims)].concat();
+            world.break_network(NetworkFault::Cut(both_ways))
+        };
+        let kill = |host: &Arc<Host>| _ = world.kill(host);
+        match self.fault {
+            Fault::None => {}
+            Fault::Freeze => world.freeze_bucket(self.length).await,
+            Fault::Cut => {
+                let _cut = cut();
+                world.executor.sleep(self.length).await;
+            }
+            Fault::Lose => {
+                let _silence = cut();
+                victims.iter().for_each(kill);
+                world.executor.sleep(self.length + self.aftermath).await;
+            }
+            Fault::Wipe => {
+                hosts.iter().for_each(kill);
+                for host in &hosts {
+                    host.medium.wipe();
+                    world.restart(host);
+                }
+            }
+            Fault::Starve => {
+                let cores = self.setup.hardware.map_or(0, |hardware| hardware.cores);
+                world.starve(&hosts[0], SPINNERS_PER_CORE * cores, self.length).await;
+            }
+        }
+        theirs
+    }
+}

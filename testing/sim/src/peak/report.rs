@@ -1,0 +1,134 @@
+//! The figures of one run.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::load::{Record, Refusal, Request};
+use super::{CALM, RECOVERY, SECOND};
+use crate::{Computer, Violation, World};
+
+/// A fault must be this old before its refusals have to be quick.
+const NOTICED_AFTER: Duration = Duration::from_secs(5);
+
+/// What a fault cost. A request that was never served counts as having waited [`Duration::MAX`],
+/// and a percentile of nothing is zero.
+#[derive(Debug, Default)]
+pub struct Report {
+    /// A promise that was broken, such as by a wrong answer. It ended the run.
+    pub violation: Option<Violation>,
+    /// Leases that were revoked or ended by others, of hosts that had not been killed.
+    pub leases_taken: u64,
+    /// Machines that went back to older memory, on hosts that had not been killed.
+    pub memories_lost: u64,
+    /// Requests that were not served within their retries.
+    pub unserved: usize,
+    /// Attempts that got an error.
+    pub refusals: usize,
+    /// Those among them that got a 502.
+    pub in_doubt: usize,
+    /// The p99 of a refusal, once the fault is five seconds old and for as long as it lasts.
+    pub refusal_p99: Duration,
+    /// The slowest refusal of the run.
+    pub slowest_refusal: Duration,
+    /// The p99 of wakes before the fault.
+    pub calm_p99: Duration,
+    /// The p99 from the fault's beginning to 15 s after its end, of all requests for the victims'
+    /// machines.
+    pub victims_p99: Duration,
+    /// The same for wakes of the other machines.
+    pub others_p99: Duration,
+    /// The p99 of wakes after that.
+    pub recovered_p99: Duration,
+    /// Each second, from five before the fault.
+    pub seconds: Vec<Second>,
+}
+
+/// What happened in one second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Second {
+    /// The share of all cores that was in use.
+    pub cpu: f64,
+    /// Calls on leases.
+    pub lease_calls: u64,
+    /// Other calls on the bucket.
+    pub other_calls: u64,
+    /// Bytes of gossip that were sent, for each host.
+    pub gossip_bytes: u64,
+    /// Connections that were tried.
+    pub dials: u64,
+    /// Requests that were answered.
+    pub answers: u64,
+    /// Attempts that were refused.
+    pub refusals: u64,
+    /// Leases that were taken from living hosts.
+    pub leases_taken: u64,
+    /// Machines that got another owner.
+    pub moves: u64,
+}
+
+fn p99(waits: impl Iterator<Item = Duration>) -> Duration {
+    let mut waits: Vec<_> = waits.collect();
+    waits.sort_unstable();
+    waits.get(waits.len() * 99 / 100).copied().unwrap_or_default()
+}
+
+impl Report {
+    /// `theirs` says for each machine whether it was a victim's when the `fault` began.
+    pub(super) fn new(
+        world: &World,
+        Record { requests, refusals }: &Record,
+        seconds: Vec<Second>,
+        theirs: &[bool],
+        fault: Range<Duration>,
+    ) -> Self {
+        let waits = |due: Range<Duration>, counts: &dyn Fn(&Request) -> bool| {
+            let requests = requests.iter().filter(|it| due.contains(&it.due) && counts(it));
+            p99(requests.map(|request| request.wait))
+        };
+        let troubled = fault.start..fault.end + RECOVERY;
+        let is_noticed =
+            |it: &&Refusal| (fault.start + NOTICED_AFTER..fault.end).contains(&it.sent);
+        let oracle = world.oracle();
+        Self {
+            violation: None,
+            leases_taken: oracle.counted("leases taken from living hosts"),
+            memories_lost: oracle.counted("memories lost on living hosts"),
+            unserved: requests.iter().filter(|it| it.wait == Duration::MAX).count(),
+            refusals: refusals.len(),
+            in_doubt: refusals.iter().filter(|it| it.is_in_doubt).count(),
+            refusal_p99: p99(refusals.iter().filter(is_noticed).map(|it| it.took)),
+            slowest_refusal: refusals.iter().map(|it| it.took).max().unwrap_or_default(),
+            calm_p99: waits(fault.start - CALM..fault.start, &|it| it.is_wake),
+            victims_p99: waits(troubled.clone(), &|it| theirs[it.machine]),
+            others_p99: waits(troubled.clone(), &|it| it.is_wake && !theirs[it.machine]),
+            recovered_p99: waits(troubled.end..Duration::MAX, &|it| it.is_wake),
+            seconds,
+        }
+    }
+}
+
+/// Notes each second from `start` to `end`.
+pub(super) async fn watch(world: &World, start: Duration, end: Duration) -> Vec<Second> {
+    let cores = world.setup.hardware.map_or(1, |it| it.computers * it.cores) as u32;
+    let used = || world.computers().iter().map(Computer::used).sum::<Duration>();
+    let mut seconds = Vec::new();
+    world.executor.sleep_until(start).await;
+    while world.now() < end {
+        let (used_before, counts_before) = (used(), world.oracle().conclude().1);
+        world.executor.sleep(SECOND).await;
+        let oracle = world.oracle();
+        let gain = |what| oracle.counted(what) - counts_before.get(what).unwrap_or(&0);
+        seconds.push(Second {
+            cpu: ((used() - used_before) / cores).as_secs_f64(),
+            lease_calls: gain("calls on leases"),
+            other_calls: gain("other calls"),
+            gossip_bytes: gain("bytes of gossip") / world.setup.hosts as u64,
+            dials: gain("dials"),
+            answers: gain("requests answered"),
+            refusals: gain("retryable errors"),
+            leases_taken: gain("leases taken from living hosts"),
+            moves: gain("rescues") + gain("moves"),
+        });
+    }
+    seconds
+}
