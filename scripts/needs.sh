@@ -80,6 +80,16 @@ has_virtual_networks() {
         ip link add hub type bridge && ip link add h0 type veth peer name h1 && nft add table ip t'
 }
 
+# What `scripts/scale box` needs.
+has_boxes() {
+    has_programs ip nsenter setpriv taskset || return
+    local as_root=(--map-root-user)
+    [[ $EUID != 0 ]] || as_root=()
+    works "the user $(id -un) cannot make namespaces with veth, bridges and routing rules" \
+        unshare "${as_root[@]}" --net --pid --fork --mount-proc sh -c 'ip link add hub type bridge &&
+        ip link add h0 type veth peer name h1 && ip rule add dport 9 lookup 9'
+}
+
 # skipped WHAT REASON  Says so now, and in the summary of scripts/test if that is running.
 skipped() {
     echo "SKIPPED $1: $2" | tee -a "${SKIPPED_LOG:-/dev/null}"

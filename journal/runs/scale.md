@@ -182,6 +182,8 @@ Three quarters of it is sleeps, so the idle timeout sets the bill. The reference
 
 ## On one computer
 
+*The commands here and in the next section have changed since. [The guide](../../docs/internals/running-at-scale.md) has the present ones.*
+
     cargo build --release && scripts/scale box
 
 That runs 25, 100 and 400 hosts in turn. It kills one, then a tenth, then all, checks the answers and the limits, and leaves

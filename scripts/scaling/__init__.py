@@ -1,8 +1,9 @@
-"""The parts of scripts/scale. They need only Python's own library.
+"""The parts of scripts/scale. They need only Python's own library, and `ip`.
 
-A run is a directory of JSON lines, all in Unix time:
-
-    load-*.jsonl   from `roost-test bench --timeline`, one for each generator
-    watch.jsonl    from `watch`: the hosts and the bucket, seen from outside
-    events.jsonl   {"at", "event", "hosts"}: what was done to the fleet. Each begins a phase
+    fleet, schedule            who is where, and what happens when: the same on every computer
+    bucket, hosts, load        the three roles, each a `role.Role` that does its part by the clock
+    processes, network         how a role starts, stops and cuts off its programs
+    results, targets, report   the roles' files joined, judged and printed
+    box                        all the roles on one computer
+    watch                      how fast news spreads, and what an idle host costs
 """

@@ -1,195 +1,156 @@
-"""A whole fleet on this computer: the reference load, and then the faults that need no network."""
+"""All the roles on this computer, each in a network namespace that stands for a computer."""
 
 import asyncio
-import contextlib
-import json
+import math
 import os
-import random
+import re
 import secrets
 import shutil
-import signal
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
-from . import plot, report, watch
+from . import network, processes, report, schedule, watch
+from .fleet import Fleet, derive_secrets
+from .role import PATIENCE_S, free_gb, say
 
-# Below the ephemeral range, so that no outgoing connection takes the port of a host that is down.
-FIRST_PORT = 22000
-PATIENCE_S = 600
-STILL_S = 5
-MOVES_TIMED = 3
-# What one core can carry at the peak, with the bucket and the generator.
-MACHINES_A_CORE = 1250
-
-
-class Fleet:
-    def __init__(self, args, size, scratch, results):
-        self.args, self.size, self.scratch, self.results = args, size, scratch, results
-        ip = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-        self.bucket, *ports = (f"{ip}:{FIRST_PORT + n}" for n in range(1 + 2 * size))
-        self.addresses, self.peer_addresses = ports[:size], ports[size:]
-        self.processes = {}
-
-    def spawn(self, name, *command):
-        """Each process dies with this one."""
-        with open(self.results / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", *map(str, command)], stdout=log, stderr=log
-            )
-
-    def kill(self, names):
-        """As if their computers were lost: no child is left to tell of a host's death."""
-        doomed = [self.processes.pop(name) for name in names]
-        for process in doomed:
-            process.send_signal(signal.SIGSTOP)
-        for process in doomed:
-            for children in Path(f"/proc/{process.pid}/task").glob("*/children"):
-                with contextlib.suppress(OSError):
-                    for child in children.read_text().split():
-                        os.kill(int(child), signal.SIGKILL)
-            process.kill()
-        for process in doomed:
-            process.wait()
-
-    def start_wiped(self, names):
-        for name in names:
-            number, cache = int(name.removeprefix("host-")), self.scratch / name
-            shutil.rmtree(cache, ignore_errors=True)
-            self.spawn(
-                *(name, self.args.binary, "host", "--name", name, "--listen", self.addresses[number]),
-                *("--peer-listen", self.peer_addresses[number], "--cache", cache, "--threads", self.args.threads),
-                *("--bucket", "s3://roost", "--bucket-endpoint", f"http://{self.bucket}"),
-            )
-
-    def event(self, event, hosts=()):
-        print(f"{self.size} hosts: {event}", flush=True)
-        with open(self.results / "events.jsonl", "a") as events:
-            print(json.dumps({"at": time.time(), "event": event, "hosts": hosts}), file=events)
-
-    async def until(self, what, is_so):
-        give_up = time.monotonic() + PATIENCE_S
-        while not await is_so():
-            for name, process in self.processes.items():
-                if process.poll() is not None:
-                    raise SystemExit(f"{name} ended: see {self.results / name}.log")
-            if time.monotonic() > give_up:
-                raise SystemExit(f"waited {PATIENCE_S} s for {what}: see {self.results}")
-            await asyncio.sleep(0.25)
-
-    async def is_settled(self, machines=0):
-        reading = await watch.read_replicas([watch.Server(address) for address in self.addresses])
-        return reading["healthy"] == self.size and reading["digests"] == 1 and reading["fewest_listed"] >= machines
-
-    async def is_still(self):
-        host = watch.Server(self.addresses[0])
-        before = await host.json("/v1/replica")
-        await asyncio.sleep(STILL_S)
-        return before == await host.json("/v1/replica")
-
-    async def run(self):
-        hosts = [f"host-{number}" for number in range(self.size)]
-        self.spawn("bucket", self.args.binary, "bucket", "--listen", self.bucket, "--dir", self.scratch / "bucket", "--get-ms=25", "--put-ms=50")
-        self.start_wiped(hosts)
-        await self.until("the hosts to meet", self.is_settled)
-        watcher = asyncio.create_task(watch.watch(self.addresses, [self.bucket], self.results / "watch.jsonl"))
-        await self.start_load()
-        self.event("steady")
-        await asyncio.sleep(self.args.seconds)
-        if self.args.fault_s:
-            self.event("moves")
-            await watch.time_moves(self.addresses, self.results / "watch.jsonl", MOVES_TIMED)
-            await self.harm(hosts)
-        self.event("audit")
-        load = self.processes.pop("load")
-        load.send_signal(signal.SIGUSR1)
-        load_status = await asyncio.to_thread(load.wait)
-        await self.until("the replicas to agree", lambda: self.is_settled(self.size * self.args.machines_per_host))
-        watcher.cancel()
-        self.event("idle")
-        await self.until("the last rescues and moves", self.is_still)
-        with open(self.results / "watch.jsonl", "a") as out:
-            print(json.dumps(await watch.idle_cost(self.addresses, self.args.idle_s)), file=out)
-        return load_status
-
-    async def start_load(self):
-        timeline = self.results / "load-0.jsonl"
-        self.event("set-up")
-        self.spawn(
-            *("load", self.args.roost_test, "bench", "--addresses", ",".join(self.addresses), "--timeline", timeline, "--keep-machines"),
-            *("--machines", self.size * self.args.machines_per_host, "--load", self.args.load, "--parents", 2),
-            *("--warm-up-s", 0, "--seconds", 86400, "--at-once", 32 * len(os.sched_getaffinity(0))),
-        )
-
-        async def has_begun():
-            return timeline.exists()
-
-        await self.until("the load's machines", has_begun)
-        self.event("warm-up")
-        await asyncio.sleep(3 + 10 / self.args.load)
-
-    async def harm(self, hosts):
-        for event, doomed in (("kill-one", hosts[:1]), ("kill-a-tenth", hosts[-max(1, self.size // 10) :])):
-            self.event(event, doomed)
-            self.kill(doomed)
-            await asyncio.sleep(self.args.fault_s)
-            self.event(f"back-after-{event}")
-            self.start_wiped(doomed)
-            await asyncio.sleep(self.args.fault_s / 2)
-        self.event("kill-all", hosts)
-        self.kill(hosts)
-        self.start_wiped(hosts)
-        await asyncio.sleep(self.args.fault_s)
+# At the peak one core carries about 1,250 machines, with the bucket and the generator. A fault
+# needs as much again, and when all hosts start at once each needs some for its handshakes.
+MACHINES_A_CORE, HOSTS_A_CORE = 625, 40
+HOST_GB, MACHINE_MEMORY_GB, MACHINE_DISK_GB = 0.15, 0.0005, 0.003
+# Until every machine that is to be awake has been woken, and the calm can be judged.
+WARM_UP_S = 8 + schedule.CALM_S
 
 
-def broken(summary, size):
-    """What must hold on any computer that can carry the load at all. Waits are only reported."""
-    phases = {phase["event"]: phase for phase in summary["phases"]}
-    steady, answers = phases["steady"], summary["answers"]
-    rules = {
-        "the load is served": steady.get("wakes_per_s", 0) > 0,
-        "no answer is wrong": answers["wrong"] == 0,
-        "only killed hosts' machines go back": not answers["went_back_from_unharmed_hosts"],
-        "no healthy host loses its lease": not any(phase["leases_lost"] for phase in phases.values()),
-        "nothing is refused without a fault": not any(
-            name == "never" or name.startswith("refused:") for name in steady.get("waits", {})
+def check_size(args):
+    machines, memory = args.hosts * args.machines_per_host, Path("/proc/meminfo").read_text()
+    needs = {
+        "cores": (
+            machines * args.load / MACHINES_A_CORE + args.hosts / HOSTS_A_CORE,
+            len(os.sched_getaffinity(0)),
         ),
-        "every request is served in the end": not any("never" in phase.get("waits", {}) for phase in phases.values()),
-        # Before the load has settled, no machine is awake for it to touch.
-        "every request finds a machine": not any(
-            "unplaced" in it.get("waits", {}) for event, it in phases.items() if event not in ("set-up", "warm-up")
+        "GB of free memory": (
+            args.hosts * HOST_GB + machines * MACHINE_MEMORY_GB,
+            int(re.search(r"MemAvailable:\s*(\d+)", memory)[1]) * 1024 / 1e9,
         ),
-        "no host takes over 10 s to refuse": not any("overdue:in the host" in it.get("waits", {}) for it in phases.values()),
-        "every volume is read back": answers["generators_that_read_back"] == 1,
-        "gossip is at most 50 kB/s a host": steady["busiest_gossip_kb_s"] <= 50,
-        "a host writes at most a row a second": steady["rows_per_host_s"] <= 1,
-        "a host takes at most 150 MB": steady["most_resident_mb"] <= 150,
+        "GB of free disk": (machines * MACHINE_DISK_GB, free_gb(args.scratch)),
     }
-    return [f"{size} hosts: it is not so that {rule}" for rule, holds in rules.items() if not holds]
+    for what, (needed, there) in needs.items():
+        if needed > there and not args.however_small:
+            raise SystemExit(
+                f"this computer is too small for {args.hosts} hosts with {machines:,} machines: "
+                f"that takes {math.ceil(needed)} {what}, and it has {int(there)}. Ask for fewer."
+            )
 
 
 def run(args):
-    for secret in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "ROOST_TOKEN", "ROOST_CLUSTER_KEY"):
-        os.environ[secret] = secrets.token_hex(20)
-    if not args.machines_per_host:
-        room = MACHINES_A_CORE * len(os.sched_getaffinity(0)) / args.load
-        args.machines_per_host = max(1, min(450, int(room / max(args.hosts))))
-        print(f"{args.machines_per_host} machines on each host")
-    failures = []
-    for size in args.hosts:
-        results = args.dir / f"{size}-hosts"
-        shutil.rmtree(results, ignore_errors=True)
-        results.mkdir(parents=True)
-        with contextlib.ExitStack() as tidy:
-            scratch = tidy.enter_context(tempfile.TemporaryDirectory(prefix="roost-scale-", dir=args.scratch))
-            fleet = Fleet(args, size, Path(scratch), results)
-            tidy.callback(lambda: fleet.kill(list(fleet.processes)))
-            if asyncio.run(fleet.run()) != 0:
-                failures.append(f"{size} hosts: the load failed: see {results}/load.log")
-        summary = report.Run(results).summary()
-        print(report.describe(summary))
-        (args.dir / f"{size}-hosts.json").write_text(report.as_json(summary) + "\n")
-        failures += broken(summary, size)
-    plot.draw(args.dir)
-    return "\n".join(failures) or None
+    """Goes on in namespaces of its own, so that no process or interface can outlive it."""
+
+    def addresses(network_number, count):
+        return [f"10.0.{network_number}.{number + 1}" for number in range(count)]
+
+    counts = (args.buckets, min(args.computers, args.hosts), args.generators)
+    fleet = Fleet(*(addresses(n + 1, count) for n, count in enumerate(counts)), args.hosts)
+    phases = schedule.parse(args.phases, 0, fleet, args.spread)
+    if inside := os.environ.get("SCALE_BOX"):
+        return Box(args, fleet, Path(inside)).run()
+    check_size(args)
+    if args.spread and os.geteuid():
+        raise SystemExit("--spread needs root, to give each host a user of its own")
+    say(f"{args.hosts} hosts with {args.machines_per_host} machines each, for {phases[-1].until} s")
+    with tempfile.TemporaryDirectory(prefix="roost-scale-", dir=args.scratch) as scratch:
+        os.chmod(scratch, 0o755)
+        unshare = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--mount-proc"]
+        unshare += ["--kill-child", *(["--map-root-user"] if os.geteuid() else [])]
+        # The shell is the namespace's first process, and reaps what the roles leave behind.
+        command = [*unshare, "sh", "-c", '"$@"; exit $?', "sh", sys.executable, *sys.argv]
+        secret = {"SCALE_BOX": scratch, "SCALE_SECRET": secrets.token_hex(20)}
+        return subprocess.run(command, env=os.environ | secret).returncode
+
+
+class Box:
+    def __init__(self, args, fleet, scratch):
+        self.args, self.fleet, self.scratch = args, fleet, scratch
+
+    def connect(self):
+        subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
+        network.ip("link add hub type bridge", "addr add 10.0.0.1/16 dev hub", "link set hub up")
+        for number, me in enumerate(self.fleet.everyone):
+            network.ip(f"netns add {me}")
+            network.ip(
+                f"link add port{number} type veth peer name eth0 netns {me}",
+                f"link set port{number} master hub up",
+            )
+            for command in (f"addr add {me}/16 dev eth0", "link set eth0 up", "link set lo up"):
+                network.ip(f"netns exec {me} ip {command}")
+
+    def flags(self):
+        args, lists = self.args, ("buckets", "computers", "generators")
+        flags = [f"--{name}={','.join(getattr(self.fleet, name))}" for name in lists]
+        for name in ("hosts", "machines_per_host", "load", "binary", "roost_test", "dir"):
+            flags.append(f"--{name.replace('_', '-')}={getattr(args, name)}")
+        # Here the caches share one disk, of which each role would take most.
+        flags.append(f"--cache-mib={args.cache_mib or max(128, 3 * args.machines_per_host)}")
+        flags += [f"--host-arg={it}" for it in args.host_arg]
+        flags += [f"--bucket-arg={it}" for it in args.bucket_arg]
+        flags += [f"--host-cores={','.join(map(str, args.host_cores))}"] if args.host_cores else []
+        return flags + (["--spread"] if args.spread else [])
+
+    def roles(self, *schedule_flags):
+        """Runs the same command on every computer, and waits for them all."""
+        roles, logs = {}, {me: self.args.dir / f"{me}.log" for me in self.fleet.everyone}
+        for me in self.fleet.everyone:
+            command = ["nsenter", f"--net=/run/netns/{me}", sys.executable, sys.argv[0], "run"]
+            command += [f"--me={me}", f"--scratch={self.scratch / me}", *self.flags()]
+            with open(logs[me], "a") as log:
+                roles[me] = subprocess.Popen([*command, *schedule_flags], stdout=log, stderr=log)
+        while True:
+            codes = {me: role.poll() for me, role in roles.items()}
+            if failed := [me for me, code in codes.items() if code]:
+                raise SystemExit(f"{failed[0]} failed:\n{logs[failed[0]].read_text()[-2000:]}")
+            if None not in codes.values():
+                return
+            if not schedule_flags:
+                self.check_programs()
+            time.sleep(0.2)
+
+    def check_programs(self):
+        for record in self.scratch.glob("*/[!.]*.pid"):
+            program = processes.Program(record.parent, record.stem)
+            if program.name != "role" and not program.pid():
+                raise SystemExit(f"{program.name} has ended: {program.last_words()}")
+
+    def is_loaded(self):
+        self.check_programs()
+        return all((self.scratch / it / "timeline.jsonl").exists() for it in self.fleet.generators)
+
+    def replicas_agree(self):
+        reading = asyncio.run(watch.read_replicas(list(map(watch.Server, self.fleet.addresses()))))
+        is_whole = reading["fewest_listed"] >= self.fleet.size * self.args.machines_per_host
+        return reading["healthy"] == self.fleet.size and reading["digests"] == 1 and is_whole
+
+    def run(self):
+        args = self.args
+        derive_secrets()
+        args.dir.mkdir(parents=True, exist_ok=True)
+        for old in (*args.dir.glob("*-10.0.*.json.gz"), *args.dir.glob("10.0.*.log")):
+            old.unlink()
+        self.connect()
+        try:
+            self.roles()
+            say("the hosts are up")
+            if not processes.wait_until(self.is_loaded, PATIENCE_S, 0.5):
+                raise SystemExit(f"the load's machines were not made in {PATIENCE_S} s")
+            say(f"the load has begun. To see the phases so far: scripts/scale report {args.dir}")
+            start = round(time.time() + WARM_UP_S / min(1, args.load))
+            self.roles(f"--start={start}", f"--phases={args.phases},audit")
+            misses = report.table(args.dir, args.demand)
+            if args.demand != "safety" and not misses:
+                is_agreed = processes.wait_until(self.replicas_agree, PATIENCE_S, 1)
+                misses = [] if is_agreed else ["the replicas did not come to agree"]
+        finally:
+            for log in self.scratch.glob("*/*.log"):
+                shutil.copy(log, args.dir / f"{log.parent.name}-{log.name}")
+        return "\n".join(["\nMissed:", *misses]) if misses else None

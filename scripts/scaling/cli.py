@@ -2,73 +2,145 @@
 
 import argparse
 import asyncio
-import json
+import os
 import resource
+import shutil
+import subprocess
+import tempfile
+import time
 from pathlib import Path
 
-from . import box, plot, report, watch
+from . import box, bucket, hosts, load, network, processes, report, role, schedule, targets, watch
+from .fleet import Fleet, derive_secrets, resolve
+
+MARKER = "made-by-scale"
 
 
-def addresses(text):
+def listed(text):
     return text.split(",")
 
 
-def run_watch(args):
-    path = args.dir / "watch.jsonl"
-    if args.idle_s:
-        reading = asyncio.run(watch.idle_cost(args.addresses, args.idle_s))
-        with open(path, "a") as out:
-            print(json.dumps(reading), file=out)
-    elif args.moves:
-        asyncio.run(watch.time_moves(args.addresses, path, args.moves))
-    else:
-        asyncio.run(watch.watch(args.addresses, args.buckets, path))
+def absolute(text):
+    return Path(text).resolve()
+
+
+def run_role(args):
+    derive_secrets()
+    fleet = Fleet(args.buckets, args.computers, args.generators, args.hosts)
+    if args.me not in fleet.everyone:
+        raise SystemExit(f"{args.me} is in none of the lists")
+    if resolve(args.me).startswith("127."):
+        raise SystemExit(f"{args.me} is a loopback address here, so others cannot use it")
+    if args.phases and (args.start or 0) < time.time():
+        raise SystemExit(f"--phases needs a --start in the future. It is now {time.time():.0f}")
+    phases = schedule.parse(args.phases, args.start, fleet, args.spread)
+    if any(phase.settings.get("ride-out") for phase in phases):
+        usage = subprocess.run([args.binary, "host", "--help"], capture_output=True, text=True)
+        if "--ride-out-s" not in usage.stdout:
+            raise SystemExit(f"{args.binary} has no --ride-out-s")
+    args.scratch.mkdir(parents=True, exist_ok=True)
+    if not (args.scratch / MARKER).exists() and any(args.scratch.iterdir()):
+        raise SystemExit(f"{args.scratch} is not empty, and `stop` would delete it")
+    (args.scratch / MARKER).touch()
+    roles = {bucket.Bucket: args.buckets, hosts.Hosts: args.computers, load.Load: args.generators}
+    next(it for it, addresses in roles.items() if args.me in addresses)(args, fleet, phases).run()
+
+
+def run_status(args):
+    modules = {"bucket.pid": bucket, "host-*.pid": hosts, "generator.pid": load}
+    words = [it.status(args.scratch) for name, it in modules.items() if any(args.scratch.glob(name))]
+    is_busy = processes.Program(args.scratch, "role").pid()
+    print(
+        f"{time.time():.0f} {''.join(words) or 'nothing is started'}; load {os.getloadavg()[0]:.1f}, "
+        f"{role.free_gb(args.scratch)} GB free; `run` {'goes on' if is_busy else 'has ended'}"
+    )
+
+
+def run_stop(args):
+    if not (args.scratch / MARKER).exists():
+        raise SystemExit(f"no role has run in {args.scratch}")
+    role.end_schedule(args.scratch)
+    processes.kill([processes.Program(args.scratch, it.stem) for it in args.scratch.glob("*.pid")])
+    network.remove()
+    shutil.rmtree(args.scratch)
 
 
 def run_report(args):
-    run = report.Run(args.dir)
-    if args.traces:
-        print(*run.tell(args.traces), sep="\n")
-    else:
-        print((report.as_json if args.json else report.describe)(run.summary()))
+    if args.phase is not None:
+        return report.detail(args.dir, args.phase)
+    misses = report.table(args.dir, args.demand)
+    return f"\n{len(misses)} missed" if misses else None
+
+
+def run_watch(args):
+    derive_secrets()
+    addresses = Fleet([], args.computers, [], args.hosts).addresses()
+    asyncio.run(watch.watch(addresses, args.creates, args.moves, args.idle_s))
+
+
+def fleet_flags(flag, size, machines_per_host):
+    """What `box` passes on to each `run`."""
+    flag("--hosts", type=int, default=size, help="in the whole fleet")
+    flag("--machines-per-host", type=int, default=machines_per_host, help="each adds 1/6 request a second")
+    flag("--load", type=float, default=1, help="times the peak")
+    flag("--spread", action="store_true", help="harm a few hosts on each computer, not whole computers")
+    flag("--binary", type=absolute, default="target/release/roost", help="taken at first and at a `restart`")
+    flag("--host-arg", action="append", default=[], help="another flag for each host, taken likewise")
+    flag("--bucket-arg", action="append", default=[], help="another flag for each server of the bucket")
+    flag("--host-cores", type=lambda it: list(map(int, listed(it))), help="hold the hosts to these, as 0,1")
+    flag("--cache-mib", type=int, help="for each host; by default, what there is room for")
+    flag("--roost-test", type=absolute, default="target/release/roost-test", help="the load generator")
+    flag("--dir", type=absolute, default="target/scale", help="where the results go")
 
 
 def main():
-    parser = argparse.ArgumentParser(description="Runs and measures large fleets.")
+    parser = argparse.ArgumentParser(description="Runs large fleets under load and faults.")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
+    phases = f"any of {', '.join([*schedule.KINDS, *schedule.NAMED])}, as in steady,freeze:s=10:rest=30"
 
     def command(name, run, about):
-        added = commands.add_parser(name, help=about, description=about)
+        style = argparse.ArgumentDefaultsHelpFormatter
+        added = commands.add_parser(name, help=about, description=about, formatter_class=style)
         added.set_defaults(run=run)
         return added.add_argument
 
-    flag = command("box", box.run, "run fleets on this computer, under load and faults, and check them")
-    flag("--hosts", type=int, nargs="+", default=[25, 100, 400], help="the size of each fleet")
-    flag("--machines-per-host", type=int, help="each adds a sixth of a request a second [default: what the cores can carry, up to 450]")
-    flag("--load", type=float, default=1, help="times the peak")
-    flag("--seconds", type=int, default=40, help="of steady load, at least 15")
-    flag("--idle-s", type=int, default=10, help="for how long to measure idle hosts")
-    flag("--threads", type=int, default=2, help="for each host")
-    flag("--fault-s", type=int, default=20, help="of load after each fault; 0 for no faults")
-    flag("--binary", default="target/release/roost")
-    flag("--roost-test", default="target/release/roost-test", help="the load generator")
-    flag("--scratch", help="where the bucket and the caches go [default: the system's temporary directory]")
-    flag("--dir", type=Path, default=Path("target/scale"), help="where the results go")
+    flag = command("run", run_role, "start this computer's programs if need be, and do its part of a schedule")
+    flag("--me", required=True, help="this computer, as it is in one of the three lists")
+    flag("--buckets", type=listed, required=True, help="the computers for the bucket, as A,B,C")
+    flag("--computers", type=listed, required=True, help="the computers for hosts")
+    flag("--generators", type=listed, required=True, help="the computers for the load")
+    flag("--scratch", type=absolute, required=True, help="a new directory, for data and whole logs")
+    flag("--start", type=int, help="when the first phase begins, in Unix seconds")
+    flag("--phases", default="", help=phases)
+    fleet_flags(flag, 400, 450)
 
-    flag = command("watch", run_watch, "watch a running fleet, with ROOST_TOKEN, until interrupted")
-    flag("dir", type=Path, help="the run's directory")
-    flag("--addresses", type=addresses, required=True, help="HOST:PORT,... in the order host-0, host-1, ...")
-    flag("--buckets", type=addresses, default=[], help="HOST:PORT,... of each `roost bucket`")
-    flag("--idle-s", type=float, help="instead, measure what the hosts use when left alone for this long")
-    flag("--moves", type=int, help="instead, drain this many hosts for a moment each, and time the news of a move")
+    flag = command("status", run_status, "say in one line how this computer's programs are doing")
+    flag("--scratch", type=absolute, required=True)
 
-    flag = command("report", run_report, "join a run's files, and give each phase's figures")
-    flag("dir", type=Path, help="the run's directory")
-    flag("--json", action="store_true")
-    flag("--traces", metavar="PHASE", help="instead, tell each attempt of that phase's slow and unserved requests")
+    flag = command("stop", run_stop, "end this computer's programs, and delete their data")
+    flag("--scratch", type=absolute, required=True)
 
-    flag = command("plot", lambda args: plot.draw(args.dir), "draw plots.svg from the N-hosts.json in a directory")
-    flag("dir", type=Path)
+    flag = command("report", run_report, "join the computers' results, and judge each phase that is over")
+    flag("dir", type=Path, help="has every computer's results, at any depth")
+    flag("--phase", type=int, help="instead, give this phase's timeline, counters, logs and traces")
+    flag("--demand", choices=targets.LEVELS, default="targets", help="fail on a miss up to this level")
+
+    flag = command("box", box.run, "run every role and a schedule on this computer, and judge it")
+    flag("--buckets", type=int, default=1, help="more than one needs a build with test-hooks")
+    flag("--computers", type=int, default=10, help="network namespaces for hosts")
+    flag("--generators", type=int, default=1)
+    flag("--scratch", type=absolute, default=tempfile.gettempdir(), help="where the data goes")
+    flag("--phases", default="table", help=phases)
+    flag("--demand", choices=targets.LEVELS, default="limits", help="fail on a miss up to this level")
+    flag("--however-small", action="store_true", help="run even if this computer seems too small")
+    fleet_flags(flag, 40, 100)
+
+    flag = command("watch", run_watch, "time how fast news reaches 99 hosts in 100, or measure idle hosts")
+    flag("--computers", type=listed, required=True)
+    flag("--hosts", type=int, default=400)
+    flag("--creates", type=int, default=10, help="time the news of so many new machines")
+    flag("--moves", type=int, default=0, help="drain so many hosts for a moment, and time a move's news")
+    flag("--idle-s", type=float, default=0, help="measure the hosts' CPU for so long, after an `audit`")
 
     args = parser.parse_args()
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

@@ -1,40 +1,23 @@
-"""Watches a fleet through its public interface, from one computer and so by one clock."""
+"""What needs one clock for the whole fleet, or no load: how fast news spreads, and idle hosts."""
 
 import asyncio
-import collections
-import itertools
 import json
 import os
 import re
 import secrets
 import time
 
-METRICS_EVERY_S = 5
 CALL_TIMEOUT_S = 2
 LAG_POLL_S = 0.05
 LAG_PATIENCE_S = 30
-# Histograms are most of the text, and the generators measure waits better.
-SERIES = re.compile(rb"^((?:roost|process)_\w+(?<!_seconds_bucket)(?:{.*})?) (\S+)$", re.MULTILINE)
-# But only a host's own figures show whether it is slower while a newcomer copies from it.
-WAITS = re.compile(rb'^roost_request_wait_seconds_bucket{wake="none",le="(0.01|0.05|\+Inf)"} (\S+)$', re.MULTILINE)
-EACH_HOST = {
-    "requests": "+Inf_total",
-    "within_10_ms": "0.01_total",
-    "within_50_ms": "0.05_total",
-    "resident": "process_resident_memory_bytes",
-    "cpu_s": "process_cpu_seconds_total",
-    "gossip": "roost_gossip_sent_bytes_total",
-    "machines": "roost_machines",
-}
 
 
 class Server:
-    """One host or bucket, over kept connections."""
+    """One host, over kept connections."""
 
     def __init__(self, address):
         self.host, self.port = address.rsplit(":", 1)
         self.idle = []
-        self.counters = {}
         self.is_healthy = False
 
     async def call(self, path, method="GET", body="", timeout_s=CALL_TIMEOUT_S):
@@ -65,23 +48,6 @@ class Server:
         answer = await self.call(path)
         return answer and json.loads(answer)
 
-    def rises(self, counters):
-        """How far each counter has risen since the last call. One that fell was restarted."""
-        before, self.counters = self.counters, counters
-        if not before:
-            return {}
-        was = {name: before.get(name, 0) for name in counters}
-        return {name: now - was[name] if now >= was[name] else now for name, now in counters.items()}
-
-
-async def read_bucket(servers):
-    """The first server has the leases, and is also given apart."""
-    each = []
-    for server, stats in zip(servers, await asyncio.gather(*(it.json("/_stats") for it in servers))):
-        held = {name: stats.pop(name) for name in ("objects", "stored_bytes") if stats}
-        each.append(collections.Counter(held | server.rises(stats) if stats else {}))
-    return {"bucket": sum(each, collections.Counter()), "first_server": each[:1]}
-
 
 async def read_replicas(hosts):
     async def read(host):
@@ -95,26 +61,6 @@ async def read_replicas(hosts):
         "fewest_listed": min((replica["machines"] for replica in replicas), default=0),
         "most_listed": max((replica["machines"] for replica in replicas), default=0),
     }
-
-
-async def read_metrics(hosts):
-    """The rise of each counter over the fleet, and a few figures host by host."""
-    total, each = collections.Counter(), collections.defaultdict(dict)
-
-    async def read(number, host):
-        # Spread out, or the reading would itself be a burst of load.
-        await asyncio.sleep(number / len(hosts))
-        text = await host.call("/metrics")
-        if text:
-            values = {name.decode(): float(value) for name, value in SERIES.findall(text)}
-            values |= {f"{bound.decode()}_total": float(count) for bound, count in WAITS.findall(text)}
-            rises = host.rises({name: value for name, value in values.items() if "_total" in name})
-            total.update(rises)
-            for label, name in EACH_HOST.items():
-                each[label][number] = (rises if "_total" in name else values).get(name, 0)
-
-    await asyncio.gather(*itertools.starmap(read, enumerate(hosts)))
-    return {"counters": {name: rise for name, rise in total.items() if rise}, **each}
 
 
 async def time_a_new_machine(hosts):
@@ -144,11 +90,9 @@ async def time_news(hosts, since, after, is_news):
     return round(slow, 3) if slow < LAG_PATIENCE_S else None
 
 
-async def time_moves(addresses, path, count):
+async def time_moves(hosts, count):
     """Drains one host after another until a machine has left it, and times the news from when its
     new owner first answers for it. A second figure counts from when the old one last did."""
-    hosts = [Server(address) for address in addresses]
-    await read_replicas(hosts)
     hosts = [host for host in hosts if host.is_healthy]
     listed = (await hosts[0].json("/v1/machines?limit=1000"))["machines"]
     # A drain goes by name, so each host's first is the one to watch.
@@ -168,40 +112,33 @@ async def time_moves(addresses, path, count):
             await asyncio.sleep(LAG_POLL_S / 5)
         handing_over_s, undo = time.monotonic() - since, entry.call(f"/v1/hosts/{owner}/drain", "DELETE")
         _, lag_s = await asyncio.gather(undo, time_news(hosts, time.monotonic(), before, has_left))
-        with open(path, "a") as out:
-            whole_s = lag_s and round(lag_s + handing_over_s, 3)
-            print(json.dumps({"at": round(at, 3), "move_lag_s": lag_s, "move_and_lag_s": whole_s}), file=out)
+        yield {"move_lag_s": lag_s, "move_and_lag_s": lag_s and round(lag_s + handing_over_s, 3)}
 
 
-async def idle_cost(addresses, seconds):
-    """Each host's share of a core while nothing, not even a watcher, calls it."""
+async def idle_cost(hosts, seconds):
+    """Each host's share of a core while nothing calls it."""
+
+    async def cpu_s(host):
+        text = await host.call("/metrics")
+        return float(re.search(rb"(?m)^process_cpu_seconds_total (\S+)", text)[1])
+
+    async def percent(host):
+        before, began = await cpu_s(host), time.monotonic()
+        await asyncio.sleep(seconds)
+        return round(100 * (await cpu_s(host) - before) / (time.monotonic() - began), 2)
+
+    each = await asyncio.gather(*map(percent, hosts))
+    return {"percent_of_a_core": {"mean": round(sum(each) / len(each), 2), "most": max(each)}}
+
+
+async def watch(addresses, creates, moves, idle_s):
+    """Prints a line of JSON for each measurement."""
     hosts = [Server(address) for address in addresses]
-    await read_metrics(hosts)
-    began = time.time()
-    await asyncio.sleep(seconds)
-    elapsed = time.time() - began
-    reading = await read_metrics(hosts)
-    cores = [cpu_s / elapsed for cpu_s in reading["cpu_s"].values()]
-    return {"at": began, "idle_cores": cores, "idle_resident": list(reading["resident"].values())}
-
-
-async def watch(addresses, bucket_addresses, path):
-    """Appends readings to `path` until cancelled."""
-    hosts = [Server(address) for address in addresses]
-    bucket = [Server(address) for address in bucket_addresses]
-    with open(path, "a", buffering=1) as out:
-        print(json.dumps({"at": time.time(), "addresses": addresses}), file=out)
-
-        async def every(period_s, offset_s, read, servers):
-            while True:
-                await asyncio.sleep(period_s - (time.time() - offset_s) % period_s)
-                at = time.time()
-                if reading := await read(servers):
-                    out.write(json.dumps({"at": round(at, 3), **reading}) + "\n")
-
-        await asyncio.gather(
-            every(1, 0, read_bucket, bucket),
-            every(1, 0, read_replicas, hosts),
-            every(METRICS_EVERY_S, 3.3, read_metrics, hosts),
-            every(METRICS_EVERY_S, 0.3, time_a_new_machine, hosts),
-        )
+    print(json.dumps(await read_replicas(hosts)))
+    for _ in range(creates):
+        print(json.dumps(await time_a_new_machine(hosts)))
+    if moves:
+        async for reading in time_moves(hosts, moves):
+            print(json.dumps(reading))
+    if idle_s:
+        print(json.dumps(await idle_cost(hosts, idle_s)))

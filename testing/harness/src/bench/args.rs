@@ -110,6 +110,9 @@ pub struct Args {
     /// Retry a request for this long; 0 for no retries, as when measuring overload
     #[arg(long, env = "ROOST_TIMEOUT_S", default_value = "30", help_heading = LOAD, value_parser = seconds)]
     timeout_s: Duration,
+    /// Pause for this long before a retry [default: as the refusal's Retry-After says]
+    #[arg(long, env = "ROOST_RETRY_PAUSE_S", help_heading = LOAD, value_parser = seconds)]
+    retry_pause_s: Option<Duration>,
     /// The generator's threads [default: one for 3,000 requests a second]
     #[arg(long, env = "ROOST_GENERATOR_THREADS", help_heading = LOAD)]
     generator_threads: Option<usize>,
@@ -152,6 +155,10 @@ pub struct Args {
     /// early
     #[arg(long, env = "ROOST_TIMELINE", help_heading = SHARDS, requires = "addresses", conflicts_with_all = ["save", "merge", "json", "killed"])]
     pub(super) timeline: Option<PathBuf>,
+    /// At each SIGHUP, read from this file the addresses to send nothing to, as a load balancer
+    /// would leave out the hosts that fail its health check
+    #[arg(long, env = "ROOST_OUT_OF_SERVICE", help_heading = SHARDS, value_name = "FILE", requires = "timeline")]
+    pub(super) out_of_service: Option<PathBuf>,
     /// Write the run's record to this file
     #[arg(long, env = "ROOST_SAVE", help_heading = SHARDS)]
     pub(super) save: Option<PathBuf>,
@@ -215,6 +222,7 @@ impl Args {
             parents: self.parents.unwrap_or(0),
             age_wakes: self.age_wakes,
             timeout: self.timeout_s,
+            retry_pause: self.retry_pause_s,
             spin: Duration::from_micros(self.spin_us.into()),
             threads: self.generator_threads.unwrap_or(reference.threads),
             at_once: self.at_once,

@@ -17,6 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::target::Target;
 use super::{Args, await_start, schedule, tidy, workload};
 use crate::generator::open_loop::{CancellationToken, Load, Progress, Timeline};
+use crate::generator::{Balancer, HostState};
 
 const EVERY: Duration = Duration::from_secs(1);
 
@@ -32,12 +33,14 @@ pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
     await_start(args, &target, &generator).await?;
 
     let (mut enough, stop) = (signal(SignalKind::user_defined1())?, CancellationToken::new());
-    let writer = Writer::create(path, &generator)?;
+    let mut reload = signal(SignalKind::hangup())?;
+    let writer = Writer::create(path, &generator, &target.balancer)?;
     let mut sending = std::pin::pin!(generator.run_to(schedule(args, &load), stop.clone()));
     loop {
         tokio::select! {
             sent = &mut sending => break sent.map(drop)?,
             _ = enough.recv() => stop.cancel(),
+            _ = reload.recv() => leave_out(args, &target.balancer)?,
             error = writer.keep_writing() => bail!("cannot write {}: {error}", path.display()),
         }
     }
@@ -47,6 +50,17 @@ pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
     let wrong = generator.verdict().violations();
     ensure!(wrong == 0, "{wrong} wrong answers");
     tidy(args, &target, generator.clone()).await
+}
+
+fn leave_out(args: &Args, balancer: &Balancer) -> anyhow::Result<()> {
+    let Some(path) = &args.out_of_service else { return Ok(()) };
+    let listed =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    for (host, client) in balancer.clients().iter().enumerate() {
+        let is_out = listed.split_whitespace().any(|it| it.parse() == Ok(client.addr()));
+        balancer.set(host, if is_out { HostState::Down } else { HostState::Up });
+    }
+    Ok(())
 }
 
 /// Set-up takes minutes in a large fleet, and this runs where there is no terminal for a bar.
@@ -62,17 +76,20 @@ struct Writer {
     file: File,
     timeline: Arc<Timeline>,
     generator: Load,
+    /// The Unix time from which the checker counts its microseconds.
+    origin_s: f64,
 }
 
 impl Writer {
-    fn create(path: &Path, generator: &Load) -> anyhow::Result<Self> {
+    fn create(path: &Path, generator: &Load, balancer: &Balancer) -> anyhow::Result<Self> {
         let file =
             File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         let creation = generator.creation();
         let created = json!({ "created": generator.machines().len(),
             "from": unix_s(creation.from), "to": unix_s(creation.to) });
         writeln!(&file, "{created}")?;
-        Ok(Self { file, timeline: generator.timeline(), generator: generator.clone() })
+        let origin_s = unix_s(SystemTime::now()) - balancer.recorder.now_us() as f64 / 1e6;
+        Ok(Self { file, timeline: generator.timeline(), generator: generator.clone(), origin_s })
     }
 
     /// Returns only if the file cannot be written.
@@ -86,11 +103,16 @@ impl Writer {
     }
 
     /// The verdicts are running totals. Machines that went back are counted by the host that they
-    /// had. The last line says whether every volume has been read back.
+    /// had and the second in which it last answered for them, with the name of one as an example.
+    /// The last line says whether every volume has been read back.
     fn write(&self, read_back: bool) -> std::io::Result<()> {
         let found = self.generator.verdict();
-        let mut went_back = BTreeMap::<_, u64>::new();
-        found.rollbacks.iter().for_each(|back| *went_back.entry(&back.host).or_default() += 1);
+        let mut went_back = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for back in &found.rollbacks {
+            let second = (self.origin_s + back.from_us as f64 / 1e6) as u64;
+            let of_host = went_back.entry(&back.host).or_default();
+            of_host.entry(second).or_insert((0, &back.machine)).0 += 1;
+        }
         let line = json!({ "at": unix_s(SystemTime::now()), "seconds": self.timeline.take(),
             "right": found.right, "undecided": found.undecided, "wrong": found.violations(),
             "examples": found.examples(), "went_back": went_back, "read_back": read_back,

@@ -91,6 +91,7 @@ impl Machine {
         balancer: &Balancer,
         due: Instant,
         timeout: Duration,
+        retry_pause: Option<Duration>,
     ) -> Attempts {
         let mut attempts = Attempts { first_sent: due, refusals: Vec::new(), served: None };
         let mut failed = None;
@@ -135,11 +136,11 @@ impl Machine {
             });
             let pause = match &outcome {
                 Ok(answer) if !answer.is_retryable() => return attempts,
-                Ok(answer) => {
+                Ok(answer) => retry_pause.unwrap_or_else(|| {
                     answer.retry_after().unwrap_or_default().clamp(RETRY_PAUSE, MAX_RETRY_AFTER)
-                }
+                }),
                 Err(_) if failed.is_none() => Duration::ZERO,
-                Err(_) => RETRY_PAUSE,
+                Err(_) => retry_pause.unwrap_or(RETRY_PAUSE),
             };
             if done + pause > due + timeout {
                 return attempts;

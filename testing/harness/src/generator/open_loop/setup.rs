@@ -207,7 +207,7 @@ impl Setup {
     }
 
     async fn send(&self, machine: &Machine, plan: Plan) -> Result<()> {
-        let attempts = machine.send(plan, &self.balancer, Instant::now(), CALL_TIMEOUT).await;
+        let attempts = machine.send(plan, &self.balancer, Instant::now(), CALL_TIMEOUT, None).await;
         match (attempts.served, attempts.refusals.last()) {
             (None, Some(last)) => {
                 bail!("{} was not served: {}: {}", machine.name, last.label, last.words)

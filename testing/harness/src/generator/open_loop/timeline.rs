@@ -11,11 +11,13 @@ use super::trace::{Trace, Trouble};
 
 /// A time is rounded up to this many binary digits, and so by 3% at most.
 const SIGNIFICANT_BITS: u32 = 6;
+/// Of each kind of trouble, so many traces are kept between two takings.
+const TRACES_KEPT: usize = 8;
 
 /// For each Unix second and each series, how often each time was seen, in microseconds.
 ///
-/// A request counts in the second in which it was due. Several of these add up, whether they come
-/// from one generator or from many.
+/// A request counts in the second in which it was due, and an attempt in that in which it was sent.
+/// Several of these add up, whether they come from one generator or from many.
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Seconds(BTreeMap<u64, BTreeMap<String, BTreeMap<u64, u32>>>);
 
@@ -35,9 +37,9 @@ impl Default for Timeline {
 }
 
 impl Timeline {
-    /// Notes a time that belongs to the request that was `due` then.
-    pub fn note(&self, due: Instant, series: &str, time: Duration) {
-        let second = self.unix(due).as_secs();
+    /// Notes a time in the second of `at`.
+    pub fn note(&self, at: Instant, series: &str, time: Duration) {
+        let second = self.unix(at).as_secs();
         let mut seconds = self.seconds.lock();
         let times = seconds.0.entry(second).or_default().entry(series.to_owned()).or_default();
         *times.entry(round_up(time.as_micros() as u64)).or_default() += 1;
@@ -59,7 +61,7 @@ impl Timeline {
         let Some(trouble) = Trouble::of(due, attempts) else { return };
         let mut traces = self.traces.lock();
         let alike = traces.entry(trouble).or_default();
-        if alike.len() < trouble.room() {
+        if alike.len() < TRACES_KEPT {
             alike.push(Trace::new(machine, owner, |at| self.unix(at), due, attempts));
         }
     }

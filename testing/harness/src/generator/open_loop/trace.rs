@@ -24,6 +24,8 @@ pub enum Trouble {
     Late,
     /// It was served in time, but slowly.
     Slow,
+    /// It was served soon, but not at its first attempt.
+    Retried,
 }
 
 impl Trouble {
@@ -32,13 +34,9 @@ impl Trouble {
             _ if attempts.refusals.iter().any(|it| it.overdue().is_some()) => Some(Self::Overdue),
             None => Some(Self::Never),
             Some(success) if success.done - due > DELIVERY_LIMIT => Some(Self::Late),
-            Some(success) => (success.done - due > SLOW).then_some(Self::Slow),
+            Some(success) if success.done - due > SLOW => Some(Self::Slow),
+            Some(_) => (!attempts.refusals.is_empty()).then_some(Self::Retried),
         }
-    }
-
-    /// How many traces are kept between two takings. Overdue ones are counted, so all should be.
-    pub(super) fn room(self) -> usize {
-        if self == Self::Overdue { 4096 } else { 16 }
     }
 }
 

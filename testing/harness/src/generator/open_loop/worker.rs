@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::machine::Attempts;
+use super::machine::{Attempts, Machine};
 use super::measurements::{Intent, Measurements, Sample, Served, host_number};
 use super::timeline::Timeline;
 use super::timer::Timer;
@@ -108,20 +108,21 @@ impl Worker {
 
     async fn request(self: Arc<Self>, index: usize, mut intent: Intent, due: Instant) {
         let Shared { load, machines, picker, .. } = &*self.shared;
+        let machine = &machines[index];
         let Some(_socket) = self.socket(due).await else {
             picker.lock().finished(index, false, Instant::now());
             self.shared.timeline.get().inspect(|it| it.note(due, "generator:full", due.elapsed()));
             let unsent = Attempts { first_sent: due, refusals: Vec::new(), served: None };
-            return self.record(intent, due, None, &unsent);
+            return self.record(machine, intent, due, None, &unsent);
         };
-        let machine = &machines[index];
         let waking = intent != Intent::Touch;
         let plan = machine.plan(load, waking);
         if plan.writes_volume {
             intent = Intent::VolumeWrite;
         }
         let owner = machine.state.lock().owner.clone();
-        let attempts = machine.send(plan, &self.balancer, due, load.timeout).await;
+        let attempts =
+            machine.send(plan, &self.balancer, due, load.timeout, load.retry_pause).await;
         if let Some(timeline) = self.shared.timeline.get() {
             timeline.tell(&machine.name, owner.as_deref(), due, &attempts);
         }
@@ -136,7 +137,7 @@ impl Worker {
             measurements.changed_pages += success.changed_pages;
             measurements.awake_s += awake.as_secs_f64();
         }
-        self.record(intent, due, owner, &attempts);
+        self.record(machine, intent, due, owner, &attempts);
     }
 
     /// None if the request's timeout runs out first.
@@ -148,7 +149,14 @@ impl Worker {
         tokio::time::timeout_at(give_up_at.into(), self.sockets.acquire()).await.ok()?.ok()
     }
 
-    fn record(&self, intent: Intent, due: Instant, owner: Option<String>, attempts: &Attempts) {
+    fn record(
+        &self,
+        machine: &Machine,
+        intent: Intent,
+        due: Instant,
+        owner: Option<String>,
+        attempts: &Attempts,
+    ) {
         let progress = &self.shared.progress;
         progress.done.fetch_add(1, Relaxed);
         progress.refused.fetch_add(attempts.refusals.len() as u64, Relaxed);
@@ -156,7 +164,7 @@ impl Worker {
             return;
         };
         if let Some(timeline) = self.shared.timeline.get() {
-            note(timeline, intent, due, owner.as_deref(), attempts);
+            note(timeline, machine, intent, due, owner.as_deref(), attempts);
         }
         let micros = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         let measurements = &mut *self.measurements.lock();
@@ -190,34 +198,49 @@ impl Worker {
 }
 
 /// Each request is in one series of waits: by its wake, unless it wrote a volume, found its machine
-/// on another host than before, or was never served. The other series have a prefix.
+/// on another host than before, or was never served. Those last two name the host that the machine
+/// had, after an `@`. The other series have a prefix.
+///
+/// A request to a machine with a volume may wait for the bucket inside the guest, long after it was
+/// delivered. The series that this may affect are kept apart, by a `+volume`.
 fn note(
     timeline: &Timeline,
+    machine: &Machine,
     intent: Intent,
     due: Instant,
     owner: Option<&str>,
     attempts: &Attempts,
 ) {
+    let volume = if machine.has_volume { "+volume" } else { "" };
     timeline.note(due, "generator:late", attempts.first_sent - due);
     for refusal in &attempts.refusals {
-        timeline.note(due, &format!("refused:{}", refusal.label), refusal.took);
+        timeline.note(refusal.sent, &format!("refused:{}{volume}", refusal.label), refusal.took);
         if let Some(held) = refusal.held {
-            timeline.note(due, "host:held-to-refuse", held);
+            timeline.note(refusal.sent, &format!("host:held-to-refuse{volume}"), held);
         }
         if let Some(place) = refusal.overdue() {
-            timeline.note(due, &format!("overdue:{place}"), refusal.took);
+            timeline.note(refusal.sent, &format!("overdue:{place}{volume}"), refusal.took);
         }
     }
-    let Some(success) = &attempts.served else { return timeline.note(due, "never", due.elapsed()) };
+    let at_owner = |series| format!("{series}@{}", owner.unwrap_or_default());
+    let Some(success) = &attempts.served else {
+        return timeline.note(due, &at_owner("never"), due.elapsed());
+    };
     let series = match success.wake {
-        _ if owner.is_some() && owner != success.answer.host() => "moved",
+        _ if owner.is_some() && owner != success.answer.host() => &at_owner("moved"),
         Wake::None if intent == Intent::VolumeWrite => "volume",
+        Wake::None if machine.has_volume => "none+volume",
         Wake::None => "none",
         Wake::Warm => "warm",
         Wake::Cold => "cold",
         Wake::Boot => "boot",
     };
     timeline.note(due, series, success.done - due);
+    timeline.note(success.sent, &format!("attempt:served{volume}"), success.done - success.sent);
+    timeline.note(success.done, "count:answered", Duration::ZERO);
+    if !attempts.refusals.is_empty() {
+        timeline.note(due, "count:retried", Duration::ZERO);
+    }
     for (step, ms) in success.answer.server_timing().filter(|_| series == "warm") {
         timeline.note(due, &format!("warm:{step}"), Duration::from_micros((ms * 1e3) as u64));
     }

@@ -51,6 +51,8 @@ pub struct Workload {
     pub age_wakes: u64,
     /// No retry is sent later than this after a request was due.
     pub timeout: Duration,
+    /// The pause before a retry. With none, it is what the refusal's `Retry-After` asks for.
+    pub retry_pause: Option<Duration>,
     /// The generator wakes this long before a request is due, and polls until it is.
     pub spin: Duration,
     /// The generator's threads.
@@ -87,6 +89,7 @@ impl Workload {
             parents: 0,
             age_wakes: 0,
             timeout: Duration::from_secs(30),
+            retry_pause: None,
             spin: Duration::from_micros(150),
             threads: (requests_per_s / 3000.0).ceil().max(1.0) as usize,
             at_once: 1024,

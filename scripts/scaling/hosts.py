@@ -1,0 +1,211 @@
+"""The role of a computer with hosts."""
+
+import collections
+import contextlib
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from . import network, processes
+from .fleet import FIRST_PEER_PORT, FIRST_PORT, get
+from .processes import Program
+from .role import Role
+
+# Histograms are most of the text, and the generators measure waits better.
+SERIES = re.compile(r"^((?:roost|process)_\w+(?<!_seconds_bucket)(?:{.*})?) (\S+)$", re.MULTILINE)
+# The counters whose every rise is kept with the name of its host.
+NOTABLE = re.compile(r"leases_|lease_lapses|guests_lost|resign|reclaim|stalls")
+# The caches may take this share of the disk that is free at first.
+CACHE_SHARE, MOST_CACHE_MIB = 0.75, 4096
+
+
+class Hosts(Role):
+    def up(self):
+        self.cores = self.args.host_cores or self.cores
+        mine = self.fleet.hosts_on[self.args.me]
+        self.hosts = {host: Program(self.scratch, f"host-{host}") for host in mine}
+        self.programs, self.loops = list(self.hosts.values()), Program(self.scratch, "loops")
+        # The lock is for the hosts that are meant to be down, which the sampler must not restart.
+        self.down, self.lock, self.totals = set(), threading.Lock(), {}
+        self.results["notable"] = []
+        network.prepare(self.args.me)
+        if missing := [host for host in mine if not self.hosts[host].pid()]:
+            buckets = self.fleet.bucket_addresses()
+            self.wait_for("the bucket", lambda: all(get(it, "/_stats") for it in buckets))
+            self.start(missing, self.new_command() if len(missing) == len(mine) else None)
+
+    def new_command(self, ride_out_s=None):
+        """What the hosts run until the next `restart`. It has its own copy of the binary, so that a
+        host that comes back is the same as the others even if the file has been replaced."""
+        binary, size = self.scratch / "roost", self.scratch / "cache-mib"
+        binary.unlink(missing_ok=True)
+        shutil.copy(self.args.binary, binary)
+        if not size.exists():
+            room_mib = CACHE_SHARE * shutil.disk_usage(self.scratch).free / len(self.hosts) / 2**20
+            size.write_text(str(min(MOST_CACHE_MIB, int(room_mib))))
+        endpoints = ",".join(f"http://{it}" for it in self.fleet.bucket_addresses())
+        return [
+            *(binary, "host", "--bucket", "s3://roost", "--bucket-endpoint", endpoints),
+            *("--cache-mib", self.args.cache_mib or size.read_text(), *self.args.host_arg),
+            *(["--ride-out-s", ride_out_s] if ride_out_s else []),
+        ]
+
+    def start(self, hosts, command=None):
+        """Without a command, each runs what it ran before."""
+        for host in hosts:
+            program = self.hosts[host]
+            self.totals[host] = {}
+            program.start(self.own(host, command) if command else program.remembered()["command"])
+        with self.lock:
+            self.down -= set(hosts)
+
+    def own(self, host, command):
+        slot, as_user = self.fleet.slot(host), []
+        if self.args.spread:
+            # It keeps root's powers, so that it runs as it would without --spread.
+            powers = "+dac_override,+sys_nice,+sys_ptrace"
+            as_user = ["setpriv", f"--reuid={network.FIRST_USER + slot}"]
+            as_user += [f"--inh-caps={powers}", f"--ambient-caps={powers}"]
+        return [
+            *("taskset", "-c", ",".join(map(str, self.cores)), *as_user, *command),
+            *("--name", f"host-{host}", "--cache", self.scratch / f"cache-{host}"),
+            *("--listen", f"0.0.0.0:{FIRST_PORT + slot}"),
+            *("--peer-listen", f"0.0.0.0:{FIRST_PEER_PORT + slot}"),
+            *("--peer-advertise", self.fleet.address(host, FIRST_PEER_PORT)),
+        ]
+
+    def victims(self, phase):
+        return {host: self.hosts[host] for host in phase.victims if host in self.hosts}
+
+    def begin(self, phase):
+        victims = self.victims(phase)
+        if phase.kills():
+            with self.lock:
+                self.down |= victims.keys()
+        if phase.kind in ("lose", "cut", "split"):
+            network.separate(self.fleet, self.args.me, phase.victims, self.args.spread)
+            self.pool.submit(self.check_silence, phase)
+        if phase.kind == "lose":
+            # They are killed only at the end, or their kernel would close their connections.
+            processes.freeze(victims.values())
+        elif phase.kind == "wipe":
+            processes.kill(victims.values())
+        elif phase.kind == "restart":
+            # Their crash monitors live, and end their leases.
+            for program in victims.values():
+                program.signal(signal.SIGKILL)
+        elif phase.kind == "starve" and victims:
+            cores = self.cores[-phase.settings["cores"] :]
+            loops = "(while :; do :; done) & " * (phase.settings["loops"] * len(cores)) + "wait"
+            processes.pin(self.programs, cores)
+            self.loops.start(["taskset", "-c", ",".join(map(str, cores)), "sh", "-c", loops])
+
+    def end(self, phase):
+        victims = self.victims(phase)
+        if phase.kills():
+            processes.kill(victims.values())
+        if phase.kind in ("lose", "cut", "split"):
+            network.heal()
+        if phase.kind in ("lose", "wipe"):
+            self.wipe(victims)
+            self.start(victims)
+        elif phase.kind == "restart":
+            self.start(victims, self.new_command(phase.settings["ride-out"]))
+        elif phase.kind == "starve" and victims:
+            processes.kill([self.loops])
+            processes.pin(self.programs, self.cores)
+
+    def wipe(self, hosts):
+        """Deleting gigabytes takes seconds, which are not the fleet's."""
+        for host in hosts:
+            with contextlib.suppress(FileNotFoundError):
+                old = self.scratch / f"wiped-{host}-{time.time()}"
+                (self.scratch / f"cache-{host}").rename(old)
+                subprocess.Popen(["rm", "-rf", old])
+
+    def check_silence(self, phase):
+        """A connection across the cut must be neither made nor refused."""
+        sides = {host in phase.victims for host in self.hosts}
+        across = [it for it in range(self.fleet.size) if (it in phase.victims) not in sides]
+        if across and phase.end - phase.at > 2:
+            address, _, port = self.fleet.address(across[0], FIRST_PEER_PORT).partition(":")
+            try:
+                socket.create_connection((address, port), timeout=1).close()
+                self.trouble(f"the cut leaks to host-{across[0]}")
+            except TimeoutError:
+                pass
+            except OSError as error:
+                self.trouble(f"the cut is not silent: {error}")
+
+    def sample(self):
+        with self.lock:
+            running = [host for host in self.hosts if host not in self.down]
+            ended = [host for host in running if not self.hosts[host].pid()]
+        for host in ended:
+            self.trouble(f"host-{host} ended by itself: {self.hosts[host].last_words()}")
+        self.start(ended)
+        pids = [self.hosts[host].pid() for host in running]
+        readings = self.pool.map(read_metrics, map(self.fleet.slot, running))
+        counters, gossip, gauges = collections.Counter(), {}, []
+        for host, pid, values in zip(running, pids, readings):
+            if values and pid == self.hosts[host].pid():
+                rises = self.rises(host, values)
+                counters.update(rises)
+                gossip[host] = rises.get("roost_gossip_sent_bytes_total", 0)
+                gauges.append(values)
+        return {
+            "counters": {name: round(rise, 2) for name, rise in counters.items()},
+            "gossip": gossip,
+            "peak_mb": max(map(take_peak_mb, pids), default=0),
+            **summarise(gauges),
+        }
+
+    def rises(self, host, values):
+        """A host that this role started counts from zero, and any other from its first sample."""
+        before, self.totals[host] = self.totals.get(host, values), values
+        rises = {name: it - before.get(name, 0) for name, it in values.items() if "_total" in name}
+        rises = {name: int(it) if it % 1 == 0 else it for name, it in rises.items() if it > 0}
+        if notable := {name: rise for name, rise in rises.items() if NOTABLE.search(name)}:
+            self.results["notable"].append([round(time.time()), host, notable])
+        return rises
+
+
+def read_metrics(slot):
+    text = get(f"127.0.0.1:{FIRST_PORT + slot}", "/metrics") or b""
+    return {name: float(value) for name, value in SERIES.findall(text.decode())}
+
+
+def summarise(readings):
+    def each(name):
+        return [int(values.get(f"roost_{name}", 0)) for values in readings]
+
+    return {
+        "ready": sum(each("ready")),
+        "members": min(each("gossip_live_members"), default=0),
+        "machines": sum(each("machines")),
+        "running": sum(each("machines_running")),
+        "held": sum(each("requests_held")),
+    }
+
+
+def take_peak_mb(pid):
+    """The most memory that a process has had since this was last asked."""
+    with contextlib.suppress(OSError, TypeError):
+        peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{pid}/clear_refs").write_text("5")
+        return round(peak_kib * 1024 / 1e6, 1)
+    return 0
+
+
+def status(scratch):
+    programs = [Program(scratch, path.stem) for path in scratch.glob("host-*.pid")]
+    figures = summarise([it for it in map(read_metrics, range(len(programs))) if it])
+    ended = [f"; {it.name} has ended: {it.last_words()}" for it in programs if not it.pid()]
+    words = ", ".join(f"{name} {figure}" for name, figure in figures.items())
+    return f"{len(programs)} hosts: {words}" + "".join(ended[:1])

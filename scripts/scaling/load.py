@@ -1,0 +1,198 @@
+"""The role of a computer with a generator, which is also the load balancer in front of the hosts.
+
+The generator writes its timeline to the scratch directory. This adds it up as it grows: the waits
+for each window of each phase, and a few figures for each second.
+"""
+
+import collections
+import json
+import math
+import os
+import random
+import re
+import signal
+import threading
+import time
+
+from . import processes
+from .fleet import get
+from .processes import Program
+from .role import PATIENCE_S, Role, sleep_until
+
+SERVED = ("none", "none+volume", "volume", "warm", "cold", "boot", "moved", "theirs")
+UNSERVED = ("never", "theirs never")
+# Of each kind of trouble, a sample of so many traces is kept for each phase.
+TRACES = 8
+WRITTEN_AT = re.compile(rb'"at":(\d+)')
+
+
+def percentile(waits, share):
+    """In milliseconds, of a count of each wait in microseconds. None if there are none."""
+    wanted, seen = share * sum(waits.values()), 0
+    for micros in sorted(waits):
+        if (seen := seen + waits[micros]) >= wanted:
+            return micros / 1e3
+    return None
+
+
+class Load(Role):
+    # A request that entered at a host as it was lost would measure only its client's timeout.
+    LEAD_S = 2
+
+    def up(self):
+        self.generator = Program(self.scratch, "generator")
+        self.programs, self.out_of_service = [self.generator], set()
+        self.timeline = self.scratch / "timeline.jsonl"
+        if not self.generator.remembered():
+            addresses = self.fleet.addresses()
+            self.wait_for("the hosts", lambda: all(self.pool.map(is_healthy, addresses)))
+            self.generator.start(self.command())
+        if not self.phases:
+            return
+        self.wait_for("the load", lambda: self.timeline.exists() or not self.generator.pid())
+        if not self.generator.pid():
+            raise SystemExit(f"the generator has ended: {self.generator.last_words()}")
+        self.lock, self.offset, self.may_end = threading.Lock(), 0, False
+        self.leave_out(())
+        self.troubled = collections.Counter()
+        self.results |= {
+            "waits": [{name: {} for name in phase.windows()} for phase in self.phases],
+            "traces": [collections.defaultdict(list) for _ in self.phases],
+            "seconds": collections.defaultdict(collections.Counter),
+            "verdicts": [],
+            "names": {address: host for host, address in enumerate(self.fleet.addresses())},
+        }
+
+    def command(self):
+        args, fleet = self.args, self.fleet
+        per_s = self.results["requests_per_s"] / len(fleet.generators)
+        # Retries multiply the rate, so there are more threads than the steady load needs.
+        threads = max(1, min(len(self.cores) - 2, math.ceil(per_s / 1000)))
+        return [
+            *(args.roost_test, "bench", "--addresses", ",".join(fleet.addresses())),
+            *("--shard", f"{fleet.generators.index(args.me)}/{len(fleet.generators)}"),
+            *("--machines", fleet.size * args.machines_per_host, "--load", args.load),
+            *("--name-prefix", "load", "--parents", 2, "--keep-machines"),
+            *("--at-once", min(400, 4 * fleet.size), "--generator-threads", threads),
+            *("--warm-up-s", 0, "--seconds", 86400, "--timeout-s", 30, "--retry-pause-s", 0.5),
+            *("--timeline", self.timeline, "--out-of-service", self.scratch / "out-of-service"),
+        ]
+
+    def leave_out(self, hosts):
+        self.out_of_service = set(hosts)
+        addresses = "\n".join(map(self.fleet.address, hosts))
+        processes.replace(self.scratch / "out-of-service", addresses.encode())
+        self.generator.signal(signal.SIGHUP)
+
+    def begin(self, phase):
+        if phase.kind == "lose":
+            with self.lock:
+                self.leave_out(self.out_of_service | set(phase.victims))
+        elif phase.kind == "audit":
+            sleep_until(phase.at)
+            self.may_end = True
+            self.generator.signal(signal.SIGUSR1)
+            processes.wait_until(lambda: not self.generator.pid(), PATIENCE_S, 0.2)
+
+    def take_back_the_healthy(self):
+        with self.lock:
+            now, losses = time.time(), (it for it in self.phases if it.kind == "lose")
+            if any(it.at - self.LEAD_S - 1 <= now < it.end for it in losses):
+                return
+            hosts = list(self.out_of_service)
+            checks = self.pool.map(is_healthy, map(self.fleet.address, hosts))
+            if healthy := {host for host, check in zip(hosts, checks) if check}:
+                self.leave_out(self.out_of_service - healthy)
+
+    def sample(self):
+        self.take_back_the_healthy()
+        if not self.generator.pid() and not self.may_end:
+            self.may_end = True
+            self.trouble(f"the generator has ended: {self.generator.last_words()}")
+        with open(self.timeline, "rb") as timeline:
+            timeline.seek(self.offset)
+            for line in timeline:
+                if not line.endswith(b"\n"):
+                    break
+                self.offset += len(line)
+                written = WRITTEN_AT.search(line)
+                if written and int(written[1]) >= self.phases[0].windows()["before"][0]:
+                    self.add(json.loads(line))
+        return {"out_of_service": len(self.out_of_service)}
+
+    def add(self, line):
+        for second, series in line["seconds"].items():
+            for name, waits in series.items():
+                self.add_waits(int(second), name, {int(it): n for it, n in waits.items()})
+        for trouble, traces in line["traces"].items():
+            for trace in traces:
+                self.add_trace(trouble, trace)
+        verdicts = self.results["verdicts"]
+        if not verdicts or verdicts[-1][1] != line["wrong"]:
+            verdicts.append([line["at"], line["wrong"]])
+        for name in ("right", "undecided", "wrong", "examples", "went_back", "read_back"):
+            self.results[name] = line[name]
+
+    def add_waits(self, second, name, waits):
+        name, _, owner = name.partition("@")
+        owner = int(owner.removeprefix("host-")) if owner else None
+        figures = self.results["seconds"][second]
+        if total := total_of(name):
+            figures[total] += sum(waits.values())
+        if name in ("warm", "none", "generator:late"):
+            figures[f"slowest {name}"] = max(figures[f"slowest {name}"], max(waits) // 1000)
+        if name.startswith("count:"):
+            return
+        for phase, kept in zip(self.phases, self.results["waits"]):
+            if not phase.windows()["before"][0] <= second < phase.until:
+                continue
+            is_theirs = owner in phase.victims
+            series = {"moved": "theirs", "never": "theirs never"}[name] if is_theirs else name
+            for window, (start, end) in phase.windows().items():
+                if start <= second < end and (total or window in ("all", "recovered")):
+                    kept[window].setdefault(series, collections.Counter()).update(waits)
+
+    def add_trace(self, trouble, trace):
+        """Each of a phase's traces has the same chance to be kept."""
+        for number, phase in enumerate(self.phases):
+            if phase.at <= trace["due"] < phase.until:
+                kept = self.results["traces"][number][trouble]
+                self.troubled[number, trouble] += 1
+                if len(kept) < TRACES:
+                    kept.append(trace)
+                elif (place := random.randrange(self.troubled[number, trouble])) < TRACES:
+                    kept[place] = trace
+
+
+def is_healthy(address):
+    return get(address, "/healthz", 0.5) is not None
+
+
+def total_of(series):
+    """The count, among each second's figures, that a series adds to, if any."""
+    kind, _, detail = series.partition(":")
+    return {"count": detail, "refused": kind}.get(kind) if detail else kind
+
+
+def status(scratch):
+    """The last five seconds, and the verdicts so far."""
+    generator, path = Program(scratch, "generator"), scratch / "timeline.jsonl"
+    lines = []
+    if path.exists():
+        with open(path, "rb") as timeline:
+            timeline.seek(max(0, timeline.seek(0, os.SEEK_END) - (8 << 20)))
+            lines = [json.loads(line) for line in timeline.read().split(b"\n")[1:-1][-5:]]
+    if not lines or not generator.pid():
+        return f"{'setting up' if generator.pid() else 'ended'}: {generator.last_words()}"
+    counts, warm = collections.Counter(), collections.Counter()
+    for series in (series for line in lines for series in line["seconds"].values()):
+        for name, waits in series.items():
+            counts[total_of(name.partition("@")[0])] += sum(waits.values())
+        warm.update({int(it): count for it, count in series.get("warm", {}).items()})
+    names = ("answered", "cold", "refused", "never", "unplaced")
+    rates = ", ".join(f"{name} {counts[name] / len(lines):.0f}" for name in names)
+    went_back = sum(it[0] for host in lines[-1]["went_back"].values() for it in host.values())
+    return (
+        f"a second: {rates}; warm p99 {percentile(warm, 0.99)} ms; "
+        f"so far {lines[-1]['wrong']} wrong, {went_back} went back"
+    )

@@ -1,0 +1,186 @@
+"""What the roles have in common: keeping to the schedule, taking samples, and saving them."""
+
+import concurrent.futures
+import dataclasses
+import gzip
+import json
+import os
+import re
+import shutil
+import signal
+import sys
+import threading
+import time
+import traceback
+from pathlib import Path
+
+from . import processes
+from .processes import Program
+
+SAMPLE_EVERY_S = 2
+SAVE_EVERY_S = 10
+# How long the roles wait for each other's programs to come up.
+PATIENCE_S = 900
+# Of each program's log, so much is read for one sample. The rest of a flood is skipped.
+LOG_BYTES = 128 << 10
+# In each phase, so many kinds of line are counted, and so many of each kind are kept whole.
+LOG_KINDS, LOG_EXAMPLES = 40, 4
+VARIABLE = re.compile(r"(?<!\S)[^\s\d]*\d\S*")
+
+
+def sleep_until(at):
+    time.sleep(max(0, at - time.time()))
+
+
+def say(words):
+    print(time.strftime("%T"), words, flush=True)
+
+
+class Role:
+    """One computer's part. Its programs stay up when the schedule is over."""
+
+    # How long before a fault this role has something to do.
+    LEAD_S = 0
+
+    def __init__(self, args, fleet, phases):
+        self.args, self.fleet, self.phases, self.scratch = args, fleet, phases, args.scratch
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.programs, self.log_offsets, self.kernel_totals = [], {}, {}
+        self.pool = concurrent.futures.ThreadPoolExecutor(32)
+        self.is_over = threading.Event()
+        self.results = {
+            "me": args.me,
+            "role": type(self).__name__.lower(),
+            "everyone": fleet.everyone,
+            "hosts": fleet.size,
+            "requests_per_s": fleet.size * args.machines_per_host * args.load / 6,
+            "phases": [dataclasses.asdict(phase) for phase in phases],
+            "samples": [],
+            "logs": [{} for _ in phases],
+            "troubles": [],
+        }
+
+    def up(self):
+        """Starts those of the role's programs that are not running."""
+
+    def begin(self, phase):
+        """Does this computer's part of a fault."""
+
+    def end(self, phase):
+        """Ends it. This is also called if the schedule is cut short."""
+
+    def sample(self):
+        """The role's own figures since the last sample."""
+        return {}
+
+    def trouble(self, words):
+        """Something that makes the run suspect. The report fails on it."""
+        say(words)
+        if len(self.results["troubles"]) < 100:
+            self.results["troubles"].append([round(time.time(), 1), words])
+
+    def wait_for(self, what, is_so):
+        say(f"waiting for {what}")
+        if not processes.wait_until(is_so, PATIENCE_S, 0.5):
+            raise SystemExit(f"gave up waiting for {what}")
+
+    def run(self):
+        self.args.dir.mkdir(parents=True, exist_ok=True)
+        end_schedule(self.scratch)
+        Program(self.scratch, "role").remember(os.getpid())
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit("the schedule was cut short"))
+        self.up()
+        say("up")
+        if not self.phases:
+            return
+        if time.time() > self.phases[0].at:
+            raise SystemExit("this computer was not ready by --start")
+        self.log_offsets = {it: it.log.stat().st_size for it in self.programs}
+        sampler = threading.Thread(target=self.keep_sampling)
+        sampler.start()
+        try:
+            for phase in self.phases:
+                self.carry_out(phase)
+            # The last requests are still on their way.
+            sleep_until(self.phases[-1].until + SAMPLE_EVERY_S + 1)
+        finally:
+            self.is_over.set()
+            sampler.join()
+        say("the schedule is over")
+
+    def carry_out(self, phase):
+        sleep_until(phase.at - self.LEAD_S)
+        if (late_s := time.time() - phase.at) > 1 and phase.kind not in ("steady", "audit"):
+            self.trouble(f"began {late_s:.1f} s late: {phase}")
+        try:
+            self.begin(phase)
+            say(phase)
+            sleep_until(phase.end - self.LEAD_S)
+        finally:
+            self.end(phase)
+
+    def keep_sampling(self):
+        saved_at, is_last = 0, False
+        while not is_last:
+            is_last = self.is_over.wait(SAMPLE_EVERY_S - time.time() % SAMPLE_EVERY_S)
+            at = round(time.time())
+            try:
+                self.results["samples"].append({"at": at, **self.computer(), **self.sample()})
+                self.read_logs(at)
+                if is_last or at >= saved_at + SAVE_EVERY_S:
+                    self.save(saved_at := at)
+            except Exception:
+                self.trouble(traceback.format_exc())
+
+    def save(self, at):
+        content = json.dumps(self.results | {"saved_at": at}, separators=(",", ":"))
+        path = self.args.dir / f"{self.phases[0].at}-{self.args.me}.json.gz"
+        processes.replace(path, gzip.compress(content.encode(), 6))
+
+    def computer(self):
+        """Whether the computer itself ran short of anything."""
+        totals, rows = {"ticks": 0, "idle": 0}, Path("/proc/net/snmp").read_text().splitlines()
+        for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
+            if name[3:].isdigit() and int(name[3:]) in self.cores:
+                totals["ticks"] += sum(map(int, ticks[:8]))
+                totals["idle"] += int(ticks[3]) + int(ticks[4])
+        for names, values in zip(rows[::2], rows[1::2]):
+            if names.startswith(("Tcp:", "Udp:")):
+                totals |= {name: int(it) for name, it in zip(names.split()[1:], values.split()[1:])}
+        rises = {name: now - self.kernel_totals.get(name, now) for name, now in totals.items()}
+        self.kernel_totals = totals
+        return {
+            "busy": round(100 * (rises["ticks"] - rises["idle"]) / max(rises["ticks"], 1)),
+            "resent": rises["RetransSegs"],
+            "datagrams_lost": rises["RcvbufErrors"],
+            "free_gb": free_gb(self.scratch),
+        }
+
+    def read_logs(self, at):
+        """Counts the lines that differ only in their numbers, and keeps the first of each kind."""
+        kinds = self.results["logs"][max(0, sum(phase.at < at for phase in self.phases) - 1)]
+        for program, offset in self.log_offsets.items():
+            with open(program.log, "rb") as log:
+                log.seek(offset)
+                lines = log.read(LOG_BYTES).decode(errors="replace").splitlines()
+                self.log_offsets[program] = log.seek(0, os.SEEK_END)
+            for line in lines:
+                kind = VARIABLE.sub("#", line)[:140]
+                if len(kinds) >= LOG_KINDS * (2 if re.search("lease|ERROR|panic", kind) else 1):
+                    kind = kind if kind in kinds else "other kinds"
+                seen = kinds.setdefault(kind, {"count": 0, "examples": []})
+                seen["count"] += 1
+                if len(seen["examples"]) < LOG_EXAMPLES:
+                    seen["examples"].append(f"{line[:400]} [{program.name}]")
+
+
+def free_gb(directory):
+    return round(shutil.disk_usage(directory).free / 1e9, 1)
+
+
+def end_schedule(scratch):
+    """Ends the schedule that is running here, if one is, and with it any fault in force."""
+    earlier = Program(scratch, "role")
+    earlier.signal(signal.SIGTERM)
+    if not processes.wait_until(lambda: not earlier.pid(), 20):
+        raise SystemExit(f"an earlier schedule, process {earlier.pid()}, does not end")

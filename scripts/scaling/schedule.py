@@ -1,0 +1,114 @@
+"""A schedule: a start time and a list of phases, such as `steady:s=60,lose:hosts=10%:rest=60`.
+
+A phase is a fault that lasts `s` seconds, and then `rest` seconds in which nothing is done.
+"""
+
+import dataclasses
+
+# Each kind of phase, with its settings' defaults. `from` is the first computer to be harmed; by
+# default each phase goes on where the last one stopped, so that its hosts have all their machines.
+KINDS = {
+    "steady": {"s": 60, "rest": 0},
+    "freeze": {"s": 5, "rest": 45},
+    "lose": {"s": 20, "rest": 45, "hosts": "1", "from": None},
+    "cut": {"s": 30, "rest": 60, "hosts": "10%", "from": None},
+    "split": {"s": 60, "rest": 60},
+    "starve": {"s": 60, "rest": 50, "cores": 1, "loops": 8, "from": None},
+    "wipe": {"s": 1, "rest": 179},
+    "restart": {"s": 1, "rest": 89, "ride-out": None},
+    "audit": {"s": 0, "rest": 0},
+}
+NAMED = {
+    "table": "steady,freeze,lose,split,starve,freeze:s=90:rest=75,cut,lose:hosts=10%:rest=60,wipe",
+    "ride-out": "restart:ride-out=55,steady:s=30,freeze:s=45:rest=50",
+}
+# The targets give a fleet this long to recover, and then its wakes are measured for so long.
+RECOVERY_S, MEASURED_S = 15, 20
+# A fleet is calm if it has been so for this long.
+CALM_S = 10
+
+
+@dataclasses.dataclass
+class Phase:
+    """The fault lasts from `at` to `end`, and the phase to `until`, in whole Unix seconds."""
+
+    kind: str
+    settings: dict
+    at: int
+    end: int
+    until: int
+    victims: list
+
+    def windows(self):
+        """The spans of time for which waits are kept."""
+        recovered = self.end + RECOVERY_S
+        return {
+            "before": (self.at - CALM_S, self.at),
+            "first 10 s": (self.at, min(self.at + 10, self.until)),
+            "fault": (self.at, self.end),
+            "fault, from 5 s": (self.at + 5, self.end),
+            "recovered": (recovered, min(recovered + MEASURED_S, self.until)),
+            "all": (self.at, self.until),
+        }
+
+    def kills(self):
+        return self.kind in ("lose", "wipe", "restart")
+
+    def __str__(self):
+        hosts, seconds = f"{len(self.victims)} of the hosts", self.end - self.at
+        ride_out = self.settings.get("ride-out")
+        return {
+            "steady": f"no fault for {seconds} s",
+            "freeze": f"the bucket frozen for {seconds} s",
+            "lose": f"{hosts} lost silently for {seconds} s",
+            "cut": f"{hosts} cut from their peers for {seconds} s",
+            "split": f"an even split for {seconds} s",
+            "starve": f"one computer starved of CPU for {seconds} s",
+            "wipe": "all lost and wiped",
+            "restart": "all restarted" + (f" with --ride-out-s {ride_out}" if ride_out else ""),
+            "audit": "the load ends, and every volume is read back",
+        }[self.kind]
+
+
+def parse(text, start, fleet, spread):
+    words = [word for named in text.split(",") for word in NAMED.get(named, named).split(",")]
+    phases, next_computer = [], 0
+    for kind, *given in (word.split(":") for word in words if word):
+        given = dict(it.partition("=")[::2] for it in given)
+        if kind not in KINDS or not given.keys() <= KINDS[kind].keys():
+            raise SystemExit(f"not a phase: {kind} with {given}. There are: {KINDS}")
+        given = {name: value if name == "hosts" else int(value) for name, value in given.items()}
+        settings = KINDS[kind] | given
+        first_computer = given.get("from", next_computer) if "from" in settings else 0
+        victims = choose(kind, settings, fleet, first_computer, spread)
+        if "from" in settings:
+            next_computer = fleet.computers.index(fleet.computer_of[victims[-1]]) + 1
+        end = start + settings["s"]
+        phases.append(Phase(kind, settings, start, end, end + settings["rest"], victims))
+        start = phases[-1].until
+    return phases
+
+
+def choose(kind, settings, fleet, first_computer, spread):
+    """The hosts that a phase harms. On each computer they are the first so many."""
+    if kind in ("wipe", "restart"):
+        return list(range(fleet.size))
+    if kind not in ("lose", "cut", "split", "starve"):
+        return []
+    groups = list(fleet.hosts_on.values())
+    first_computer %= len(groups)
+    groups = groups[first_computer:] + groups[:first_computer]
+    if kind == "starve":
+        return list(groups[0])
+    wanted = settings.get("hosts", "50%")
+    count = round(fleet.size * float(wanted[:-1]) / 100) if wanted.endswith("%") else int(wanted)
+    hosts = [host for group in groups for host in group]
+    if spread:
+        hosts.sort(key=fleet.slot)
+    elif kind != "lose":
+        # Without a user for each host, the network can only tell whole computers apart.
+        wholes = [nth for nth, host in enumerate(hosts) if nth and not fleet.slot(host)]
+        count = min(wholes, key=lambda whole: abs(whole - count), default=0)
+    if not 0 < count < fleet.size:
+        raise SystemExit(f"{kind}: {wanted} of {fleet.size} hosts leaves nobody on one side")
+    return hosts[:count]
