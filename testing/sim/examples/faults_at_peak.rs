@@ -8,7 +8,7 @@ use roost_sim::peak::{Fault, Report, Scenario, Second, fleet};
 use roost_sim::{Hardware, Setup};
 
 const HEADER: &str = "\
-| fault | leases taken | memories lost | never served | refusals (502s) | refusal p99, slowest \
+| fault | leases taken: victims', others'; resigned | memories lost | never served | refusals (502s) | refusal p99, slowest \
 | p99: calm wakes | victims | other wakes | wakes 15 s after | CPU %: calm, most \
 | bucket calls/s: calm, most | gossip kB/s: calm, most |";
 
@@ -18,8 +18,8 @@ struct Args {
     rows: Vec<String>,
     #[arg(long, default_value_t = 100)]
     hosts: usize,
-    /// The reference load has 450, which takes longer to set up and makes no more requests
-    #[arg(long, default_value_t = 100)]
+    /// Fewer are quicker to set up, and get as many requests
+    #[arg(long, default_value_t = 450)]
     machines_per_host: usize,
     /// The cores of each computer
     #[arg(long, default_value_t = 8)]
@@ -98,7 +98,7 @@ fn cells(report: &Report) -> Vec<String> {
         format!("{calm:.0}, {:.0}", rest.iter().map(figure).fold(0.0, f64::max))
     };
     vec![
-        report.leases_taken.to_string(),
+        format!("{}, {}; {}", report.victims_robbed, report.others_robbed, report.resignations),
         report.memories_lost.to_string(),
         report.unserved.to_string(),
         format!("{} ({})", report.refusals, report.in_doubt),

@@ -49,8 +49,8 @@ pub fn gossip(bytes: usize) -> Duration {
 
 /// What an entry in a machine's log weighs, if it saves memory.
 pub const COMMIT_BYTES: u64 = 110_000;
-/// What a read of chunks weighs.
-pub const CHUNK_READ_BYTES: u64 = 250_000;
+/// What a read of chunks weighs. A simulated cold wake makes two, and a real one reads a mebibyte.
+pub const CHUNK_READ_BYTES: u64 = 1 << 19;
 
 /// A call at the host: signing and HTTP, and hashing and copying its bytes.
 pub fn bucket_call(bytes: u64) -> Duration {

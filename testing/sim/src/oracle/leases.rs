@@ -64,9 +64,6 @@ impl Oracle {
             let waited = state != LeaseState::Ended || now - before.changed_at >= TERM * 98 / 100;
             demand!(self, waited, "one-host", "the lease of {host} was ended within its term");
             self.count(if state == LeaseState::Ended { "leases ended" } else { "leases revoked" });
-            if !self.leases[&incarnation].was_taken && !self.troubles.was_killed(holder) {
-                self.count("leases taken from living hosts");
-            }
         }
         let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");
         (seen.state, seen.changed_at) = (state, now);
@@ -94,6 +91,14 @@ impl Oracle {
         {
             seen.unlisted_at = Some(now);
         }
+    }
+
+    /// The holder of each lease that is over although its process was not killed, and whether
+    /// another host took it away.
+    pub(crate) fn leases_lost(&self) -> impl Iterator<Item = (ProcessId, bool)> {
+        let over = self.leases.values().filter(|seen| seen.state != LeaseState::Held);
+        let living = over.filter(|seen| !self.troubles.was_killed(seen.holder));
+        living.map(|seen| (seen.holder, seen.was_taken))
     }
 
     /// How many leases are in the bucket.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use self::load::Load;
 pub use self::report::{Report, Second};
-use crate::{Chance, Hardware, Host, NetworkFault, Setup, Trouble, World, ways};
+use crate::{Chance, Hardware, Host, NetworkFault, ProcessId, Setup, Trouble, World, ways};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The load runs this long before anything is measured, and as long again before the fault.
@@ -55,6 +55,13 @@ pub struct Scenario {
     pub aftermath: Duration,
 }
 
+/// The hosts that were cut off or lost.
+struct Victims {
+    processes: Vec<ProcessId>,
+    /// For each machine, whether it was on one of them.
+    machines: Vec<bool>,
+}
+
 /// A fleet as large as `hosts`, with the share of the hardware that 400 real hosts were run on:
 /// 30 computers of 8 cores, and 17 servers for the bucket's data.
 pub fn fleet(hosts: usize) -> Setup {
@@ -82,23 +89,24 @@ impl Scenario {
             world.executor.sleep(CALM).await;
             let began = world.now() + 2 * CALM;
             let end = began + self.length + self.aftermath;
-            let (theirs, seconds, ()) = futures::join!(
+            let (victims, seconds, ()) = futures::join!(
                 self.inject(&world, &load, began),
                 report::watch(&world, began - CALM, end),
                 load.run(self.load_percent, end)
             );
             let record = load.record.lock();
-            report = Report::new(&world, &record, seconds, &theirs, began..began + self.length);
+            report = Report::new(&world, &record, seconds, &victims, began..began + self.length);
         });
         Report { violation: outcome.violation, ..report }
     }
 
-    /// Injects the fault at `time`. Says for each machine whether it was a victim's.
-    async fn inject(&self, world: &World, load: &Load, time: Duration) -> Vec<bool> {
+    /// Injects the fault at `time`.
+    async fn inject(&self, world: &World, load: &Load, time: Duration) -> Victims {
         world.executor.sleep_until(time).await;
         let hosts = world.hosts();
         let (victims, others) = hosts.split_at(self.victims);
-        let theirs = load.owned_by(victims);
+        let processes = victims.iter().map(|host| host.process.id()).collect();
+        let struck = Victims { processes, machines: load.owned_by(victims) };
         let cut = || {
             let both_ways = [ways(victims, others), ways(others, victims)].concat();
             world.break_network(NetworkFault::Cut(both_ways))
@@ -128,6 +136,6 @@ impl Scenario {
                 world.starve(&hosts[0], SPINNERS_PER_CORE * cores, self.length).await;
             }
         }
-        theirs
+        struck
     }
 }

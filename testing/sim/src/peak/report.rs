@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::load::{Record, Refusal, Request};
-use super::{CALM, RECOVERY, SECOND};
+use super::{CALM, RECOVERY, SECOND, Victims};
 use crate::{Computer, Violation, World};
 
 /// A fault must be this old before its refusals have to be quick.
@@ -16,8 +16,12 @@ const NOTICED_AFTER: Duration = Duration::from_secs(5);
 pub struct Report {
     /// A promise that was broken, such as by a wrong answer. It ended the run.
     pub violation: Option<Violation>,
-    /// Leases that were revoked or ended by others, of hosts that had not been killed.
-    pub leases_taken: u64,
+    /// Leases that others took from victims that were still running.
+    pub victims_robbed: usize,
+    /// Leases that others took from any other running host.
+    pub others_robbed: usize,
+    /// Leases that running hosts ended themselves.
+    pub resignations: usize,
     /// Machines that went back to older memory, on hosts that had not been killed.
     pub memories_lost: u64,
     /// Requests that were not served within their retries.
@@ -60,8 +64,8 @@ pub struct Second {
     pub answers: u64,
     /// Attempts that were refused.
     pub refusals: u64,
-    /// Leases that were taken from living hosts.
-    pub leases_taken: u64,
+    /// Leases that running hosts have lost so far.
+    pub leases_lost: usize,
     /// Machines that got another owner.
     pub moves: u64,
 }
@@ -73,12 +77,11 @@ fn p99(waits: impl Iterator<Item = Duration>) -> Duration {
 }
 
 impl Report {
-    /// `theirs` says for each machine whether it was a victim's when the `fault` began.
     pub(super) fn new(
         world: &World,
         Record { requests, refusals }: &Record,
         seconds: Vec<Second>,
-        theirs: &[bool],
+        Victims { processes: victims, machines: theirs }: &Victims,
         fault: Range<Duration>,
     ) -> Self {
         let waits = |due: Range<Duration>, counts: &dyn Fn(&Request) -> bool| {
@@ -89,9 +92,15 @@ impl Report {
         let is_noticed =
             |it: &&Refusal| (fault.start + NOTICED_AFTER..fault.end).contains(&it.sent);
         let oracle = world.oracle();
+        let robbed = |are_victims| {
+            let taken = oracle.leases_lost().filter(|(_, was_taken)| *was_taken);
+            taken.filter(|(holder, _)| victims.contains(holder) == are_victims).count()
+        };
         Self {
             violation: None,
-            leases_taken: oracle.counted("leases taken from living hosts"),
+            victims_robbed: robbed(true),
+            others_robbed: robbed(false),
+            resignations: oracle.leases_lost().filter(|(_, was_taken)| !was_taken).count(),
             memories_lost: oracle.counted("memories lost on living hosts"),
             unserved: requests.iter().filter(|it| it.wait == Duration::MAX).count(),
             refusals: refusals.len(),
@@ -126,7 +135,7 @@ pub(super) async fn watch(world: &World, start: Duration, end: Duration) -> Vec<
             dials: gain("dials"),
             answers: gain("requests answered"),
             refusals: gain("retryable errors"),
-            leases_taken: gain("leases taken from living hosts"),
+            leases_lost: oracle.leases_lost().count(),
             moves: gain("rescues") + gain("moves"),
         });
     }
