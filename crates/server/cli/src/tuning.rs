@@ -4,8 +4,10 @@ use std::time::Duration;
 
 /// How often a command looks again at a process or a machine that it is waiting for.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long `roost dev` gives a host to put its machines to sleep, before it kills that host.
-pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long `roost dev` gives a process to become ready, or a host to put its machines to sleep.
+pub const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// How much of its log is shown for a process that did not become ready.
+pub const LOG_TAIL_LINES: usize = 20;
 /// How many of a server's log lines may wait to be written. Any more are dropped.
 pub const MAX_WAITING_LINES: usize = 4096;
 
@@ -13,10 +15,8 @@ pub const MAX_WAITING_LINES: usize = 4096;
 
 /// A call that moves data may take long, as long as it makes progress.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(600);
-/// The pause before an API call is repeated, unless `Retry-After` asks for a longer one.
+/// The pause before a call is repeated, unless `Retry-After` asks for a longer one.
 pub const MIN_RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// The pause before a call on a machine's agent is repeated.
-pub const AGENT_RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 // Finding out why a command's stream broke.
 

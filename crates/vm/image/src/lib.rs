@@ -75,7 +75,7 @@ pub struct Flags {
 }
 
 /// The bucket that an image goes into.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Destination {
     /// `s3://BUCKET[/PREFIX]`.
     pub url: String,

@@ -1,21 +1,25 @@
 //! Finding a fleet, and calling it until it gives a final answer.
 
 use std::cell::Cell;
-use std::net::ToSocketAddrs;
+
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail, ensure};
-use http::{Method, StatusCode, Uri};
-use roost_client::{Answer, Client, Failure, Request, Tls};
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
+use http::{Method, Request, Response, StatusCode};
+use http_body_util::BodyExt;
+use hyper_util::client::legacy;
 use serde_json::{Value, json};
 
+use super::entrance::{Body, Entrance, full};
 use crate::dev::DevFleet;
 use crate::tuning::{CALL_TIMEOUT, MIN_RETRY_PAUSE};
 
 /// One fleet's API.
 pub struct Api {
-    hosts: Vec<Client>,
+    hosts: Vec<Entrance>,
     /// Calls stay with one host while it answers, because a host always shows its own writes.
     current: Cell<usize>,
     token: String,
@@ -37,9 +41,8 @@ impl Api {
         };
         let mut hosts = Vec::new();
         for url in &urls {
-            let found =
-                resolve(url, ca_cert).with_context(|| format!("cannot use the URL {url}"))?;
-            hosts.extend(found.map(|host| host.with_token(&token).with_timeout(CALL_TIMEOUT)));
+            let found = Entrance::resolve(url, ca_cert);
+            hosts.extend(found.with_context(|| format!("cannot use the URL {url}"))?);
         }
         Ok(Self {
             hosts,
@@ -50,7 +53,7 @@ impl Api {
     }
 
     /// The host that last answered, and the token, for requests that stream.
-    pub fn entrance(&self) -> anyhow::Result<(&Client, &str)> {
+    pub fn entrance(&self) -> anyhow::Result<(&Entrance, &str)> {
         let host = self.hosts.get(self.current.get()).context("the URL has no address")?;
         Ok((host, &self.token))
     }
@@ -67,24 +70,27 @@ impl Api {
         path: &str,
         body: Option<Value>,
     ) -> anyhow::Result<Value> {
-        let mut request = Request::api(method, path);
-        if request.method == Method::POST {
-            // The key is the same on every attempt, so that a lost response does not make a second
-            // machine.
-            request = request.header("idempotency-key", hex::encode(rand::random::<[u8; 16]>()));
-        }
-        if let Some(body) = body {
-            request = request.json(&body);
-        }
-        let (answer, maybe_done_before) = self.final_answer(&request).await?;
-        let deleted_before = maybe_done_before
-            && request.method == Method::DELETE
-            && answer.status == StatusCode::NOT_FOUND;
-        if deleted_before || answer.status.is_success() && answer.body.is_empty() {
+        // The key is the same on every attempt, so that a lost response does not make a second
+        // machine.
+        let key = hex::encode(rand::random::<[u8; 16]>());
+        let request = |host: &Entrance| {
+            let request = host
+                .request(&method, path)
+                .header(AUTHORIZATION, format!("Bearer {}", self.token))
+                .header("idempotency-key", &key)
+                .header(CONTENT_TYPE, "application/json");
+            request.body(full(body.as_ref().map_or_else(String::new, Value::to_string)))
+        };
+        let (answer, maybe_done_before) = self.final_answer(request).await?;
+        let status = answer.status();
+        let deleted_before =
+            maybe_done_before && method == Method::DELETE && status == StatusCode::NOT_FOUND;
+        if deleted_before || status.is_success() && answer.body().is_empty() {
             return Ok(json!({}));
         }
-        ensure!(answer.status.is_success(), explain(&answer));
-        answer.json().context("the answer is not JSON; is this a Roost host?")
+        ensure!(status.is_success(), explain(&answer));
+        serde_json::from_slice(answer.body())
+            .context("the answer is not JSON; is this a Roost host?")
     }
 
     /// Every page of `GET /v1/{kind}`, as one.
@@ -102,27 +108,32 @@ impl Api {
 
     /// The first answer that is not "try again", and whether an earlier attempt may have had
     /// effect.
-    async fn final_answer(&self, request: &Request) -> anyhow::Result<(Answer, bool)> {
+    async fn final_answer(
+        &self,
+        request: impl Fn(&Entrance) -> http::Result<Request<Body>>,
+    ) -> anyhow::Result<(Response<Bytes>, bool)> {
         let started = Instant::now();
         let (mut reached, mut maybe_done, mut attempts) = (false, false, 0);
         loop {
-            let host = self.hosts.get(self.current.get()).context("the URL has no address")?;
-            let (problem, pause) = match host.send(request).await {
-                Ok(answer) if !answer.is_retryable() => return Ok((answer, maybe_done)),
+            let (host, mut pause) = (self.entrance()?.0, MIN_RETRY_PAUSE);
+            let problem = match exchange(host, request(host)?).await {
+                Ok(answer) if !is_retryable(&answer) => return Ok((answer, maybe_done)),
                 Ok(answer) => {
                     reached = true;
-                    maybe_done |= answer.status == StatusCode::BAD_GATEWAY;
-                    (
-                        explain(&answer),
-                        answer.retry_after().unwrap_or_default().max(MIN_RETRY_PAUSE),
-                    )
+                    maybe_done |= answer.status() == StatusCode::BAD_GATEWAY;
+                    let asked_s = answer
+                        .headers()
+                        .get(RETRY_AFTER)
+                        .and_then(|it| it.to_str().ok()?.parse().ok());
+                    pause = pause.max(Duration::from_secs(asked_s.unwrap_or(0)));
+                    explain(&answer)
                 }
-                Err(Failure::NoAnswer(why)) => {
+                Err(error) if error.downcast_ref().is_some_and(legacy::Error::is_connect) => {
+                    format!("cannot reach {}: {}", host.address, error.root_cause())
+                }
+                Err(error) => {
                     (reached, maybe_done) = (true, true);
-                    (format!("no answer from {}: {why}", host.addr()), MIN_RETRY_PAUSE)
-                }
-                Err(Failure::NeverSent(why)) => {
-                    (format!("cannot reach {}: {why}", host.addr()), MIN_RETRY_PAUSE)
+                    format!("no answer from {}: {}", host.address, error.root_cause())
                 }
             };
             attempts += 1;
@@ -141,10 +152,27 @@ impl Api {
     }
 }
 
-fn explain(answer: &Answer) -> String {
-    match answer.error() {
-        Some(error) => format!("{} ({})", error.message, error.code),
-        None => format!("the answer was {}; is this a Roost host?", answer.status),
+/// Sends a request once, and reads its whole answer.
+async fn exchange(host: &Entrance, request: Request<Body>) -> anyhow::Result<Response<Bytes>> {
+    let answer = async {
+        let (head, body) = host.http.request(request).await?.into_parts();
+        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+    };
+    tokio::time::timeout(CALL_TIMEOUT, answer).await?
+}
+
+/// Whether Roost itself refused with 502 or 503.
+pub fn is_retryable<B>(answer: &Response<B>) -> bool {
+    answer.headers().contains_key("roost-error") && matches!(answer.status().as_u16(), 502 | 503)
+}
+
+fn explain(answer: &Response<Bytes>) -> String {
+    let error = &serde_json::from_slice::<Value>(answer.body()).unwrap_or_default()["error"];
+    match (error["message"].as_str(), error["code"].as_str()) {
+        (Some(message), Some(code)) if answer.headers().contains_key("roost-error") => {
+            format!("{message} ({code})")
+        }
+        _ => format!("the answer was {}; is this a Roost host?", answer.status()),
     }
 }
 
@@ -172,18 +200,4 @@ fn dev_token(urls: &[String]) -> anyhow::Result<Option<String>> {
     let plain = |url: &String| url.trim_end_matches('/').replace("//localhost:", "//127.0.0.1:");
     let serves_all = |dev: &DevFleet| urls.iter().all(|url| dev.urls.contains(&plain(url)));
     Ok(DevFleet::running()?.into_iter().find(serves_all).map(|dev| dev.token))
-}
-
-/// A client for each address that `url` stands for.
-fn resolve(url: &str, ca_cert: Option<&Path>) -> anyhow::Result<impl Iterator<Item = Client>> {
-    let uri: Uri = url.parse()?;
-    ensure!(matches!(uri.path(), "" | "/"), "it must have no path");
-    let host = uri.host().ok_or_else(|| anyhow!("it has no host"))?.trim_matches(['[', ']']);
-    let (tls, port) = match uri.scheme_str() {
-        None | Some("http") => (None, 80),
-        Some("https") => (Some(Tls::new(host, ca_cert)?), 443),
-        Some(_) => bail!("it must start with http:// or https://"),
-    };
-    let clients = (host, uri.port_u16().unwrap_or(port)).to_socket_addrs()?.map(Client::new);
-    Ok(clients.map(move |client| tls.clone().map_or(client.clone(), |tls| client.with_tls(tls))))
 }

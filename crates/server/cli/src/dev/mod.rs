@@ -1,20 +1,21 @@
 //! `roost dev`: a bucket and a few hosts on this computer, each its own process.
 
 mod discovery;
+mod fleet;
 mod home;
+mod process;
 
-use std::collections::HashSet;
-use std::io::{self, Write};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use roost_launcher::{Fleet, FleetSpec, Member};
+
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub use self::discovery::DevFleet;
+use self::fleet::{Fleet, say};
 use self::home::Home;
-use crate::tuning::{POLL_INTERVAL, SHUTDOWN_TIMEOUT};
 
 /// The flags of `roost dev`.
 #[derive(clap::Args)]
@@ -41,21 +42,18 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let mut stop = StopSignals::listen()?;
     let home = Home::claim(&args.dir)?;
     let given_token = std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty());
-    let spec = plan(&args, &home, given_token.clone())?;
-    let token = spec.token.clone();
-    let fleet = tokio::select! {
-        fleet = Fleet::start(spec) => fleet?,
+    // The token is also a key for E2B's tools, so it has the shape that they expect.
+    let token = given_token.clone().map_or_else(|| home.secret("token", "e2b_"), Ok)?;
+    let addresses = addresses(&args)?;
+    let mut fleet = tokio::select! {
+        fleet = Fleet::start(&home, &addresses, &token) => fleet?,
         () = stop.next() => return Ok(()),
     };
 
-    let urls: Vec<_> =
-        fleet.clients().iter().map(|host| format!("http://{}", host.addr())).collect();
+    let urls = fleet.hosts.iter().map(|host| host.url.clone()).collect();
     // A token that came from outside may guard more than this fleet, so it stays off the screen.
     let shown_token = if given_token.is_some() { "$ROOST_TOKEN" } else { &token };
-    let welcome = welcome(&fleet, &urls, shown_token);
-    let (endpoint, url) = fleet.bucket_location();
-    let keys = (fleet.spec().access_key_id.clone(), fleet.spec().secret_access_key.clone());
-    let bucket = roost_image::Destination { url, endpoint: Some(endpoint), keys: Some(keys) };
+    let (welcome, bucket) = (welcome(&home, &fleet, shown_token), fleet.destination.clone());
     let registration = DevFleet { dir: home.path.clone(), urls, token, bucket }.register();
     if let Err(error) = &registration {
         tracing::warn!("other commands will need ROOST_URL and ROOST_TOKEN: {error:#}");
@@ -63,47 +61,41 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     say(&welcome);
 
     let outcome = tokio::select! {
-        outcome = watch(&fleet) => outcome,
+        outcome = fleet.watch() => outcome,
         () = stop.next() => Ok(()),
     };
     drop(registration);
     say("Putting the machines to sleep. Ctrl-C again stops at once, and loses unsaved memory.");
     tokio::select! {
-        stopped = fleet.shut_down(SHUTDOWN_TIMEOUT) => {
+        stopped = fleet.shut_down() => {
             outcome.and(stopped.context("some machines may have lost unsaved state"))
         }
         () = stop.interrupt() => bail!("stopped before every machine was asleep"),
     }
 }
 
-fn plan(args: &Args, home: &Home, token: Option<String>) -> anyhow::Result<FleetSpec> {
-    let mut spec = FleetSpec::new(std::env::current_exe()?, args.hosts.into());
-    spec.dir = Some(home.path.clone());
-    // The token is also a key for E2B's tools, so it has the shape that they expect.
-    spec.token = token.map_or_else(|| home.secret("token", "e2b_"), Ok)?;
-    spec.cluster_key = home.secret("cluster-key", "")?;
-    spec.secret_access_key = home.secret("bucket-secret", "")?;
-    for (index, host) in (0..).zip(&mut spec.hosts) {
+/// Where the hosts are to listen.
+fn addresses(args: &Args) -> anyhow::Result<Vec<SocketAddr>> {
+    let address = |index| {
         let port = args.port.checked_add(index).context("--port plus --hosts is past 65535")?;
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         // The ports are tried now, or another fleet's host on one of them could pass for this
         // fleet's.
         TcpListener::bind(address)
             .with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
-        host.process.listen = Some(address);
-    }
-    Ok(spec)
+        Ok(address)
+    };
+    (0..args.hosts).map(address).collect()
 }
 
 /// The `curl` lines name the machine in a header, as `*.localhost` does not resolve everywhere. The
 /// idempotency key lets the first be run twice.
-fn welcome(fleet: &Fleet, urls: &[String], token: &str) -> String {
-    let mut text = format!("Roost is running. Its files are in {}\n\n", fleet.dir().display());
-    for (host, url) in urls.iter().enumerate() {
-        let pid = fleet.pid(host).unwrap_or_default();
-        text += &format!("  {}  {url}  pid {pid}\n", fleet.name(host));
+fn welcome(home: &Home, Fleet { hosts, .. }: &Fleet, token: &str) -> String {
+    let mut text = format!("Roost is running. Its files are in {}\n\n", home.path.display());
+    for host in hosts {
+        text += &format!("  {}  {}  pid {}\n", host.name, host.url, host.pid());
     }
-    let (first, last) = (&urls[0], &urls[urls.len() - 1]);
+    let (first, last) = (&hosts[0].url, &hosts[hosts.len() - 1].url);
     text + &format!(
         r#"
 Create a machine on one host, then wake it through any other:
@@ -113,33 +105,6 @@ Create a machine on one host, then wake it through any other:
 
 `roost ls` and the other commands find this fleet by themselves. Ctrl-C stops it."#
     )
-}
-
-/// Reports each process that ends. The fleet carries on without a host, since killing one is what
-/// people try first, but not without its bucket or all its hosts.
-async fn watch(fleet: &Fleet) -> anyhow::Result<()> {
-    let mut ended = HashSet::new();
-    while ended.len() < fleet.host_count() {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        if let Some(status) = fleet.exit_status(Member::Bucket) {
-            bail!("the bucket ended ({status}); see {}", fleet.log_path(Member::Bucket).display());
-        }
-        for host in 0..fleet.host_count() {
-            if let Some(status) = fleet.exit_status(host)
-                && ended.insert(host)
-            {
-                let (name, log) = (fleet.name(host), fleet.log_path(host));
-                say(&format!("{name} ended ({status}); its log is {}", log.display()));
-            }
-        }
-    }
-    bail!("every host has ended")
-}
-
-/// Prints a line. Unlike `println!`, this survives a closed terminal, after which the machines must
-/// still be saved.
-fn say(text: &str) {
-    let _ = writeln!(io::stdout(), "{text}");
 }
 
 /// Ctrl-C, `kill`, and the terminal closing.

@@ -10,27 +10,20 @@ use anyhow::{Context, bail, ensure};
 use base64::Engine;
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
-use http::{Method, Request, Response, StatusCode};
-use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, Limited};
+use http::{Method, Response, StatusCode};
+use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use hyper_rustls::{FixedServerNameResolver, HttpsConnector};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use roost_agent::protocol::{
     BASE64, Code, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE, envelope, parse,
 };
-use roost_client::Tls;
 use roost_types::{Name, Settings};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use super::api::Api;
-use crate::tuning::AGENT_RETRY_PAUSE;
-
-type Body = UnsyncBoxBody<Bytes, std::io::Error>;
+use super::api::{Api, is_retryable};
+use super::entrance::{Body, full};
+use crate::tuning::MIN_RETRY_PAUSE;
 
 /// A stream's messages, and the epoch that sends them.
 type Stream = (Envelopes<Incoming>, u64);
@@ -40,26 +33,11 @@ struct Agent<'a> {
     api: &'a Api,
     machine: Name,
     user: Option<String>,
-    plain: Client<HttpConnector, Body>,
-}
-
-fn connector() -> HttpConnector {
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
-    connector.enforce_http(false);
-    connector
-}
-
-fn secure(tls: &Tls) -> Client<HttpsConnector<HttpConnector>, Body> {
-    let name = std::sync::Arc::new(FixedServerNameResolver::new(tls.name.clone()));
-    let connector = HttpsConnector::new(connector(), tls.config.clone(), true, name);
-    Client::builder(TokioExecutor::new()).build(connector)
 }
 
 impl<'a> Agent<'a> {
     async fn find(api: &'a Api, machine: Name, user: Option<String>) -> anyhow::Result<Self> {
-        let plain = Client::builder(TokioExecutor::new()).build(connector());
-        let agent = Self { api, machine, user, plain };
+        let agent = Self { api, machine, user };
         let is_probe = agent.status().await?["image"] == Settings::PROBE_IMAGE;
         ensure!(!is_probe, "{} is a probe, which has no commands or files", agent.machine);
         Ok(agent)
@@ -81,10 +59,8 @@ impl<'a> Agent<'a> {
         let started = Instant::now();
         loop {
             let (entrance, token) = self.api.entrance()?;
-            let (host, scheme) = (entrance.addr(), entrance.tls().map_or("http", |_| "https"));
-            let mut request = Request::builder()
-                .method(&method)
-                .uri(format!("{scheme}://{host}{path}"))
+            let mut request = entrance
+                .request(&method, path)
                 .header("e2b-sandbox-id", self.machine.as_str())
                 .header("x-access-token", token)
                 .header(CONTENT_TYPE, content_type);
@@ -93,19 +69,16 @@ impl<'a> Agent<'a> {
                 request = request.header(AUTHORIZATION, format!("Basic {login}"));
             }
             let may_retry = started.elapsed() < self.api.retry_timeout();
-            let request = request.body(body()?)?;
-            let sent = match entrance.tls() {
-                None => self.plain.request(request),
-                Some(tls) => secure(tls).request(request),
-            };
-            match sent.await {
+            match entrance.http.request(request.body(body()?)?).await {
                 Ok(answer) if answer.status().is_success() => return Ok(answer),
                 Ok(answer) if may_retry && had_no_effect(&answer) => {}
                 Ok(answer) => return Err(self.complaint(answer).await?),
                 Err(error) if may_retry && error.is_connect() => drop(self.status().await?),
-                Err(error) => return Err(error).with_context(|| format!("no answer from {host}")),
+                Err(error) => {
+                    return Err(error).context(format!("no answer from {}", entrance.address));
+                }
             }
-            tokio::time::sleep(AGENT_RETRY_PAUSE).await;
+            tokio::time::sleep(MIN_RETRY_PAUSE).await;
         }
     }
 
@@ -127,14 +100,16 @@ impl<'a> Agent<'a> {
         message: &impl Serialize,
     ) -> anyhow::Result<T> {
         let json = Bytes::from(serde_json::to_vec(message)?);
-        let answer = self.send(Method::POST, path, "application/json", || Ok(full(&json))).await?;
+        let answer =
+            self.send(Method::POST, path, "application/json", || Ok(full(json.clone()))).await?;
         Ok(parse(&whole(answer).await?).map_err(harmless)?)
     }
 
     /// Makes a call that is answered with a stream.
     async fn stream(&self, path: &str, message: &impl Serialize) -> anyhow::Result<Stream> {
         let message = envelope(message);
-        let answer = self.send(Method::POST, path, STREAM_TYPE, || Ok(full(&message))).await?;
+        let answer =
+            self.send(Method::POST, path, STREAM_TYPE, || Ok(full(message.clone()))).await?;
         let epoch =
             answer.headers().get("roost-epoch").and_then(|it| it.to_str().ok()?.parse().ok());
         Ok((Envelopes::new(answer.into_body()), epoch.context("is this a Roost host?")?))
@@ -142,12 +117,7 @@ impl<'a> Agent<'a> {
 }
 
 fn had_no_effect(answer: &Response<Incoming>) -> bool {
-    answer.status() == StatusCode::SERVICE_UNAVAILABLE
-        && answer.headers().contains_key("roost-error")
-}
-
-fn full(bytes: &Bytes) -> Body {
-    Full::new(bytes.clone()).map_err(|never| match never {}).boxed_unsync()
+    is_retryable(answer) && answer.status() == StatusCode::SERVICE_UNAVAILABLE
 }
 
 async fn whole(answer: Response<Incoming>) -> anyhow::Result<Bytes> {

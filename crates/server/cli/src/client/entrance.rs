@@ -1,0 +1,82 @@
+//! HTTP and HTTPS to one address of a fleet.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use http::{Method, Request, Uri, request};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full};
+use hyper_rustls::{ConfigBuilderExt, FixedServerNameResolver, HttpsConnector};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+
+/// A request's body, which may be a stream.
+pub type Body = UnsyncBoxBody<Bytes, std::io::Error>;
+
+/// A body that is in memory.
+pub fn full(bytes: impl Into<Bytes>) -> Body {
+    Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync()
+}
+
+/// One address at which a fleet is reached, and the connections that are kept to it.
+pub struct Entrance {
+    pub address: SocketAddr,
+    scheme: &'static str,
+    /// It repeats no request that has begun to leave. After an error that `is_connect`, none has.
+    pub http: Client<HttpsConnector<HttpConnector>, Body>,
+}
+
+impl Entrance {
+    /// An entrance for each address that `url` stands for. With HTTPS, the certificate must be good
+    /// for the URL's name, and come from an authority in `ca_cert` or else in the system's list.
+    pub fn resolve(url: &str, ca_cert: Option<&Path>) -> anyhow::Result<Vec<Self>> {
+        let uri: Uri = url.parse()?;
+        ensure!(matches!(uri.path(), "" | "/"), "it must have no path");
+        let host = uri.host().context("it has no host")?.trim_matches(['[', ']']);
+        let (scheme, port) = match uri.scheme_str() {
+            None | Some("http") => ("http", 80),
+            Some("https") => ("https", 443),
+            Some(_) => bail!("it must start with http:// or https://"),
+        };
+        #[allow(deprecated, reason = "it lacks only post-quantum key exchange")]
+        let provider = rustls::crypto::ring::default_provider();
+        let tls = ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()?;
+        let tls = match (scheme, ca_cert) {
+            ("http", _) => tls.with_root_certificates(RootCertStore::empty()),
+            (_, None) => tls.with_native_roots().context("this system trusts no authority")?,
+            (_, Some(file)) => tls.with_root_certificates(
+                authorities(file).with_context(|| format!("cannot trust {}", file.display()))?,
+            ),
+        };
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        tcp.enforce_http(false);
+        let name = Arc::new(FixedServerNameResolver::new(host.to_owned().try_into()?));
+        let connector = HttpsConnector::new(tcp, tls.with_no_client_auth(), false, name);
+        let http = Client::builder(TokioExecutor::new()).build(connector);
+        let addresses = (host, uri.port_u16().unwrap_or(port)).to_socket_addrs()?;
+        Ok(addresses.map(|address| Self { address, scheme, http: http.clone() }).collect())
+    }
+
+    /// Begins a request to this address.
+    pub fn request(&self, method: &Method, path: &str) -> request::Builder {
+        Request::builder().method(method).uri(format!("{}://{}{path}", self.scheme, self.address))
+    }
+}
+
+fn authorities(file: &Path) -> anyhow::Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(file)? {
+        roots.add(certificate?)?;
+    }
+    ensure!(!roots.is_empty(), "it holds no PEM certificate");
+    Ok(roots)
+}
