@@ -453,3 +453,35 @@ Others found nothing: calls that race with stalled clients, 1.2 GiB unsaved at a
 whose hosts were all wiped just after deletes, reuses of names and a revocation. With the bucket capped at 200 calls a second, 600 machines asked for at once after a restart took up to 21 s, and were refused as retryable meanwhile.
 
 No run lost an acknowledged write, gave wrong bytes, or was answered by a stale owner.
+
+## After the fixes of the known bugs
+
+These runs were made between `ebe6d54` and `18303d2`, on a computer of 32 cores that was shared with
+many builds.
+
+| commit | trial and seed | load average | verdict |
+| --- | --- | --- | --- |
+| 00db042 | `late-writes`, 38216757 | 100 to 330 | **failover**: after the whole fleet was killed, 17 machines answered about 1.3 s late |
+| 18303d2 | the same | 103 | every promise held |
+| 18303d2 | eight trials with fresh seeds | 60 to 100 | none: the computer's disk filled, and their histories could not be written |
+
+In the first, hosts took 1.7 to 3 s from their start to their lease. The test of the store that they
+now make at start-up took seven round trips, and `fb93605` cut it to three. The second run is the only
+one since, and its computer was less crowded, so it does not prove that this was the whole cause.
+
+A throwaway client was also written separately, from the interface and without sight of the code. It
+tried each of the bugs, and ran a load through kills, freezes, drains, wiped caches, cuts, stopped
+guests and outages of the bucket. It found eight faults, which are in [bugs.md](../bugs.md).
+
+| commit | seeds | verdict |
+| --- | --- | --- |
+| de6f2fc | 271409, 700501 | failed, probably because the client did not record some of its own disk writes |
+| 89757b3 | 391401 | failed, first in the client's own proxy, and then because a SIGTERM cost a busy guest its memory |
+| 89757b3 | 956091 | failed |
+| a2c0bf0 | 670248 | failed |
+| a2c0bf0 | 943922, 198520 | held |
+| a98fe35 | 955033, 378451 | held |
+
+The client was changed four times between these runs. A review found two of its excuses too wide, one
+of them for slow requests whose answers were lost. The client was not kept, so the failed seeds were never run again with those excuses narrowed.
+The passes therefore count for less than a trial's.

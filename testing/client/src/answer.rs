@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub enum Wake {
     /// The guest was there.
     None,
+    /// A paused guest was thawed.
+    Hot,
     /// A new guest resumed from its host's cache alone.
     Warm,
     /// A new guest resumed with chunks from elsewhere.
@@ -64,6 +66,7 @@ impl Answer {
     pub fn wake(&self) -> Option<Wake> {
         match self.header("roost-wake")? {
             "none" => Some(Wake::None),
+            "hot" => Some(Wake::Hot),
             "warm" => Some(Wake::Warm),
             "cold" => Some(Wake::Cold),
             "boot" => Some(Wake::Boot),

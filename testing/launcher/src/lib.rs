@@ -145,7 +145,17 @@ impl Fleet {
         }
     }
 
-    /// What it was started from, secrets included.
+    /// A `roost` command that works on the fleet's bucket, such as `fsck`.
+    pub fn on_bucket(&self, words: &[&str]) -> tokio::process::Command {
+        let ((endpoint, url), spec) = (self.bucket_location(), self.spec());
+        let mut command = tokio::process::Command::new(&spec.binary);
+        command.args(words).args(["--bucket", &url, "--bucket-endpoint", &endpoint]);
+        command.env("AWS_ACCESS_KEY_ID", &spec.access_key_id);
+        command.env("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key);
+        command
+    }
+
+    /// What it was started with.
     pub fn spec(&self) -> &FleetSpec {
         &self.spec
     }

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::generator::open_loop::Workload;
+use crate::generator::open_loop::{GuestKind, Workload};
 
 const OWN: &str = "A fleet that it starts";
 const GIVEN: &str = "A fleet that is running";
@@ -25,8 +25,8 @@ pub struct Args {
     #[arg(long, env = "ROOST_JSON")]
     pub(super) json: bool,
 
-    /// Hosts to start; with --addresses, the size of that fleet [default: 8, or the number of
-    /// addresses]
+    /// Hosts to start; with --addresses, the size of that fleet [default: 8 for probes, 1 for
+    /// Linux, or the number of addresses]
     #[arg(long, env = "ROOST_HOSTS", help_heading = OWN, value_parser = clap::value_parser!(u16).range(1..))]
     pub(super) hosts: Option<u16>,
     #[command(flatten)]
@@ -73,16 +73,26 @@ pub struct Args {
     #[arg(long, env = "ROOST_KILLED", help_heading = GIVEN, value_delimiter = ',')]
     pub(super) killed: Vec<String>,
 
+    /// What runs in the machines
+    #[arg(long, env = "ROOST_GUEST", default_value = "probe", help_heading = LOAD)]
+    pub(super) guest: GuestKind,
+    /// Send no requests but wakes, and this many a second
+    #[arg(long, env = "ROOST_ONLY_WAKES_PER_S", help_heading = LOAD, value_parser = factor)]
+    only_wakes_per_s: Option<f64>,
+    /// The share of a Linux server's accesses that go to the hot tenth of its heap
+    #[arg(long, env = "ROOST_HOT_SHARE", default_value_t = 0.875, help_heading = LOAD)]
+    hot_share: f64,
     /// Multiply the rates, and divide the idle timeout, by this
     #[arg(long, env = "ROOST_LOAD", default_value_t = 1.0, help_heading = LOAD, value_parser = factor)]
     pub(super) load: f64,
     /// Machines in all; each adds a sixth of a request a second [default: 450 a host]
     #[arg(long, env = "ROOST_MACHINES", help_heading = LOAD)]
     pub(super) machines: Option<usize>,
-    /// Each machine's memory
-    #[arg(long, env = "ROOST_MEMORY_MIB", default_value_t = 64, help_heading = LOAD)]
-    memory_mib: u64,
-    /// How much of it holds data [default: the working set and the pages around it]
+    /// Each machine's memory [default: 64 for a probe, 1024 for Linux]
+    #[arg(long, env = "ROOST_MEMORY_MIB", help_heading = LOAD)]
+    memory_mib: Option<u64>,
+    /// How much of it holds data [default: a probe's working set and the pages around it; a heap of
+    /// 100 for Linux]
     #[arg(long, env = "ROOST_FILL_MIB", help_heading = LOAD)]
     fill_mib: Option<u64>,
     /// The pages that a waking request reads
@@ -98,15 +108,16 @@ pub struct Args {
     /// says less
     #[arg(long, env = "ROOST_MOVE_RANDOMLY", help_heading = LOAD)]
     move_randomly: bool,
-    /// The share of machines with a volume
-    #[arg(long, env = "ROOST_VOLUME_SHARE", default_value_t = 0.1, help_heading = LOAD)]
-    volume_share: f64,
-    /// Make machines as forks of this many parents [default: 8 if the disk is too small, else 0]
+    /// The share of machines with a volume [default: 0.1 for probes]
+    #[arg(long, env = "ROOST_VOLUME_SHARE", help_heading = LOAD)]
+    volume_share: Option<f64>,
+    /// Make machines as forks of this many parents [default: 16 for Linux; for probes 8 if the disk
+    /// is too small, else 0]
     #[arg(long, env = "ROOST_PARENTS", help_heading = LOAD)]
     pub(super) parents: Option<usize>,
-    /// First wake and suspend every machine this many times
-    #[arg(long, env = "ROOST_AGE_WAKES", default_value_t = 0, help_heading = LOAD)]
-    age_wakes: u64,
+    /// First wake and suspend every machine this many times [default: 5 for Linux, 0 for probes]
+    #[arg(long, env = "ROOST_AGE_WAKES", help_heading = LOAD)]
+    age_wakes: Option<u64>,
     /// Retry a request for this long; 0 for no retries, as when measuring overload
     #[arg(long, env = "ROOST_TIMEOUT_S", default_value = "30", help_heading = LOAD, value_parser = seconds)]
     timeout_s: Duration,
@@ -149,8 +160,9 @@ pub struct Args {
     #[arg(long, env = "ROOST_START_AT", help_heading = SHARDS, value_parser = seconds)]
     pub(super) start_at: Option<Duration>,
     /// The most machines that this generator creates at once. It fills an eighth as many
-    #[arg(long, env = "ROOST_AT_ONCE", default_value_t = 1024, help_heading = SHARDS)]
-    at_once: usize,
+    /// [default: 1024 for probes, four for each core for Linux]
+    #[arg(long, env = "ROOST_AT_ONCE", help_heading = SHARDS)]
+    at_once: Option<usize>,
     /// Write each second's waits to this file as the run goes, and no report. SIGUSR1 ends the load
     /// early
     #[arg(long, env = "ROOST_TIMELINE", help_heading = SHARDS, requires = "addresses", conflicts_with_all = ["save", "merge", "json", "killed"])]
@@ -197,7 +209,10 @@ pub(super) enum Death {
 
 impl Args {
     pub(super) fn host_count(&self) -> usize {
-        let default = if self.addresses.is_empty() { 8 } else { self.addresses.len() };
+        let default = match self.addresses.len() {
+            0 if self.guest == GuestKind::Probe => 8,
+            given => given.max(1),
+        };
         self.hosts.map_or(default, usize::from)
     }
 
@@ -206,26 +221,36 @@ impl Args {
         let machines =
             self.machines.unwrap_or(Workload::reference(self.host_count(), 1.0).machines);
         let reference =
-            Workload::for_machines(self.shard.unwrap_or(Shard::ALONE).part(machines), self.load);
+            Workload::for_machines(self.shard.unwrap_or(Shard::ALONE).part(machines), self.load)
+                .with_guest(self.guest);
+        let memory_mib = self.memory_mib.unwrap_or(reference.memory_mib);
         let prefix = self.name_prefix.as_ref().unwrap_or(&reference.name_prefix);
         Workload {
             name_prefix: self
                 .shard
                 .map_or(prefix.clone(), |shard| format!("{prefix}-{}", shard.index)),
-            memory_mib: self.memory_mib,
-            fill_mib: self.fill_mib.unwrap_or(if self.move_randomly { self.memory_mib } else { 0 }),
+            roost: self.binary.path().unwrap_or_default(),
+            requests_per_s: self.only_wakes_per_s.unwrap_or(reference.requests_per_s),
+            wake_share: self.only_wakes_per_s.map_or(reference.wake_share, |_| 1.0),
+            hot_share: self.hot_share,
+            memory_mib,
+            fill_mib: self.fill_mib.unwrap_or(if self.move_randomly {
+                memory_mib
+            } else {
+                reference.fill_mib
+            }),
             working_set_pages: self.working_set_pages,
             run_pages: self.run_pages,
             moving_share: self.moving_share,
             move_randomly: self.move_randomly,
-            volume_share: self.volume_share,
-            parents: self.parents.unwrap_or(0),
-            age_wakes: self.age_wakes,
+            volume_share: self.volume_share.unwrap_or(reference.volume_share),
+            parents: self.parents.unwrap_or(reference.parents),
+            age_wakes: self.age_wakes.unwrap_or(reference.age_wakes),
             timeout: self.timeout_s,
             retry_pause: self.retry_pause_s,
             spin: Duration::from_micros(self.spin_us.into()),
             threads: self.generator_threads.unwrap_or(reference.threads),
-            at_once: self.at_once,
+            at_once: self.at_once.unwrap_or(reference.at_once),
             ..reference
         }
     }

@@ -26,7 +26,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, sleep_until};
 
-use crate::generator::open_loop::{CancellationToken, Load, Progress, Schedule, Workload};
+use crate::generator::open_loop::{
+    CancellationToken, GuestKind, Load, Progress, Schedule, Workload,
+};
 pub use args::Args;
 use args::Shard;
 use costs::Reading;
@@ -129,7 +131,7 @@ fn workload(args: &Args) -> anyhow::Result<Workload> {
     }
     ensure!(args.kill.unwrap_or(0) < args.host_count(), "--kill must leave a host alive");
     ensure!(!args.seconds.is_zero(), "--seconds must be more than 0");
-    if args.parents.is_none() && args.addresses.is_empty() {
+    if args.parents.is_none() && load.parents == 0 && args.addresses.is_empty() {
         let scratch = args.scratch.clone().unwrap_or_else(env::temp_dir);
         let disk = rustix::fs::statvfs(&scratch)
             .with_context(|| format!("cannot use {}", scratch.display()))?;
@@ -160,6 +162,10 @@ async fn measure(
         }
         _ => Default::default(),
     };
+    if load.guest != GuestKind::Probe {
+        progress.begin("image", 0);
+        target.build_image(load.memory_mib).await?;
+    }
     let generator = Load::prepare(load.clone(), target.balancer.clone(), progress.clone()).await?;
     progress.begin("settling", 0);
     await_start(args, target, &generator).await?;
@@ -185,7 +191,14 @@ async fn measure(
         Ok(()) => generator.final_reads().await,
         trouble => trouble,
     };
+    let mut idle_guests_mib = Vec::new();
+    if load.guest != GuestKind::Probe {
+        sleep(load.idle_timeout + 2 * load.sleep_margin).await;
+        let (hosts, processes) = (target.pids().0, usage::Processes::list());
+        idle_guests_mib.extend(hosts.into_iter().flatten().flat_map(|it| processes.qemus_mib(it)));
+    }
     let record = Record {
+        idle_guests_mib,
         loads: vec![load],
         load_factor: args.load,
         hosts: args.host_count(),

@@ -62,6 +62,8 @@ pub(super) struct Report {
     pub refusals: BTreeMap<String, Spread>,
     pub yardsticks: Yardsticks,
     pub costs: Option<Spending>,
+    /// How many QEMUs were left once every machine had gone idle, and their memory in all.
+    pub idle_guests: (usize, f64),
 }
 
 #[derive(Serialize)]
@@ -97,10 +99,11 @@ pub(super) struct Answers {
 /// Without killed hosts' machines, and, but for its own row, without the herd.
 #[derive(Serialize)]
 pub(super) struct Waits {
+    pub hot: Option<Spread>,
     pub warm: Option<Spread>,
     pub cold: Option<Spread>,
     pub boot: Option<Spread>,
-    /// Those three, and the wakes that were never served.
+    /// Those four, and the wakes that were never served.
     pub together: Option<Spread>,
     pub herd: Option<Spread>,
     /// Requests that found the guest there and wrote no volume; then the same by their way in.
@@ -150,7 +153,8 @@ pub(super) struct Spending {
     /// With compaction; without leases and volume commits.
     pub writes_per_sleep: Option<f64>,
     pub kib_written_per_sleep: Option<f64>,
-    /// Against the pages that the load wrote, which leaves out the guest's own.
+    /// Against the pages that the load wrote, which leaves out a probe's own. What a Linux guest
+    /// changes is known only to its host.
     pub written_over_changed: Option<f64>,
     pub lease_writes_per_host_s: Option<f64>,
     pub volume_commits_per_s: Option<f64>,
@@ -236,6 +240,7 @@ impl Report {
                 .collect(),
             refusals: spreads(&measurements.refusals),
             yardsticks: Yardsticks::new(record),
+            idle_guests: (record.idle_guests_mib.len(), record.idle_guests_mib.iter().sum()),
             costs: record
                 .costs
                 .as_ref()
@@ -310,6 +315,7 @@ impl Waits {
             })
         };
         Self {
+            hot: of_kind(Wake::Hot),
             warm: of_kind(Wake::Warm),
             cold: of_kind(Wake::Cold),
             boot: of_kind(Wake::Boot),
@@ -365,6 +371,10 @@ impl Spending {
         // In a steady load there is one sleep to each wake, should the hosts not count them.
         let sleeps = counter("roost_sleeps_total", &[]).filter(|sleeps| *sleeps > 0.0);
         let per_sleep = |amount: f64| sleeps.map_or(per_wake(amount), |sleeps| amount / sleeps);
+        let changed_bytes_per_s = match counter("roost_chunks_changed_bytes_total", &[]) {
+            Some(bytes) if changed_bytes_per_s == 0.0 => per_s(bytes),
+            _ => changed_bytes_per_s,
+        };
         let stats = costs.bucket_stats;
         Self {
             host_cpu_ms_per_wake: costs.hosts_and_guests_cpu_s.map(|cpu_s| per_wake(cpu_s.0) * 1e3),

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::report::{Report, Spending, Spread};
+use crate::generator::open_loop::GuestKind;
 
 /// More than the kernel spends on the fleet's files and packets.
 const NOISY_CORES: f64 = 2.0;
@@ -56,10 +57,17 @@ impl Report {
                 "  {memory} MiB machines holding {data:.1} MiB, idle timeout {idle} ms, created at {:.0} a second",
                 self.created_per_s
             )?;
-            writeln!(
-                f,
-                "  working sets of {pages} pages, {moving:.0}% moving to {to} pages at each wake"
-            )?;
+            match load.guest {
+                GuestKind::Probe => writeln!(
+                    f,
+                    "  working sets of {pages} pages, {moving:.0}% moving to {to} pages at each wake"
+                )?,
+                guest => writeln!(
+                    f,
+                    "  {guest:?} servers, each woken {} times first; {} idle guests kept {:.0} MiB",
+                    load.age_wakes, self.idle_guests.0, self.idle_guests.1
+                )?,
+            }
             if load.parents > 0 {
                 writeln!(
                     f,
@@ -81,6 +89,7 @@ impl Report {
     fn waits(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let waits = &self.waits;
         let rows = [
+            ("hot wake", waits.hot),
             ("warm wake", waits.warm),
             ("cold wake", waits.cold),
             ("boot", waits.boot),
@@ -120,6 +129,7 @@ impl Report {
         }
         let median = |spread: Option<Spread>| spread.map(|spread| spread.p50_ms);
         let ratios = [
+            ("wakes together", self.waits.together, median(self.waits.none), "no wake's median"),
             ("warm wake", self.waits.warm, sticks.floor_ms, "the floor"),
             ("cold wake", self.waits.cold, median(sticks.bucket_read), "a bucket read"),
             (

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use object_store::aws::AwsCredential;
 use roost_client::Client;
@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use super::Args;
 use super::args::Death;
 use super::bucket::Bucket;
+use crate::generator::open_loop::IMAGE;
 use crate::generator::{Balancer, HostState};
 
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -67,6 +68,16 @@ impl Target {
 
     pub fn fleet(&self) -> Option<&Fleet> {
         self.own.as_ref().map(|(fleet, _)| fleet)
+    }
+
+    /// Builds the image of the Linux servers. A fleet that was given must have it already.
+    pub async fn build_image(&self, memory_mib: u64) -> anyhow::Result<()> {
+        let Some(fleet) = self.fleet() else { return Ok(()) };
+        let memory = format!("--memory-mib={memory_mib}");
+        let mut build = fleet.on_bucket(&["image", "build", IMAGE, "--packages=nodejs", &memory]);
+        let output = build.kill_on_drop(true).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
     }
 
     /// The processes of the hosts and of the bucket, where they are ours and alive.

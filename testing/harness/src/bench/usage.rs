@@ -39,16 +39,23 @@ impl Processes {
     /// `None` if the process is gone.
     pub fn usage(&self, pid: u32) -> Option<Usage> {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        let mib = |field: &str| {
-            let kib = status.lines().find_map(|line| line.strip_prefix(field))?;
-            Some(kib.trim_end_matches("kB").trim().parse::<f64>().ok()? / 1024.0)
-        };
         Some(Usage {
             own_cpu_s: cpu_s(pid)?,
             descendants_cpu_s: self.descendants_cpu_s(pid),
-            resident_mib: mib("VmRSS:")?,
-            peak_resident_mib: mib("VmHWM:")?,
+            resident_mib: mib(&status, "VmRSS:")?,
+            peak_resident_mib: mib(&status, "VmHWM:")?,
         })
+    }
+
+    /// The memory of each QEMU that descends from `pid`, resident or swapped. A page that several
+    /// share is divided among them.
+    pub fn qemus_mib(&self, pid: u32) -> Vec<f64> {
+        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+        if read("comm").starts_with("qemu") {
+            let totals = read("smaps_rollup");
+            return vec![["Pss:", "SwapPss:"].iter().filter_map(|it| mib(&totals, it)).sum()];
+        }
+        self.children.get(&pid).into_iter().flatten().flat_map(|it| self.qemus_mib(*it)).collect()
     }
 
     fn descendants_cpu_s(&self, pid: u32) -> f64 {
@@ -58,6 +65,12 @@ impl Processes {
             .sum();
         living + stat(pid).map_or(0.0, |(_, reaped_cpu_s)| reaped_cpu_s)
     }
+}
+
+/// A field of a table in `/proc` that is given in kB.
+fn mib(table: &str, field: &str) -> Option<f64> {
+    let kib = table.lines().find_map(|line| line.strip_prefix(field))?;
+    Some(kib.trim_end_matches("kB").trim().parse::<f64>().ok()? / 1024.0)
 }
 
 /// The CPU time that the whole computer has spent other than idle, time stolen by a hypervisor

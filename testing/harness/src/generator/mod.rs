@@ -7,6 +7,7 @@
 
 mod balancer;
 pub mod closed_loop;
+mod linux;
 pub mod open_loop;
 
 pub use balancer::{Balancer, HostState};

@@ -151,16 +151,6 @@ impl Rig {
         }
     }
 
-    /// A `roost` command that works on the fleet's bucket.
-    pub fn on_bucket(&self, words: &[&str]) -> tokio::process::Command {
-        let ((endpoint, url), spec) = (self.fleet.bucket_location(), self.fleet.spec());
-        let mut command = tokio::process::Command::new(&spec.binary);
-        command.args(words).args(["--bucket", &url, "--bucket-endpoint", &endpoint]);
-        command.env("AWS_ACCESS_KEY_ID", &spec.access_key_id);
-        command.env("AWS_SECRET_ACCESS_KEY", &spec.secret_access_key);
-        command
-    }
-
     /// Stops the hosts, so that the bucket holds still, and has `roost fsck` walk it.
     pub async fn finish(&self) -> anyhow::Result<()> {
         for host in self.hosts() {
@@ -171,7 +161,8 @@ impl Rig {
         // The delays would only make the walk slow.
         self.fleet.set_args(Member::Bucket, [""; 0]);
         self.fleet.restart(Member::Bucket).await?;
-        let output = self.on_bucket(&["fsck"]).output().await.context("running roost fsck")?;
+        let output =
+            self.fleet.on_bucket(&["fsck"]).output().await.context("running roost fsck")?;
         let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         self.recorder.measure(
             Promise::BucketSound,

@@ -86,7 +86,7 @@ fn flaw(op: &Op<'_>, answer: &Answer) -> Option<&'static str> {
     }
     if answer.host.is_none() || answer.epoch.is_none() || answer.timing.is_none() {
         Some("Roost-Host, Roost-Epoch or Server-Timing is missing")
-    } else if !matches!(answer.wake.as_deref(), Some("none" | "warm" | "cold" | "boot")) {
+    } else if !matches!(answer.wake.as_deref(), Some("none" | "hot" | "warm" | "cold" | "boot")) {
         Some("Roost-Wake is missing or unknown")
     } else if op.is_done() && matches!(op.call, Call::Look | Call::Work(_)) && op.reply.is_none() {
         Some("the guest's answer cannot be read")

@@ -10,10 +10,11 @@ use roost_client::{NewMachine, Request};
 use super::working_set::WorkingSet;
 use super::workload::Workload;
 use crate::checker::OnlineChecker;
+use crate::generator::linux::Service;
 
 const FILL_PAGES_PER_REQUEST: u64 = 16_384;
 /// The most that one request writes to make unsure pages sure, or to refill a booted machine.
-const MAX_REPAIR_PAGES: u64 = 512;
+pub(super) const MAX_REPAIR_PAGES: u64 = 512;
 
 /// One request, before it is sent.
 pub(super) struct Plan {
@@ -28,6 +29,10 @@ pub(super) struct Plan {
 pub(super) trait Guest: Send {
     /// The image and the size of a machine for this guest.
     fn settings(&self, load: &Workload) -> NewMachine;
+    /// The program to install in a new machine, if it needs one.
+    fn service(&self, _: &Workload) -> Option<Service> {
+        None
+    }
     /// The requests that give a new machine its data.
     fn fill(&self, load: &Workload) -> Vec<Plan>;
     /// The next request of the load. `checker` says what a fault has left to repair.

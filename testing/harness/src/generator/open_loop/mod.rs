@@ -1,9 +1,10 @@
-//! The reference load: an open loop of requests to `probe` machines, with every answer checked.
+//! The reference load: an open loop of requests to probes or Linux servers, with every answer checked.
 
 mod guest;
 mod machine;
 mod measurements;
 mod picker;
+mod server;
 mod setup;
 mod timeline;
 mod timer;
@@ -31,11 +32,12 @@ use machine::Machine;
 pub use measurements::Served;
 pub use measurements::{Intent, Measurements, Sample};
 use picker::Picker;
+pub use server::IMAGE;
 pub use setup::Creation;
 use setup::Setup;
 pub use timeline::Timeline;
 use worker::Worker;
-pub use workload::Workload;
+pub use workload::{GuestKind, Workload};
 
 /// When a run sends.
 #[derive(Clone, Copy, Debug)]

@@ -14,6 +14,7 @@ use serde_json::json;
 use super::Progress;
 use super::guest::{Guest, Plan, Probe};
 use super::machine::{Machine, State};
+use super::server::Server;
 use super::working_set::WorkingSet;
 use super::workload::Workload;
 use crate::checker::OnlineChecker;
@@ -61,7 +62,7 @@ impl Setup {
         let load = &self.load;
         let parents = self.each("parents", FILLS, 0..load.parents, |setup, number| async move {
             let name = format!("{}-parent-{number}", setup.load.name_prefix);
-            let parent = setup.create(name, false, setup.load.fill_mib > 0).await?;
+            let parent = setup.create(name, number, false, setup.load.fill_mib > 0).await?;
             setup.fill(&parent).await?;
             Ok(parent)
         });
@@ -84,6 +85,7 @@ impl Setup {
                         setup
                             .create(
                                 name,
+                                number,
                                 load.has_volume(number),
                                 load.fill_mib > 0 && load.parents == 0,
                             )
@@ -141,13 +143,24 @@ impl Setup {
         removals.await.map(drop)
     }
 
-    async fn create(&self, name: String, has_volume: bool, in_fill: bool) -> Result<Arc<Machine>> {
+    async fn create(
+        &self,
+        name: String,
+        number: usize,
+        has_volume: bool,
+        in_fill: bool,
+    ) -> Result<Arc<Machine>> {
         if has_volume {
             let volume = json!({ "name": name, "size_mib": 64 });
             self.call(&Request::api(Method::POST, "/v1/volumes").json(&volume), Some(409)).await?;
         }
-        let working_set = WorkingSet::new(&self.load, in_fill, has_volume, &mut rand::rng());
-        let guest = Box::new(Probe::new(working_set));
+        let guest: Box<dyn Guest> = match Server::new(self.load.guest, number) {
+            Some(server) => Box::new(server),
+            None => {
+                let rng = &mut rand::rng();
+                Box::new(Probe::new(WorkingSet::new(&self.load, in_fill, has_volume, rng)))
+            }
+        };
         let machine = NewMachine {
             name: Some(name.clone()),
             idle_timeout_ms: Some(self.load.idle_timeout.as_millis() as u64),
@@ -184,6 +197,10 @@ impl Setup {
     }
 
     async fn fill(&self, machine: &Machine) -> Result<()> {
+        let service = machine.state.lock().guest.service(&self.load);
+        if let Some(service) = service {
+            service.install(&self.load.roost, self.balancer.any_but(None), &machine.name).await?;
+        }
         let plans = machine.state.lock().guest.fill(&self.load);
         for plan in plans {
             self.send(machine, plan).await?;

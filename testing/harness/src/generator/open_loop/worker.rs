@@ -231,6 +231,7 @@ fn note(
         Wake::None if intent == Intent::VolumeWrite => "volume",
         Wake::None if machine.has_volume => "none+volume",
         Wake::None => "none",
+        Wake::Hot => "hot",
         Wake::Warm => "warm",
         Wake::Cold => "cold",
         Wake::Boot => "boot",

@@ -1,5 +1,6 @@
 //! The shape of a load.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use roost_client::probe::{FIRST_FREE_PAGE, PAGE_BYTES};
@@ -14,11 +15,31 @@ const REQUESTS_PER_HOST_S: f64 = 75.0;
 /// Leaves a tenth of the machines awake; the picker's tests hold it to that.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(2800);
 
+/// What runs in the load's machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum GuestKind {
+    /// The test guest
+    Probe,
+    /// Linux, with a Python server in half of the machines and a Node server in the others
+    Linux,
+    /// Linux, with the Python server
+    Python,
+    /// Linux, with the Node server
+    Node,
+    /// Linux, with a Perl server. It is for checking, and nothing may be tuned on it
+    Perl,
+}
+
 /// What machines there are and what is asked of them. Start from [`Workload::reference`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     /// Machines are called `<prefix>-<number>`.
     pub name_prefix: String,
+    /// What runs in them.
+    pub guest: GuestKind,
+    /// The `roost` command, which installs the servers in Linux machines.
+    pub roost: PathBuf,
     /// How many machines the requests go to.
     pub machines: usize,
     /// Arrivals are a Poisson process of this rate.
@@ -31,8 +52,10 @@ pub struct Workload {
     pub sleep_margin: Duration,
     /// Each machine's memory.
     pub memory_mib: u64,
-    /// How much of it holds data. With 0, only the working set and the pages around it do.
+    /// How much of it holds data. With 0, only a probe's working set and the pages around it do.
     pub fill_mib: u64,
+    /// The share of a server's reads and writes that go to the hot tenth of its heap.
+    pub hot_share: f64,
     /// The pages that a waking request reads.
     pub working_set_pages: u64,
     /// The length of each of the working set's runs.
@@ -73,6 +96,8 @@ impl Workload {
             machines as f64 / MACHINES_PER_HOST as f64 * REQUESTS_PER_HOST_S * load;
         Self {
             name_prefix: format!("load-{:06x}", rand::random_range(0..1 << 24)),
+            guest: GuestKind::Probe,
+            roost: "roost".into(),
             machines,
             requests_per_s,
             wake_share: 0.1,
@@ -80,6 +105,7 @@ impl Workload {
             sleep_margin: Duration::from_millis(700),
             memory_mib: 64,
             fill_mib: 0,
+            hot_share: 7.0 / 8.0,
             working_set_pages: 256,
             run_pages: 8,
             moving_share: 0.05,
@@ -96,6 +122,25 @@ impl Workload {
         }
     }
 
+    /// The same rates with another kind of guest, at the sizes of that kind's reference load.
+    pub fn with_guest(self, guest: GuestKind) -> Self {
+        match guest {
+            GuestKind::Probe => self,
+            _ => Self {
+                guest,
+                sleep_margin: Duration::from_millis(1500),
+                memory_mib: 1024,
+                fill_mib: 100,
+                volume_share: 0.0,
+                parents: 16.min(self.machines),
+                age_wakes: 5,
+                // Each fill keeps a core busy, and so does each wake.
+                at_once: 4 * std::thread::available_parallelism().map_or(1, usize::from),
+                ..self
+            },
+        }
+    }
+
     /// The bytes of data in one machine that is not a fork.
     pub fn bytes_per_machine(&self) -> u64 {
         let pages = if self.fill_mib > 0 {
@@ -108,8 +153,13 @@ impl Workload {
 
     /// Says what is impossible about it, if anything is.
     pub fn problem(&self) -> Option<&'static str> {
-        let shares =
-            [self.wake_share, self.moving_share, self.volume_share, self.volume_write_share];
+        let shares = [
+            self.wake_share,
+            self.moving_share,
+            self.volume_share,
+            self.volume_write_share,
+            self.hot_share,
+        ];
         if self.machines == 0
             || self.threads == 0
             || self.at_once == 0
@@ -120,6 +170,9 @@ impl Workload {
             Some("the idle timeout is under a millisecond")
         } else if shares.iter().any(|share| !(0.0..=1.0).contains(share)) {
             Some("a share is not between 0 and 1")
+        } else if self.guest != GuestKind::Probe && (self.fill_mib == 0 || self.volume_share > 0.0)
+        {
+            Some("a Linux server needs a heap, and uses no volume")
         } else if self.run_pages == 0 || self.working_set_pages == 0 {
             Some("the working set is empty")
         } else if !self.working_set_pages.is_multiple_of(self.run_pages) {
