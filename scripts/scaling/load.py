@@ -59,6 +59,7 @@ class Load(Role):
             "waits": [{name: {} for name in phase.windows()} for phase in self.phases],
             "traces": [collections.defaultdict(list) for _ in self.phases],
             "seconds": collections.defaultdict(collections.Counter),
+            "generator": f"{self.args.me} {self.generator.remembered()['started_at']}",
             "verdicts": [],
             "names": {address: host for host, address in enumerate(self.fleet.addresses())},
         }
@@ -95,13 +96,13 @@ class Load(Role):
             processes.wait_until(lambda: not self.generator.pid(), PATIENCE_S, 0.2)
 
     def take_back_the_healthy(self):
-        with self.lock:
-            now, losses = time.time(), (it for it in self.phases if it.kind == "lose")
-            if any(it.at - self.LEAD_S - 1 <= now < it.end for it in losses):
-                return
-            hosts = list(self.out_of_service)
-            checks = self.pool.map(is_healthy, map(self.fleet.address, hosts))
-            if healthy := {host for host, check in zip(hosts, checks) if check}:
+        """A host that is about to be lost is healthy too, and must stay out."""
+        now, losses = time.time(), [it for it in self.phases if it.kind == "lose"]
+        doomed = {host for it in losses if it.at - 5 <= now < it.end for host in it.victims}
+        hosts = list(self.out_of_service - doomed)
+        checks = self.pool.map(is_healthy, map(self.fleet.address, hosts))
+        if healthy := {host for host, check in zip(hosts, checks) if check}:
+            with self.lock:
                 self.leave_out(self.out_of_service - healthy)
 
     def sample(self):
@@ -165,7 +166,7 @@ class Load(Role):
 
 
 def is_healthy(address):
-    return get(address, "/healthz", 0.5) is not None
+    return get(address, "/healthz") is not None
 
 
 def total_of(series):
@@ -182,6 +183,8 @@ def status(scratch):
         with open(path, "rb") as timeline:
             timeline.seek(max(0, timeline.seek(0, os.SEEK_END) - (8 << 20)))
             lines = [json.loads(line) for line in timeline.read().split(b"\n")[1:-1][-5:]]
+    if lines and lines[-1]["read_back"]:
+        return f"ended, with every volume read back and {lines[-1]['wrong']} wrong"
     if not lines or not generator.pid():
         return f"{'setting up' if generator.pid() else 'ended'}: {generator.last_words()}"
     counts, warm = collections.Counter(), collections.Counter()

@@ -25,7 +25,8 @@ class Run:
             raise SystemExit(f"there are no results in {directory}")
         self.phases, self.troubles, self.generators, self.kills = [], [], {}, []
         for start, files in sorted(schedules.items()):
-            self.generators |= {it["me"]: it for it in files if it["role"] == "load"}
+            # A generator's verdicts are running totals, so its latest file has them all.
+            self.generators |= {it["generator"]: it for it in files if it["role"] == "load"}
             if missing := set(files[0]["everyone"]) - {it["me"] for it in files}:
                 self.troubles.append(f"no results of {start} from {', '.join(sorted(missing))}")
             # A computer that has failed must not hide what the others saw.

@@ -77,6 +77,8 @@ def parse(text, start, fleet, spread):
         given = dict(it.partition("=")[::2] for it in given)
         if kind not in KINDS or not given.keys() <= KINDS[kind].keys():
             raise SystemExit(f"not a phase: {kind} with {given}. There are: {KINDS}")
+        if phases and phases[-1].kind == "audit":
+            raise SystemExit("no phase can follow an audit")
         given = {name: value if name == "hosts" else int(value) for name, value in given.items()}
         settings = KINDS[kind] | given
         first_computer = given.get("from", next_computer) if "from" in settings else 0

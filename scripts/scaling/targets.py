@@ -182,6 +182,7 @@ def of_run(run):
     lost = sum(count for _, _, count, _, kill in run.losses() if not kill)
     yield none("state lost on living hosts", lost, SAFETY)
     if any(it.phase.kind == "audit" for it in run.phases):
-        missing = len(run.generators) - run.total("read_back")
+        audited = [it for it in run.generators.values() if it["phases"][-1]["kind"] == "audit"]
+        missing = sum(not it.get("read_back") for it in audited)
         yield none("generators that did not read every volume back", missing, SAFETY)
     yield none("troubles of the run itself", len(run.troubles), SAFETY)
