@@ -73,7 +73,7 @@ class Load(Role):
             *(args.roost_test, "bench", "--addresses", ",".join(fleet.addresses())),
             *("--shard", f"{fleet.generators.index(args.me)}/{len(fleet.generators)}"),
             *("--machines", fleet.size * args.machines_per_host, "--load", args.load),
-            *("--name-prefix", "load", "--parents", 2, "--keep-machines"),
+            *("--guest", "probe", "--name-prefix", "load", "--parents", 2, "--keep-machines"),
             *("--at-once", min(400, 4 * fleet.size), "--generator-threads", threads),
             *("--warm-up-s", 0, "--seconds", 86400, "--timeout-s", 30, "--retry-pause-s", 0.5),
             *("--timeline", self.timeline, "--out-of-service", self.scratch / "out-of-service"),
