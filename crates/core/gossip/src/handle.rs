@@ -94,6 +94,13 @@ impl Gossip {
             .collect()
     }
 
+    /// The status of each member that is not known to have ended.
+    pub fn statuses(&self) -> Vec<(IncarnationId, Status)> {
+        let protocol = self.0.read();
+        let all = protocol.members.all().map(|member| (member.incarnation.id, member.status));
+        all.filter(|&(incarnation, _)| protocol.departures.get(incarnation).is_none()).collect()
+    }
+
     /// Those of `incarnations` that are not members, and are not known to have ended.
     pub fn unknown_among(
         &self,

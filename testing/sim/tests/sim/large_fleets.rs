@@ -1,11 +1,9 @@
 //! Fleets too large for every host to react to every loss. `examples/mass_failure.rs` has the full
 //! size.
 
-use std::sync::Arc;
-
 use futures::future::join_all;
 use roost_fence::lease::TERM;
-use roost_sim::{Ask, Host, NetworkFault, Setup, Trouble, World, name, ways};
+use roost_sim::{Ask, NetworkFault, Setup, Trouble, World, name, ways};
 use roost_types::{Kind, Name};
 
 use crate::script::*;
@@ -22,11 +20,6 @@ async fn create_many(world: &World, count: usize) -> Vec<Name> {
         assert!(made.iter().all(Result::is_ok));
     }
     names
-}
-
-fn owned_by_any(world: &World, names: &[Name], hosts: &[Arc<Host>]) -> Vec<Name> {
-    let is_theirs = |name: &&Name| hosts.iter().any(|host| is_on(world, name, host));
-    names.iter().filter(is_theirs).cloned().collect()
 }
 
 fn restart_all(world: &World) {

@@ -113,6 +113,11 @@ pub fn owned_by(world: &World, names: &[Name], host: &Host) -> Vec<Name> {
     owned
 }
 
+pub fn owned_by_any(world: &World, names: &[Name], hosts: &[Arc<Host>]) -> Vec<Name> {
+    let is_theirs = |name: &&Name| hosts.iter().any(|host| is_on(world, name, host));
+    names.iter().filter(is_theirs).cloned().collect()
+}
+
 /// A machine's owner, and the other hosts.
 pub fn owner_and_others(world: &World, name: &Name) -> (Arc<Host>, Vec<Arc<Host>>) {
     let (mut owner, others): (Vec<_>, _) =

@@ -55,8 +55,6 @@ struct Suspicion {
     watch_until: Instant,
     /// Since when no call has got through to the peer.
     unreachable_since: Option<Instant>,
-    /// The third host through which a call has got through.
-    relay: Option<SocketAddr>,
     /// Whether a task is deciding on revoking the peer's lease.
     is_revoking: bool,
 }
@@ -110,7 +108,6 @@ impl FailureDetector {
                 verdict: Verdict::Unknown,
                 watch_until,
                 unreachable_since: None,
-                relay: None,
                 is_revoking: false,
             };
             suspicions.insert(peer, suspicion);
@@ -122,23 +119,18 @@ impl FailureDetector {
     /// Notes that a call could not be got to `peer`.
     pub fn failed_to_reach(self: &Arc<Self>, peer: IncarnationId) {
         self.suspect(peer);
-        if let Some(suspicion) = self.suspicions.lock().get_mut(&peer) {
-            suspicion.relay = None;
-            if suspicion.unreachable_since.is_none() {
-                suspicion.unreachable_since = Some(self.env.now());
-                self.env.spawn(self.clone().check_for_crash(peer));
-            }
+        if let Some(suspicion) = self.suspicions.lock().get_mut(&peer)
+            && suspicion.unreachable_since.is_none()
+        {
+            suspicion.unreachable_since = Some(self.env.now());
+            self.env.spawn(self.clone().check_for_crash(peer));
         }
     }
 
-    /// Notes that `peer` answered, through the relay `via` if that is given.
-    pub fn reached(&self, peer: IncarnationId, via: Option<SocketAddr>) {
+    /// Notes that `peer` answered.
+    pub fn reached(&self, peer: IncarnationId) {
         if let Some(suspicion) = self.suspicions.lock().get_mut(&peer) {
             suspicion.unreachable_since = None;
-            if via.is_some() && suspicion.relay.is_none() {
-                suspicion.relay = via;
-                suspicion.watch_until = self.env.now() + HEALING_TAKES;
-            }
         }
     }
 
@@ -157,15 +149,8 @@ impl FailureDetector {
         let _ = self.env.timeout(GOSSIP_POLL, self.new_verdict.notified()).await;
     }
 
-    /// The relay through which `peer` has lately been reached.
-    pub fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
-        let relay = self.suspicions.lock().get(&peer)?.relay;
-        // A relay that has left the fleet is about to exit, with whatever it is passing on.
-        relay.filter(|relay| self.membership.relays_to(peer).contains(relay))
-    }
-
     /// A relay through which `peer` might be reached, chosen at random.
-    pub fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
+    fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
         let relays = self.membership.relays_to(peer);
         Some(relays[(self.env.random() as usize).checked_rem(relays.len())?])
     }
@@ -358,7 +343,7 @@ impl FailureDetector {
             let Some(holder) = self.membership.holder_of(peer).await? else { return Ok(()) };
             let length = CONFIRM_AT_MOST.min(CONFIRM_PER_HOST * further_hosts);
             if !self.stays_unreachable(&holder, length).await {
-                self.reached(peer, None);
+                self.reached(peer);
                 return Ok(());
             }
             let after = self.quorum.majority_without(peer).await?;

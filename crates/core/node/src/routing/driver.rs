@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use roost_types::{Instant, LogName, Name, Result};
 
-use super::RoutedCall;
 use super::router::{Action, Event, Hop, Router};
 use super::view::HostView;
+use super::{RoutedCall, prober};
 use crate::calls::RouteError;
 use crate::local::LocalIncarnation;
 
@@ -37,7 +37,11 @@ pub(crate) async fn route<C: RoutedCall>(
                 Event::Ready
             }
             Action::AwaitDetector => {
-                local.detector.await_verdict().await;
+                tokio::select! {
+                    biased;
+                    () = local.prober.found.notified() => {}
+                    () = local.detector.await_verdict() => {}
+                }
                 Event::Ready
             }
             Action::AwaitOwnLease(until) => {
@@ -53,7 +57,7 @@ pub(crate) async fn route<C: RoutedCall>(
     }
 }
 
-/// Makes one attempt, and tells the failure detector whether the other host answered.
+/// Makes one attempt, and notes whether the other host answered.
 async fn attempt<C: RoutedCall>(
     local: &Arc<LocalIncarnation>,
     hop: Hop,
@@ -61,11 +65,6 @@ async fn attempt<C: RoutedCall>(
 ) -> Result<C::Output, RouteError> {
     let Some(route) = hop.route() else { return call.here().await };
     let outcome = local.detector.unless_ended(route.incarnation, call.there(route)).await;
-    match &outcome {
-        Err(RouteError::Unreachable | RouteError::Unanswered) => {
-            local.detector.failed_to_reach(route.incarnation)
-        }
-        _ => local.detector.reached(route.incarnation, route.via),
-    }
+    prober::note(local, route, &outcome);
     outcome
 }

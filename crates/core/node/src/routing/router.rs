@@ -14,16 +14,18 @@
 //!     └───────────────────────────────────────────────────────────────────┘
 //! ```
 
-use roost_fence::watch::Verdict;
 use roost_gossip::Status;
 use roost_types::{
     Code, Error, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Row,
 };
 
+use super::reachability::Reach;
 use super::view::View;
 use crate::calls::{Route, RouteError};
 use crate::liveness::BacklogEntry;
-use crate::tuning::routing::{ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, FIRST_BACKOFF, LONGEST_BACKOFF};
+use crate::tuning::routing::{
+    ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, FAILOVER_TAKES, FIRST_BACKOFF, LONGEST_BACKOFF,
+};
 
 /// What the router is waiting for.
 #[derive(Debug, PartialEq)]
@@ -37,8 +39,9 @@ pub(super) enum State {
     AwaitingRow,
     /// The outcome of an attempt.
     Attempting(Hop),
-    /// The failure detector's verdict on an owner that seems dead. A call that is sent to a dead
-    /// host may have to be refused as perhaps done, while one that waits can still be served.
+    /// The end of the lease of an owner that is missing, or a probe that finds it. A call that is
+    /// sent to a dead host may have to be refused as perhaps done, while one that waits can still
+    /// be served.
     AwaitingVerdict,
     /// Its release from the backlog of calls that waited for an owner whose lease has now ended. It
     /// keeps its entry meanwhile, so that later calls count it as ahead of them.
@@ -86,7 +89,7 @@ pub(super) enum Action {
     Attempt(Hop),
     /// Wait until this time.
     Sleep(Instant),
-    /// Wait a moment, or until the failure detector has news.
+    /// Wait a moment, or until the failure detector or a probe has news.
     AwaitDetector,
     /// Wait until this host's lease is live, or else until this time.
     AwaitOwnLease(Instant),
@@ -102,7 +105,8 @@ pub(super) struct Router {
     deadline: Instant,
     state: State,
     location: Location,
-    owner: SilentOwner,
+    /// The call's place among those that wait for the lease of a missing owner to end.
+    backlog_entry: Option<BacklogEntry>,
     takeover: Takeover,
     setbacks: Setbacks,
 }
@@ -119,15 +123,8 @@ struct Location {
     /// Whether the call has been let into the queue of those that wait for the lookup budget.
     is_queued: bool,
     looked_up_at: Option<Instant>,
-}
-
-/// What the call does about an owner that does not answer.
-#[derive(Default)]
-struct SilentOwner {
-    /// The call's place among those that wait for that owner's lease to end.
-    backlog_entry: Option<BacklogEntry>,
-    /// Whether the next attempt goes through a relay. Attempts alternate between the two ways.
-    try_relay: bool,
+    /// When the call first found that its owner has a lease, but is unknown to gossip.
+    unmet_since: Option<Instant>,
 }
 
 /// The search for a host to take a machine that has no owner.
@@ -166,6 +163,11 @@ impl Location {
     fn may_look_up(&self, now: Instant) -> bool {
         self.looked_up_at.is_none_or(|last| now - last > ASK_BUCKET_EVERY)
     }
+
+    /// Whether the lease of an owner that gossip has not met should have ended, were it dead.
+    fn has_waited_for_unmet(&mut self, now: Instant) -> bool {
+        now - *self.unmet_since.get_or_insert(now) >= FAILOVER_TAKES
+    }
 }
 
 /// The state to enter, and the action that it waits for.
@@ -185,7 +187,7 @@ impl Router {
             deadline,
             state: State::Idle,
             location: Location::default(),
-            owner: SilentOwner::default(),
+            backlog_entry: None,
             takeover: Takeover { needs_slot, ..Takeover::default() },
             setbacks: Setbacks::default(),
         }
@@ -235,7 +237,7 @@ impl Router {
             return self.fail(error);
         }
         if let Some(backlog_entry) =
-            self.owner.backlog_entry.take_if(|backlog_entry| view.has_ended(backlog_entry.owner))
+            self.backlog_entry.take_if(|backlog_entry| view.has_ended(backlog_entry.owner))
         {
             let release = self.deadline.min(now + backlog_entry.delay(now));
             return (State::AwaitingRelease(backlog_entry), Action::Sleep(release));
@@ -302,14 +304,16 @@ impl Router {
         if owner == view.me().id {
             return attempt(Hop::Here);
         }
-        let verdict = view.verdict(owner);
-        let (address, seems_dead) = match (view.member(owner), &self.location.owner_in_bucket) {
-            (Some(member), _) => (member.incarnation.address, member.status == Status::Dead),
+        let named = self.location.owner_in_bucket.as_ref().filter(|named| named.id == owner);
+        let (address, status) = match (view.member(owner), named.map(|named| named.address)) {
+            (Some(member), _) => (member.incarnation.address, member.status),
+            (None, Some(address)) => (address, Status::Dead),
             // Most likely it died before this host began, and another incarnation has its address.
-            (None, _) if verdict != Verdict::Renewing && view.is_unmet(owner) => {
+            (None, _)
+                if view.is_unmet(owner) && !self.location.has_waited_for_unmet(view.now()) =>
+            {
                 return self.await_verdict(view, owner);
             }
-            (None, Some(named)) if named.id == owner => (named.address, false),
             (None, _) => {
                 view.suspect(owner);
                 self.location.may_be_stale = true;
@@ -317,15 +321,27 @@ impl Router {
             }
         };
         let is_predecessor = address == view.me().address;
-        if is_predecessor
-            || verdict == Verdict::Silent
-            || seems_dead && verdict != Verdict::Renewing
-        {
+        if is_predecessor {
             return self.await_verdict(view, owner);
         }
-        let other_way = || self.owner.try_relay.then(|| view.any_relay(owner)).flatten();
-        let via = view.working_relay(owner).or_else(other_way);
-        attempt(Hop::Owner(Route { owner: address, via, incarnation: owner }))
+        let direct = Route { owner: address, via: None, incarnation: owner };
+        match view.reach(direct, status) {
+            Reach::Open(via) if !view.is_silent(owner) => {
+                attempt(Hop::Owner(Route { via, ..direct }))
+            }
+            // It may have handed the machine on without this host's hearing.
+            Reach::Overdue | Reach::CutOff
+                if self.location.may_look_up(view.now()) && view.spend_recheck() =>
+            {
+                self.location.looked_up_at = Some(view.now());
+                (State::LookingUp { known: view.row(&self.log) }, Action::LookUp)
+            }
+            Reach::Open(_) | Reach::Missing | Reach::Overdue => self.await_verdict(view, owner),
+            Reach::CutOff => self.fail(Code::Unavailable.because(format!(
+                "this host cannot reach the host of machine {}; another may be able to",
+                self.log.name
+            ))),
+        }
     }
 
     fn go_to_taker(&mut self, view: &impl View) -> Transition {
@@ -397,13 +413,6 @@ impl Router {
             }
             (RouteError::Unreachable | RouteError::Unanswered, Hop::Owner(route)) => {
                 self.hold(view, route.incarnation);
-                self.owner.try_relay = route.via.is_none();
-                // If the owner lives, it may have handed the machine on without this host's
-                // hearing.
-                self.location.may_be_stale = self.location.may_be_stale
-                    || view.verdict(route.incarnation) == Verdict::Renewing
-                        && self.location.may_look_up(view.now())
-                        && view.spend_recheck();
             }
             (RouteError::Unreachable | RouteError::Unanswered, Hop::Here) => {}
         }
@@ -432,7 +441,7 @@ impl Router {
     fn hold(&mut self, view: &impl View, owner: IncarnationId) {
         // A call that was in the dead host's hands until its lease ended has waited enough.
         if !view.has_ended(owner) {
-            self.owner.backlog_entry.get_or_insert_with(|| view.hold(owner));
+            self.backlog_entry.get_or_insert_with(|| view.hold(owner));
         }
     }
 

@@ -1,10 +1,8 @@
 //! The router by itself, in a fleet that each test describes.
 
 use std::cell::{Cell, RefCell};
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status, Summary};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{
@@ -12,6 +10,7 @@ use roost_types::{
     Row, Settings, Value,
 };
 
+use super::reachability::Reach;
 use super::router::{Action, Event, Hop, Router, State};
 use super::view::{Liveness, View};
 use crate::calls::{Route, RouteError};
@@ -46,7 +45,8 @@ struct Fleet {
     row: RefCell<Option<Row>>,
     members: Vec<(Incarnation, Status)>,
     ended: Vec<IncarnationId>,
-    verdict: Verdict,
+    is_silent: bool,
+    reach: Reach,
     takers: Vec<Incarnation>,
     may_look_up: bool,
     is_flooded: bool,
@@ -62,7 +62,8 @@ fn fleet() -> (Fleet, Router) {
         row: Some(row(1, OWNER)).into(),
         members: [ME, OWNER, THIRD].map(|id| (incarnation(id), Status::Alive)).into(),
         ended: Vec::new(),
-        verdict: Verdict::Unknown,
+        is_silent: false,
+        reach: Reach::Open(None),
         takers: vec![incarnation(THIRD), incarnation(ME)],
         may_look_up: true,
         is_flooded: false,
@@ -123,14 +124,11 @@ impl Liveness for Fleet {
     fn is_unmet(&self, _: IncarnationId) -> bool {
         false
     }
-    fn verdict(&self, _: IncarnationId) -> Verdict {
-        self.verdict
+    fn is_silent(&self, _: IncarnationId) -> bool {
+        self.is_silent
     }
-    fn working_relay(&self, _: IncarnationId) -> Option<SocketAddr> {
-        None
-    }
-    fn any_relay(&self, _: IncarnationId) -> Option<SocketAddr> {
-        Some(incarnation(THIRD).address)
+    fn reach(&self, _: Route, _: Status) -> Reach {
+        self.reach
     }
     fn suspect(&self, peer: IncarnationId) {
         self.suspected.set(Some(peer));
@@ -223,21 +221,22 @@ fn an_owner_that_gossip_has_not_met_is_called_at_the_address_in_the_bucket() {
 }
 
 #[test]
-fn an_unreachable_owner_is_tried_directly_and_through_a_relay_by_turns_with_growing_pauses() {
-    let (fleet, mut router) = fleet();
-    for (relay, pause_ms) in [(None, 2), (Some(incarnation(THIRD).address), 4), (None, 8)] {
-        let route = Route { via: relay, ..Route::to(&incarnation(OWNER)) };
-        assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Owner(route)));
-        let pause = Action::Sleep(fleet.now + Duration::from_millis(pause_ms));
-        assert_eq!(router.next(&fleet, failed(RouteError::Unreachable)), pause);
-    }
+fn a_call_for_a_missing_owner_makes_no_attempt_until_a_probe_has_found_a_way() {
+    let (mut fleet, mut router) = fleet();
+    router.next(&fleet, Event::Ready);
+    router.next(&fleet, failed(RouteError::Unreachable));
+    fleet.reach = Reach::Missing;
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    let route = Route { via: Some(incarnation(THIRD).address), ..Route::to(&incarnation(OWNER)) };
+    fleet.reach = Reach::Open(route.via);
+    assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Owner(route)));
 }
 
 #[test]
 fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_for_its_turn() {
     let (mut fleet, mut router) = fleet();
     let _earlier = fleet.hold(IncarnationId(OWNER));
-    fleet.verdict = Verdict::Silent;
+    fleet.is_silent = true;
     router.next(&fleet, Event::Ready);
     assert_eq!(*router.state(), State::AwaitingVerdict);
     assert_eq!(fleet.suspected.get(), Some(IncarnationId(OWNER)));
@@ -248,15 +247,17 @@ fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_for_its_turn() {
 }
 
 #[test]
-fn an_owner_that_gossip_calls_dead_is_tried_only_while_it_renews_its_lease() {
+fn a_call_for_an_owner_that_is_cut_off_is_refused_without_effect_unless_the_machine_has_moved() {
     let (mut fleet, mut router) = fleet();
-    fleet.members = vec![(incarnation(OWNER), Status::Dead)];
-    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
-    fleet.verdict = Verdict::Renewing;
-    assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
-    // It may have handed the machine on.
-    router.next(&fleet, failed(RouteError::Unreachable));
+    fleet.reach = Reach::CutOff;
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+    let unmoved = Event::LookedUp(Ok((row(1, OWNER), None)));
+    assert_eq!(failure(router.next(&fleet, unmoved)).0, Code::Unavailable);
+
+    let mut router = self::fleet().1;
+    assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+    let moved = Event::LookedUp(Ok((row(2, ME), None)));
+    assert_eq!(router.next(&fleet, moved), Action::Attempt(Hop::Here));
 }
 
 #[test]

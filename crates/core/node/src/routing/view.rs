@@ -1,13 +1,14 @@
 //! What the router knows of the fleet. No method here waits, or does I/O of its own.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_fence::watch::Verdict;
-use roost_gossip::Member;
+use roost_gossip::{Member, Status};
 use roost_types::{Incarnation, IncarnationId, Instant, LogName, Name, Result, Row};
 
+use super::prober;
+use super::reachability::Reach;
+use crate::calls::Route;
 use crate::liveness::BacklogEntry;
 use crate::local::LocalIncarnation;
 
@@ -62,14 +63,12 @@ pub(super) trait Liveness {
     /// Whether `peer` had a lease at the last listing, although gossip has not heard of it.
     fn is_unmet(&self, peer: IncarnationId) -> bool;
 
-    /// What has lately been seen of the lease of `peer`.
-    fn verdict(&self, peer: IncarnationId) -> Verdict;
+    /// Whether `peer` has stopped renewing its lease, as far as this host has seen.
+    fn is_silent(&self, peer: IncarnationId) -> bool;
 
-    /// The relay through which `peer` has lately been reached, if that host is still there.
-    fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr>;
-
-    /// Some relay through which `peer` might be reached.
-    fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr>;
+    /// What a call should do about the peer at the end of `direct`, which has this `status` in
+    /// gossip. Asking about a missing peer is what makes this host look for it.
+    fn reach(&self, direct: Route, status: Status) -> Reach;
 
     /// Asks the failure detector to watch the lease of `peer`.
     fn suspect(&self, peer: IncarnationId);
@@ -145,16 +144,12 @@ impl Liveness for HostView<'_> {
         self.0.membership.is_unmet(peer)
     }
 
-    fn verdict(&self, peer: IncarnationId) -> Verdict {
-        self.0.detector.verdict(peer)
+    fn is_silent(&self, peer: IncarnationId) -> bool {
+        self.0.detector.is_silent(peer)
     }
 
-    fn working_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
-        self.0.detector.working_relay(peer)
-    }
-
-    fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
-        self.0.detector.any_relay(peer)
+    fn reach(&self, direct: Route, status: Status) -> Reach {
+        prober::reach(self.0, direct, status)
     }
 
     fn suspect(&self, peer: IncarnationId) {

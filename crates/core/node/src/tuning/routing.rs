@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_types::tuning::{REQUEST_DEADLINE, is_shorter};
+use roost_types::tuning::{LEASE_TERM, REQUEST_DEADLINE, fraction, is_shorter};
 
 use crate::rate_limit::Rate;
 
@@ -30,6 +30,36 @@ pub const AWAIT_SLOT_FOR: Duration = Duration::from_secs(2);
 /// The pause after a call's first setback. It doubles with each further one, up to the longest.
 pub const FIRST_BACKOFF: Duration = Duration::from_millis(2);
 pub const LONGEST_BACKOFF: Duration = Duration::from_millis(128);
+
+// Peers that cannot be reached.
+
+/// How long after a peer is first missed its lease has usually ended, if it is dead.
+pub const FAILOVER_TAKES: Duration = fraction(LEASE_TERM, 8, 5);
+/// How long a minority that is cut off is given to hand its machines over.
+pub const HANDOVER_TAKES: Duration = REQUEST_DEADLINE;
+/// If more of the fleet than this is missing, no handover is expected. It is under a half, because
+/// a host does not yet know all that it is missing when a partition is young.
+pub const LARGEST_MINORITY_PERCENT: usize = 40;
+/// The least time between the beginnings of two probes of one peer.
+pub const PROBE_INTERVAL: Duration = fraction(PING_TIMEOUT, 1, 4);
+/// How long a probe waits for a direct answer before it tries a relay too.
+pub const RELAY_AFTER: Duration = Duration::from_millis(100);
+/// How long a call that would be refused waits for a probe, which may have to make a connection.
+pub const PROBE_WAIT: Duration = RELAY_AFTER.saturating_add(NETWORK_DELAY);
+/// Limits a host's probes, and so the rate at which it connects again when a partition heals.
+pub const PROBES: Rate = Rate { per_s: 50, burst: 50 };
+/// Limits its probes of peers that have long been missing, and that gossip does not hear either.
+pub const LONG_SHOT_PROBES: Rate = Rate { per_s: 4, burst: 8 };
+/// How long a probe's finding holds. A relay is used for this long before the direct way is tried.
+pub const TRUST_WAY_FOR: Duration = fraction(LEASE_TERM, 2, 1);
+/// How long a missing peer that no call has wanted is remembered. It may be back by now.
+pub const FORGET_PEER_AFTER: Duration = HANDOVER_TAKES.saturating_add(PING_TIMEOUT);
+/// How often the missing peers are counted.
+pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
+// A call for a dead host's machine must be held until that host's lease can be ended.
+const _: () = assert!(is_shorter(LEASE_TERM.saturating_add(PING_TIMEOUT), FAILOVER_TAKES));
+const _: () = assert!(is_shorter(FAILOVER_TAKES, HANDOVER_TAKES));
 
 // Lookup budgets.
 

@@ -1,0 +1,102 @@
+//! Keeps this host's [`Reachability`] up to date, and makes the probes that it asks for.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use roost_gossip::Status;
+use roost_types::Instant;
+use tokio::sync::Notify;
+
+use super::reachability::{Reach, Reachability};
+use crate::calls::{Call, Route, RouteError};
+use crate::local::LocalIncarnation;
+use crate::tuning::routing::{PING_TIMEOUT, RELAY_AFTER};
+
+/// What the routed calls of one incarnation share.
+#[derive(Default)]
+pub(crate) struct Prober {
+    reachability: Mutex<Reachability>,
+    /// Notified when a probe has found its peer.
+    pub(super) found: Notify,
+}
+
+/// Says what a call for the peer at the end of `direct` should do, and probes it if that is due.
+pub(super) fn reach(local: &Arc<LocalIncarnation>, direct: Route, status: Status) -> Reach {
+    let now = local.env.now();
+    let (reach, must_probe) = reviewed(local, now).ask(direct.incarnation, status, now);
+    if must_probe {
+        local.env.spawn(probe(local.clone(), direct));
+    }
+    match reach {
+        // A relay that has left the fleet is about to exit, with whatever it is passing on.
+        Reach::Open(Some(relay)) if !relays(local, direct).contains(&relay) => {
+            local.prober.reachability.lock().missed(direct.incarnation, now);
+            Reach::Missing
+        }
+        reach => reach,
+    }
+}
+
+fn reviewed(local: &LocalIncarnation, now: Instant) -> MutexGuard<'_, Reachability> {
+    let mut reachability = local.prober.reachability.lock();
+    if reachability.is_review_due(now) {
+        reachability.review(&local.gossip().statuses(), now);
+    }
+    reachability
+}
+
+/// Notes whether the peer at the end of `route` answered, and tells the failure detector.
+pub(super) fn note<T>(local: &LocalIncarnation, route: Route, outcome: &Result<T, RouteError>) {
+    let (peer, now) = (route.incarnation, local.env.now());
+    if is_answer(outcome) {
+        local.prober.reachability.lock().found(peer, route.via, now);
+        local.detector.reached(peer);
+    } else {
+        local.prober.reachability.lock().missed(peer, now);
+        local.detector.failed_to_reach(peer);
+    }
+}
+
+fn is_answer<T>(outcome: &Result<T, RouteError>) -> bool {
+    !matches!(outcome, Err(RouteError::Unreachable | RouteError::Unanswered))
+}
+
+/// Pings a peer directly, and through a relay too if it does not answer that at once.
+async fn probe(local: Arc<LocalIncarnation>, direct: Route) {
+    metrics::counter!("roost_peer_probes_total").increment(1);
+    let deadline = local.env.now() + PING_TIMEOUT;
+    let ping = async |route| {
+        let outcome = local.peers.call(route, Call::Ping, deadline).await;
+        is_answer(&outcome).then_some((route, outcome))
+    };
+    let relayed = async {
+        local.env.sleep(RELAY_AFTER).await;
+        let relays = relays(&local, direct);
+        let chosen = (local.env.random() as usize).checked_rem(relays.len())?;
+        ping(Route { via: Some(relays[chosen]), ..direct }).await
+    };
+    let answered = tokio::select! {
+        biased;
+        Some(answered) = ping(direct) => Some(answered),
+        Some(answered) = relayed => Some(answered),
+        else => None,
+    };
+    if let Some((route, outcome)) = answered {
+        note(&local, route, &outcome);
+        local.prober.found.notify_waiters();
+    } else {
+        local.detector.failed_to_reach(direct.incarnation);
+    }
+    local.prober.reachability.lock().end_probe(direct.incarnation);
+}
+
+/// The hosts that could pass a call on to the end of `direct`.
+fn relays(local: &LocalIncarnation, direct: Route) -> Vec<SocketAddr> {
+    let (members, ends) = (local.gossip().members(), [direct.incarnation, local.id()]);
+    let reachability = local.prober.reachability.lock();
+    let alive =
+        members.into_iter().filter(|it| it.status == Status::Alive).map(|it| it.incarnation);
+    let able = alive.filter(|it| !ends.contains(&it.id) && !reachability.is_lost(it.id));
+    able.map(|it| it.address).collect()
+}

@@ -1,0 +1,244 @@
+//! Which peers this host can reach, and whether a call for one that it cannot is worth holding.
+//!
+//! A dead peer and one on the other side of a partition look the same from here, but only at first.
+//! The lease of a dead one ends within seconds, and a minority that is cut off hands its machines
+//! over. So a call is held for as long as one of those can be expected, and refused at once after
+//! that. The peers that one partition hides share its age, so that a peer which has not been tried
+//! since it began does not make its calls wait all over again.
+//!
+//! Calls do not try a missing peer themselves. One probe does that for all of them, within a rate
+//! limit, which also paces the connections that are made again when a partition heals. This module
+//! does no I/O: it says when a probe is due, and is told the outcome.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use roost_gossip::Status;
+use roost_types::{IncarnationId, Instant};
+
+use crate::rate_limit::RateLimit;
+use crate::tuning::routing::{
+    FAILOVER_TAKES, FORGET_PEER_AFTER, HANDOVER_TAKES, LARGEST_MINORITY_PERCENT, LONG_SHOT_PROBES,
+    PROBE_INTERVAL, PROBE_WAIT, PROBES, REVIEW_INTERVAL, TRUST_WAY_FOR,
+};
+
+/// What a call should do about a peer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Reach {
+    /// Go there, through this relay if one is given.
+    Open(Option<SocketAddr>),
+    /// Wait. It may have died just now, or a probe may be about to find it.
+    Missing,
+    /// Wait. It is probably alive, and about to hand its machines over.
+    Overdue,
+    /// Give up. Nothing is expected to change soon.
+    CutOff,
+}
+
+/// What is known of the way to one peer.
+#[derive(Clone, Copy)]
+enum Way {
+    /// It answered `at` that time.
+    Found { via: Option<SocketAddr>, at: Instant },
+    /// It has not answered `since` it was first missed.
+    Lost { since: Instant },
+}
+
+struct Peer {
+    way: Way,
+    /// When a call last wanted it.
+    wanted: Instant,
+    /// When the last probe began.
+    probed: Option<Instant>,
+    is_probing: bool,
+}
+
+/// The peers that have lately been in doubt. Any other is reached directly.
+pub(crate) struct Reachability {
+    peers: BTreeMap<IncarnationId, Peer>,
+    /// When the first peer was missed, if too many are missing to be a minority that hands over.
+    partitioned_since: Option<Instant>,
+    next_review: Instant,
+    probes: RateLimit,
+    long_shots: RateLimit,
+}
+
+impl Default for Reachability {
+    fn default() -> Self {
+        Self {
+            peers: BTreeMap::new(),
+            partitioned_since: None,
+            next_review: Instant::default(),
+            probes: PROBES.into(),
+            long_shots: LONG_SHOT_PROBES.into(),
+        }
+    }
+}
+
+impl Peer {
+    fn lost(now: Instant) -> Self {
+        Self { way: Way::Lost { since: now }, wanted: now, probed: None, is_probing: false }
+    }
+
+    fn lost_since(&self) -> Option<Instant> {
+        if let Way::Lost { since } = self.way { Some(since) } else { None }
+    }
+
+    fn is_forgotten(&self, now: Instant) -> bool {
+        match self.way {
+            Way::Found { at, .. } => now - at > TRUST_WAY_FOR,
+            Way::Lost { .. } => now - self.wanted > FORGET_PEER_AFTER,
+        }
+    }
+}
+
+impl Reachability {
+    /// Whether [`Reachability::review`] should be called before the next question.
+    pub fn is_review_due(&self, now: Instant) -> bool {
+        !self.peers.is_empty() && now >= self.next_review
+    }
+
+    /// Takes in the `members` whose leases are not known to have ended, this host among them.
+    pub fn review(&mut self, members: &[(IncarnationId, Status)], now: Instant) {
+        let ids: BTreeSet<_> = members.iter().map(|(id, _)| id).collect();
+        self.peers
+            .retain(|id, peer| peer.is_probing || ids.contains(id) && !peer.is_forgotten(now));
+        let is_missing = |(id, status): &&(IncarnationId, Status)| {
+            self.peers.get(id).map_or(*status != Status::Alive, |it| it.lost_since().is_some())
+        };
+        let missing = members.iter().filter(is_missing).count();
+        let first_missed = self.peers.values().filter_map(Peer::lost_since).min();
+        self.partitioned_since =
+            first_missed.filter(|_| 100 * missing > LARGEST_MINORITY_PERCENT * members.len());
+        self.next_review = now + REVIEW_INTERVAL;
+    }
+
+    /// Says what a call for `peer` should do, and whether a probe of it must begin now. A peer
+    /// whose `status` gossip doubts is probed before it is sent any call, because a call that is
+    /// sent into silence may have to be reported as perhaps done.
+    pub fn ask(&mut self, peer: IncarnationId, status: Status, now: Instant) -> (Reach, bool) {
+        if status == Status::Alive && !self.peers.contains_key(&peer) {
+            return (Reach::Open(None), false);
+        }
+        let peer = self.peers.entry(peer).or_insert_with(|| Peer::lost(now));
+        peer.wanted = now;
+        let since = match peer.way {
+            Way::Found { via, .. } => return (Reach::Open(via), false),
+            Way::Lost { since } => since,
+        };
+        let is_cut_off = now - since >= HANDOVER_TAKES
+            || self.partitioned_since.is_some_and(|began| now - began >= FAILOVER_TAKES);
+        // Gossip usually finds a peer again first, so one that it still misses is seldom probed.
+        let is_long_shot = is_cut_off && status != Status::Alive;
+        let limit = if is_long_shot { &self.long_shots } else { &self.probes };
+        let must_probe = !peer.is_probing
+            && peer.probed.is_none_or(|began| now - began >= PROBE_INTERVAL)
+            && limit.spend(now);
+        if must_probe {
+            (peer.probed, peer.is_probing) = (Some(now), true);
+        }
+        let may_be_found = peer.is_probing && peer.probed.is_some_and(|at| now - at < PROBE_WAIT);
+        let reach = match is_cut_off {
+            true if may_be_found => Reach::Missing,
+            true => Reach::CutOff,
+            false if now - since >= FAILOVER_TAKES => Reach::Overdue,
+            false => Reach::Missing,
+        };
+        (reach, must_probe)
+    }
+
+    /// Whether `peer` has been missed, and not found since.
+    pub fn is_lost(&self, peer: IncarnationId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.lost_since().is_some())
+    }
+
+    /// Notes that a call could not be got to `peer`, or got no answer.
+    pub fn missed(&mut self, peer: IncarnationId, now: Instant) {
+        let peer = self.peers.entry(peer).or_insert_with(|| Peer::lost(now));
+        if peer.lost_since().is_none() {
+            (peer.way, peer.wanted) = (Way::Lost { since: now }, now);
+        }
+    }
+
+    /// Notes that `peer` has answered a call or a probe, through the relay `via` if that is given.
+    pub fn found(&mut self, peer: IncarnationId, via: Option<SocketAddr>, now: Instant) {
+        // The use of a relay does not prolong it, or the direct way would never be tried again.
+        if let Some(peer) = self.peers.get_mut(&peer)
+            && (via.is_none() || peer.lost_since().is_some())
+        {
+            peer.way = Way::Found { via, at: now };
+        }
+    }
+
+    /// Notes that the probe of `peer` is over, whatever it found.
+    pub fn end_probe(&mut self, peer: IncarnationId) {
+        self.peers.entry(peer).and_modify(|peer| peer.is_probing = false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const HOSTS: u64 = 400;
+
+    fn ms(ms: u64) -> Instant {
+        Instant::default() + Duration::from_millis(ms)
+    }
+
+    /// A host that missed peer 0 at time 0, and whose gossip misses the first `missing` peers.
+    fn after(now: Instant, missing: u64) -> Reachability {
+        let status = |id| if id < missing { Status::Dead } else { Status::Alive };
+        let members: Vec<_> = (0..HOSTS).map(|id| (IncarnationId(id), status(id))).collect();
+        let mut host = Reachability::default();
+        host.missed(IncarnationId(0), ms(0));
+        host.review(&members, now);
+        // Every probe that is allowed has been made.
+        while host.probes.spend(now) || host.long_shots.spend(now) {}
+        host
+    }
+
+    #[test]
+    fn a_call_is_held_only_while_a_failover_or_a_handover_can_be_expected() {
+        let reach = |now, missing| after(now, missing).ask(IncarnationId(0), Status::Dead, now).0;
+        let times = [3500, 5000, 9500].map(ms);
+        assert_eq!(times.map(|at| reach(at, 40)), [Reach::Missing, Reach::Overdue, Reach::CutOff]);
+        assert_eq!(times.map(|at| reach(at, 200)), [Reach::Missing, Reach::CutOff, Reach::CutOff]);
+    }
+
+    #[test]
+    fn a_peer_that_was_never_tried_shares_the_age_of_the_partition() {
+        let mut host = after(ms(5000), 200);
+        assert_eq!(host.ask(IncarnationId(77), Status::Suspect, ms(5000)).0, Reach::CutOff);
+        assert_eq!(host.ask(IncarnationId(277), Status::Alive, ms(5000)).0, Reach::Open(None));
+    }
+
+    #[test]
+    fn probes_are_few_in_a_partition_and_paced_when_it_heals() {
+        let mut host = after(ms(5000), 200);
+        let mut probes_in = |second: u64, status| {
+            let mut is_probed = |call: u64| {
+                let peer = IncarnationId(call % 200);
+                host.missed(peer, ms(1000 * second + call));
+                let must_probe = host.ask(peer, status, ms(1000 * second + call)).1;
+                host.end_probe(peer);
+                must_probe
+            };
+            (0..1000).filter(|call| is_probed(*call)).count()
+        };
+        assert!((1..=5).contains(&probes_in(5, Status::Dead)));
+        assert!((40..=100).contains(&probes_in(6, Status::Alive)));
+    }
+
+    #[test]
+    fn a_call_waits_a_moment_for_a_probe_that_may_find_the_partition_healed() {
+        let (mut host, peer) = (after(ms(5000), 200), IncarnationId(0));
+        assert_eq!(host.ask(peer, Status::Dead, ms(6000)), (Reach::Missing, true));
+        assert_eq!(host.ask(peer, Status::Dead, ms(6000) + PROBE_WAIT), (Reach::CutOff, false));
+        let relay = Some(([10, 0, 0, 3], 7).into());
+        host.found(peer, relay, ms(6600));
+        assert_eq!(host.ask(peer, Status::Dead, ms(6600)), (Reach::Open(relay), false));
+    }
+}

@@ -1,0 +1,51 @@
+//! What cannot be served soon is refused at once, and what can is held.
+
+use futures::future::join_all;
+use roost_sim::Setup;
+use roost_types::Code;
+
+use crate::script::*;
+
+/// Each such request used to be held for 9 s, and most were sent into silence and given a 502.
+#[test]
+fn in_an_even_split_a_request_for_the_other_side_is_refused_at_once_and_without_effect() {
+    scenario_times(2, Setup { hiccup_percent: 0, ..hosts(40) }, async |world| {
+        let names = populate(world, "m", 120, 0).await;
+        let hosts = world.hosts();
+        let (near, far) = hosts.split_at(20);
+        let (ours, theirs) = (owned_by_any(world, &names, near), owned_by_any(world, &names, far));
+        let halves = split(world, near, far);
+        // Most hosts of the other side are not tried while the split is young.
+        traffic(world, &near[..4], &theirs[..3], seconds(2)).await;
+        let meanwhile = traffic(world, &near[..4], &theirs[..3], seconds(8));
+        let refuse = async |entry, name| {
+            world.executor.sleep(world.chance.millis(0..4000)).await;
+            let sent = world.now();
+            assert_eq!(code(&count_at(world, entry, name).await), Some(Code::Unavailable));
+            assert!(world.now() - sent < seconds(1), "{:?}", world.now() - sent);
+        };
+        let at_each = near[..4].iter().flat_map(|at| theirs.iter().map(move |name| (at, name)));
+        let refusals = join_all(at_each.map(|(entry, name)| refuse(entry, name)));
+        let served = traffic(world, &near[..2], &ours, seconds(4));
+        let (_, _, served) = futures::join!(meanwhile, refusals, served);
+        assert!(served.iter().all(Result::is_ok));
+
+        drop(halves);
+        world.pass_ms(3000).await;
+        assert!(traffic(world, &near[..4], &theirs, seconds(2)).await.iter().all(Result::is_ok));
+    });
+}
+
+/// From one host, this looks just like an even split until the leases end.
+#[test]
+fn when_half_of_the_hosts_die_requests_for_their_machines_are_held_and_served() {
+    scenario(Setup { hiccup_percent: 0, ..hosts(6) }, async |world| {
+        let names = populate(world, "m", 24, 0).await;
+        let hosts = world.hosts();
+        let (living, doomed) = hosts.split_at(3);
+        let theirs = owned_by_any(world, &names, doomed);
+        doomed.iter().for_each(|host| _ = world.kill(host));
+        let outcomes = traffic(world, living, &theirs, seconds(5)).await;
+        assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    });
+}
