@@ -12,7 +12,7 @@ use roost_types::codec::Format;
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Network, Service};
 use tokio::sync::Notify;
 
-use crate::message::{Fleet, Id, Reply, Request, Seq, size_of};
+use crate::message::{Fleet, Id, Reply, Request, Seq, compress_datagram, expand_datagram, size_of};
 use crate::meters::Meters;
 use crate::protocol::Protocol;
 use crate::tuning::{
@@ -84,10 +84,11 @@ impl Driver {
         if is_sooner {
             self.sooner.notify_one();
         }
-        for (to, datagram) in effects.datagrams {
-            self.meters.sent_bytes.increment(datagram.len() as u64);
-            self.meters.sent_datagrams.increment(1);
-            self.network.send(to, datagram);
+        for (targets, plain) in effects.datagrams {
+            let datagram = compress_datagram(&plain, self.env.formats().current());
+            self.meters.sent_bytes.increment((targets.len() * datagram.len()) as u64);
+            self.meters.sent_datagrams.increment(targets.len() as u64);
+            targets.into_iter().for_each(|to| self.network.send(to, datagram.clone()));
         }
         if let Some(peer) = effects.copy_from {
             let copy = Copying::begin(self);
@@ -96,6 +97,11 @@ impl Driver {
             });
         }
         outcome
+    }
+
+    pub fn on_datagram(self: &Arc<Self>, datagram: &[u8]) {
+        let plain = expand_datagram(datagram, self.env.formats().max());
+        self.step(|protocol, now| protocol.on_datagram(&plain, now));
     }
 
     pub async fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {

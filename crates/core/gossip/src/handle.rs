@@ -48,7 +48,7 @@ impl Gossip {
 
     /// Takes in a datagram from another host.
     pub fn on_datagram(&self, datagram: &[u8]) {
-        self.0.step(|protocol, now| protocol.on_datagram(datagram, now));
+        self.0.on_datagram(datagram);
     }
 
     /// Answers another host's call for [`roost_types::Service::Gossip`].

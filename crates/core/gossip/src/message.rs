@@ -1,5 +1,7 @@
 //! What hosts send each other.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use roost_types::codec::{DecodeError, Format};
 use roost_types::{FleetFormat, Incarnation, IncarnationId, MAX_DATAGRAM_BYTES};
@@ -8,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::departures::Departure;
 use crate::hash::Sums;
 use crate::swim::MemberUpdate;
+use crate::tuning::MIN_COMPRESSED_BYTES;
 
 /// What a datagram's contents may take, leaving room for the fields around them.
 pub const PAYLOAD_BYTES: usize = MAX_DATAGRAM_BYTES - 50;
@@ -42,6 +45,28 @@ pub struct Datagram {
 impl Format for Datagram {
     const NAME: &'static str = "a gossip datagram";
     const VERSION: u8 = 2;
+}
+
+/// The version of a datagram that holds only another, under LZ4. Rows have most of their bytes in
+/// common, so this halves what a mass failover sends.
+const COMPRESSED_VERSION: u8 = 128 + Datagram::VERSION;
+
+/// An encoded datagram as it is sent in `format`.
+pub fn compress_datagram(plain: &Bytes, format: FleetFormat) -> Bytes {
+    if format < FleetFormat::COMPRESSED_DATAGRAMS || plain.len() < MIN_COMPRESSED_BYTES {
+        return plain.clone();
+    }
+    let packed = [&[COMPRESSED_VERSION], &lz4_flex::compress(plain)[..]].concat();
+    if packed.len() < plain.len() { packed.into() } else { plain.clone() }
+}
+
+/// Undoes [`compress_datagram`] for any format up to `max`. What cannot be undone is left as it
+/// is, and then fails to decode.
+pub fn expand_datagram(sent: &[u8], max: FleetFormat) -> Cow<'_, [u8]> {
+    let packed = sent.strip_prefix(&[COMPRESSED_VERSION]);
+    let packed = packed.filter(|_| max >= FleetFormat::COMPRESSED_DATAGRAMS);
+    let plain = packed.and_then(|packed| lz4_flex::decompress(packed, MAX_DATAGRAM_BYTES).ok());
+    plain.map_or(Cow::Borrowed(sent), Cow::Owned)
 }
 
 /// What a datagram says. None is acknowledged or sent again: the next round makes up for a loss.
@@ -228,6 +253,24 @@ mod tests {
         let is_plain = |reply: &Reply| !matches!(reply, Reply::Compressed { .. });
         check("gossip-reply", Kept::Sent, |reply, _| is_plain(reply).then(|| reply.encode()), read);
         check_bytes("gossip-page", |format| page().compress(format).encode());
+        check_bytes("gossip-rows", |format| compress_datagram(&rows(), format).into());
+    }
+
+    fn rows() -> Bytes {
+        let Reply::Page { deltas, .. } = page() else { unreachable!("it is a page") };
+        Datagram { from: IncarnationId(7).into(), message: Message::Deltas(deltas) }.encode().into()
+    }
+
+    #[test]
+    fn a_datagram_is_compressed_and_expanded_only_in_a_format_that_has_that() {
+        let (old, new, plain) = (FleetFormat(1), FleetFormat::COMPRESSED_DATAGRAMS, rows());
+        assert_eq!(compress_datagram(&plain, old), plain);
+        let sent = compress_datagram(&plain, new);
+        assert!(sent.len() < plain.len() / 2);
+        assert_eq!(expand_datagram(&sent, new), &plain[..]);
+        assert!(Datagram::decode(&expand_datagram(&sent, old)).is_err());
+        let bomb = compress_datagram(&vec![0; 100_000].into(), new);
+        assert_eq!(expand_datagram(&bomb, new), &bomb[..]);
     }
 
     fn page() -> Reply {

@@ -20,6 +20,8 @@ pub const DIRECT_FANOUT: usize = 32;
 pub const FLEET_ROWS_PER_S: f64 = 8000.0;
 /// How many rows a host may publish at once, before its share of that rate applies.
 pub const BURST_ROWS: f64 = 2000.0;
+/// A datagram that is shorter than this has too little in it to be worth compressing.
+pub const MIN_COMPRESSED_BYTES: usize = 200;
 /// A host that hears of a departure for the first time tells this many others.
 pub const DEPARTURE_FANOUT: usize = 7;
 /// The least time between two such messages, so that departures share their datagrams.
@@ -35,6 +37,8 @@ pub const QUIET_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 pub const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// How many datagrams answer one question. A list of members or of departures may take a third.
 pub const MAX_ANSWER_DATAGRAMS: usize = 24;
+/// A host that lacks more entries than this first waits for the push to bring them.
+pub const MAX_EAGER_ENTRIES: u64 = 32;
 /// A host that lacks more entries than this copies them by calls.
 pub const MAX_WANTED_ENTRIES: u64 = 1000;
 /// For how many authors a host remembers, between rounds, what it lacks.

@@ -22,6 +22,8 @@ impl FleetFormat {
     pub const NAMED_ENTRIES: Self = Self(2);
     /// From here on the pages of the replica that a new host copies are compressed.
     pub const COMPRESSED_PAGES: Self = Self(2);
+    /// From here on gossip's larger datagrams are compressed.
+    pub const COMPRESSED_DATAGRAMS: Self = Self(2);
 
     /// The format after this one.
     pub const fn next(self) -> Self {

@@ -18,7 +18,7 @@ use clap::Parser;
 use lanes::STEP;
 use parking_lot::Mutex;
 use roost_gossip::Summary;
-use roost_types::{Env, Row, Runtime, SystemRuntime, TokioTimeRuntime};
+use roost_types::{Env, FleetFormat, Row, Runtime, SystemRuntime, TokioTimeRuntime};
 use world::{Host, World, key, machine, secs};
 
 const AWAKE_PERCENT: usize = 10;
@@ -44,6 +44,9 @@ struct Args {
     /// How many cores to use.
     #[arg(long, default_value_t = 8)]
     threads: usize,
+    /// Only wipe every host, and have the new ones restore the rows and take the machines.
+    #[arg(long)]
+    wipe: bool,
 }
 
 struct Fleet {
@@ -59,12 +62,18 @@ async fn main() {
     let args = Args::parse();
     let (resident, began) = (resident_bytes(), tokio::time::Instant::now());
     let env = Env::new(TokioTimeRuntime::seeded(args.seed));
-    let world = World::settled_on(env.clone(), lanes::start(&env, args.threads), args.hosts).await;
+    let lanes = lanes::start(&env, args.threads);
+    lanes.iter().for_each(|lane| _ = lane.formats().advance_to(FleetFormat::NEWEST));
+    let world = World::settled_on(env.clone(), lanes, args.hosts).await;
     println!("{} hosts that started at once all met in {:.1?}", args.hosts, began.elapsed());
     world.set_loss(args.loss_percent);
     let mut fleet = Fleet { world, owners: Vec::new(), generation: 1, lags: Arc::default() };
 
     fleet.world.env.sleep(secs(15)).await;
+    if args.wipe {
+        fleet.wipe(args.machines).await;
+        return fleet.agree("the last was taken").await;
+    }
     fleet.measure("idle", async |fleet| fleet.world.env.sleep(secs(10)).await).await;
     fleet.measure("creating 2,000/s", async |fleet| fleet.create(args.machines).await).await;
     fleet.agree("the last was created").await;
@@ -211,7 +220,11 @@ impl Fleet {
         };
         let before = rejoins(&self.world);
         self.world.cut(move |from, to| (from < side) != (to < side));
-        self.peak(secs(60), 50).await;
+        self.peak(secs(5), 50).await;
+        let doubted: usize = self.world.hosts().iter().map(|it| it.gossip.missing().len()).sum();
+        let hidden = 2 * side * (self.world.hosts().len() - side);
+        println!("after 5 s, {}% of the other side was in doubt", 100 * doubted / hidden);
+        self.peak(secs(55), 50).await;
         self.world.heal();
         let start = self.world.env.now();
         self.measure("healing", async |fleet| {
@@ -245,6 +258,39 @@ impl Fleet {
                 self.write(number, survivors, index == 0 && step % 2 == 0);
             }
             self.world.env.sleep(STEP).await;
+        }
+    }
+
+    /// Starts every host afresh. The new hosts publish the old ones' rows, as they do from the
+    /// bucket's 256 shard snapshots, and then take every machine over within a minute.
+    async fn wipe(&mut self, machines: usize) {
+        let old = self.world.hosts();
+        let new: Vec<_> = (0..old.len()).map(|number| self.world.start(number)).collect();
+        for (host, dead) in new.iter().zip(&old) {
+            host.gossip.introduce(&self.world.runs());
+            host.gossip.set_caught_up();
+            host.gossip.announce_ended(dead.incarnation.id);
+        }
+        self.measure("meeting", async |fleet| fleet.world.env.sleep(secs(4)).await).await;
+        let restorers = [(); 256].map(|()| self.world.env.random() as usize % new.len());
+        for number in 0..machines {
+            let row = machine(number, self.generation, &old[number / 256 % old.len()]);
+            new[restorers[number % 256]].gossip.publish(row);
+        }
+        self.generation += 1;
+        let numbers: Vec<_> = (0..machines).collect();
+        for (sixth, numbers) in numbers.chunks(machines.div_ceil(6)).enumerate() {
+            let take = async |fleet: &mut Self| {
+                for (step, batch) in numbers.chunks(numbers.len().div_ceil(1000)).enumerate() {
+                    for (index, &number) in batch.iter().enumerate() {
+                        fleet.write(number, new.len(), index == 0 && step % 20 == 0 && sixth == 5);
+                    }
+                    fleet.world.env.sleep(STEP).await;
+                }
+            };
+            self.measure(&format!("from second {}", 10 * sixth), take).await;
+            let fewest = new.iter().map(|host| host.gossip.digest().0).min();
+            println!("every host lists at least {}", fewest.unwrap_or(0));
         }
     }
 

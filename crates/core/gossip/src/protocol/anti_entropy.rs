@@ -7,7 +7,12 @@
 //!
 //! That takes four datagrams in a row, and under heavy loss most rounds fail. So once a host has
 //! found entries to be missing, it asks for them at the start of each later round, which takes two.
+//!
+//! In a mass failover a host always lacks many entries that a peer has, because the push is still
+//! bringing them. To fetch those would send each several times. So a host that lacks many first
+//! waits for the push, and then fetches only what it still lacks of what the peer had.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rand::RngExt;
@@ -17,7 +22,17 @@ use super::Protocol;
 use crate::Status;
 use crate::hash::{self, PARTS, Sums};
 use crate::message::{Digest, Id, Message, Seq, batches};
-use crate::tuning::{MAX_ANSWER_DATAGRAMS, MAX_WANTED_AUTHORS, MAX_WANTED_ENTRIES};
+use crate::tuning::{
+    MAX_ANSWER_DATAGRAMS, MAX_AUTHORS, MAX_EAGER_ENTRIES, MAX_WANTED_AUTHORS, MAX_WANTED_ENTRIES,
+};
+
+/// What a peer had, of the authors that this host was far behind with.
+pub(super) struct Deferred {
+    peer: SocketAddr,
+    versions: BTreeMap<IncarnationId, Seq>,
+    /// When the push will have brought all that it is going to.
+    pub due: Instant,
+}
 
 impl Protocol {
     pub(super) fn open_round(&mut self, now: Instant) {
@@ -44,14 +59,16 @@ impl Protocol {
     pub(super) fn answer(&mut self, peer: SocketAddr, question: Message, now: Instant) {
         let answers = match question {
             Message::Digest(theirs) => self.on_digest(&theirs, now),
-            Message::Versions(theirs) => {
-                self.on_versions(peer, theirs.into_iter().map(|(id, it)| (id.into(), it)).collect())
-            }
+            Message::Versions(theirs) => self.on_versions(
+                peer,
+                theirs.into_iter().map(|(id, it)| (id.into(), it)).collect(),
+                now,
+            ),
             Message::DenseVersions { authors, first, versions }
                 if authors == self.replica.hashes()[0] =>
             {
                 let theirs = self.replica.authors().skip(first as usize).zip(versions).collect();
-                self.on_versions(peer, theirs)
+                self.on_versions(peer, theirs, now)
             }
             Message::Want(wants) => {
                 let deltas = wants
@@ -139,8 +156,37 @@ impl Protocol {
         parts.filter(|&part| ours[part] != theirs[part]).collect()
     }
 
-    fn on_versions(&mut self, peer: SocketAddr, theirs: Vec<(IncarnationId, Seq)>) -> Vec<Message> {
-        for &(author, version) in &theirs {
+    fn on_versions(
+        &mut self,
+        peer: SocketAddr,
+        mut theirs: BTreeMap<IncarnationId, Seq>,
+        now: Instant,
+    ) -> Vec<Message> {
+        theirs.retain(|&author, version| self.replica.version(author) < *version);
+        if self.wants(theirs.clone()).1 <= MAX_EAGER_ENTRIES {
+            return self.fetch(peer, theirs);
+        }
+        let due = now + self.push_interval();
+        let deferred =
+            self.deferred.get_or_insert(Deferred { peer, versions: BTreeMap::new(), due });
+        // A version vector may come in several datagrams.
+        if deferred.peer == peer && deferred.versions.len() < MAX_AUTHORS {
+            deferred.versions.extend(theirs);
+        }
+        Vec::new()
+    }
+
+    pub(super) fn fetch_deferred(&mut self, now: Instant) {
+        if let Some(Deferred { peer, versions, .. }) = self.deferred.take_if(|it| it.due <= now) {
+            for want in self.fetch(peer, versions) {
+                self.send(&[peer], want);
+            }
+        }
+    }
+
+    /// Gives the questions for what `peer` has and this host lacks, and has it copied if it is much.
+    fn fetch(&mut self, peer: SocketAddr, theirs: BTreeMap<IncarnationId, Seq>) -> Vec<Message> {
+        for (&author, &version) in &theirs {
             if self.replica.version(author) < version && self.wanted.len() < MAX_WANTED_AUTHORS {
                 let last = self.wanted.entry(author).or_default();
                 *last = version.max(*last);

@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use roost_types::codec::Format;
 use roost_types::{Incarnation, IncarnationId, Instant, MAX_DATAGRAM_BYTES};
 
+use self::anti_entropy::Deferred;
 use self::push::Outbox;
 use crate::departures::Departures;
 use crate::members::{MemberList, MemberState};
@@ -31,7 +32,8 @@ use crate::{Member, Stats, Status};
 /// What the protocol wants done.
 #[derive(Default)]
 pub struct Effects {
-    pub datagrams: Vec<(SocketAddr, Bytes)>,
+    /// Each datagram, after the hosts that are to get it.
+    pub datagrams: Vec<(Vec<SocketAddr>, Bytes)>,
     /// A host that is so far ahead that its rows should be copied by calls.
     pub copy_from: Option<SocketAddr>,
 }
@@ -55,6 +57,7 @@ pub struct Protocol {
     checksum_cursor: IncarnationId,
     /// How far peers have got with the authors that this host is behind with, while it is busy.
     wanted: BTreeMap<IncarnationId, Seq>,
+    deferred: Option<Deferred>,
     /// Gone rows that were first seen before this time may be dropped.
     gone_horizon: Instant,
 }
@@ -80,6 +83,7 @@ impl Protocol {
             busy_until: now + SETTLING_TIME,
             checksum_cursor: IncarnationId(0),
             wanted: BTreeMap::new(),
+            deferred: None,
             gone_horizon: now - TOMBSTONE_RETENTION,
         }
     }
@@ -122,6 +126,7 @@ impl Protocol {
         self.swim.on_time(now);
         self.apply_swim_effects(now);
         self.push(now);
+        self.fetch_deferred(now);
         if self.next_round <= now {
             self.review_members(now);
             self.open_round(now);
@@ -134,7 +139,8 @@ impl Protocol {
 
     /// When [`Protocol::on_time`] next has something to do.
     pub fn next_due(&self) -> Instant {
-        let others = [self.swim.next_due(), self.next_push()];
+        let others =
+            [self.swim.next_due(), self.next_push(), self.deferred.as_ref().map(|it| it.due)];
         others.into_iter().flatten().fold(self.next_round, Instant::min)
     }
 
@@ -164,7 +170,7 @@ impl Protocol {
             self.skipped += 1;
             return;
         }
-        self.effects.datagrams.extend(to.iter().map(|&to| (to, bytes.clone())));
+        self.effects.datagrams.push((to.to_vec(), bytes));
     }
 
     /// The other members that are not dead.

@@ -175,7 +175,7 @@ impl Protocol {
         self.members.live_count().max(1) as u32
     }
 
-    fn push_interval(&self) -> Duration {
+    pub(super) fn push_interval(&self) -> Duration {
         PUSH_INTERVAL_PER_HOST * self.fleet_size().min(MAX_SCALED_HOSTS)
     }
 

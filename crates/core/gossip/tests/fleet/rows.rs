@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use roost_types::{IncarnationId, Kind, LogName, Row, Value};
+use roost_types::{FleetFormat, IncarnationId, Kind, LogName, Row, Value};
 
 use crate::world::{Traffic, World, gone, key, machine, secs};
 
@@ -30,6 +30,25 @@ async fn rows_pass_through_relays_in_a_large_fleet_without_any_call() {
     }
     world.until(Duration::from_millis(200), "agreement", || world.agree_on(400)).await;
     assert_eq!(world.take_traffic().calls, 0);
+}
+
+/// Anti-entropy used to fetch, and even to copy by calls, what the push was still bringing.
+#[tokio::test(start_paused = true)]
+async fn a_mass_failover_sends_each_row_to_each_host_about_once() {
+    const ROWS: usize = 80 * 20 * 10;
+    let world = World::settled(2, 80).await;
+    world.env.formats().advance_to(FleetFormat::NEWEST);
+    world.env.sleep(secs(5)).await;
+    world.take_traffic();
+    for first in (0..ROWS).step_by(20) {
+        world.host(first / 20 % 80).take(first..first + 20, 1);
+        world.env.sleep(Duration::from_millis(1)).await;
+    }
+    world.until(secs(2), "agreement", || world.agree_on(ROWS)).await;
+    let Traffic { bytes, calls, .. } = world.take_traffic();
+    let each = bytes.values().sum::<u64>() as usize / 80 / ROWS;
+    println!("{each} bytes for each row and host, and {calls} calls");
+    assert!(calls == 0 && each < 22, "{each} bytes for each row and host, and {calls} calls");
 }
 
 #[tokio::test(start_paused = true)]
