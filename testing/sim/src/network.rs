@@ -29,6 +29,8 @@ pub enum NetworkFault {
     Cut(Vec<(SocketAddr, SocketAddr)>),
     /// The same for datagrams alone, so that gossip's view differs from the truth.
     Deaf(Vec<(SocketAddr, SocketAddr)>),
+    /// The same for gossip's datagrams alone, as when they wait behind a host's requests.
+    DeafToGossip(Vec<(SocketAddr, SocketAddr)>),
     /// Packets are lost, repeated and late, and some connections break.
     Lossy {
         /// How many are lost; as many are repeated.
@@ -43,6 +45,7 @@ pub enum NetworkFault {
 struct Path {
     is_cut: bool,
     is_deaf: bool,
+    is_deaf_to_gossip: bool,
     loss_percent: u64,
     delay_ms: u64,
 }
@@ -54,6 +57,9 @@ fn path(faults: &BTreeMap<u64, NetworkFault>, from: SocketAddr, to: SocketAddr) 
         match fault {
             NetworkFault::Cut(pairs) => path.is_cut |= pairs.binary_search(&(from, to)).is_ok(),
             NetworkFault::Deaf(pairs) => path.is_deaf |= pairs.binary_search(&(from, to)).is_ok(),
+            NetworkFault::DeafToGossip(pairs) => {
+                path.is_deaf_to_gossip |= pairs.binary_search(&(from, to)).is_ok();
+            }
             NetworkFault::Lossy { percent, delay_ms } => {
                 path.loss_percent = path.loss_percent.max(*percent);
                 path.delay_ms = path.delay_ms.max(*delay_ms);
@@ -191,7 +197,8 @@ impl Port {
         let kind = if is_liveness { "bytes of heartbeats" } else { "bytes of gossip" };
         world.oracle().add(kind, datagram.len() as u64);
         let path = world.path(self.address, to);
-        let is_lost = path.is_cut || path.is_deaf || world.chance.percent(path.loss_percent);
+        let is_deaf = path.is_deaf || path.is_deaf_to_gossip && !is_liveness;
+        let is_lost = path.is_cut || is_deaf || world.chance.percent(path.loss_percent);
         let Some(host) = world.listener(to).filter(|_| !is_lost && !self.process.is_dead()) else {
             return;
         };

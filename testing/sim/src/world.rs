@@ -435,7 +435,10 @@ impl World {
 
     /// Makes the network unwell.
     pub fn break_network(&self, mut how: NetworkFault) -> Fault {
-        if let NetworkFault::Cut(pairs) | NetworkFault::Deaf(pairs) = &mut how {
+        if let NetworkFault::Cut(pairs)
+        | NetworkFault::Deaf(pairs)
+        | NetworkFault::DeafToGossip(pairs) = &mut how
+        {
             pairs.sort_unstable();
         }
         tracing::info!(?how, "breaking the network");

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use parking_lot::Mutex;
 use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{Env, FleetFormat, HostName, Incarnation, IncarnationId, Instant, Safeguard};
@@ -36,6 +37,19 @@ pub struct LeaseRecord {
     pub state: LeaseState,
     /// The newest format that its holder reads. The fleet's does not rise above it.
     pub max_format: FleetFormat,
+    /// The hosts that its holder reaches, if it calls the roll and some do not answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<Group>,
+}
+
+/// The hosts that answered one roll call. A host that they cannot reach reads this, to learn
+/// whether it is outnumbered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// How many there are, with the caller.
+    pub size: u32,
+    /// Which of its calls that was.
+    pub call: u32,
 }
 
 /// Where a lease stands. It only ever moves down this list, and is then deleted.
@@ -176,7 +190,14 @@ impl Fence {
     async fn create_lease(&self, incarnation: Incarnation) -> Result<LeaseVersion, StoreError> {
         let id = incarnation.id;
         let (state, max_format) = (LeaseState::Held, self.env.formats().max());
-        let record = LeaseRecord { version: VERSION, incarnation, renewals: 0, state, max_format };
+        let record = LeaseRecord {
+            version: VERSION,
+            incarnation,
+            renewals: 0,
+            state,
+            max_format,
+            group: None,
+        };
         let doubt = match self.write_lease(record, Condition::Absent).await {
             Err(doubt @ StoreError::Unknown(_)) => doubt,
             outcome => return outcome,
@@ -218,6 +239,8 @@ struct Shared {
     live_since_nanos: AtomicU64,
     failed_at_nanos: AtomicU64,
     renewed: Notify,
+    group: Mutex<Option<Group>>,
+    has_new_group: Notify,
     resigning: CancellationToken,
     over: CancellationToken,
 }
@@ -236,6 +259,8 @@ impl Lease {
             live_since_nanos: sent.as_nanos().into(),
             failed_at_nanos: 0.into(),
             renewed: Notify::new(),
+            group: Mutex::default(),
+            has_new_group: Notify::new(),
             resigning: CancellationToken::new(),
             over: CancellationToken::new(),
         }));
@@ -257,6 +282,15 @@ impl Lease {
     /// Since when it has been live without a break, if it is live.
     pub fn live_since(&self) -> Option<Instant> {
         self.is_live().then(|| Instant::from_nanos(self.0.live_since_nanos.load(SeqCst)))
+    }
+
+    /// Shows `group` in the lease. A group is written at once, and its absence with the next
+    /// renewal.
+    pub fn publish(&self, group: Option<Group>) {
+        *self.0.group.lock() = group;
+        if group.is_some() {
+            self.0.has_new_group.notify_one();
+        }
     }
 
     /// When a renewal last failed.
@@ -303,14 +337,20 @@ impl Lease {
         let shared = &self.0;
         let mut due = shared.env.now() + shared.env.jitter(RENEW_INTERVAL / 2);
         for renewals in 1.. {
-            let resigning = shared.env.timeout_at(due, shared.resigning.cancelled()).await.is_ok();
+            let resigning = tokio::select! {
+                biased;
+                () = shared.resigning.cancelled() => true,
+                () = shared.has_new_group.notified() => false,
+                () = shared.env.sleep_until(due) => false,
+            };
             if resigning {
                 shared.live_until_nanos.store(0, SeqCst);
                 shared.env.sleep_until(due.min(shared.env.now() + RENEW_RETRY_DELAY)).await;
             }
             before_renewal();
             let state = if resigning { LeaseState::Ended } else { LeaseState::Held };
-            let record = LeaseRecord { renewals, state, ..current.record.clone() };
+            let group = *shared.group.lock();
+            let record = LeaseRecord { renewals, state, group, ..current.record.clone() };
             let sent = shared.env.now();
             let outcome = fence.write_lease(record, Condition::Matches(current.etag.clone())).await;
             due = shared.env.now() + shared.env.jitter(RENEW_RETRY_DELAY);

@@ -143,8 +143,8 @@ impl Watch {
 impl Fence {
     /// Revokes a lease that is still being renewed. Its machines can be taken a term later.
     ///
-    /// Only a host that reaches a majority of the unrevoked leases may do this, or the two sides of
-    /// a partition would rob each other. Returns whether it was this call that revoked it.
+    /// Only the replacing of a fleet's key does this. Returns whether it was this call that revoked
+    /// it.
     pub async fn revoke(&self, incarnation: IncarnationId) -> Result<bool, FenceError> {
         self.demote(incarnation, LeaseState::Revoked).await
     }

@@ -13,6 +13,7 @@ use roost_store::Bucket;
 use roost_types::{Env, HostName, Network};
 
 use crate::replica::Replica;
+use crate::standing::RollCaller;
 
 /// What a host is told about itself.
 #[derive(Clone, Debug)]
@@ -52,4 +53,5 @@ pub(crate) struct Host {
     pub gossip: Gossip,
     pub replica: Arc<Replica>,
     pub delete_queue: DeleteQueue,
+    pub roll_caller: Arc<RollCaller>,
 }

@@ -31,7 +31,7 @@
 //! | module | is |
 //! | --- | --- |
 //! | `node` | the life of a host: taking a lease, rejoining, shutting down |
-//! | `background` | draining, leaving, balancing, and raising the fleet's format |
+//! | `background` | draining, resigning, leaving, balancing, and raising the fleet's format |
 //! | `reconcile` | keeping the replica in step with the bucket, and finding owners for orphans |
 //! | `api` | the API's calls, as methods of [`Node`] |
 //! | `routing` | getting a request or a command to its machine's owner |
@@ -40,10 +40,11 @@
 //! | `ranking` | which hosts should take a machine |
 //! | `machine` | a machine's life on its owner: create, takeover, wake, sleep, commit |
 //! | `admission` | which wakes and commits may go ahead when the host is overloaded |
-//! | `liveness` | whether another host is dead, slow or cut off |
+//! | `liveness` | whether another host is dead |
 //! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
 //! | `calls` | the messages between hosts |
 //! | `host`, `tuning` | what a host is given, and its durations, limits and rates |
+//! | `standing` | whether this host is cut off or slow, and so should resign |
 //! | `rate_limit`, `recent` | the rate limiter, and a map whose entries expire |
 
 mod admission;
@@ -63,6 +64,7 @@ mod recent;
 mod reconcile;
 mod replica;
 mod routing;
+mod standing;
 mod tuning;
 
 pub use admission::{Access, Credential};

@@ -20,6 +20,7 @@ use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
 use crate::machine::Permit;
 use crate::replica::Replica;
+use crate::standing::{Observation, RollCaller};
 use crate::tuning::liveness::LAST_ANSWERS;
 use crate::tuning::routing::NETWORK_DELAY;
 use crate::{background, handler, reconcile};
@@ -33,11 +34,18 @@ impl Node {
         let fence = Fence::new(env.clone(), parts.bucket.clone());
         let delete_queue = DeleteQueue::start(fence.clone());
         let replica = Arc::new(Replica::new(env.clone(), gossip.clone(), fence.clone()));
-        let host = Arc::new(Host { config, parts, fence, gossip, replica, delete_queue });
+        let roll_caller = RollCaller::new(&parts, fence.clone(), gossip.clone(), lease.clone());
+        let host =
+            Arc::new(Host { config, parts, fence, gossip, replica, delete_queue, roll_caller });
         let local = LocalIncarnation::new(host, lease, None);
         watched.get_or_init(|| Arc::downgrade(&local));
         let node = Self::new(local);
         env.spawn(node.clone().rejoin_when_ended());
+        let observed = node.clone();
+        node.host.roll_caller.start(move || {
+            let local = observed.local();
+            Observation { lease: local.lease.clone(), summary: local.machines.summary() }
+        });
         node
     }
 
@@ -53,8 +61,10 @@ impl Node {
             if self.state.has_left.load(SeqCst) {
                 return local.machines.abandon().await;
             }
-            tracing::error!(incarnation = %local.id(), "this host's lease was ended; rejoining");
-            metrics::counter!("roost_leases_lost_total").increment(1);
+            if !local.machines.has_given_up(local.id()) {
+                tracing::error!(incarnation = %local.id(), "this host's lease was ended; rejoining");
+                metrics::counter!("roost_leases_lost_total").increment(1);
+            }
 
             let (lease, watched) = take_lease(&self.host.config, &self.host.parts).await;
             self.host.gossip.begin_incarnation(lease.incarnation().clone());
@@ -141,7 +151,9 @@ impl Node {
     }
 
     /// Takes a liveness datagram from a peer. It must be called on the liveness thread.
-    pub fn on_liveness_datagram(&self, _datagram: &[u8]) {}
+    pub fn on_liveness_datagram(&self, datagram: &[u8]) {
+        self.host.roll_caller.on_datagram(datagram);
+    }
 
     /// Answers a call from a peer.
     pub async fn on_call(&self, service: Service, request: Bytes, deadline: Instant) -> Bytes {

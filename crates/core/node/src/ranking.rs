@@ -51,7 +51,7 @@ impl Ranking<'_> {
     /// seemed to have room could not be reached.
     pub fn why_no_taker(self, name: &Name, missed_one: bool) -> &'static str {
         let is_silent = |id| !self.gossip.has_ended(id) && self.detector.is_silent(id);
-        if self.machines.is_on_probation()
+        if !self.machines.is_in_good_standing()
             || missed_one
             || !self.gossip.missing().is_empty()
             || self.gossip.members().iter().any(|member| is_silent(member.incarnation.id))
@@ -64,9 +64,8 @@ impl Ranking<'_> {
 
     /// Why this host cannot tell whether any host has a free slot.
     pub fn why_out_of_reach(self) -> &'static str {
-        if self.machines.is_on_probation() {
-            "this host lost its lease, and takes no machine until it can reach a majority of the \
-             fleet"
+        if !self.machines.is_in_good_standing() {
+            "this host is cut off from a majority of the fleet, or is too slow, and takes no machine"
         } else {
             "this host cannot reach the hosts that may have a free slot"
         }

@@ -56,6 +56,9 @@ fn start_at_zero() {
     for why in ["crashed", "unsaved"] {
         zero("roost_guests_lost_total", &[("why", why)]);
     }
+    for reason in ["cut_off", "slow"] {
+        zero("roost_resignations_total", &[("reason", reason)]);
+    }
     for outcome in ["busy", "unreachable", "unknown"] {
         let labels = [("operation", "put"), ("class", "lease"), ("outcome", outcome)];
         zero("roost_bucket_calls_total", &labels);

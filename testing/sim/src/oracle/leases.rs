@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_fence::lease::{LeaseState, TERM};
 use roost_types::IncarnationId;
 
-use super::{Oracle, Trouble, demand};
+use super::{Oracle, demand};
 use crate::executor::ProcessId;
 
 /// How long after it has ended a fault may still cost a host its lease.
@@ -14,7 +14,7 @@ const AFTERMATH: Duration = Duration::from_secs(10);
 pub struct Seen {
     pub holder: ProcessId,
     pub state: LeaseState,
-    /// Whether another host revoked or ended it.
+    /// Whether another host ended it.
     pub was_taken: bool,
     pub is_removed: bool,
     pub began_at: Duration,
@@ -55,15 +55,16 @@ impl Oracle {
         if is_taken {
             tracing::info!(%host, %incarnation, ?state, by = writer.0, "a lease is taken away");
             let since = before.changed_at.saturating_sub(AFTERMATH);
-            let is_excused = before.state == LeaseState::Revoked
-                || self.troubles.any_since(since, |it| {
-                    it.hinders(holder) || state == LeaseState::Revoked && it == Trouble::Network
-                });
+            let is_excused = self.troubles.any_since(since, |it| it.hinders(holder));
             demand!(self, is_excused, "no-false-takeover", "{host} is healthy, but {state:?}");
+            let is_end = state == LeaseState::Ended;
+            demand!(self, is_end, "no-false-takeover", "a peer made {host}'s lease {state:?}");
             // The fastest clock gains 2%.
-            let waited = state != LeaseState::Ended || now - before.changed_at >= TERM * 98 / 100;
+            let waited = now - before.changed_at >= TERM * 98 / 100;
             demand!(self, waited, "one-host", "the lease of {host} was ended within its term");
-            self.count(if state == LeaseState::Ended { "leases ended" } else { "leases revoked" });
+            self.count("leases ended");
+        } else if state == LeaseState::Ended {
+            self.count("leases resigned");
         }
         let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");
         (seen.state, seen.changed_at) = (state, now);

@@ -99,7 +99,7 @@ fn an_even_split_takes_nothing_whenever_it_heals() {
             drop(partition);
         };
         futures::join!(traffic(world, &hosts, &names, seconds(20)), heal);
-        assert_eq!(world.oracle().counted("leases revoked"), 0);
+        assert_eq!(leases_given_up(world), 0);
         assert_eq!(epochs(world, &names), before);
     });
 }
@@ -225,7 +225,7 @@ fn an_even_split_that_heals_for_one_host_a_little_later_takes_nothing() {
             drop(straggler);
         };
         futures::join!(traffic(world, &hosts, &names, seconds(30)), heal);
-        assert_eq!(world.oracle().counted("leases revoked"), 0);
+        assert_eq!(leases_given_up(world), 0);
         assert_eq!(epochs(world, &names), before);
     });
 }

@@ -44,7 +44,9 @@ fn a_machine_that_is_in_the_bucket_but_in_no_replica_is_found() {
     scenario(hosts(3), async |world| {
         let hosts = world.hosts();
         let (creator, others) = hosts.split_at(1);
-        let cut = world.break_network(NetworkFault::Cut(ways(creator, others)));
+        // The others are cut apart too, or the creator would be outnumbered and claim nothing.
+        let apart = [ways(creator, others), ways(&others[..1], &others[1..])].concat();
+        let cut = world.break_network(NetworkFault::Cut(apart));
         let (untold, call) = (name("untold"), create(500).of(&name("untold")));
         while world.call_at(&creator[0], call.clone()).await.is_err() {}
         world.kill(&creator[0]);

@@ -1,6 +1,8 @@
 //! Fleets too large for every host to react to every loss. `examples/mass_failure.rs` has the full
 //! size.
 
+use std::net::SocketAddr;
+
 use futures::future::join_all;
 use roost_fence::lease::TERM;
 use roost_sim::{Ask, NetworkFault, Setup, Trouble, World, name, ways};
@@ -146,13 +148,30 @@ fn a_wiped_fleet_lists_its_machines_from_shard_snapshots_and_none_that_was_delet
 /// calls to them time out. Each that was revoked for this added to the load on the rest.
 #[test]
 fn hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases() {
+    split_with_slow_hosts(NetworkFault::DeafToGossip, |world| {
+        assert_eq!(leases_given_up(world), 0);
+    });
+}
+
+/// If they miss the roll call too, they are cut off for all that they can tell, and may resign.
+#[test]
+fn hosts_that_hear_no_datagram_after_a_split_have_no_lease_taken() {
+    split_with_slow_hosts(NetworkFault::Deaf, |world| {
+        assert_eq!(world.oracle().counted("leases ended"), 0);
+    });
+}
+
+fn split_with_slow_hosts(
+    deaf: fn(Vec<(SocketAddr, SocketAddr)>) -> NetworkFault,
+    check: fn(&World),
+) {
     scenario_times(1, steady(64), async |world| {
         let names = create_many(world, 128).await;
         let hosts = world.hosts();
         let (slow, rest) = hosts.split_at(16);
         let theirs = owned_by_any(world, &names, slow);
         let both_ways = [ways(slow, &hosts), ways(&hosts, slow)].concat();
-        let _deaf = world.break_network(NetworkFault::Deaf(both_ways));
+        let _deaf = world.break_network(deaf(both_ways));
         let faults = async {
             let halves = split(world, &hosts[..32], &hosts[32..]);
             world.pass_ms(10_000).await;
@@ -165,23 +184,25 @@ fn hosts_that_answer_only_now_and_then_after_a_split_keep_their_leases() {
             }
         };
         futures::join!(faults, traffic(world, &hosts[30..34], &theirs, seconds(30)));
-        assert_eq!(world.oracle().counted("leases revoked"), 0);
+        check(world);
     });
 }
 
 #[test]
-fn a_tenth_that_is_cut_off_from_a_large_fleet_is_still_revoked() {
+fn a_tenth_that_is_cut_off_from_a_large_fleet_resigns() {
     scenario_times(1, steady(64), async |world| {
-        let names = create_many(world, 256).await;
+        let names = create_many(world, 512).await;
         let hosts = world.hosts();
         let (few, rest) = hosts.split_at(6);
         let theirs = owned_by_any(world, &names, few);
         let (_split, began) = (split(world, few, rest), world.now());
         let watch = async {
-            let are_revoked = || world.oracle().counted("leases revoked") >= 6;
-            assert!(world.until(seconds(20), are_revoked).await);
-            println!("all were revoked after {:?}", world.now() - began);
+            let have_resigned = || world.oracle().counted("leases resigned") >= 6;
+            assert!(world.until(seconds(8), have_resigned).await);
+            println!("all had resigned after {:?}", world.now() - began);
         };
         futures::join!(watch, traffic(world, &rest[..4], &theirs, seconds(15)));
+        assert_eq!(owned_by_any(world, &names, few), []);
+        assert_eq!(leases_given_up(world), 6);
     });
 }

@@ -125,6 +125,12 @@ pub fn owner_and_others(world: &World, name: &Name) -> (Arc<Host>, Vec<Arc<Host>
     (owner.pop().expect("it has a live owner"), others)
 }
 
+/// How many leases have ended, whether by their holders' doing or by others'.
+pub fn leases_given_up(world: &World) -> u64 {
+    let oracle = world.oracle();
+    oracle.counted("leases resigned") + oracle.counted("leases ended")
+}
+
 pub fn split(world: &World, one: &[Arc<Host>], other: &[Arc<Host>]) -> Fault {
     world.break_network(NetworkFault::Cut([ways(one, other), ways(other, one)].concat()))
 }

@@ -81,6 +81,10 @@ impl Placement<'_> {
         likely.extend(full.into_iter().take(FULL_HOSTS_ASKED));
         match self.offer(local, likely.into_iter().map(|member| member.incarnation).collect()).await
         {
+            // A survey would only wait for the hosts that this one cannot reach.
+            Err(RouteError::Full) if !local.machines.is_in_good_standing() => {
+                return Err(out_of_reach(local));
+            }
             Err(RouteError::Full) => {}
             outcome => return outcome,
         }

@@ -18,7 +18,7 @@ use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S};
 /// Drains this host whenever an operator has asked for that.
 pub async fn drain_when_told(local: Arc<LocalIncarnation>) {
     while !local.machines.is_closing() {
-        if local.machines.summary().draining {
+        if local.machines.is_draining() {
             offer_all(&local, local.machines.owned()).await;
         }
         local.env.sleep_coarsely(TICK).await;
@@ -35,7 +35,7 @@ pub(super) async fn offer_all(
     let hand_on = |(name, ..): (Name, _, _)| async move {
         let takers: Vec<_> = local.ranking().takers(&name).collect();
         for taker in takers {
-            if !local.machines.summary().draining || !local.machines.owns(&name) {
+            if !local.machines.is_draining() || !local.machines.owns(&name) {
                 break;
             }
             hand_over(local, &name, &taker, true).await;

@@ -5,6 +5,7 @@ mod balance;
 mod drain;
 mod format;
 mod leave;
+mod resign;
 mod shares;
 mod suspicion;
 
@@ -18,7 +19,7 @@ use crate::tuning::background::AWAKE_REPORT_EVERY;
 
 /// Starts the background tasks of `local`. They end with it.
 pub(crate) fn start(local: &Arc<LocalIncarnation>) {
-    local.env.spawn(suspicion::serve_probation(local.clone()));
+    local.env.spawn(resign::resign_when_due(local.clone()));
     local.env.spawn(suspicion::watch_the_missing(local.clone()));
     local.env.spawn(drain::drain_when_told(local.clone()));
     local.env.spawn(balance::run(local.clone()));

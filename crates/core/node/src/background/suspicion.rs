@@ -1,8 +1,6 @@
-//! The background tasks that raise suspicions for the failure detector to check.
+//! The background task that raises suspicions for the failure detector to check.
 
 use std::sync::Arc;
-
-use roost_gossip::Status;
 
 use crate::local::LocalIncarnation;
 use crate::tuning::reconcile::{MEETING_TIMEOUT, POLL_INTERVAL};
@@ -22,22 +20,5 @@ pub async fn watch_the_missing(local: Arc<LocalIncarnation>) {
                 local.detector.suspect(peer);
             }
         }
-    }
-}
-
-/// Lets a host whose last incarnation was revoked take machines again, once it reaches a majority.
-pub async fn serve_probation(local: Arc<LocalIncarnation>) {
-    while local.machines.is_on_probation() {
-        if local.detector.reaches_majority().await {
-            local.machines.end_probation();
-            return local.machines.advertise();
-        }
-        // If the others are not cut off but dead, ending their leases makes this host the majority.
-        let members = local.gossip().members();
-        members
-            .iter()
-            .filter(|m| m.status != Status::Alive)
-            .for_each(|m| local.detector.suspect(m.incarnation.id));
-        local.env.sleep(local.env.jitter(MEETING_TIMEOUT)).await;
     }
 }

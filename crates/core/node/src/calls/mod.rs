@@ -40,9 +40,4 @@ impl Peers {
             Err(CallError::Unanswered) => Err(RouteError::Unanswered),
         }
     }
-
-    /// Whether the host at the end of `route` answers, and has a live lease.
-    pub async fn ping(&self, route: Route, deadline: Instant) -> bool {
-        matches!(self.call(route, Call::Ping, deadline).await, Ok(Answer::Pong(true)))
-    }
 }

@@ -2,33 +2,27 @@
 //!
 //! A suspicion takes nothing from the peer: it only starts a watch on the peer's lease. The watch
 //! ends a lease that has been silent for a term, and a failover begins there. A lease that is still
-//! renewed means that the peer is cut off, so calls go through a relay. Only if that fails too, and
-//! this host reaches a majority, is the lease revoked.
+//! renewed means that the peer is cut off, so calls go through a relay. No host takes a lease that is
+//! being renewed: its holder resigns if it should (see `standing`).
 //!
 //! In a large fleet every host misses the same peer at the same moment. So only a few hosts watch
-//! each lease, and the others ask them to and hear of its end by gossip. Such a fleet can also be
-//! so busy that many hosts seem cut off, and revoking them would make it busier. So there a peer is
-//! first pinged for some seconds, and one answer saves it.
+//! each lease, and the others ask them to and hear of its end by gossip.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use roost_fence::Fence;
 use roost_fence::lease::Lease;
 use roost_fence::watch::{Verdict, Watch};
-use roost_fence::{Fence, FenceError};
 use roost_gossip::{Gossip, Status};
 use roost_types::tuning::LEASE_TERM;
 use roost_types::{Env, Incarnation, IncarnationId, Instant};
 use tokio::sync::Notify;
 
 use super::membership::Membership;
-use super::quorum::Quorum;
 use crate::calls::{Answer, Call, Peers, Route, RouteError};
 use crate::rate_limit::RateLimit;
 use crate::tuning::liveness::*;
@@ -41,7 +35,6 @@ pub(crate) struct FailureDetector {
     gossip: Gossip,
     membership: Arc<Membership>,
     peers: Peers,
-    quorum: Quorum,
     suspicions: Mutex<BTreeMap<IncarnationId, Suspicion>>,
     /// How many leases this host is watching.
     watches: AtomicUsize,
@@ -55,8 +48,6 @@ struct Suspicion {
     watch_until: Instant,
     /// Since when no call has got through to the peer.
     unreachable_since: Option<Instant>,
-    /// Whether a task is deciding on revoking the peer's lease.
-    is_revoking: bool,
 }
 
 /// What the rest of the host tells the detector, and asks of it.
@@ -70,12 +61,6 @@ impl FailureDetector {
         peers: Peers,
     ) -> Arc<Self> {
         Arc::new(Self {
-            quorum: Quorum::new(
-                lease.incarnation().id,
-                env.clone(),
-                membership.clone(),
-                peers.clone(),
-            ),
             env,
             fence,
             lease,
@@ -104,12 +89,8 @@ impl FailureDetector {
         if let Some(suspicion) = suspicions.get_mut(&peer) {
             suspicion.watch_until = suspicion.watch_until.max(watch_until);
         } else if suspicions.len() < MAX_SUSPICIONS {
-            let suspicion = Suspicion {
-                verdict: Verdict::Unknown,
-                watch_until,
-                unreachable_since: None,
-                is_revoking: false,
-            };
+            let suspicion =
+                Suspicion { verdict: Verdict::Unknown, watch_until, unreachable_since: None };
             suspicions.insert(peer, suspicion);
             drop(suspicions);
             self.env.spawn(self.clone().watch(peer));
@@ -147,17 +128,6 @@ impl FailureDetector {
     /// Waits a moment, or until some watch has a new verdict.
     pub async fn await_verdict(&self) {
         let _ = self.env.timeout(GOSSIP_POLL, self.new_verdict.notified()).await;
-    }
-
-    /// A relay through which `peer` might be reached, chosen at random.
-    fn any_relay(&self, peer: IncarnationId) -> Option<SocketAddr> {
-        let relays = self.membership.relays_to(peer);
-        Some(relays[(self.env.random() as usize).checked_rem(relays.len())?])
-    }
-
-    /// Whether this host reaches a majority of the hosts that hold a lease.
-    pub async fn reaches_majority(&self) -> bool {
-        self.quorum.check().await.is_ok_and(|check| check.is_majority())
     }
 
     /// Makes a call on another host, and waits for the answer for as long as its lease lasts.
@@ -239,18 +209,10 @@ impl FailureDetector {
             if verdict == Verdict::Ended {
                 self.gossip.announce_ended(peer);
             }
-            let Some(is_cut_off) = self.record_verdict(peer, verdict) else { break };
-            self.new_verdict.notify_waiters();
-            if is_cut_off && self.membership.fleet_size() <= SMALL_FLEET {
-                self.try_to_revoke(peer).await;
-            } else if is_cut_off && !self.set_revoking(peer, true) {
-                // The watch goes on meanwhile, in case the peer dies.
-                let detector = self.clone();
-                self.env.spawn(async move {
-                    detector.try_to_revoke(peer).await;
-                    detector.set_revoking(peer, false);
-                });
+            if !self.record_verdict(peer, verdict) {
+                break;
             }
+            self.new_verdict.notify_waiters();
         }
         let watches = self.watches.fetch_sub(1, Relaxed);
         assert!(watches > 0, "a watch ended that was never counted");
@@ -280,7 +242,7 @@ impl FailureDetector {
             }
             has_asked_watchers = has_asked_watchers || self.ask_watchers(peer);
             self.env.sleep(WATCH_QUEUE_POLL).await;
-            if self.record_verdict(peer, Verdict::Unknown).is_none() {
+            if !self.record_verdict(peer, Verdict::Unknown) {
                 return false;
             }
         }
@@ -302,82 +264,18 @@ impl FailureDetector {
         true
     }
 
-    /// Returns whether `peer` is alive but cut off, or None if it is no longer suspected.
-    fn record_verdict(&self, peer: IncarnationId, verdict: Verdict) -> Option<bool> {
+    /// Returns whether `peer` is still suspected.
+    fn record_verdict(&self, peer: IncarnationId, verdict: Verdict) -> bool {
         let now = self.env.now();
         let has_ended = self.gossip.has_ended(peer);
-        let gossip_agrees = self.gossip.member(peer).is_none_or(|m| m.status != Status::Alive);
         let mut suspicions = self.suspicions.lock();
-        let suspicion = suspicions.get_mut(&peer)?;
+        let Some(suspicion) = suspicions.get_mut(&peer) else { return false };
         suspicion.verdict = verdict;
         let grace = if verdict == Verdict::Renewing { Duration::ZERO } else { 2 * LEASE_TERM };
         if has_ended || verdict == Verdict::Ended || now > suspicion.watch_until + grace {
             suspicions.remove(&peer);
-            return None;
+            return false;
         }
-        let is_unreachable = suspicion.unreachable_since.is_some_and(|t| now - t > CUT_OFF_AFTER);
-        Some(verdict == Verdict::Renewing && is_unreachable && gossip_agrees)
-    }
-}
-
-/// Revoking the lease of a peer that is alive but cut off.
-impl FailureDetector {
-    /// Sets [`Suspicion::is_revoking`], and returns what it was.
-    fn set_revoking(&self, peer: IncarnationId, is_revoking: bool) -> bool {
-        let mut suspicions = self.suspicions.lock();
-        suspicions
-            .get_mut(&peer)
-            .is_none_or(|it| std::mem::replace(&mut it.is_revoking, is_revoking))
-    }
-
-    async fn try_to_revoke(self: &Arc<Self>, peer: IncarnationId) {
-        if let Err(error) = self.revoke_from_majority(peer).await {
-            tracing::debug!(%peer, %error, "cannot revoke a host that is cut off");
-        }
-    }
-
-    async fn revoke_from_majority(self: &Arc<Self>, peer: IncarnationId) -> Result<(), FenceError> {
-        let Some(before) = self.quorum.majority_without(peer).await? else { return Ok(()) };
-        let further_hosts = self.membership.fleet_size().saturating_sub(SMALL_FLEET) as u32;
-        if further_hosts > 0 {
-            let Some(holder) = self.membership.holder_of(peer).await? else { return Ok(()) };
-            let length = CONFIRM_AT_MOST.min(CONFIRM_PER_HOST * further_hosts);
-            if !self.stays_unreachable(&holder, length).await {
-                self.reached(peer);
-                return Ok(());
-            }
-            let after = self.quorum.majority_without(peer).await?;
-            if after.is_none_or(|after| after.has_grown_since(&before)) {
-                return Ok(());
-            }
-        }
-        // If an even partition healed during the check, the check missed the peer before and found
-        // its majority after. Only a failure that comes after the majority shows the peer cut off.
-        if self.quorum.reaches(peer).await? == Some(false)
-            && self.lease.is_live()
-            && self.fence.revoke(peer).await?
-        {
-            tracing::warn!(%peer, "revoked the lease of a host that is cut off from the majority");
-            metrics::counter!("roost_leases_revoked_total").increment(1);
-        }
-        Ok(())
-    }
-
-    /// Whether `peer` answers no ping for all of `length`, however late and through whatever relay.
-    async fn stays_unreachable(self: &Arc<Self>, peer: &Incarnation, length: Duration) -> bool {
-        let deadline = self.env.now() + length + PING_TIMEOUT;
-        let is_heard = |number| async move {
-            self.env.sleep(length * number / CONFIRMING_PINGS).await;
-            if self.gossip.has_ended(peer.id)
-                || self.gossip.member(peer.id).is_some_and(|it| it.status == Status::Alive)
-            {
-                return true;
-            }
-            self.suspect(peer.id);
-            let via = if number % 4 == 0 { None } else { self.any_relay(peer.id) };
-            self.peers.ping(Route { via, ..Route::to(peer) }, deadline).await
-        };
-        let pings: FuturesUnordered<_> = (0..CONFIRMING_PINGS).map(is_heard).collect();
-        !pings.any(std::future::ready).await
+        true
     }
 }

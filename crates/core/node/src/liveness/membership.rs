@@ -1,7 +1,6 @@
 //! Who is in the fleet. Gossip answers quickly but may lag; the leases in the bucket are the truth.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -66,14 +65,6 @@ impl Membership {
 
     pub fn is_watcher_of(&self, peer: IncarnationId) -> bool {
         peer != self.me && self.gossip.is_among_first(&peer.to_string(), WATCHERS, peer)
-    }
-
-    /// The hosts that could pass a call on to `peer`: the live ones other than it and this one.
-    pub(super) fn relays_to(&self, peer: IncarnationId) -> Vec<SocketAddr> {
-        let mut others = self.gossip.members();
-        others
-            .retain(|m| m.status == Status::Alive && ![peer, self.me].contains(&m.incarnation.id));
-        others.into_iter().map(|member| member.incarnation.address).collect()
     }
 
     /// Whether the bucket shows that the lease of `peer` has ended. If so, the fleet is told.

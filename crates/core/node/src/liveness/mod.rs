@@ -4,13 +4,11 @@
 //! | --- | --- |
 //! | `membership` | who is in the fleet, by gossip and by the leases in the bucket |
 //! | `failure_detector` | which peers are suspected, and the watches that end their leases |
-//! | `quorum` | whether this host reaches a majority, without which it revokes nobody |
 //! | `backlog` | the calls that wait for a dead host, and the rate at which they are released |
 
 mod backlog;
 mod failure_detector;
 mod membership;
-mod quorum;
 
 pub(crate) use backlog::{Backlog, BacklogEntry};
 pub(crate) use failure_detector::FailureDetector;

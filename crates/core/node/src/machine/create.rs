@@ -20,7 +20,7 @@ impl ActorContext {
         Offer { create, since }: &Offer,
         envelope: &Envelope,
     ) -> Result<Acquired, RouteError> {
-        if self.machines.is_on_probation() {
+        if !self.machines.is_in_good_standing() {
             // The answer is not `Full`, because this host has room and will soon be allowed to use
             // it.
             return Err(RouteError::Moved(None));

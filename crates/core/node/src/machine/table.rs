@@ -8,7 +8,7 @@ use roost_fence::Fence;
 use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Summary};
-use roost_types::{Code, Drivers, Env, Instant, Life, LogName, Name};
+use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Life, LogName, Name};
 
 use super::gate::RequestGate;
 use super::mailbox::{self, Mailbox};
@@ -19,6 +19,7 @@ use crate::calls::{Detail, Report, RouteError};
 use crate::host::Host;
 use crate::liveness::FailureDetector;
 use crate::replica::Replica;
+use crate::standing::Standing;
 use crate::tuning::admission::MAX_SPARE_ACTORS;
 
 /// The machines that this host owns, and what their actors share. They outlive its leases.
@@ -36,6 +37,8 @@ pub(crate) struct Machines {
     slots: u32,
     drivers: Drivers,
     inner: Mutex<Inner>,
+    /// The last incarnation that saved its machines and resigned.
+    given_up: Mutex<Option<IncarnationId>>,
     pub(super) wake_queue: WakeQueue,
     commits: HostCommits,
     /// Tells a host that is leaving to wait no longer for its busy guests.
@@ -47,7 +50,8 @@ struct Inner {
     actors: BTreeMap<Name, Handle>,
     slots_taken: u32,
     running: u32,
-    on_probation: bool,
+    /// The host is saving its machines so as to end its lease: nothing may be claimed or woken.
+    resigning: bool,
     draining: bool,
     /// The host is draining so as to exit, and its slots will probably be back soon.
     leaving: bool,
@@ -78,7 +82,8 @@ impl Slot {
     pub fn take(machines: &Arc<Machines>, is_needed: bool) -> Result<Self, RouteError> {
         let mut inner = machines.inner.lock();
         let has_room = inner.slots_taken < machines.slots && !inner.draining;
-        if inner.on_probation || inner.closing || (is_needed && !has_room) {
+        let may_claim = machines.is_in_good_standing() && !inner.resigning && !inner.closing;
+        if !may_claim || (is_needed && !has_room) {
             return Err(RouteError::Full);
         }
         inner.slots_taken += 1;
@@ -109,6 +114,7 @@ impl Machines {
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),
             inner: Mutex::default(),
+            given_up: Mutex::default(),
             commits: HostCommits::default(),
             stop_waiting: Default::default(),
             wake_queue: WakeQueue::new(host.config.starts_at_once),
@@ -116,10 +122,9 @@ impl Machines {
         }
     }
 
-    /// Passes the machines to a new incarnation. The host may still be cut off and be revoked
-    /// again, so it is on probation: it claims no machine until it has reached a majority.
+    /// Passes the machines to a new incarnation.
     pub fn rejoin(&self, lease: Lease, detector: Arc<FailureDetector>) {
-        self.inner.lock().on_probation = true;
+        self.set_resigning(false);
         *self.current.write() = (lease, detector);
         self.rejoined.notify_waiters();
     }
@@ -133,10 +138,10 @@ impl Machines {
         self.current.read().1.clone()
     }
 
-    /// Whether machines may be claimed again just now. A host that is leaving does that only to
-    /// save them.
+    /// Whether machines may be claimed again just now. Even a host that is cut off or leaving does
+    /// that, so as to save them.
     pub(super) fn may_claim(&self) -> bool {
-        self.lease().is_live() && (!self.is_on_probation() || self.is_leaving())
+        self.lease().is_live()
     }
 
     /// Whether `record` names the host's latest incarnation as the owner.
@@ -145,9 +150,12 @@ impl Machines {
         owner.is_some_and(|owner| owner.id == self.current.read().0.incarnation().id)
     }
 
-    /// Whether the replica shows that another host has written to the log of `name` after `record`.
+    /// Whether the replica shows that another host has written to the log of `name` after `record`,
+    /// or this host has resigned so that another should.
     pub(super) fn is_superseded(&self, name: &Name, record: &Record) -> bool {
-        self.replica.known_position(&LogName::machine(name)) > record.position
+        let owner = record.machine().and_then(|machine| machine.owner.as_ref());
+        owner.is_some_and(|owner| self.has_given_up(owner.id))
+            || self.replica.known_position(&LogName::machine(name)) > record.position
     }
 
     fn record(&self, name: &Name) -> Option<Arc<Record>> {
@@ -198,10 +206,10 @@ impl Machines {
     pub fn summary(&self) -> Summary {
         let inner = self.inner.lock();
         Summary {
-            slots: if inner.on_probation { 0 } else { self.slots },
+            slots: self.slots,
             machines: inner.slots_taken,
             running: inner.running,
-            draining: inner.draining,
+            draining: inner.draining || !self.is_in_good_standing(),
             drivers: self.drivers,
         }
     }
@@ -215,13 +223,31 @@ impl Machines {
         (has_room && (inner.leaving || !inner.draining)).then_some(self.drivers)
     }
 
-    pub fn is_on_probation(&self) -> bool {
-        self.inner.lock().on_probation
+    /// Whether this host is neither cut off nor slow. If it is either, it claims no machine.
+    pub fn is_in_good_standing(&self) -> bool {
+        self.host.roll_caller.standing() == Standing::Good
     }
 
-    pub fn end_probation(&self) {
-        self.inner.lock().on_probation = false;
-        self.rejoined.notify_waiters();
+    pub fn set_resigning(&self, resigning: bool) {
+        self.inner.lock().resigning = resigning;
+    }
+
+    /// Gives up the machines of the present lease, which are all saved. None is claimed again.
+    pub fn give_up(&self) {
+        *self.given_up.lock() = Some(self.lease().incarnation().id);
+    }
+
+    pub fn has_given_up(&self, incarnation: IncarnationId) -> bool {
+        *self.given_up.lock() == Some(incarnation)
+    }
+
+    pub fn is_resigning(&self) -> bool {
+        self.inner.lock().resigning
+    }
+
+    /// Whether this host has been told to offer its machines to others.
+    pub fn is_draining(&self) -> bool {
+        self.inner.lock().draining
     }
 
     pub fn set_draining(&self, draining: bool) {

@@ -3,10 +3,11 @@
 //! A machine that is asked for does not wait for this: the request takes it over at once. Either
 //! way only ownership moves, and no memory or disk is read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use roost_store::Work;
-use roost_types::Row;
+use roost_types::{LogName, Row};
 
 use super::reconciler::Reconciler;
 use crate::api::Node;
@@ -20,7 +21,7 @@ use crate::tuning::reconcile::{
 
 /// Rescues this host's share of the orphans, for as long as the incarnation lasts.
 pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
-    let mut interval = POLL_INTERVAL;
+    let (mut interval, mut waiting) = (POLL_INTERVAL, BTreeSet::new());
     loop {
         local.env.sleep_coarsely(local.env.jitter(interval)).await;
         if !local.lease.is_live() || local.machines.is_closing() {
@@ -29,7 +30,11 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         let mut rows = rows_of_dead_authors(&local);
         interval = POLL_INTERVAL + RESCUE_INTERVAL_PER_ROW * rows.len() as u32;
         rows.retain(|row| local.gossip().is_first(row.name().as_str()));
-        rows.extend(orphans_in_own_rows(&local));
+        let (orphans, unwanted) = orphans_in_own_rows(&local);
+        rows.extend(orphans);
+        // This host may have written such a row while the owner lived, and then missed the delete.
+        reconciler.enqueue(unwanted.difference(&waiting).cloned());
+        waiting = unwanted;
         if !rows.is_empty() {
             let limit = rate_limit(&local, rows.len());
             let rescue = |row| rescue(&node, &local, &reconciler, row);
@@ -56,15 +61,16 @@ fn rows_of_dead_authors(local: &LocalIncarnation) -> Vec<Row> {
     dead.iter().flat_map(|&author| gossip.rows_by(author)).collect()
 }
 
-/// The rows that this host has published for machines with no live owner, if some host has room for
-/// them. If gossip does not know some machine's owner, the failure detector is told.
-fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> Vec<Row> {
+/// The rows that this host has published for machines with no live owner: those that some host has
+/// room for, and the keys of the rest. If gossip does not know some machine's owner, the failure
+/// detector is told.
+fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> (Vec<Row>, BTreeSet<LogName>) {
     let gossip = local.gossip();
-    let (mut orphans, others): (Vec<_>, Vec<_>) =
+    let (orphans, others): (Vec<_>, Vec<_>) =
         gossip.rows_for_others().into_iter().partition(|row| local.replica.is_orphan(row));
-    let count = orphans.len();
-    orphans.retain(|row| local.ranking().takers(row.name()).next().is_some());
-    metrics::gauge!("roost_orphans_waiting").set((count - orphans.len()) as f64);
+    let (orphans, unwanted): (Vec<_>, Vec<_>) =
+        orphans.into_iter().partition(|row| local.ranking().takers(row.name()).next().is_some());
+    metrics::gauge!("roost_orphans_waiting").set(unwanted.len() as f64);
 
     // An owner's lease may have been removed so long ago that gossip has forgotten it. Only one is
     // reported in a round, because after a whole fleet's restart every host has rows of every one.
@@ -73,7 +79,7 @@ fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> Vec<Row> {
     if let Some(chosen) = (local.env.random() as usize).checked_rem(unknown.len()) {
         local.detector.suspect(unknown[chosen]);
     }
-    orphans
+    (orphans, unwanted.into_iter().map(|row| row.key).collect())
 }
 
 async fn rescue(node: &Node, local: &Arc<LocalIncarnation>, reconciler: &Reconciler, row: Row) {

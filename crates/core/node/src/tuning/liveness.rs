@@ -49,21 +49,6 @@ pub const CRASH_CHECK_PAUSES_MS: [u64; 6] = [60, 10, 20, 40, 80, 160];
 /// Limits those reads, to a burst that lasts for two peers.
 pub const CRASH_CHECKS: Rate = Rate { per_s: 1, burst: 2 * CRASH_CHECK_PAUSES_MS.len() as u32 };
 
-// Revoking the lease of a host that is alive but cut off.
-
-/// How long a partition may take to heal for all hosts. A relay is used for this long before the
-/// direct way is tried again, and a host that regains a majority revokes nothing for this long.
-pub const HEALING_TAKES: Duration = fraction(LEASE_TERM, 2, 1);
-/// How long calls must have failed to reach a live host before its lease may be revoked.
-pub const CUT_OFF_AFTER: Duration = fraction(LEASE_TERM, 6, 5);
-/// A quorum check that found no majority allows nothing, so it is kept this long for each host.
-pub const MINORITY_LASTS_PER_HOST: Duration = Duration::from_millis(10);
-/// A peer is pinged for this long for each host beyond [`SMALL_FLEET`] before it is revoked.
-pub const CONFIRM_PER_HOST: Duration = Duration::from_millis(50);
-pub const CONFIRM_AT_MOST: Duration = Duration::from_secs(8);
-/// How many pings that is. One in four goes straight to the peer, and the rest through relays.
-pub const CONFIRMING_PINGS: u32 = 32;
-
 // Releasing the calls that waited for a dead host.
 
 /// About what a call costs its new host, if one in ten wakes a machine, with time to spare.
@@ -73,5 +58,3 @@ pub const RELEASE_SPEEDUP: u32 = 10;
 
 // A call must be able to wait out a dead host's lease even if only a backup watches it.
 const _: () = assert!(is_shorter(BACKUP_WATCH_AFTER.saturating_add(LEASE_TERM), REQUEST_DEADLINE));
-// A peer that has died is seen to be silent before it could be taken for one that is cut off.
-const _: () = assert!(is_shorter(LEASE_TERM, CUT_OFF_AFTER));

@@ -8,3 +8,4 @@ pub(crate) mod liveness;
 pub(crate) mod machine;
 pub(crate) mod reconcile;
 pub(crate) mod routing;
+pub(crate) mod standing;

@@ -52,6 +52,8 @@ impl Owner<'_> {
                 Edit::None
             }
             Command::Suspend => match self.sleep(by).await {
+                // No client wanted that, and the host may yet keep the machine.
+                Ok(()) if self.context.machines.is_resigning() => Edit::None,
                 Ok(()) => {
                     *self.context.status.suspended_in.lock() = Some(self.ownership.epoch());
                     Edit::None

@@ -100,8 +100,7 @@ impl Owner<'_> {
     /// The answer to a message that came under another lease than the machine's.
     pub(super) fn unclaimed(&self) -> RouteError {
         let why = format!(
-            "the host of machine {} lost its lease, and claims it again once it can reach a \
-             majority of the fleet",
+            "the host of machine {} lost its lease, and has yet to claim it again",
             self.context.name
         );
         RouteError::Later(Code::Unavailable.because(why))

@@ -49,6 +49,10 @@ impl Owner<'_> {
         if machines.is_closing() {
             return Err(RouteError::Later(Code::Unavailable.because("its host is shutting down")));
         }
+        if machines.is_resigning() {
+            let why = "its host is cut off or too slow, and is giving it up";
+            return Err(RouteError::Later(Code::Unavailable.because(why)));
+        }
         self.claim_volume(Class::Waiting).await?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {

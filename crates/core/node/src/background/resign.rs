@@ -1,0 +1,111 @@
+//! How a host that is cut off or slow gives up its machines, with their memory.
+//!
+//! It may be unable to reach those who should have them. So it saves its running machines and ends
+//! its lease, which frees them all with one write, and the others take them over as from a host
+//! that has died. A guest that will not pause keeps the lease alive, since its memory would be
+//! lost. The other machines are then released one by one.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use roost_types::Name;
+use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL, SHORT_PAUSE};
+use tokio::sync::{Semaphore, watch};
+
+use crate::calls::{Answer, Command};
+use crate::local::LocalIncarnation;
+use crate::machine::Preconditions;
+use crate::standing::Standing;
+use crate::tuning::standing::{RELEASE_AFTER, RELEASES_AT_ONCE};
+
+/// Ends the lease of `local` once its host should resign, and all its machines are saved.
+pub async fn resign_when_due(local: Arc<LocalIncarnation>) {
+    let mut standing = local.host.roll_caller.subscribe();
+    loop {
+        let reason = standing.borrow_and_update().reason_to_resign();
+        metrics::gauge!("roost_standing_aside").set(u8::from(reason.is_some()));
+        local.machines.advertise();
+        match reason {
+            Some(reason) if has_machines_to_give(&local) => {
+                if try_to_resign(&local, &mut standing, reason).await {
+                    return;
+                }
+            }
+            // A takeover that began before the host's standing changed may yet land.
+            Some(_) => drop(local.env.timeout(RELEASE_AFTER, standing.changed()).await),
+            None => drop(standing.changed().await),
+        }
+    }
+}
+
+/// A slow host keeps its machines if one of them needs a driver that no other host has.
+fn has_machines_to_give(local: &LocalIncarnation) -> bool {
+    let has_taker = |(name, ..): &(Name, _, _)| local.ranking().takers(name).next().is_some();
+    let owned = local.machines.owned();
+    owned.iter().any(|(name, ..)| local.machines.owns(name))
+        && (local.host.roll_caller.standing() != Standing::Slow || owned.iter().all(has_taker))
+}
+
+/// Returns false if the reason passes first. The host then keeps what it has not yet released.
+async fn try_to_resign(
+    local: &Arc<LocalIncarnation>,
+    standing: &mut watch::Receiver<Standing>,
+    reason: &'static str,
+) -> bool {
+    let machines = local.machines.summary().machines;
+    tracing::warn!(reason, machines, "saving this host's machines, so as to resign");
+    local.machines.set_resigning(true);
+    let has_passed = async { drop(standing.wait_for(|it| it.reason_to_resign().is_none()).await) };
+    let is_saved = tokio::select! {
+        biased;
+        () = has_passed => false,
+        () = save_all(local) => true,
+        () = release_while_a_guest_runs(local) => unreachable!("it never ends"),
+    };
+    if !is_saved {
+        tracing::info!("this host need not resign after all");
+        local.machines.set_resigning(false);
+        return false;
+    }
+    metrics::counter!("roost_resignations_total", "reason" => reason).increment(1);
+    local.machines.give_up();
+    local.lease.resign().await;
+    true
+}
+
+/// Returns once every machine is in the bucket, whole. No guest starts while the host is resigning,
+/// so a machine that has been suspended once stays so.
+async fn save_all(local: &Arc<LocalIncarnation>) {
+    // A machine that holds a slot and is not owned is being created, taken over or deleted.
+    while local.machines.summary().machines as usize > local.machines.owned().len() {
+        local.env.sleep(SHORT_PAUSE).await;
+    }
+    let save = async |(name, ..): (Name, _, _)| {
+        while local.machines.owns(&name) && !give(local, &name, Command::Suspend).await {
+            local.env.sleep(RETRY_INTERVAL).await;
+        }
+    };
+    join_all(local.machines.owned().into_iter().map(save)).await;
+}
+
+/// Releases the sleeping machines, if some guest is slow to pause. It never returns.
+async fn release_while_a_guest_runs(local: &Arc<LocalIncarnation>) {
+    let turns = Semaphore::new(RELEASES_AT_ONCE);
+    let release = async |(name, _, is_awake): (Name, _, bool)| {
+        let _turn = turns.acquire().await;
+        if !is_awake && local.machines.summary().running > 0 {
+            give(local, &name, Command::Release { even_if_awake: false }).await;
+        }
+    };
+    loop {
+        local.env.sleep(RELEASE_AFTER).await;
+        join_all(local.machines.owned().into_iter().map(release)).await;
+    }
+}
+
+/// Gives a command to a machine of this host's, and returns whether it was carried out.
+async fn give(local: &LocalIncarnation, name: &Name, command: Command) -> bool {
+    let deadline = local.env.now() + REQUEST_DEADLINE;
+    let outcome = local.machines.send_command(name, command, Preconditions::default(), deadline);
+    matches!(outcome.await, Ok(Answer::Report(_)))
+}

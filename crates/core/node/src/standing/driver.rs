@@ -1,0 +1,194 @@
+//! Runs the roll call on the liveness thread, so that a busy host answers as soon as an idle one.
+//!
+//! That thread must not wait for gossip's lock or the table of machines. So in each round it starts
+//! a task on the threads that serve requests, to copy what it needs from them. How long that task
+//! takes to run is also the measure of the host's pace.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_fence::Fence;
+use roost_fence::lease::{Lease, LeaseState};
+use roost_gossip::{Gossip, Summary};
+use roost_store::Class;
+use roost_types::codec::Format;
+use roost_types::{Env, IncarnationId, Instant, Network};
+use tokio::sync::watch;
+
+use super::Standing;
+use super::cut_off::CutOff;
+use super::pace::{Load, Slowness};
+use super::roll_call::{Message, Roll, RollCall, Turn};
+use crate::host::Parts;
+use crate::tuning::standing::ROUND;
+
+/// One host's part in the roll call, and the standing that follows from it.
+pub(crate) struct RollCaller {
+    env: Env,
+    network: Arc<dyn Network>,
+    fence: Fence,
+    gossip: Gossip,
+    state: Mutex<State>,
+    standing: watch::Sender<Standing>,
+}
+
+/// What the roll call needs to know of the host's present incarnation.
+pub(crate) struct Observation {
+    pub lease: Lease,
+    pub summary: Summary,
+}
+
+struct State {
+    roll_call: RollCall,
+    cut_off: CutOff,
+    slowness: Slowness,
+    lease: Lease,
+    load: Load,
+    /// When the observation that has yet to run was started, if there is one.
+    observing_since: Option<Instant>,
+    /// How long the last one waited to run.
+    delay: Duration,
+    /// How many reads of leases are under way.
+    reads: usize,
+}
+
+impl RollCaller {
+    pub fn new(parts: &Parts, fence: Fence, gossip: Gossip, lease: Lease) -> Arc<Self> {
+        let state = State {
+            roll_call: RollCall::new(lease.incarnation().address, lease.incarnation().id),
+            cut_off: CutOff::default(),
+            slowness: Slowness::default(),
+            lease,
+            load: Load::default(),
+            observing_since: None,
+            delay: Duration::ZERO,
+            reads: 0,
+        };
+        Arc::new(Self {
+            env: parts.env.clone(),
+            network: parts.network.clone(),
+            fence,
+            gossip,
+            state: Mutex::new(state),
+            standing: watch::Sender::default(),
+        })
+    }
+
+    pub fn standing(&self) -> Standing {
+        *self.standing.borrow()
+    }
+
+    /// Tells of each change in this host's standing.
+    pub fn subscribe(&self) -> watch::Receiver<Standing> {
+        self.standing.subscribe()
+    }
+
+    /// Answers a datagram, if it is one of the roll call's.
+    pub fn on_datagram(&self, datagram: &[u8]) {
+        let Ok(message) = Message::decode(datagram) else { return };
+        let mut state = self.state.lock();
+        let pace = state.slowness.pace(state.load);
+        let answer = state.roll_call.receive(message, pace);
+        drop(state);
+        if let Some((to, answer)) = answer {
+            self.network.send_liveness(to, answer.encode().into());
+        }
+    }
+
+    /// Begins the rounds, which go on for as long as the process does.
+    pub fn start(self: &Arc<Self>, observe: impl Fn() -> Observation + Send + Sync + 'static) {
+        let (this, observe) = (self.clone(), Arc::new(observe));
+        self.env.liveness().spawn(async move {
+            loop {
+                this.env.sleep(ROUND).await;
+                let now = this.env.now();
+                this.round(now);
+                if *this.state.lock().observing_since.get_or_insert(now) == now {
+                    let (observer, observe) = (this.clone(), observe.clone());
+                    this.env.spawn(async move { observer.take_in(now, observe()) });
+                }
+            }
+        });
+    }
+
+    fn round(self: &Arc<Self>, now: Instant) {
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        state.slowness.record(state.observing_since.map_or(state.delay, |since| now - since));
+        // A host without a live lease could show no group, so it leaves the calling to another.
+        if !state.lease.is_live() {
+            return;
+        }
+        let pace = state.slowness.pace(state.load);
+        let turn = state.roll_call.tick(pace);
+        state.cut_off.on_round(now, &state.roll_call);
+        let (room, fleet) = (state.roll_call.room(pace), state.roll_call.fleet());
+        state.slowness.on_round(now, state.load, room, fleet);
+        self.conclude(state);
+        match turn {
+            Turn::Follow => state.lease.publish(None),
+            Turn::Wait => {}
+            Turn::Call { calls, group, is_news } => {
+                if is_news {
+                    state.lease.publish(group);
+                }
+                if state.reads == 0 {
+                    for holder in state.cut_off.leases_to_read(&state.roll_call) {
+                        state.reads += 1;
+                        self.env.spawn(self.clone().read_lease(holder));
+                    }
+                }
+                drop(guard);
+                metrics::counter!("roost_roll_calls_total").increment(1);
+                for (to, call) in calls {
+                    self.network.send_liveness(to, call.encode().into());
+                }
+            }
+        }
+    }
+
+    fn take_in(&self, started: Instant, Observation { lease, summary }: Observation) {
+        let delay = self.env.now() - started;
+        metrics::histogram!("roost_scheduling_delay_seconds").record(delay);
+        let mut members = self.gossip.members();
+        members.retain(|member| !self.gossip.has_ended(member.incarnation.id));
+        // Of the incarnations at one address, the last to be inserted stays.
+        members.sort_by_key(|member| std::cmp::Reverse(member.status));
+        let roll: Roll = members
+            .iter()
+            .map(|member| (member.incarnation.address, member.incarnation.id))
+            .collect();
+        let free_slots = summary.slots.saturating_sub(summary.machines);
+        let load = Load {
+            machines: summary.machines,
+            free_slots: (!summary.draining).then_some(free_slots),
+        };
+        let mut state = self.state.lock();
+        state.roll_call.set_roll(lease.incarnation().id, roll);
+        (state.lease, state.load, state.delay, state.observing_since) = (lease, load, delay, None);
+    }
+
+    async fn read_lease(self: Arc<Self>, holder: IncarnationId) {
+        let read = self.fence.read_lease(holder, Class::Waiting).await;
+        let read = read.map(|found| found.filter(|it| it.record.state != LeaseState::Ended));
+        if let Ok(None) = read {
+            self.gossip.announce_ended(holder);
+        }
+        let state = &mut *self.state.lock();
+        state.reads -= 1;
+        if let Ok(found) = read {
+            let group = found.and_then(|found| found.record.group);
+            state.cut_off.on_lease(self.env.now(), &state.roll_call, holder, group);
+            self.conclude(state);
+        }
+    }
+
+    fn conclude(&self, state: &State) {
+        let standing = match state.cut_off.standing() {
+            Standing::Good if state.slowness.stands_aside() => Standing::Slow,
+            standing => standing,
+        };
+        self.standing.send_if_modified(|was| std::mem::replace(was, standing) != standing);
+    }
+}

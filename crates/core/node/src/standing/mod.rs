@@ -1,0 +1,45 @@
+//! Whether this host should keep its machines, or resign and leave them to hosts that can serve
+//! them better. No host decides that for another.
+//!
+//! | module | is |
+//! | --- | --- |
+//! | `roll_call` | the datagrams by which a host learns how large a group it is in |
+//! | `cut_off` | the decision that a strictly larger group lives, and cannot reach this host |
+//! | `pace` | the decision that this host is much slower than peers that have room |
+//! | `driver` | the task that runs those three, none of which does any I/O |
+//!
+//! `background/resign.rs` acts on the outcome.
+
+mod cut_off;
+mod driver;
+mod pace;
+mod roll_call;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use driver::{Observation, RollCaller};
+
+/// What a host makes of its own place in the fleet. It outlasts the host's incarnations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// It keeps its machines, and may claim more.
+    #[default]
+    Good,
+    /// It has seen a larger group that it cannot reach. It claims nothing, in case that lasts.
+    Outnumbered,
+    /// That has lasted. It gives up its machines.
+    CutOff,
+    /// It is much slower than peers that have room. It gives up its machines.
+    Slow,
+}
+
+impl Standing {
+    /// Why the host should give up its machines, if it should. Metrics use this as a label.
+    pub fn reason_to_resign(self) -> Option<&'static str> {
+        match self {
+            Self::Good | Self::Outnumbered => None,
+            Self::CutOff => Some("cut_off"),
+            Self::Slow => Some("slow"),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Decides that this host is much slower than peers that have room. This module does no I/O.
+//!
+//! The measure is how long a task waits for one of the threads that serve requests. A slow bucket
+//! or a slow guest does not lengthen that, and moving a machine would cure neither.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_types::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::tuning::standing::{
+    NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SLOW_DELAY, STAY_ASIDE_FOR,
+};
+
+/// What a host says of itself when it answers the roll.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Pace {
+    /// It is prompt, and would take so many machines.
+    Prompt { free_slots: u32 },
+    /// It is slow, and would give up so many.
+    Slow { machines: u32 },
+    /// It would do neither.
+    #[default]
+    Middling,
+}
+
+/// The sum of the paces in a group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Room {
+    prompt_hosts: u32,
+    free_slots: u32,
+    wanted_slots: u32,
+}
+
+impl FromIterator<Pace> for Room {
+    fn from_iter<I: IntoIterator<Item = Pace>>(paces: I) -> Self {
+        let mut room = Self::default();
+        for pace in paces {
+            match pace {
+                Pace::Prompt { free_slots } => {
+                    room.prompt_hosts += 1;
+                    room.free_slots = room.free_slots.saturating_add(free_slots);
+                }
+                Pace::Slow { machines } => {
+                    room.wanted_slots = room.wanted_slots.saturating_add(machines);
+                }
+                Pace::Middling => {}
+            }
+        }
+        room
+    }
+}
+
+/// How many machines a host has, and how many more it would take.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    pub machines: u32,
+    /// None if it takes no machines, as when it is draining.
+    pub free_slots: Option<u32>,
+}
+
+/// A host's recent delays, and what it has made of them.
+#[derive(Default)]
+pub(super) struct Slowness {
+    delays: VecDeque<Duration>,
+    /// The present spell of standing aside, or else the last.
+    spell: Option<Spell>,
+}
+
+#[derive(Clone, Copy)]
+struct Spell {
+    began: Instant,
+    length: Duration,
+    /// When the peers were last able to do without this host.
+    spared_at: Instant,
+    is_over: bool,
+}
+
+impl Slowness {
+    /// Whether this host should give up its machines, and claim none.
+    pub fn stands_aside(&self) -> bool {
+        self.spell.is_some_and(|spell| !spell.is_over)
+    }
+
+    /// Notes how long a task waited in this round, or has waited so far.
+    pub fn record(&mut self, delay: Duration) {
+        if self.delays.len() == PACE_ROUNDS {
+            self.delays.pop_front();
+        }
+        self.delays.push_back(delay);
+    }
+
+    fn rounds_over(&self, limit: Duration) -> usize {
+        self.delays.iter().filter(|&&delay| delay > limit).count()
+    }
+
+    fn is_slow(&self) -> bool {
+        self.rounds_over(SLOW_DELAY) * 4 >= PACE_ROUNDS * 3
+    }
+
+    fn is_prompt(&self) -> bool {
+        self.rounds_over(PROMPT_DELAY) * 2 <= PACE_ROUNDS
+    }
+
+    pub fn pace(&self, load: Load) -> Pace {
+        match load.free_slots {
+            _ if self.is_slow() || self.stands_aside() => Pace::Slow { machines: load.machines },
+            Some(free_slots) if self.is_prompt() => Pace::Prompt { free_slots },
+            _ => Pace::Middling,
+        }
+    }
+
+    /// Decides afresh, given the room in this host's group and the size of the whole fleet.
+    ///
+    /// A majority must be prompt. A host that stands aside is not, so fewer than half ever do, and
+    /// a fleet that is overloaded as a whole cannot push its load onto ever fewer hosts.
+    pub fn on_round(&mut self, now: Instant, load: Load, room: Room, fleet: u32) {
+        let can_be_spared = room.prompt_hosts * 2 > fleet
+            && room.free_slots >= room.wanted_slots.max(load.machines).max(1);
+        let (is_slow, is_prompt) = (self.is_slow(), self.is_prompt());
+        match &mut self.spell {
+            Some(spell) if !spell.is_over => {
+                if can_be_spared {
+                    spell.spared_at = now;
+                }
+                spell.is_over = now - spell.spared_at > NEEDED_AFTER
+                    || is_prompt && now - spell.began > spell.length;
+            }
+            last if is_slow && can_be_spared => {
+                let (shortest, longest) = STAY_ASIDE_FOR.into_inner();
+                let recent = last.filter(|last| now - last.spared_at < longest);
+                let length = recent.map_or(shortest, |last| longest.min(2 * last.length));
+                *last = Some(Spell { began: now, length, spared_at: now, is_over: false });
+            }
+            _ => {}
+        }
+    }
+}

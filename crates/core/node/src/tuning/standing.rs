@@ -1,0 +1,62 @@
+//! Tunables of the roll call, and of a host's decision to resign. Safety rests on none of them: a
+//! host that resigns needlessly saves its machines first, and costs them one cold wake.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
+
+// The roll call.
+
+/// How often the roll is called.
+pub const ROUND: Duration = Duration::from_millis(500);
+/// So many calls in a row, or their answers, must be lost before a host counts as out of reach.
+pub const WINDOW: u32 = 3;
+/// While a host is in no majority, the pause between its calls is this fraction of the time for
+/// which that has lasted. In an even split every host calls the roll, and that must stay cheap.
+pub const BACKOFF_ONE_IN: u32 = 4;
+pub const MAX_ROUNDS_BETWEEN_CALLS: u32 = 8;
+/// A caller that misses nobody shows its group in its lease after every so many calls.
+pub const SHOW_WHOLE_GROUP_EVERY: u32 = MAX_ROUNDS_BETWEEN_CALLS;
+/// A host is in reach of a group if it reaches one in so many of its members, since a request that
+/// tries relays at random then finds one of them in time.
+pub const RELAYS_ONE_IN: u32 = 8;
+
+// A host that is cut off.
+
+/// For how long a host must be outnumbered before it resigns. Within these bounds it waits for as
+/// long as it had been in no majority, so that a long split has time to heal unevenly.
+pub const OUTNUMBERED_FOR: RangeInclusive<Duration> =
+    fraction(ROUND, 3, 2)..=Duration::from_secs(15);
+/// A larger group whose lease has shown no new call for this long is taken to be gone.
+pub const FORGET_GROUP_AFTER: Duration = fraction(ROUND, 3 * MAX_ROUNDS_BETWEEN_CALLS as u64, 1);
+
+// A host that is slow.
+
+/// A host's pace is judged by how long its tasks waited to run, in so many of the last rounds.
+pub const PACE_ROUNDS: usize = 10;
+/// It is slow if they waited this long in three rounds of every four.
+pub const SLOW_DELAY: Duration = Duration::from_millis(400);
+/// It is prompt if they waited no longer than this in half of the rounds.
+pub const PROMPT_DELAY: Duration = fraction(SLOW_DELAY, 1, 10);
+/// How long a host that resigned for being slow claims nothing. An empty host looks prompt even on
+/// a starved computer, so the time doubles if it is soon slow again.
+pub const STAY_ASIDE_FOR: RangeInclusive<Duration> =
+    Duration::from_secs(10)..=Duration::from_secs(320);
+/// It comes back sooner if its peers have been unable to do without it for this long.
+pub const NEEDED_AFTER: Duration = fraction(ROUND, 6, 1);
+
+// Resigning.
+
+/// If some guest has not paused after this long, the other machines are released one by one.
+pub const RELEASE_AFTER: Duration = Duration::from_secs(1);
+pub const RELEASES_AT_ONCE: usize = 32;
+
+// A request that comes with the cut can wait for the host to notice it, to see a larger group
+// twice, and to give up on a busy guest. That leaves a third of its time for the takeover.
+const _: () = assert!(is_shorter(
+    fraction(ROUND, WINDOW as u64 + 3, 1)
+        .saturating_add(*OUTNUMBERED_FOR.start())
+        .saturating_add(RELEASE_AFTER),
+    fraction(REQUEST_DEADLINE, 2, 3),
+));
