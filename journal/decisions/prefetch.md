@@ -9,6 +9,8 @@ reads in order, aligned windows, and background fetches. We looked for what coul
 - The two kinds of background fetch, after misses and after a commit, now belong to one `Background` for each space.
 - Three sizes of a page's neighbourhood, all 8, are one tunable. So are the longest read, the aligned window and what a first miss
   may fetch, all 2 MiB.
+- What to read during a boot was planned in the QEMU driver, with a gap of its own that equalled `GAP_CHUNKS`. It is now
+  `prefetch::for_boot`. `vm/qemu/src/readahead.rs` and `vm/driver/src/probe/memory/prefetch.rs` only carry plans out.
 - The limits on how much may be prefetched are in [the limiter](limiter.md).
 
 The two kinds of readahead remain, because the drivers see different things. The probe's sees each fault, and a Linux guest's kernel

@@ -17,13 +17,24 @@ pub struct PageRun {
 }
 
 impl PageRun {
+    /// The same pages, in runs of at most `longest`.
+    pub fn split(
+        runs: impl IntoIterator<Item = Range<u64>>,
+        longest: u64,
+    ) -> impl Iterator<Item = Self> {
+        runs.into_iter().flat_map(move |run| {
+            let piece = move |first| Self { first, count: longest.min(run.end - first) as u32 };
+            run.step_by(longest as usize).map(piece)
+        })
+    }
+
     /// The page after the last.
     pub fn end(&self) -> u64 {
         self.first.saturating_add(self.count.into())
     }
 
     /// The pages' numbers.
-    pub fn pages(&self) -> std::ops::Range<u64> {
+    pub fn pages(&self) -> Range<u64> {
         self.first..self.end()
     }
 }

@@ -30,10 +30,10 @@ pub mod tuning;
 pub mod watch;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roost_store::{Bucket, StoreError};
 use roost_types::codec::DecodeError;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Env, LogName};
 
 /// A host's handle on the leases and logs in the bucket.
@@ -53,7 +53,7 @@ impl Fence {
 
     /// Waits before trying the bucket again, for longer after more `failures`.
     async fn back_off(&self, failures: u32) {
-        let pause = Duration::from_millis(20 << failures.min(4));
+        let pause = SHORT_PAUSE * (1 << failures.min(4));
         self.env.sleep(self.env.jitter(pause)).await;
     }
 }

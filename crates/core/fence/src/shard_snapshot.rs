@@ -50,14 +50,14 @@ impl Fence {
         match self.bucket.get(&key(shard), Part::Whole, Class::Suspend).await {
             Err(StoreError::NotFound) => Ok(ShardSnapshot::default()),
             object => Ok(ShardSnapshot::parse(&object?.bytes).unwrap_or_else(|| {
-                self.warn_of(&key(shard), "it is not a register, and is skipped");
+                self.warn_of(&key(shard), "it is not a shard snapshot, and is skipped");
                 ShardSnapshot::default()
             })),
         }
     }
 
     /// The shards that have a shard snapshot, each with its tag if the store's listings give tags.
-    pub async fn registers(&self) -> Result<BTreeMap<Shard, Option<ETag>>, FenceError> {
+    pub async fn list_shard_snapshots(&self) -> Result<BTreeMap<Shard, Option<ETag>>, FenceError> {
         let listed = self.bucket.list_all(PREFIX, Class::Background).await?;
         let shard = |key: &str| u8::from_str_radix(key.strip_prefix(PREFIX)?, 16).ok().map(Shard);
         Ok(listed
@@ -70,14 +70,14 @@ impl Fence {
     pub async fn save_shard_snapshot(
         &self,
         shard: Shard,
-        register: &ShardSnapshot,
+        snapshot: &ShardSnapshot,
     ) -> Result<ETag, FenceError> {
-        let body = vec![register.encode().into(), register.digest().to_vec().into()];
+        let body = vec![snapshot.encode().into(), snapshot.digest().to_vec().into()];
         Ok(self.bucket.put(&key(shard), body, Condition::None, Class::Background).await?)
     }
 
     /// Removes what is saved for `shard`.
-    pub async fn delete_register(&self, shard: Shard) -> Result<(), FenceError> {
+    pub async fn delete_shard_snapshot(&self, shard: Shard) -> Result<(), FenceError> {
         Ok(self.bucket.delete(&[key(shard)], Class::Background).await?)
     }
 }
@@ -97,9 +97,9 @@ mod tests {
             flip in 1..=u8::MAX,
         ) {
             let key = LogName::machine(&"vole".parse().unwrap());
-            let register = ShardSnapshot(vec![Row { key, stamp: Position::default(), value: Value::Gone }]);
-            let mut bytes = [&register.encode()[..], &register.digest()].concat();
-            prop_assert_eq!(ShardSnapshot::parse(&bytes), Some(register));
+            let snapshot = ShardSnapshot(vec![Row { key, stamp: Position::default(), value: Value::Gone }]);
+            let mut bytes = [&snapshot.encode()[..], &snapshot.digest()].concat();
+            prop_assert_eq!(ShardSnapshot::parse(&bytes), Some(snapshot));
             *at.get_mut(&mut bytes) ^= flip;
             prop_assert_eq!(ShardSnapshot::parse(&bytes), None);
             prop_assert_eq!(ShardSnapshot::parse(&junk), None);

@@ -19,6 +19,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use roost_init::protocol::HOST;
 use roost_types::Pairs;
+use roost_types::tuning::SHORT_PAUSE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
@@ -34,7 +35,7 @@ use crate::protocol::{
     BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE,
     envelope, last_envelope, parse,
 };
-use crate::tuning::{KEEPALIVE_S, RETRY_INTERVAL};
+use crate::tuning::KEEPALIVE_S;
 
 type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
@@ -49,7 +50,7 @@ pub async fn serve(listener: TcpListener) -> Infallible {
     let agent = Arc::new(Agent::default());
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            tokio::time::sleep(SHORT_PAUSE).await;
             continue;
         };
         // Whoever may call the agent is root. A process in the guest cannot connect from the host's

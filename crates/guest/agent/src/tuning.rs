@@ -7,9 +7,6 @@ use std::time::Duration;
 
 /// How often a silent stream says that it is alive, unless its client asks otherwise.
 pub const KEEPALIVE_S: u32 = 50;
-/// How soon the agent tries again to accept a connection, or to lock the file that keeps the
-/// machine awake.
-pub const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 // Commands.
 

@@ -20,8 +20,8 @@ pub enum Problem {
     Chunks(String, String),
     /// The key that its intent record should have.
     NoIntent(String),
-    /// The generation that has no entry.
-    NoSeal(u32),
+    /// The generation that has no fence entry.
+    NoFence(u32),
     /// Why one of its earlier fence entries cannot be read.
     UnreadableFence(String),
     /// The key that its pin should have, if that is known.
@@ -47,7 +47,7 @@ pub fn explain(log: &LogName, record: Option<&Record>, problems: Vec<Problem>) -
             "{log} is not in the index, so a new fleet may not list it, and its space may never be \
              collected. Write an empty object at {key}."
         ),
-        Problem::NoSeal(generation) => format!(
+        Problem::NoFence(generation) => format!(
             "{log} has lost the entry that ended generation {generation:08x}, so an old owner that \
              was paused is not fenced off. Its data is not affected. Put that entry back, or restart \
              every host that has been running since."

@@ -85,7 +85,7 @@ pub async fn walk(
         }
     }
     report.problems.extend(findings::outside_logs(&bucket, &fence, CLASS).await?);
-    let walker = Walker { bucket, fence, intents, audits: Mutex::default() };
+    let walker = Walker { bucket, fence, intents, verified: Mutex::default() };
 
     let mut needed = BTreeSet::new();
     let mut checks = stream::iter(logs.keys())
@@ -137,14 +137,14 @@ impl Report {
 }
 
 /// What is wrong with one manifest, found once however many forks share it.
-type SharedAudit = Arc<OnceCell<Vec<String>>>;
+type SharedProblems = Arc<OnceCell<Vec<String>>>;
 
 struct Walker {
     bucket: Bucket,
     fence: Fence,
     /// The intent records, each with whether it says that its birth landed.
     intents: BTreeMap<Intent, bool>,
-    audits: Mutex<BTreeMap<[u8; 32], SharedAudit>>,
+    verified: Mutex<BTreeMap<[u8; 32], SharedProblems>>,
 }
 
 #[derive(Default)]
@@ -220,7 +220,7 @@ impl Walker {
         let record = &tail.record;
         let mut problems = Vec::new();
         for (what, manifest) in manifests(record) {
-            let found = self.audit(manifest).await?;
+            let found = self.verify_once(manifest).await?;
             problems
                 .extend(found.iter().map(|problem| Problem::Chunks(what.clone(), problem.clone())));
         }
@@ -230,9 +230,9 @@ impl Walker {
                 problems.push(Problem::NoIntent(intent.key()));
             }
             let fences = fence_entries(&tail.objects);
-            let sealed: BTreeSet<_> = fences.iter().map(|it| it.generation).collect();
+            let fenced: BTreeSet<_> = fences.iter().map(|it| it.generation).collect();
             let lived = birth.position.generation..record.position.generation;
-            problems.extend(lived.filter(|it| !sealed.contains(it)).take(1).map(Problem::NoSeal));
+            problems.extend(lived.filter(|it| !fenced.contains(it)).take(1).map(Problem::NoFence));
             let log = self.fence.log(log.clone());
             for &position in fences.range(birth.position..record.position) {
                 match log.read(position, CLASS).await {
@@ -278,14 +278,14 @@ impl Walker {
         Ok(kept)
     }
 
-    async fn audit(&self, manifest: &Manifest) -> Result<Vec<String>, StoreError> {
+    async fn verify_once(&self, manifest: &Manifest) -> Result<Vec<String>, StoreError> {
         let bytes = postcard::to_stdvec(manifest).expect("a manifest is plain data");
-        let shared = self.audits.lock().entry(blake3::hash(&bytes).into()).or_default().clone();
-        let incarnation = async || {
-            let audit = verify(&self.bucket, manifest).await?;
-            Ok(audit.problems.iter().map(ToString::to_string).collect())
+        let shared = self.verified.lock().entry(blake3::hash(&bytes).into()).or_default().clone();
+        let check = async || {
+            let report = verify(&self.bucket, manifest).await?;
+            Ok(report.problems.iter().map(ToString::to_string).collect())
         };
-        shared.get_or_try_init(incarnation).await.cloned()
+        shared.get_or_try_init(check).await.cloned()
     }
 
     async fn exists(&self, key: &str) -> Result<bool, StoreError> {

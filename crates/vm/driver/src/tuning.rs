@@ -66,8 +66,9 @@ pub const SURPLUS_PAGES: usize = 64;
 
 // Page faults and captures.
 
-/// How many pages are copied at a time. Other tasks get the thread between batches.
-pub const BATCH_PAGES: usize = 256;
+/// How many pages are copied at a time, so that a fault's whole window fits one buffer. Other tasks
+/// get the thread between batches.
+pub const BATCH_PAGES: usize = Readahead::MAX_WINDOW_PAGES as usize;
 /// How many buffers, of one batch each, are kept for reuse.
 pub const MAX_IDLE_BUFFERS: usize = 4;
 /// A fault that comes this soon after the last is part of a burst, and the pager spins for the
@@ -76,6 +77,5 @@ pub const FAULT_BURST_GAP: Duration = Duration::from_micros(200);
 /// Scanning this many empty page-table entries costs about as much as another system call.
 pub const SCAN_GAP_PAGES: u64 = 64;
 
-// A fault's whole window, and a whole number of pieces, are each read into one buffer.
-const _: () = assert!(Readahead::MAX_WINDOW_PAGES <= BATCH_PAGES as u64);
+// A whole number of pieces is read into one buffer.
 const _: () = assert!(BATCH_PAGES.is_multiple_of(PIECE_PAGES));

@@ -6,12 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use roost_chunks::{PageRun, PageSet};
+use roost_chunks::{PageRun, PageSet, prefetch};
 use roost_driver::{Disk, GuestError};
 use roost_types::{PAGE_BYTES, PAGES_PER_MIB};
 
-use crate::readahead::batches;
-use crate::tuning::{BOOT_READ_GAP_PAGES, MAX_PARALLEL_READS};
+use crate::tuning::MAX_PARALLEL_READS;
 
 /// The area's size. What is unused is zeros, which cost nothing.
 pub const BOOT_AREA_MIB: u32 = 32;
@@ -20,7 +19,7 @@ pub(crate) const AREA_PAGES: u64 = BOOT_AREA_MIB as u64 * PAGES_PER_MIB;
 /// count for each of the boot's reads. All are 32 bits, little-endian.
 const MAGIC: &[u8; 8] = b"roostbt\x01";
 const MAX_READS: usize = PAGE_BYTES / 8 - 2;
-/// The longest of those reads (1 MiB), and the longest gap that one spans.
+/// The longest of those reads (1 MiB).
 const READ_PAGES: u32 = 256;
 
 /// What QEMU boots.
@@ -37,9 +36,8 @@ pub struct Boot {
 impl Boot {
     /// Remembers the pages of the disk that a boot has read.
     pub fn with_reads(self, pages: &PageSet) -> Self {
-        let spans =
-            pages.spans(BOOT_READ_GAP_PAGES).into_iter().filter(|span| span.start >= AREA_PAGES);
-        Self { reads: batches(spans, READ_PAGES.into()).take(MAX_READS).collect(), ..self }
+        let reads = prefetch::for_boot(pages, AREA_PAGES, READ_PAGES);
+        Self { reads: reads.take(MAX_READS).collect(), ..self }
     }
 
     /// The pages at the start of the area, unless they do not fit in it.

@@ -27,14 +27,3 @@ impl ReadaheadTasks {
         }
     }
 }
-
-/// The same pages, in runs of at most `longest`.
-pub fn batches(
-    runs: impl IntoIterator<Item = std::ops::Range<u64>>,
-    longest: u64,
-) -> impl Iterator<Item = PageRun> {
-    runs.into_iter().flat_map(move |run| {
-        let batch = move |first| PageRun { first, count: longest.min(run.end - first) as u32 };
-        (run.start..run.end).step_by(longest as usize).map(batch)
-    })
-}

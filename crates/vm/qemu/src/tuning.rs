@@ -69,8 +69,6 @@ pub const PAGES_PER_INSTALLER: usize = 256;
 pub const MAX_INSTALLERS: usize = 4;
 /// How many runs of pages a prefetch reads at once.
 pub const MAX_PARALLEL_READS: usize = 16;
-/// The longest gap that one of a boot's prefetching reads spans.
-pub const BOOT_READ_GAP_PAGES: u64 = 16;
 /// How many windows around a guest's misses may be read in the background, for each of its spaces.
 pub const MAX_READAHEADS: usize = 4;
 

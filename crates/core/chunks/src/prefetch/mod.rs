@@ -8,20 +8,23 @@
 //! | --- | --- | --- |
 //! | at each sleep | nothing; the pages that were used are saved | `working_set`, `page_list` |
 //! | before a guest runs | that working set, in one round of reads | `wake` |
+//! | while a guest boots | what its image's first boot read from its disk | `boot` |
 //! | when a guest misses | the pages around the miss, and more if it reads in order | `readahead` |
 //! | when it keeps missing | the whole map, or the whole space | `background` |
 //! | after a commit | what the next wake or commit would lack | `background` |
 //!
-//! The drivers carry out what [`WorkingSet`], [`Readahead`] and [`AlignedWindows`] decide, because
-//! only they can see a guest's faults and put pages into its memory.
+//! The drivers carry out what [`WorkingSet`], [`for_boot`], [`Readahead`] and [`AlignedWindows`]
+//! decide, because only they can see a guest's faults and put pages into its memory.
 
 mod background;
+mod boot;
 mod page_list;
 mod readahead;
 mod wake;
 mod working_set;
 
 pub(crate) use self::background::Background;
+pub use self::boot::for_boot;
 pub(crate) use self::page_list::PageList;
 pub use self::readahead::{AlignedWindows, Readahead};
 pub(crate) use self::wake::for_wake;

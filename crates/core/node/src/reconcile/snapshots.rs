@@ -76,7 +76,7 @@ impl SavedSnapshots {
         if shards.is_empty() {
             return self.0.clear();
         }
-        let listed = match local.fence.registers().await {
+        let listed = match local.fence.list_shard_snapshots().await {
             Ok(listed) => listed,
             Err(error) => return tracing::debug!(%error, "cannot list the shard snapshots"),
         };
@@ -86,7 +86,7 @@ impl SavedSnapshots {
             let (snapshot, stored) = (ShardSnapshot(rows.collect()), listed.get(&shard));
             if snapshot.0.len() < MIN_SNAPSHOT_ROWS {
                 if stored.is_some() {
-                    local.fence.delete_register(shard).await?;
+                    local.fence.delete_shard_snapshot(shard).await?;
                 }
                 return Ok(None);
             }

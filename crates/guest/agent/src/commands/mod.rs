@@ -16,6 +16,7 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use roost_init::AWAKE_LOCK;
 use roost_types::Pairs;
+use roost_types::tuning::SHORT_PAUSE;
 use rustix::process::{self, Pid};
 use tokio::process::Child;
 use tokio_util::sync::CancellationToken;
@@ -29,9 +30,7 @@ use crate::protocol::process::{
     Signal, Start, Which,
 };
 use crate::protocol::{Code, Empty, RpcError};
-use crate::tuning::{
-    DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES, RETRY_INTERVAL,
-};
+use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES};
 
 /// The commands that the agent knows of, oldest first.
 #[derive(Default)]
@@ -215,7 +214,7 @@ fn stay_awake() -> Result<AbortOnDropHandle<()>, RpcError> {
     let file = File::open(AWAKE_LOCK).map_err(|error| RpcError::of(AWAKE_LOCK, error))?;
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
         while file.try_lock_shared().is_err() {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            tokio::time::sleep(SHORT_PAUSE).await;
         }
         std::future::pending().await
     })))

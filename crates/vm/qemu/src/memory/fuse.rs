@@ -21,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 use super::PageSource;
 use crate::boot::Boot;
 use crate::jail;
-use crate::readahead::batches;
 use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, MAX_PARALLEL_READS, PAGES_PER_INSTALLER};
 
 /// One of the files.
@@ -92,7 +91,7 @@ impl FuseFiles {
     /// Starts to put cached pages where the guest finds them without asking. This may go on while
     /// the guest runs: it cannot touch a page that the guest has written.
     pub fn install(self: &Arc<Self>, runs: &[PageRun]) {
-        let runs: Vec<_> = batches(runs.iter().map(PageRun::pages), BATCH_PAGES).collect();
+        let runs: Vec<_> = PageRun::split(runs.iter().map(PageRun::pages), BATCH_PAGES).collect();
         let pages: usize = runs.iter().map(|run| run.count as usize).sum();
         metrics::counter!("roost_guest_pages_prefetched_total").increment(pages as u64);
         let threads =

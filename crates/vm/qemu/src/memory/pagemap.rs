@@ -4,11 +4,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use roost_chunks::{PageSet, Space};
+use roost_chunks::{PageRun, PageSet, Space};
 use roost_types::PAGE_BYTES;
 
 use super::fuse::MEMORY;
-use crate::readahead::batches;
 use crate::tuning::{BATCH_PAGES, PAGEMAP_BATCH, WAKE_TRANSLATION_BYTES};
 
 /// Bits of an entry of `pagemap`.
@@ -73,7 +72,7 @@ impl Mapping {
     pub fn save(&self, space: &Space) -> io::Result<PageSet> {
         let (used, written) = self.scan()?;
         let mut buffer = vec![0; BATCH_PAGES as usize * PAGE_BYTES];
-        for run in batches(written.runs(), BATCH_PAGES) {
+        for run in PageRun::split(written.runs(), BATCH_PAGES) {
             let pages = &mut buffer[..run.count as usize * PAGE_BYTES];
             self.contents.read_exact_at(pages, self.address + run.first * PAGE_BYTES as u64)?;
             space.write(run.first, pages);

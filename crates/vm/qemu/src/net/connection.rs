@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -10,56 +11,56 @@ use smoltcp::iface::SocketHandle;
 use smoltcp::socket::tcp::{RecvError, State};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::Network;
 use super::ethernet::Flow;
+use super::shared_stack::SharedStack;
 use super::stack::Stack;
 
 pub struct Connection {
-    network: Network,
+    shared: Arc<SharedStack>,
     handle: SocketHandle,
     has_carried_a_request: bool,
 }
 
 impl Connection {
     /// Connects to a port of the guest.
-    pub(super) async fn open(network: &Network, port: u16) -> Result<Self, GuestError> {
-        let handle = network.change(|stack| match stack.is_closed {
+    pub(super) async fn open(shared: &Arc<SharedStack>, port: u16) -> Result<Self, GuestError> {
+        let handle = shared.change(|stack| match stack.is_closed {
             true => Err(GuestError::Gone),
             false => {
                 stack.connect(port).ok_or_else(|| GuestError::unavailable("too many connections"))
             }
         })?;
-        let connection = Self { network: network.clone(), handle, has_carried_a_request: false };
+        let connection = Self { shared: shared.clone(), handle, has_carried_a_request: false };
         match connection.established().await {
             true => Ok(connection),
-            false if network.0.stack.lock().is_closed => Err(GuestError::Gone),
+            false if shared.stack.lock().is_closed => Err(GuestError::Gone),
             false => Err(GuestError::NoSuchPort(port)),
         }
     }
 
     /// Takes a connection that the guest is opening. It hears nothing until [`Connection::answer`].
-    pub(super) fn accept(network: &Network, stack: &mut Stack, flow: Flow) -> Option<Self> {
+    pub(super) fn accept(shared: &Arc<SharedStack>, stack: &mut Stack, flow: Flow) -> Option<Self> {
         Some(Self {
             handle: stack.listen(flow)?,
-            network: network.clone(),
+            shared: shared.clone(),
             has_carried_a_request: false,
         })
     }
 
     /// Completes the guest's handshake, and says whether the guest was still there.
     pub(super) async fn answer(&self) -> bool {
-        self.network.change(|stack| stack.socket(self.handle).pause_synack(false));
+        self.shared.change(|stack| stack.socket(self.handle).pause_synack(false));
         self.established().await
     }
 
     /// Resets it, so that the guest does not take a failure for the end of the data.
     pub(super) fn abort(&self) {
-        self.network.change(|stack| stack.socket(self.handle).abort());
+        self.shared.change(|stack| stack.socket(self.handle).abort());
     }
 
     async fn established(&self) -> bool {
         std::future::poll_fn(|context| {
-            let mut stack = self.network.0.stack.lock();
+            let mut stack = self.shared.stack.lock();
             let socket = stack.socket(self.handle);
             if matches!(socket.state(), State::SynSent | State::SynReceived) {
                 socket.register_send_waker(context.waker());
@@ -74,7 +75,7 @@ impl Connection {
 impl Io for Connection {
     fn deliver_within(&mut self, within: Duration) {
         let is_kept = std::mem::replace(&mut self.has_carried_a_request, true);
-        self.network.change(|stack| stack.deliver_within(self.handle, within, is_kept));
+        self.shared.change(|stack| stack.deliver_within(self.handle, within, is_kept));
     }
 }
 
@@ -84,7 +85,7 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut stack = self.network.0.stack.lock();
+        let mut stack = self.shared.stack.lock();
         let is_closed = stack.is_closed;
         let socket = stack.socket(self.handle);
         let read = socket.recv(|bytes| {
@@ -95,7 +96,7 @@ impl AsyncRead for Connection {
         match read {
             Ok(1..) => {
                 // The guest may be waiting for the room.
-                self.network.0.changed.notify_one();
+                self.shared.changed.notify_one();
                 Poll::Ready(Ok(()))
             }
             Ok(0) if !is_closed => {
@@ -115,7 +116,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let sent = self.network.change(|stack| stack.write(self.handle, bytes, context.waker()));
+        let sent = self.shared.change(|stack| stack.write(self.handle, bytes, context.waker()));
         sent.map(|sent| sent.ok_or_else(|| io::ErrorKind::BrokenPipe.into()))
     }
 
@@ -124,13 +125,13 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.network.change(|stack| stack.socket(self.handle).close());
+        self.shared.change(|stack| stack.socket(self.handle).close());
         Poll::Ready(Ok(()))
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.network.change(|stack| stack.release(self.handle));
+        self.shared.change(|stack| stack.release(self.handle));
     }
 }

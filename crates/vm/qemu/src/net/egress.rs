@@ -13,7 +13,9 @@ use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 
 use super::connection::Connection;
-use super::{NAME_SERVER, Network, Policy};
+use super::ethernet::NAME_SERVER;
+use super::policy::Policy;
+use super::shared_stack::SharedStack;
 use crate::tuning::{CONNECT_TIMEOUT, RELAY_BYTES, RESOLVE_TIMEOUT};
 
 const MAX_DNS_BYTES: usize = 4096;
@@ -69,7 +71,7 @@ impl Egress {
     }
 
     /// Asks the host's name server. If that fails, the guest asks again.
-    pub async fn resolve(self, network: Network, guest: SocketAddrV4, query: Vec<u8>) {
+    pub async fn resolve(self, shared: Arc<SharedStack>, guest: SocketAddrV4, query: Vec<u8>) {
         let asked = async {
             let server = self.policy.name_server.ok_or(io::ErrorKind::NotFound)?;
             let any = if server.is_ipv4() {
@@ -85,7 +87,7 @@ impl Egress {
             socket.recv_buf(&mut answer).await.map(|_| answer)
         };
         if let Ok(Ok(answer)) = timeout(RESOLVE_TIMEOUT, asked).await {
-            network.send_datagram(NAME_SERVER, guest, &answer);
+            shared.send_datagram(NAME_SERVER, guest, &answer);
         }
     }
 

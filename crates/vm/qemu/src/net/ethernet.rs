@@ -14,6 +14,8 @@ use crate::tuning::{BACKLOG_BYTES, MAX_FRAME_BYTES};
 
 /// Where calls to init and pings come from. No connection has this port.
 pub const HOST_ADDRESS: SocketAddrV4 = SocketAddrV4::new(HOST, PORT);
+/// Where the guest looks names up.
+pub const NAME_SERVER: SocketAddrV4 = SocketAddrV4::new(HOST, 53);
 /// The guest's network card.
 pub const GUEST_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0x02];
 const HOST_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0x01];

@@ -8,6 +8,7 @@ mod delivery;
 mod egress;
 mod ethernet;
 mod policy;
+mod shared_stack;
 mod stack;
 
 use std::io;
@@ -17,33 +18,31 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use roost_driver::{Gate, GuestError};
-use roost_init::protocol::{BOOTED, Call, GUEST, HOST, PORT, Reply, Request};
+use roost_init::protocol::{BOOTED, Call, GUEST, PORT, Reply, Request};
 use roost_types::codec::Format;
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
 
 use self::connection::Connection;
 use self::egress::Egress;
 pub use self::ethernet::GUEST_MAC;
-use self::ethernet::{HOST_ADDRESS, Packet};
+use self::ethernet::{HOST_ADDRESS, NAME_SERVER, Packet};
 pub use self::policy::Policy;
+use self::shared_stack::SharedStack;
 pub use self::stack::NetworkState;
 use self::stack::Stack;
 use crate::tuning::{INIT_RESEND_INTERVAL, MAX_FRAME_BYTES, MAX_OUTBOUND};
 
 const INIT_ADDRESS: SocketAddrV4 = SocketAddrV4::new(GUEST, PORT);
-const NAME_SERVER: SocketAddrV4 = SocketAddrV4::new(HOST, 53);
 
 #[derive(Clone, Default)]
-pub struct Network(Arc<Shared>);
+pub struct Network(Arc<Inner>);
 
 #[derive(Default)]
-struct Shared {
-    stack: Mutex<Stack>,
-    /// The stack has something to send.
-    changed: Notify,
+struct Inner {
+    shared: Arc<SharedStack>,
     /// The calls to init that wait for a reply.
     calls: Mutex<Vec<(u32, oneshot::Sender<u64>)>>,
     booted: SetOnce<u64>,
@@ -53,18 +52,18 @@ struct Shared {
 impl Network {
     /// Carries frames until QEMU hangs up.
     pub async fn serve(self, mut qemu: UnixStream) -> io::Result<()> {
-        struct CloseOnDrop<'a>(&'a Network);
+        struct CloseOnDrop<'a>(&'a SharedStack);
         impl Drop for CloseOnDrop<'_> {
             fn drop(&mut self) {
-                self.0.0.stack.lock().close();
+                self.0.stack.lock().close();
             }
         }
-        let _closer = CloseOnDrop(&self);
+        let _closer = CloseOnDrop(&self.0.shared);
         let (mut input, output) = qemu.split();
         let (mut frames, mut egress_tasks) = (BytesMut::new(), JoinSet::new());
         loop {
             let (next_timer, is_blocked) = {
-                let mut stack = self.0.stack.lock();
+                let mut stack = self.0.shared.stack.lock();
                 (stack.poll(), stack.queue.write(|bytes| output.try_write(bytes))?)
             };
             frames.reserve(MAX_FRAME_BYTES);
@@ -78,7 +77,7 @@ impl Network {
                     }
                 }
                 _ = output.writable(), if is_blocked => {}
-                () = self.0.changed.notified() => {}
+                () = self.0.shared.changed.notified() => {}
                 () = tokio::time::sleep(next_timer.unwrap_or_default()), if next_timer.is_some() && !is_blocked => {}
                 Some(_) = egress_tasks.join_next() => {}
             }
@@ -95,19 +94,19 @@ impl Network {
             Some(Packet::Udp { from, to: NAME_SERVER, payload }) => match outbound {
                 Some(outbound) => {
                     egress_tasks.spawn(outbound.clone().resolve(
-                        self.clone(),
+                        self.0.shared.clone(),
                         from,
                         payload.to_vec(),
                     ));
                 }
-                None => self.send_datagram(NAME_SERVER, from, &egress::refusal(payload)),
+                None => self.0.shared.send_datagram(NAME_SERVER, from, &egress::refusal(payload)),
             },
-            Some(Packet::Pong { number }) => self.0.stack.lock().on_pong(number),
+            Some(Packet::Pong { number }) => self.0.shared.stack.lock().on_pong(number),
             Some(Packet::Tcp { flow, opens, packet }) => {
-                let mut stack = self.0.stack.lock();
+                let mut stack = self.0.shared.stack.lock();
                 // With no socket for it, the stack refuses the connection.
                 if let Some(outbound) = outbound.filter(|it| opens && it.may_allow(flow.far))
-                    && let Some(connection) = Connection::accept(self, &mut stack, flow)
+                    && let Some(connection) = Connection::accept(&self.0.shared, &mut stack, flow)
                 {
                     egress_tasks.spawn(outbound.clone().relay(connection, flow.far));
                 }
@@ -125,16 +124,6 @@ impl Network {
         for (_, caller) in self.0.calls.lock().extract_if(.., |(its, _)| *its == number) {
             let _ = caller.send(value);
         }
-    }
-
-    fn change<T>(&self, change: impl FnOnce(&mut Stack) -> T) -> T {
-        let outcome = change(&mut self.0.stack.lock());
-        self.0.changed.notify_one();
-        outcome
-    }
-
-    fn send_datagram(&self, from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) {
-        self.change(|stack| stack.queue.send_datagram(from, to, payload));
     }
 
     /// Lets the guest connect to what `policy` allows, with every byte passing `gate`.
@@ -156,7 +145,7 @@ impl Network {
         self.0.calls.lock().push((number, sender));
         loop {
             let request = Request { number, call: call() }.encode();
-            self.send_datagram(HOST_ADDRESS, INIT_ADDRESS, &request);
+            self.0.shared.send_datagram(HOST_ADDRESS, INIT_ADDRESS, &request);
             if let Ok(value) = tokio::time::timeout(INIT_RESEND_INTERVAL, &mut reply).await {
                 return value.unwrap_or(0);
             }
@@ -164,21 +153,21 @@ impl Network {
     }
 
     pub async fn connect(&self, port: u16) -> Result<Connection, GuestError> {
-        Connection::open(self, port).await
+        Connection::open(&self.0.shared, port).await
     }
 
     /// Closes every connection, so that the guest does not sleep with any that it thinks are open.
     pub fn hang_up(&self) {
-        self.change(Stack::hang_up);
+        self.0.shared.change(Stack::hang_up);
     }
 
     /// What a copy of the guest, made now, would believe about the network.
     pub fn state(&self) -> NetworkState {
-        self.0.stack.lock().state()
+        self.0.shared.stack.lock().state()
     }
 
     /// Resets the connections that a resumed guest still believes to be open.
     pub fn reset(&self, state: &NetworkState) {
-        self.change(|stack| stack.reset(state));
+        self.0.shared.change(|stack| stack.reset(state));
     }
 }
