@@ -9,7 +9,7 @@ use roost_store::{Backend, Condition, ETag, Object, Page, Part, StoreError};
 use tokio::sync::oneshot;
 
 use crate::costs;
-use crate::cpu::charge;
+use crate::cpu::spend;
 use crate::executor::ProcessId;
 use crate::oracle::Trouble;
 use crate::world::World;
@@ -103,7 +103,9 @@ impl Remote {
         let is_lease = key.starts_with("leases/");
         world.oracle().count(if is_lease { "calls on leases" } else { "other calls" });
         world.oracle().add("bytes of bucket calls", bytes);
-        charge(costs::bucket_call(bytes));
+        // A real call is written, and its answer read, by a connection's task, which must wait its
+        // turn both times.
+        spend(costs::bucket_call(bytes) / 2).await;
         let leg = || world.chance.millis(0..world.setup.bucket_ms);
         let (mut there, mut back) = (leg(), leg());
         let mut lateness = None;
@@ -136,6 +138,7 @@ impl Remote {
             drop(trouble);
         });
         answered.await;
+        spend(costs::bucket_call(bytes) / 2).await;
         let unknown = || Err(StoreError::Unknown("connection reset".into()));
         match symptom {
             Some(Symptom::AnswerLost | Symptom::Late(_)) => unknown(),
