@@ -104,6 +104,8 @@ const _: () = assert!(2 * MAX_HEAD_BYTES <= roost_peer::MAX_WHOLE_BYTES);
 /// How many requests a guest may have without having begun their responses. Others wait in the
 /// host, where their deadlines still count.
 pub const MAX_GUEST_CONCURRENCY: usize = 128;
+/// How often a request that waits for that limit checks whether the guest's volume has stalled.
+pub const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 pub const MAX_IDLE_GUEST_CONNECTIONS: usize = MAX_GUEST_CONCURRENCY / 2;
 /// The first and the longest pause before a port that took no connection is tried again.
 pub const MIN_CONNECT_BACKOFF: Duration = Duration::from_millis(2);

@@ -1,29 +1,42 @@
-//! Counts the commits that are waiting for the bucket, for each machine and for the whole host.
+//! The commits that are waiting for the bucket: how many there may be, and when a sleep may go.
 //!
 //! A waiting commit holds its pages in this host's memory. If the bucket falls behind, more saves
 //! would only fill that memory, so commands wait and idle guests are left running. The size of a
 //! capture is not known until it has been made, so a count can pass its limit by one capture.
+//!
+//! Nobody waits for an idle machine's sleep, so it is *deferred* while the bucket is away or cold
+//! wakes are queueing for it. Deferred sleeps then go one at a time. However long the trouble has
+//! lasted, catching up thus adds one write in flight for each host, and the bucket sets the pace.
+//! `journal/decisions/riding-out.md` gives the reasons.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_types::Instant;
+use roost_store::{Limiter, Work};
+use roost_types::{Env, Instant};
 
 use crate::tuning::admission::{
-    BEHIND_AFTER, BEHIND_SLEEPS, MAX_HOST_BYTES, MAX_MACHINE_BYTES, MAX_MACHINE_COMMITS,
-    MAX_MACHINE_SLEEPS,
+    BEHIND_AFTER, BEHIND_SLEEPS, MAX_DEFERRED_BYTES, MAX_HOST_BYTES, MAX_MACHINE_BYTES,
+    MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS,
 };
+use crate::tuning::machine::POLL_INTERVAL;
 
 /// The waiting commits of all this host's machines. Clones share the counts.
 #[derive(Clone, Default)]
-pub(crate) struct HostCommits(Arc<Mutex<HostCounts>>);
+pub(crate) struct HostCommits {
+    counts: Arc<Mutex<HostCounts>>,
+    /// Deferred sleeps queue for this lock. It holds the last of them that was let go.
+    deferred: Arc<tokio::sync::Mutex<Option<UploadKey>>>,
+}
+
+/// When a sleep's upload began, with a number that tells those of one instant apart.
+type UploadKey = (Instant, u32);
 
 #[derive(Default)]
 struct HostCounts {
     bytes: usize,
-    /// When each waiting sleep began, with a number that tells those of one instant apart.
-    sleeps: BTreeSet<(Instant, u32)>,
+    uploads: BTreeSet<UploadKey>,
 }
 
 /// The waiting commits of one machine. Clones share the counts.
@@ -45,28 +58,65 @@ struct MachineCounts {
 pub(crate) struct QueuedCommit {
     queue: CommitQueue,
     bytes: Option<usize>,
-    sleep: Option<(Instant, u32)>,
+    is_sleep: bool,
+    upload: Option<UploadKey>,
 }
+
+impl HostCounts {
+    fn is_bucket_behind(&self, now: Instant) -> bool {
+        self.uploads.iter().nth(BEHIND_SLEEPS - 1).is_some_and(|key| is_late(key, now))
+    }
+
+    fn begin_upload(&mut self, now: Instant) -> UploadKey {
+        let same_instant = self.uploads.range((now, 0)..=(now, u32::MAX)).next_back();
+        let key = (now, same_instant.map_or(0, |&(_, number)| number + 1));
+        self.uploads.insert(key);
+        key
+    }
+}
+
+fn is_late((began, _): &UploadKey, now: Instant) -> bool {
+    now - *began > BEHIND_AFTER
+}
+
+/// The right of a sleep to be uploaded. The next deferred sleep waits until this has been used.
+#[derive(Default)]
+pub(crate) struct UploadPermit(Option<tokio::sync::OwnedMutexGuard<Option<UploadKey>>>);
 
 impl CommitQueue {
     pub fn new(host: HostCommits) -> Self {
         Self { host, machine: Arc::default() }
     }
 
-    /// Counts a commit. It has `bytes` if it saves pages, and `slept_at` if its guest has ended.
-    pub fn push(&self, bytes: Option<usize>, slept_at: Option<Instant>) -> QueuedCommit {
-        let (mut machine, mut host) = (self.machine.lock(), self.host.0.lock());
-        let sleep = slept_at.map(|at| {
-            let same_instant = host.sleeps.range((at, 0)..=(at, u32::MAX)).next_back();
-            (at, same_instant.map_or(0, |&(_, number)| number + 1))
-        });
-        host.sleeps.extend(sleep);
+    /// Counts a commit. It has `bytes` if it saves pages, and `is_sleep` if its guest has ended.
+    pub fn push(&self, bytes: Option<usize>, is_sleep: bool) -> QueuedCommit {
+        let (mut machine, mut host) = (self.machine.lock(), self.host.counts.lock());
         host.bytes += bytes.unwrap_or(0);
         machine.commits += 1;
         machine.with_pages += usize::from(bytes.is_some());
-        machine.sleeps += usize::from(sleep.is_some());
+        machine.sleeps += usize::from(is_sleep);
         machine.bytes += bytes.unwrap_or(0);
-        QueuedCommit { queue: self.clone(), bytes, sleep }
+        metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
+        QueuedCommit { queue: self.clone(), bytes, is_sleep, upload: None }
+    }
+
+    /// Waits until a sleep that nobody is waiting for may be uploaded.
+    pub async fn admit_upload(&self, env: &Env, limiter: &Limiter) -> UploadPermit {
+        let counts = &self.host.counts;
+        if !limiter.is_queueing(Work::Wake) && !counts.lock().is_bucket_behind(env.now()) {
+            return UploadPermit::default();
+        }
+        metrics::counter!("roost_sleeps_deferred_total").increment(1);
+        let previous = self.host.deferred.clone().lock_owned().await;
+        // One upload that is stuck, or very large, does not hold up the rest for long.
+        let must_wait = |counts: &HostCounts, now| {
+            counts.is_bucket_behind(now)
+                || previous.is_some_and(|key| counts.uploads.contains(&key) && !is_late(&key, now))
+        };
+        while must_wait(&counts.lock(), env.now()) {
+            env.sleep(POLL_INTERVAL).await;
+        }
+        UploadPermit(Some(previous))
     }
 
     /// Whether more pages may be queued.
@@ -77,14 +127,17 @@ impl CommitQueue {
     pub fn has_room(&self, copies_nothing: bool) -> bool {
         let machine = self.machine.lock().bytes;
         copies_nothing && machine == 0
-            || machine < MAX_MACHINE_BYTES && self.host.0.lock().bytes < MAX_HOST_BYTES
+            || machine < MAX_MACHINE_BYTES && self.host.counts.lock().bytes < MAX_HOST_BYTES
     }
 
     /// Whether a guest may be put to sleep although no client has asked for that.
     pub fn admits_idle_sleep(&self, now: Instant) -> bool {
-        let late_sleep = self.host.0.lock().sleeps.iter().nth(BEHIND_SLEEPS - 1).copied();
-        let is_bucket_behind = late_sleep.is_some_and(|(began, _)| now - began > BEHIND_AFTER);
-        !is_bucket_behind && self.has_room(true) && self.machine.lock().sleeps < MAX_MACHINE_SLEEPS
+        let is_deferring = self.host.deferred.try_lock().is_err();
+        let is_host_full = {
+            let host = self.host.counts.lock();
+            host.bytes >= MAX_DEFERRED_BYTES && (is_deferring || host.is_bucket_behind(now))
+        };
+        !is_host_full && self.has_room(true) && self.machine.lock().sleeps < MAX_MACHINE_SLEEPS
     }
 
     /// Whether so many commits are waiting that ordinary commands must be refused.
@@ -92,8 +145,10 @@ impl CommitQueue {
         self.machine.lock().commits >= MAX_MACHINE_COMMITS
     }
 
-    pub fn has_pages(&self) -> bool {
-        self.machine.lock().with_pages > 0
+    /// Whether a commit is waiting that saves pages, and that cannot be deferred.
+    pub fn has_urgent_pages(&self) -> bool {
+        let machine = self.machine.lock();
+        machine.with_pages > machine.sleeps
     }
 
     pub fn has_sleeps(&self) -> bool {
@@ -101,21 +156,32 @@ impl CommitQueue {
     }
 }
 
+impl QueuedCommit {
+    /// Notes that this sleep is now on its way to the bucket.
+    pub fn begin_upload(&mut self, UploadPermit(deferred): UploadPermit, now: Instant) {
+        self.upload = Some(self.queue.host.counts.lock().begin_upload(now));
+        if let Some(mut last) = deferred {
+            *last = self.upload;
+        }
+    }
+}
+
 impl Drop for QueuedCommit {
     fn drop(&mut self) {
-        let (mut machine, mut host) = (self.queue.machine.lock(), self.queue.host.0.lock());
+        let (mut machine, mut host) = (self.queue.machine.lock(), self.queue.host.counts.lock());
         let bytes = self.bytes.unwrap_or(0);
         assert!(
             bytes <= machine.bytes && machine.bytes <= host.bytes,
             "bytes were uncounted twice"
         );
-        if let Some(sleep) = self.sleep {
-            host.sleeps.remove(&sleep);
-            machine.sleeps -= 1;
+        if let Some(upload) = self.upload {
+            host.uploads.remove(&upload);
         }
         host.bytes -= bytes;
         machine.commits -= 1;
         machine.with_pages -= usize::from(self.bytes.is_some());
+        machine.sleeps -= usize::from(self.is_sleep);
         machine.bytes -= bytes;
+        metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
     }
 }

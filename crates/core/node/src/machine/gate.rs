@@ -264,6 +264,11 @@ impl Permit {
         }
     }
 
+    /// Whether the guest's writes to its volume are stuck, because the bucket does not take them.
+    pub fn is_volume_stalled(&self) -> bool {
+        self.gate.spaces.is_volume_stalled()
+    }
+
     /// Whether bytes that the guest has *already* produced may leave the host now.
     fn is_clear(&self) -> bool {
         self.gate.ownership.is_clear(&self.claim, &self.gate.spaces.disk)

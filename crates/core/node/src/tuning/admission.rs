@@ -43,10 +43,13 @@ pub const MAX_HOST_BYTES: usize = 16 * MAX_MACHINE_BYTES;
 pub const MAX_MACHINE_COMMITS: usize = 1024;
 /// An idle guest is left running while its machine has this many sleeps waiting.
 pub const MAX_MACHINE_SLEEPS: usize = 2;
-/// All idle guests are left running while this many sleeps have waited for [`BEHIND_AFTER`]. A
-/// few large machines may rightly take longer than that, and a burst may rightly be more.
+/// Further sleeps are deferred while this many have been uploading for [`BEHIND_AFTER`]. A few
+/// large machines may rightly take longer than that, and a burst may rightly be more.
 pub const BEHIND_SLEEPS: usize = 16;
 pub const BEHIND_AFTER: Duration = Duration::from_secs(1);
+/// While sleeps are being deferred, idle guests are left running once this much is waiting. It is a
+/// sixth of the 150 MB that a host may take.
+pub const MAX_DEFERRED_BYTES: usize = 24 << 20;
 
 // Actors.
 

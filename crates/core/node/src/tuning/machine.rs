@@ -64,6 +64,8 @@ pub const COMMIT_AT_PAGES: usize = 64 * PAGES_PER_MIB as usize;
 pub const MAX_UNSAVED_PAGES: usize = 4 * COMMIT_AT_PAGES;
 /// A commit of this many pages may rightly take longer than a call is given.
 pub const LARGE_COMMIT_PAGES: usize = COMMIT_AT_PAGES / 8;
+/// A volume is stalled once one commit has taken this long, which is ten usual writes.
+pub const VOLUME_STALLED_AFTER: Duration = Duration::from_millis(500);
 /// A volume's commits are hurried for this long after a write has had to wait for one.
 pub const HURRY_FOR: Duration = Duration::from_secs(1);
 

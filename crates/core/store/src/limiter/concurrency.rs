@@ -78,6 +78,10 @@ impl ConcurrencyLimit {
         self.is_idle(now) || self.queue.is_empty() && self.latency < self.target / 2
     }
 
+    pub fn is_queueing(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     /// Whether new work would wait too long to be of use.
     pub fn should_shed(&self, now: Instant) -> bool {
         if self.queue.is_empty() {

@@ -119,6 +119,11 @@ impl Limiter {
         has_headroom(work) && (work != Work::Takeover || has_headroom(Work::Wake))
     }
 
+    /// Whether the bucket is short of room for this kind of work, so that some has to wait.
+    pub fn is_queueing(&self, work: Work) -> bool {
+        self.0.state.lock().work[work as usize].is_queueing()
+    }
+
     /// Waits until work that a request needs may start. Fails at once if the wait would be too
     /// long.
     pub async fn admit(&self, work: Work, weight: u64) -> Result<Permit, Overloaded> {

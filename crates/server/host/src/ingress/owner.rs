@@ -94,10 +94,9 @@ async fn send_request(
     deadline: Instant,
 ) -> Result<Result<(GuestConnection, Head), NotListening>, RouteError> {
     let pool = permit.attachment::<GuestPool>();
-    let _concurrency =
-        env.timeout_at(deadline, pool.concurrency.acquire()).await.map_err(|_| {
-            RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
-        })?;
+    let _concurrency = env.timeout_at(deadline, pool.admit(env, permit)).await.map_err(|_| {
+        RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
+    })?;
     loop {
         let kept = pool.take(request.port);
         let is_new = kept.is_none();
@@ -124,7 +123,10 @@ async fn send_request(
         let outcome = tokio::select! {
             biased;
             outcome = answered => outcome,
-            () = permit.expired(is_unread) => Err(Failure::Unanswered),
+            () = permit.closed() => Err(Failure::Unanswered),
+            // This host is well, so these must not look like its own failure to answer.
+            () = permit.expired(is_unread) => return Err(interrupted("the guest did not answer in time, and may be waiting for the bucket")),
+            () = pool.evicted(permit) => return Err(interrupted("the guest's volume is waiting for the bucket")),
         };
         match outcome {
             Ok(head) => return Ok(Ok((connection, head))),

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_node::Permit;
 use roost_types::{Env, Instant, Task};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::guest_connection::GuestConnection;
-use crate::tuning::{MAX_GUEST_CONCURRENCY, MAX_IDLE_GUEST_CONNECTIONS};
+use crate::tuning::{EVICTION_INTERVAL, MAX_GUEST_CONCURRENCY, MAX_IDLE_GUEST_CONNECTIONS};
 
 /// The idle connections to one guest. They are dropped when the guest is.
 pub struct GuestPool {
     idle: Mutex<Vec<IdleConnection>>,
     /// A request holds one of these until its response begins.
-    pub concurrency: Semaphore,
+    concurrency: Semaphore,
+    /// The requests that the guest has wait on this, oldest first.
+    eviction: Notify,
 }
 
 struct IdleConnection {
@@ -25,6 +27,35 @@ struct IdleConnection {
 }
 
 impl GuestPool {
+    /// Waits until the guest may be given another request.
+    ///
+    /// Writes to a stalled volume would fill the limit, and shut out the requests that need no
+    /// bucket. The host cannot tell the two apart, so each newcomer then evicts the oldest.
+    pub async fn admit(&self, env: &Env, permit: &Permit) -> SemaphorePermit<'_> {
+        let evict = async {
+            while !permit.is_volume_stalled() {
+                env.sleep(EVICTION_INTERVAL).await;
+            }
+            self.eviction.notify_one();
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            admitted = self.concurrency.acquire() => admitted.expect("it is never closed"),
+            never = evict => never,
+        }
+    }
+
+    /// Completes when a request that the guest has must make room for another.
+    pub async fn evicted(&self, permit: &Permit) {
+        loop {
+            self.eviction.notified().await;
+            if permit.is_volume_stalled() {
+                return;
+            }
+        }
+    }
+
     pub fn take(&self, port: Option<u16>) -> Option<GuestConnection> {
         let mut idle = self.idle.lock();
         let newest = idle.iter().rposition(|idle| idle.port == port)?;
@@ -59,6 +90,10 @@ impl GuestPool {
 
 impl Default for GuestPool {
     fn default() -> Self {
-        Self { idle: Mutex::default(), concurrency: Semaphore::new(MAX_GUEST_CONCURRENCY) }
+        Self {
+            idle: Mutex::default(),
+            concurrency: Semaphore::new(MAX_GUEST_CONCURRENCY),
+            eviction: Notify::new(),
+        }
     }
 }

@@ -18,7 +18,7 @@ pub use self::retry::{CommitError, draft};
 pub use self::root::{FrozenDisk, RootDisk};
 pub use self::volume::Volume;
 use crate::machine::table::Machines;
-use crate::tuning::machine::MAX_INLINE_DEVICE_BYTES;
+use crate::tuning::machine::{MAX_INLINE_DEVICE_BYTES, VOLUME_STALLED_AFTER};
 
 /// The room for a driver's device state.
 const DEVICE_PAGES: u64 = 16 * PAGES_PER_MIB;
@@ -103,6 +103,12 @@ impl Spaces {
     /// See [`Volume::awaited_commit`].
     pub fn awaited_volume_commit(&self) -> Option<u64> {
         self.volume.as_ref()?.awaited_commit()
+    }
+
+    /// Whether a commit of the volume has taken far longer than a healthy bucket needs.
+    pub fn is_volume_stalled(&self) -> bool {
+        let time = self.volume.as_ref().and_then(|volume| volume.commit_time());
+        time.is_some_and(|time| time > VOLUME_STALLED_AFTER)
     }
 
     /// How many pages of memory and root disk are not in the bucket yet.

@@ -64,6 +64,15 @@ impl RootDisk {
         })
     }
 
+    /// Completes once the oldest write that is unflushed now is due to be flushed, if there is one.
+    pub async fn flush_due(&self) {
+        let since = self.unflushed.lock().since;
+        match since {
+            Some(since) => self.env.sleep_until(since + FLUSH_AFTER).await,
+            None => std::future::pending().await,
+        }
+    }
+
     /// Whether an answer given now could be followed by a loss of more than was promised.
     pub fn is_overdue(&self, now: Instant) -> bool {
         self.unflushed.lock().since.is_some_and(|since| now - since >= OVERDUE_AFTER)

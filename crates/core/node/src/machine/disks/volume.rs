@@ -36,6 +36,8 @@ struct Progress {
     durable: u64,
     wanted_epoch: Epoch,
     durable_epoch: Epoch,
+    /// When the commit that is under way began.
+    committing_since: Option<Instant>,
 }
 
 impl Progress {
@@ -60,6 +62,7 @@ impl Volume {
                 durable: record.writes,
                 wanted_epoch: writer.last().epoch,
                 durable_epoch: writer.last().epoch,
+                committing_since: None,
             }),
             wanted: Notify::new(),
             committed: Notify::new(),
@@ -110,6 +113,12 @@ impl Volume {
         (durable < wanted && self.space.unsaved_pages() as u64 <= PAGES_PER_MIB).then_some(durable)
     }
 
+    /// For how long the commit that is under way has taken, if there is one.
+    pub fn commit_time(&self) -> Option<Duration> {
+        let since = self.progress.lock().committing_since.filter(|_| !self.has_failed())?;
+        Some(self.env.now() - since)
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failed.is_cancelled()
     }
@@ -136,11 +145,12 @@ impl Volume {
 
     async fn commit(&self, machines: &Machines, writer: &mut Writer) -> Result<(), CommitError> {
         let (frozen, writes, epoch) = {
-            let progress = self.progress.lock();
+            let mut progress = self.progress.lock();
             let frozen = (progress.durable < progress.written).then(|| self.space.freeze());
             if frozen.is_none() && progress.durable_epoch == progress.wanted_epoch {
                 return Ok(());
             }
+            progress.committing_since = Some(self.env.now());
             (frozen, progress.written, progress.wanted_epoch)
         };
         let class = Class::Waiting;
@@ -158,6 +168,7 @@ impl Volume {
         metrics::counter!("roost_commits_total", "of" => "volume").increment(1);
         let mut progress = self.progress.lock();
         (progress.durable, progress.durable_epoch) = (writes, epoch);
+        progress.committing_since = None;
         self.committed.notify_waiters();
         Ok(())
     }

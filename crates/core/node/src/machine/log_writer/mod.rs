@@ -4,8 +4,8 @@
 
 mod contents;
 mod edit;
+mod jobs;
 
-use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
@@ -14,12 +14,13 @@ use parking_lot::Mutex;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, State};
 use roost_store::Class;
-use roost_types::{Code, Env, Error, Name, PAGE_BYTES, Task};
+use roost_types::{Code, Error, Name, PAGE_BYTES, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 pub use self::contents::{Capture, Contents};
 pub use self::edit::{Edit, checkpoint};
+use self::jobs::Jobs;
 use super::disks::{self, CommitError};
 use super::message::Reply;
 use super::status::MachineStatus;
@@ -52,7 +53,6 @@ pub enum WriterFailure {
 /// The actor's end of the log writer.
 pub struct LogWriter {
     jobs: mpsc::UnboundedSender<Box<Job>>,
-    env: Env,
     queue: CommitQueue,
     /// The ids of the checkpoints that jobs not yet done will drop. Each job keeps its own alive.
     drops: Mutex<Vec<Weak<str>>>,
@@ -81,7 +81,6 @@ impl LogWriter {
         let task = machines.env.spawn_aside(context.work(writer, queue));
         Self {
             jobs,
-            env: machines.env.clone(),
             queue: commits,
             drops: Mutex::default(),
             is_cancelled: Arc::default(),
@@ -120,7 +119,7 @@ impl LogWriter {
         let bytes =
             (!matches!(contents, Contents::None)).then(|| contents.unsaved_pages() * PAGE_BYTES);
         let is_sleep = matches!(&contents, Contents::All(capture) if capture.is_sleep);
-        let queued = self.queue.push(bytes, is_sleep.then(|| self.env.now()));
+        let queued = self.queue.push(bytes, is_sleep);
         let is_cancelled = self.is_cancelled.clone();
         let mut dropped = None;
         if let Edit::DropCheckpoint(id) = &edit {
@@ -166,11 +165,11 @@ struct WriterTask {
 }
 
 impl WriterTask {
-    async fn work(self, mut writer: Writer, mut queue: mpsc::UnboundedReceiver<Box<Job>>) {
+    async fn work(self, mut writer: Writer, queue: mpsc::UnboundedReceiver<Box<Job>>) {
         // Once a commit has failed, nothing that builds on its pages may be saved or acknowledged.
         let mut must_roll_back = false;
-        let mut waiting = VecDeque::new();
-        while let Some(job) = next_job(&mut queue, &mut waiting).await {
+        let mut jobs = Jobs::new(queue);
+        while let Some(job) = jobs.next(&self.machines, &self.status.commits).await {
             let Job { contents, edit, class, reply, is_cancelled, queued, _dropped } = *job;
             let answer = |outcome| {
                 if let Some(reply) = reply {
@@ -301,30 +300,6 @@ impl WriterTask {
             self.machines.gossip().publish(record.row(&roost_types::LogName::machine(&self.name)));
         }
     }
-}
-
-/// The next job. Forks of the present that are waiting in a row all take the last one's moment,
-/// which came after each was asked for, so that they cost one entry between them.
-async fn next_job(
-    queue: &mut mpsc::UnboundedReceiver<Box<Job>>,
-    waiting: &mut VecDeque<Box<Job>>,
-) -> Option<Box<Job>> {
-    let mut job = match waiting.pop_front() {
-        Some(job) => job,
-        None => queue.recv().await?,
-    };
-    if let (Contents::All(capture), Edit::Share(None)) = (&mut job.contents, &job.edit) {
-        waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-        for later in waiting.iter_mut().take_while(|later| matches!(later.edit, Edit::Share(None)))
-        {
-            if let Contents::All(mut newer) = std::mem::replace(&mut later.contents, Contents::None)
-            {
-                newer.is_first |= capture.is_first;
-                *capture = newer;
-            }
-        }
-    }
-    Some(job)
 }
 
 /// The answer to a call that a command of higher priority has preempted. The router tries the call

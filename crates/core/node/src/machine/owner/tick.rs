@@ -17,9 +17,11 @@ impl Owner<'_> {
         let Guest::Running { gate, tick_at, .. } = &mut self.guest else { return Continue(()) };
         let now = machines.env.now();
         *tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
-        // With the bucket away, a sleep would only move the guest's pages into this process.
-        let can_sleep =
-            self.context.lease.is_live() && self.context.status.commits.admits_idle_sleep(now);
+        // A guest that is waiting for its volume cannot pause, and requests that do not need the
+        // bucket would wait while it tried.
+        let can_sleep = self.context.lease.is_live()
+            && self.context.status.commits.admits_idle_sleep(now)
+            && !self.spaces.is_volume_stalled();
         match self.timer.idle_timeout(self.settings.idle_timeout(), gate.opened, now) {
             Some(timeout) if can_sleep => match gate.close_if_idle(timeout).await {
                 Ok(()) => return self.sleep_for_idleness().await,
@@ -58,7 +60,7 @@ impl Owner<'_> {
     }
 
     fn start_flush(&self) {
-        if !self.context.status.commits.has_pages() {
+        if !self.context.status.commits.has_urgent_pages() {
             self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
         }
     }
