@@ -14,7 +14,7 @@ use crate::fetch::Source;
 use crate::map::{Found, MapReader, NodeCache};
 use crate::pack::Chunk;
 use crate::prefetch::{self, Background, PageList};
-use crate::{Chunks, Manifest, Page, PageRun, ReadError, ZERO_PAGE};
+use crate::{Chunks, Manifest, Page, PageRun, PageSet, ReadError, ZERO_PAGE};
 
 /// A machine's memory, its root disk, or a volume. Clones share it.
 #[derive(Clone)]
@@ -41,6 +41,8 @@ struct State {
     saved_writes: u64,
     /// None until it is set, or read from the manifest.
     working_set: Option<Arc<PageList>>,
+    /// The pages that were fetched because the guest is expected to use them, or has asked to.
+    fetched: PageSet,
 }
 
 /// A page's bytes, or none if it is zero.
@@ -113,6 +115,8 @@ impl Space {
                 None => {
                     if self.fetches() > fetches {
                         self.0.background.record_misses(1, &manifest);
+                        // The rest of the read may be only the neighbours of that page.
+                        self.0.state.lock().fetched.insert(pages[0]..pages[0] + 1);
                     }
                     outcome.await
                 }
@@ -198,6 +202,10 @@ impl Space {
             let source = self.source(&manifest);
             let outcome =
                 prefetch::for_wake(source, &self.0.node_cache, self.page_list(), adopt).await;
+            let outcome = outcome.map(|fetched| {
+                let mut state = self.0.state.lock();
+                fetched.runs().into_iter().for_each(|run| state.fetched.insert(run));
+            });
             if !self.was_superseded(&manifest, &outcome) {
                 return outcome;
             }
@@ -223,6 +231,21 @@ impl Space {
     /// How many bucket reads its readers have waited for.
     pub fn fetches(&self) -> u64 {
         self.0.fetches.load(Ordering::Relaxed)
+    }
+
+    /// Leaves pages out of [`Space::take_used_bytes`] that were fetched only as a guess.
+    pub fn discount(&self, guesses: impl Iterator<Item = u64>) {
+        let mut state = self.0.state.lock();
+        if !state.fetched.runs().is_empty() {
+            state.fetched.subtract(&guesses.collect());
+        }
+    }
+
+    /// How much of what has been fetched since the last call was of use: the pages of the working
+    /// set, and one for each read that missed. Maps, dead chunks and readahead do not count.
+    pub fn take_used_bytes(&self) -> u64 {
+        let runs = std::mem::take(&mut self.0.state.lock().fetched).runs();
+        runs.iter().map(|run| (run.end - run.start) * PAGE_BYTES as u64).sum()
     }
 
     /// Whether a [`Space::read`] is under way. One that takes long is waiting for the bucket.
@@ -255,6 +278,7 @@ impl Space {
     pub fn rest(&self) {
         self.0.node_cache.clear();
         self.0.background.forget_misses();
+        self.0.state.lock().fetched = PageSet::default();
     }
 
     /// The chunks of `manifest`, for a reader that is waiting.

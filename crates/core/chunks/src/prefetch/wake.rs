@@ -18,7 +18,7 @@ use crate::manifest::Layout;
 use crate::map::{MapReader, NodeCache};
 use crate::pack::{Chunk, Extent, Place};
 use crate::tuning::{MIN_REMAINDER_CHUNKS, SMALL_SPACE_CHUNKS};
-use crate::{Page, ReadError};
+use crate::{Page, PageSet, ReadError};
 
 /// What a wake's reads come to on this host, just now.
 #[derive(Default)]
@@ -35,13 +35,13 @@ impl WakeReads {
 }
 
 /// Brings a space's working set, and its part of the map, into the cache. If the set is not `known`
-/// it is read too, and `adopt` decodes it.
+/// it is read too, and `adopt` decodes it. Returns the pages of the set that had to be fetched.
 pub(crate) async fn for_wake(
     source: Source<'_>,
     node_cache: &NodeCache,
     known: Option<Arc<PageList>>,
     adopt: impl FnOnce(&[Page]) -> Result<Arc<PageList>, ReadError>,
-) -> Result<(), ReadError> {
+) -> Result<PageSet, ReadError> {
     let layout = source.layout;
     let mut map = MapReader::new(source, node_cache);
 
@@ -49,9 +49,9 @@ pub(crate) async fn for_wake(
     let mut keys = if known.is_some() { Vec::new() } else { layout.working_set.clone() };
     keys.extend(layout.layers.first().map(|layer| layer.root()).transpose()?);
     source.chunks.0.cache.retain_absent(&mut keys, |chunk| chunk.hash);
-    let mut was_admitted = !keys.is_empty();
-    if was_admitted {
-        source.warm_for_wake().await?;
+    let mut bulk_reads = None;
+    if !keys.is_empty() {
+        bulk_reads = Some(source.warm_for_wake().await?);
     }
 
     let set = match known {
@@ -62,19 +62,27 @@ pub(crate) async fn for_wake(
     let found = match map.find_cached(&pages)? {
         Some(found) => found,
         None => {
-            if !std::mem::replace(&mut was_admitted, true) {
-                source.warm_for_wake().await?;
+            if bulk_reads.is_none() {
+                bulk_reads = Some(source.warm_for_wake().await?);
             }
             map.find(&pages).await?
         }
     };
-    let mut absent: Vec<Chunk> = found.iter().filter_map(|found| found.chunk).collect();
-    source.chunks.0.cache.retain_absent(&mut absent, |chunk| chunk.hash);
-    let _permit = match was_admitted || absent.is_empty() {
+    let stored = pages.iter().zip(found).filter_map(|(&page, found)| Some((page, found.chunk?)));
+    let (mut absent, mut fetched) = (Vec::new(), Vec::new());
+    for (page, chunk) in stored {
+        let was_read = bulk_reads.iter().flatten().any(|read| read.contains(chunk.place));
+        fetched.extend(was_read.then_some(page));
+        absent.push((page, chunk));
+    }
+    source.chunks.0.cache.retain_absent(&mut absent, |(_, chunk)| chunk.hash);
+    let _permit = match bulk_reads.is_some() || absent.is_empty() {
         true => None,
         false => Some(source.admit_wake(absent.len() as u64).await?),
     };
-    source.warm(absent).await
+    let (pages, absent): (Vec<u64>, Vec<Chunk>) = absent.into_iter().unzip();
+    source.warm(absent).await?;
+    Ok(fetched.into_iter().chain(pages).collect())
 }
 
 impl Source<'_> {
@@ -89,8 +97,9 @@ impl Source<'_> {
         Ok(permit.await?)
     }
 
-    /// Brings in what the manifest says that a wake needs, once the limiter admits it.
-    async fn warm_for_wake(&self) -> Result<(), ReadError> {
+    /// Brings in what the manifest says that a wake needs, once the limiter admits it. Returns the
+    /// reads that it made.
+    async fn warm_for_wake(&self) -> Result<Vec<Extent>, ReadError> {
         let mut wanted = self.wanted_for_wake()?;
         if !wanted.reads.is_empty() {
             let mut permit = self.admit_wake(wanted.chunks()).await?;
@@ -111,7 +120,7 @@ impl Source<'_> {
             self.fetches.fetch_add(1, Ordering::Relaxed);
             outcome.await.unwrap_or(Err(STOPPING))?;
         }
-        Ok(())
+        Ok(wanted.reads)
     }
 
     /// A small space is read whole, if the bucket has room: that costs less than a single miss

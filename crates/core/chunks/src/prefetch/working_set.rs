@@ -104,6 +104,11 @@ impl WorkingSet {
         self.pages.iter().map(|&(page, level)| (page, self.placement(page, level)))
     }
 
+    /// The pages that are in the set only because their neighbours were used.
+    pub fn guesses(&self) -> impl Iterator<Item = u64> {
+        self.pages.iter().filter(|(_, level)| *level == Confidence::Guess).map(|(page, _)| *page)
+    }
+
     /// The set for the next wake, given the pages that were seen to be `used` at this one.
     pub fn learn(&self, used: &PageSet, memory_pages: u64) -> Self {
         let mut pages = self.survivors(used);

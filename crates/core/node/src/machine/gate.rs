@@ -59,6 +59,7 @@ pub(super) struct RequestGate {
     spaces: Spaces,
     /// How many bucket reads the spaces had made before the wake; none for a boot.
     fetches_before: Option<u64>,
+    has_answered: AtomicBool,
     activity: Mutex<Activity>,
     drained: Notify,
     closed: CancellationToken,
@@ -88,6 +89,7 @@ impl RequestGate {
             ownership,
             spaces,
             fetches_before,
+            has_answered: AtomicBool::new(false),
             activity: Mutex::new(Activity {
                 is_open: true,
                 permits: 0,
@@ -344,7 +346,12 @@ impl Permit {
         let now = env.now();
         let deadline = if now < self.deadline { self.deadline } else { now + REQUEST_DEADLINE };
         let late = |_| Code::Interrupted.because("the machine's host cannot reach the bucket");
-        env.timeout_at(deadline, wait).await.map_err(late)?
+        env.timeout_at(deadline, wait).await.map_err(late)??;
+        if !self.gate.has_answered.swap(true, SeqCst) {
+            metrics::counter!("roost_cold_wake_used_bytes_total")
+                .increment(spaces.take_used_bytes());
+        }
+        Ok(())
     }
 
     /// Completes when the guest is being stopped, or the lease has ended.

@@ -129,7 +129,9 @@ impl Limiter {
     pub async fn admit(&self, work: Work, weight: u64) -> Result<Permit, Overloaded> {
         let should_shed = {
             let (state, now) = self.lock();
-            state.work[work as usize].should_shed(now)
+            let should_shed = |work| state.work[work as usize].should_shed(now);
+            // A takeover whose cold wake would be shed would only delay that refusal.
+            should_shed(work) || work == Work::Takeover && should_shed(Work::Wake)
         };
         let admitted = self.admit_eventually(work, Class::Waiting, weight);
         if !should_shed && let Ok(permit) = self.0.env.timeout(MAX_REQUEST_WAIT, admitted).await {

@@ -95,6 +95,11 @@ impl Spaces {
         self.all().map(Space::fetches).sum()
     }
 
+    /// See [`Space::take_used_bytes`].
+    pub fn take_used_bytes(&self) -> u64 {
+        self.all().map(Space::take_used_bytes).sum()
+    }
+
     /// Whether the guest is waiting for a page just now.
     pub fn is_being_read(&self) -> bool {
         self.all().any(Space::is_being_read)

@@ -66,6 +66,7 @@ impl Prefetch {
         PREFETCHED.increment(self.pages.len() as u64);
         let outcome = self.fill_from_cache_or_bucket(buffers).await;
         self.file.release();
+        self.space.discount(self.working_set.guesses());
         outcome
     }
 
