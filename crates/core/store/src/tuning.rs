@@ -88,12 +88,14 @@ pub const UPLOADS: Bounds =
 /// The reads of cold wakes, in bytes. A higher maximum would only take memory, and let the wakes
 /// evict each other's chunks from a small cache.
 pub const WAKES: Bounds =
-    Bounds { target: Duration::from_millis(400), min: 1 << 20, initial: 16 << 20, max: 32 << 20 };
+    Bounds { target: Duration::from_millis(400), min: 1 << 20, initial: 4 << 20, max: 32 << 20 };
 /// Takeovers, which are counted. Each is four calls in a row.
 pub const TAKEOVERS: Bounds = Bounds { target: SLOW_CALL, min: 4, initial: 32, max: 256 };
 /// This many units of work are admitted whatever they weigh, so that one which is stuck does not
 /// block the rest.
 pub const MIN_ADMITTED: usize = 2;
+/// The time constant of the moving average of throughput, from which a wait is foretold.
+pub const THROUGHPUT_AVERAGE: Duration = fraction(MAX_REQUEST_WAIT, 1, 4);
 /// A limit returns to its initial value after this long without work.
 pub const IDLE_RESET: Duration = Duration::from_secs(5);
 /// The targets are meant for a bucket whose small calls take this long at best. For a slower bucket

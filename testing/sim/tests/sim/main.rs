@@ -8,6 +8,7 @@ mod hosts;
 mod itself;
 mod large_fleets;
 mod lease_hints;
+mod outages;
 mod placement;
 mod refusals;
 mod regressions;

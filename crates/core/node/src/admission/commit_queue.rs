@@ -14,13 +14,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_store::{Limiter, Work};
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Instant};
 
 use crate::tuning::admission::{
     BEHIND_AFTER, BEHIND_SLEEPS, MAX_DEFERRED_BYTES, MAX_HOST_BYTES, MAX_MACHINE_BYTES,
     MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS,
 };
-use crate::tuning::machine::POLL_INTERVAL;
 
 /// The waiting commits of all this host's machines. Clones share the counts.
 #[derive(Clone, Default)]
@@ -114,7 +114,7 @@ impl CommitQueue {
                 || previous.is_some_and(|key| counts.uploads.contains(&key) && !is_late(&key, now))
         };
         while must_wait(&counts.lock(), env.now()) {
-            env.sleep(POLL_INTERVAL).await;
+            env.sleep(SHORT_PAUSE).await;
         }
         UploadPermit(Some(previous))
     }

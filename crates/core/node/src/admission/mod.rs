@@ -12,6 +12,6 @@ mod commit_queue;
 mod request;
 mod wake_queue;
 
-pub use request::{Access, Credential};
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
+pub use request::{Access, Credential};
 pub(crate) use wake_queue::WakeQueue;

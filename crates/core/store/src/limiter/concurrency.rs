@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use super::queue::{Load, Priority, Queue};
 use crate::tuning::{
     Bounds, IDLE_RESET, MAX_REQUEST_WAIT, MAX_TARGET_SCALE, MIN_ADMITTED, NOMINAL_LATENCY,
+    THROUGHPUT_AVERAGE,
 };
 
 fn moving_average(average: Duration, sample: Duration) -> Duration {
@@ -42,6 +43,29 @@ impl Baseline {
     }
 }
 
+/// How much weight has lately been completed for each second in which there was work.
+///
+/// The latency of single units is no guide to this when their weights differ widely.
+#[derive(Default)]
+struct Throughput {
+    /// Both sums decay over [`THROUGHPUT_AVERAGE`].
+    weight: f64,
+    busy_s: f64,
+}
+
+impl Throughput {
+    fn record(&mut self, weight: u64, busy: Duration) {
+        let kept = 1.0 / (1.0 + busy.div_duration_f64(THROUGHPUT_AVERAGE));
+        self.weight = self.weight * kept + weight as f64;
+        self.busy_s = self.busy_s * kept + busy.as_secs_f64();
+    }
+
+    /// Whether that much weight would take longer than `time`.
+    fn is_too_low(&self, weight: u64, time: Duration) -> bool {
+        weight as f64 * self.busy_s > self.weight * time.as_secs_f64()
+    }
+}
+
 pub(super) struct ConcurrencyLimit {
     bounds: Bounds,
     /// The target of `bounds`, scaled for the bucket's [`Baseline`].
@@ -50,6 +74,7 @@ pub(super) struct ConcurrencyLimit {
     limit: f64,
     /// The moving average of the time from admission to completion.
     latency: Duration,
+    throughput: Throughput,
     queue: Queue,
     /// When the queue was last empty.
     queued_since: Instant,
@@ -63,6 +88,7 @@ impl ConcurrencyLimit {
             target: bounds.target,
             limit: bounds.initial as f64,
             latency: Duration::ZERO,
+            throughput: Throughput::default(),
             queue: Queue::default(),
             queued_since: Instant::default(),
             last_completed: None,
@@ -87,15 +113,14 @@ impl ConcurrencyLimit {
         if self.queue.is_empty() {
             return false;
         }
-        let weight_per_round = self.limit.max(self.queue.admitted().weight as f64);
-        let wait = self.latency.mul_f64(self.queue.waiting().weight as f64 / weight_per_round);
+        let waits_over = |time| self.throughput.is_too_low(self.queue.waiting().weight, time);
         if now - self.queued_since > PROMISED_WAIT {
             // A queue that has stood for so long is not a burst and will not drain, so it is kept
             // short.
-            wait > MAX_REQUEST_WAIT / 4
+            waits_over(MAX_REQUEST_WAIT / 4)
         } else {
             // While latency is low the limit is still rising, and the wait is overestimated.
-            self.latency > self.target / 2 && wait > MAX_REQUEST_WAIT
+            self.latency > self.target / 2 && waits_over(MAX_REQUEST_WAIT)
         }
     }
 
@@ -103,6 +128,7 @@ impl ConcurrencyLimit {
     pub fn push(&mut self, priority: Priority, weight: u64, now: Instant) -> oneshot::Receiver<()> {
         if self.is_idle(now) {
             (self.limit, self.latency) = (self.bounds.initial as f64, Duration::ZERO);
+            self.throughput = Throughput::default();
         }
         if self.queue.is_empty() {
             self.queued_since = now;
@@ -114,6 +140,7 @@ impl ConcurrencyLimit {
 
     /// Takes some weight off work that has been admitted.
     pub fn release_weight(&mut self, weight: u64) {
+        self.throughput.record(weight, Duration::ZERO);
         self.queue.release(Load { count: 0, weight });
         self.admit();
     }
@@ -129,8 +156,12 @@ impl ConcurrencyLimit {
         if self.queue.cancel(priority) {
             return;
         }
-        if let Some(started) = started.filter(|_| weight > 0) {
-            self.adapt(weight, now - started);
+        if let Some(started) = started {
+            self.throughput
+                .record(weight, now - started.max(self.last_completed.unwrap_or(started)));
+            if weight > 0 {
+                self.adapt(weight, now - started);
+            }
         }
         self.queue.release(Load { count: 1, weight });
         self.last_completed = Some(now);

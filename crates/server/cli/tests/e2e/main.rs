@@ -31,6 +31,7 @@ mod https;
 mod linux;
 mod moves;
 mod odd_clients;
+mod outages;
 mod overload;
 mod pauses;
 mod peer_port;

@@ -33,11 +33,12 @@ impl GuestPool {
     /// bucket. The host cannot tell the two apart, so each newcomer then evicts the oldest.
     pub async fn admit(&self, env: &Env, permit: &Permit) -> SemaphorePermit<'_> {
         let evict = async {
-            while !permit.is_volume_stalled() {
+            loop {
+                if permit.is_volume_stalled() {
+                    self.eviction.notify_one();
+                }
                 env.sleep(EVICTION_INTERVAL).await;
             }
-            self.eviction.notify_one();
-            std::future::pending().await
         };
         tokio::select! {
             biased;
