@@ -291,6 +291,8 @@ impl Bucket {
         if call.class == Class::Lease {
             self.outage.record(error);
         }
+        let is_silence = matches!(error, Some(StoreError::Unknown(_) | StoreError::Unreachable(_)));
+        self.limiter.record_answer(!is_silence);
         match (call.operation, error) {
             (Operation::Put, None) if call.class == Class::Lease => {
                 self.limiter.record_latency(true, now - sent);

@@ -155,7 +155,9 @@ fn idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps() {
         let fault = world
             .break_bucket(BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) });
         for name in &names {
-            count(world, name).await.expect("a warm wake needs no bucket");
+            // A few sleeps of this size are all that a host will hold back.
+            let write = world.call(Ask::Request(Work::Bulk).of(name));
+            write.await.expect("a warm wake needs no bucket");
             world.pass_ms(100).await;
         }
         world.pass_ms(2000).await;

@@ -216,3 +216,45 @@ fn large_writes_take_turns_and_none_times_out() {
         assert!(join_all((0..100).map(put)).await.iter().all(Result::is_ok));
     });
 }
+
+/// Most of these have little of their own, as forks do, and one in seven has 1.5 MiB.
+async fn unequal_sleepers(rig: &mut Rig, count: u64) -> Vec<(Manifest, u64)> {
+    let (host, mut sleepers) = (rig.host(), Vec::new());
+    for number in 1..=count {
+        let pages = if number % 7 == 0 { 380 } else { 6 + number % 20 };
+        let space = Space::open(&host, Manifest::default(), pages);
+        fill(&space, 0..pages, number << 16);
+        space.set_working_set(vec![PageRun { first: 0, count: pages as u32 }]);
+        sleepers.push((rig.commit(&host, &format!("vole-{number}"), &space).await.manifest, pages));
+    }
+    sleepers
+}
+
+/// Every host starts with a herd, and more wakes keep coming than the bucket can feed.
+#[test]
+fn after_a_wipe_wakes_are_served_from_the_start_and_the_lasting_excess_is_refused_at_once() {
+    run(async {
+        let mut rig = Rig::new();
+        let sleepers = unequal_sleepers(&mut rig, 1400).await;
+        let (env, store) = (&rig.env, Narrow::new(&rig, usize::MAX));
+        let (hosts, began) = ([(); 4].map(|()| store.host()), env.now());
+        let (hosts, sleepers) = (&hosts, &sleepers);
+        let wakes = (0..5600).map(|nth: usize| async move {
+            env.sleep(Duration::from_millis(8) * nth.saturating_sub(200) as u32).await;
+            let (asked, (manifest, pages)) = (env.now(), &sleepers[nth / 4]);
+            let space = Space::open(&hosts[nth % 4], manifest.clone(), *pages);
+            let is_served = space.prefetch().await.is_ok();
+            (is_served, *pages, asked - began, env.now() - asked, space.take_used_bytes())
+        });
+        let outcomes = join_all(wakes).await;
+        let first_large = outcomes.iter().filter(|it| it.0 && it.1 == 380).map(|it| it.2 + it.3);
+        let first_large = first_large.min().unwrap();
+        let late = outcomes.iter().filter(|it| it.2 > Duration::from_secs(20));
+        let longest_wait = late.map(|it| it.3).max().unwrap();
+        let used: u64 = outcomes.iter().map(|it| it.4).sum();
+        let share = used as f64 / store.carried_bytes.load(Relaxed) as f64;
+        println!("first {first_large:?}, longest at the end {longest_wait:?}, used {share:.2}");
+        assert!(first_large < Duration::from_secs(3) && longest_wait < Duration::from_secs(5));
+        assert!((0.9..1.0).contains(&share));
+    });
+}

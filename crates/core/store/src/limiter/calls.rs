@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use super::queue::{Class, Load, Priority, Queue};
 use super::rate::RateLimit;
-use crate::tuning::{MAX_CALLS_IN_FLIGHT, WAITING_CALLS_PER_SUSPEND};
+use crate::tuning::{MAX_CALLS_IN_FLIGHT, MAX_FAILURES, WAITING_CALLS_PER_SUSPEND};
 
 #[derive(Default)]
 pub(super) struct CallScheduler {
@@ -17,12 +17,16 @@ pub(super) struct CallScheduler {
     pub rate: RateLimit,
     /// How many calls of [`Class::Waiting`] have started since one of a lower class did.
     waiting_in_a_row: u32,
+    /// How many attempts have gone unanswered since the store last answered one.
+    pub unanswered: u32,
 }
 
 impl CallScheduler {
     fn has_room(&self, class: Class) -> bool {
         let max_in_flight = match class {
             Class::Lease | Class::Waiting => MAX_CALLS_IN_FLIGHT,
+            // Every call that is sent to a frozen store is work for it when it thaws.
+            _ if self.unanswered >= MAX_FAILURES => 1,
             Class::Suspend => MAX_CALLS_IN_FLIGHT / 4,
             Class::Background if self.rate.is_in_force() => 1,
             Class::Background => MAX_CALLS_IN_FLIGHT / 8,

@@ -127,8 +127,11 @@ impl ConcurrencyLimit {
     /// Queues work. The receiver completes when it is admitted.
     pub fn push(&mut self, priority: Priority, weight: u64, now: Instant) -> oneshot::Receiver<()> {
         if self.is_idle(now) {
-            (self.limit, self.latency) = (self.bounds.initial as f64, Duration::ZERO);
             self.throughput = Throughput::default();
+            // It takes more in flight to keep a distant bucket busy.
+            let scale = self.target.div_duration_f64(self.bounds.target);
+            self.limit = (self.bounds.initial as f64 * scale).min(self.bounds.max as f64);
+            self.latency = Duration::ZERO;
         }
         if self.queue.is_empty() {
             self.queued_since = now;

@@ -201,6 +201,17 @@ impl Limiter {
         state.calls.rate.decrease(sent);
     }
 
+    /// Records whether the store answered an attempt. While it answers none, the calls that no
+    /// request waits for are sent one at a time.
+    pub(crate) fn record_answer(&self, was_answered: bool) {
+        let (mut state, now) = self.lock();
+        if !was_answered {
+            state.calls.unanswered = state.calls.unanswered.saturating_add(1);
+        } else if std::mem::take(&mut state.calls.unanswered) > 0 {
+            self.start_calls(state, now);
+        }
+    }
+
     /// Records the latency of a small read or write, which shows how distant the bucket is.
     pub(crate) fn record_latency(&self, is_write: bool, latency: Duration) {
         let mut state = self.0.state.lock();

@@ -184,3 +184,18 @@ async fn a_lease_is_renewed_though_the_other_calls_connections_hang() {
     bucket.get("lease", Part::Whole, Class::Lease).await.unwrap();
     bucket.get("lease", Part::Whole, Class::Waiting).await.unwrap_err();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_store_is_sent_little_that_nobody_waits_for_and_gets_the_rest_when_it_thaws() {
+    let store = Distant::new(1);
+    let bucket = store.bucket();
+    store.behaviour().fault = Fault::Hangs;
+    flood(&store, &bucket, Class::Suspend, 30);
+    store.env.sleep(ms(45_000)).await;
+    let sent = arrivals(&store, "Suspend");
+    assert!(sent < 30 + 60, "{sent} were sent");
+
+    store.behaviour().fault = Fault::None;
+    store.env.sleep(ms(1200)).await;
+    assert!(arrivals(&store, "Suspend") > sent + 30);
+}
