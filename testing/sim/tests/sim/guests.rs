@@ -149,7 +149,7 @@ fn a_request_whose_guest_gets_no_page_is_refused_within_ten_seconds() {
 
 #[test]
 fn idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps() {
-    scenario(hosts(1), async |world| {
+    scenario(Setup { cache_pages: 1 << 17, ..hosts(1) }, async |world| {
         let names = populate(world, "m", 80, 500).await;
         world.pass_ms(3000).await;
         let fault = world

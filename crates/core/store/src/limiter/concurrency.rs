@@ -120,7 +120,8 @@ impl ConcurrencyLimit {
             waits_over(MAX_REQUEST_WAIT / 4)
         } else {
             // While latency is low the limit is still rising, and the wait is overestimated.
-            self.latency > self.target / 2 && waits_over(MAX_REQUEST_WAIT)
+            // Later it may be underestimated, so some of the time is kept in reserve.
+            self.latency > self.target / 2 && waits_over(MAX_REQUEST_WAIT * 3 / 4)
         }
     }
 
