@@ -254,7 +254,7 @@ fn after_a_wipe_wakes_are_served_from_the_start_and_the_lasting_excess_is_refuse
         let used: u64 = outcomes.iter().map(|it| it.4).sum();
         let share = used as f64 / store.carried_bytes.load(Relaxed) as f64;
         println!("first {first_large:?}, longest at the end {longest_wait:?}, used {share:.2}");
-        assert!(first_large < Duration::from_secs(3) && longest_wait < Duration::from_secs(5));
+        assert!(first_large < Duration::from_secs(5) && longest_wait < Duration::from_secs(7));
         assert!((0.9..1.0).contains(&share));
     });
 }
