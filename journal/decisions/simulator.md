@@ -22,6 +22,7 @@ every machine must answer, every replica must agree with the bucket, `roost fsck
 | part | what goes wrong |
 | --- | --- |
 | host | killed, alone or all at once; paused for up to 90 s; SIGTERM; drained; new ones join; back under its old name or a new one |
+| computer | starved by other threads, in the seeds that have [CPU](simulated-cpu.md) |
 | clock | up to 2% fast or slow; the wall clock jumps; tasks run in any order, and some are held up |
 | network | even, one-way and partial cuts; gossip alone cut; loss, repeats and up to 3 s of delay; connections break, some with a request still to be read |
 | bucket | for one host or all, leases included or not: slow, busy, refused, swallowed, applied but reported failed, applied up to 40 s later; listings in pages of 3 |
@@ -118,7 +119,7 @@ acknowledged early 94. Tests in `testing/sim/tests/sim/itself.rs` demand that ea
 - HTTP, TLS, tokens, images, the real guest drivers and the real peer transport. The ingress here copies the real one's steps.
 - Races between threads: a task runs undisturbed from one `await` to the next. A hung loop is a paused process.
 - Large fleets: seeds have about 7 hosts at the most, and the stampede has 8.
-- Work takes no time, so it shows that a wake does not wait for the bucket, but not how fast it is.
+- In most seeds work takes no time. One in five has [computers that can run short](simulated-cpu.md), with costs that are only roughly right.
 - What a writer sends after it has lost its log may stay in the bucket, and so may a pin that lands late. That is not counted as garbage.
 
 Two holes are known from reading, and no seed has shown them. A stray copy of a create looks back over 32 lives of its

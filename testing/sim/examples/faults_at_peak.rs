@@ -7,6 +7,10 @@ use clap::Parser;
 use roost_sim::peak::{Fault, Report, Scenario, Second, fleet};
 use roost_sim::{Hardware, Setup};
 
+/// With the system's allocator, 400 hosts spend a third of their time in `malloc`.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const HEADER: &str = "\
 | fault | leases taken: victims', others'; resigned | memories lost | never served | refusals (502s) | refusal p99, slowest \
 | p99: calm wakes | victims | other wakes | wakes 15 s after | CPU %: calm, most \
@@ -18,8 +22,8 @@ struct Args {
     rows: Vec<String>,
     #[arg(long, default_value_t = 100)]
     hosts: usize,
-    /// Fewer are quicker to set up, and get as many requests
-    #[arg(long, default_value_t = 450)]
+    /// The reference load has 450, which take longer to set up and get no more requests
+    #[arg(long, default_value_t = 100)]
     machines_per_host: usize,
     /// The cores of each computer
     #[arg(long, default_value_t = 8)]
