@@ -79,7 +79,7 @@ groups:
         expr: increase(roost_leases_lost_total[15m]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} was taken for dead, and its guests lost unsaved state."
+          summary: "{{ $labels.instance }} was taken for dead, and some guests may have lost unsaved state."
           description: Look for swapping, a starved CPU or a network fault. It rejoins by itself.
 
       - alert: RoostHostNearlyLostItsLease

@@ -152,7 +152,7 @@ We did not, because a host that dies alone would then always keep its machines f
 - **Leaving is absent:** when a host that is cut off or slow should save its machines and resign.
 - **The second claim has a model of its own,** with no epochs, no garbage collection and a new lease
   that stays live. It relies on fence entries never being deleted, which [the main model](model.md)
-  checks. Move it there when it is built.
+  checks. It has been moved there since: see [the second claim](second-claim.md).
 
 ## The order in which to build it
 

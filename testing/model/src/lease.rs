@@ -122,7 +122,7 @@ impl Lease {
     }
 
     /// What a read of the lease shows.
-    fn has_ended(&self) -> bool {
+    pub fn has_ended(&self) -> bool {
         matches!(self.state, LeaseState::Ended | LeaseState::Removed)
     }
 

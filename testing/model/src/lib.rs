@@ -1,9 +1,9 @@
 //! The protocol of `roost-fence` and `roost-node` as a model, searched exhaustively by stateright.
 //!
-//! There is one model: the fence, the lease, takeover, the volume, checkpoints, forks and
-//! collection are always all there. A [`World`] only bounds it, by saying which operations each
-//! host may begin and how many. A step is one call to the bucket, so a host can be paused between
-//! any two, for any time. Writes time out and land late, and so do deletes.
+//! There is one model: the fence, the lease, takeover, the second claim, the volume, checkpoints,
+//! forks and collection are always all there. A [`World`] only bounds it, by saying which
+//! operations each host may begin and how many. A step is one call to the bucket, so a host can be
+//! paused between any two, for any time. Writes time out and land late, and so do deletes.
 //!
 //! | here | models |
 //! | --- | --- |

@@ -2,6 +2,7 @@
 
 use stateright::Property;
 
+use crate::host::Host;
 use crate::record::{Birth, Deeds, Machine, Name, Record, Share, State};
 use crate::{Fleet, Safeguard, World};
 
@@ -19,6 +20,7 @@ pub struct Ledger {
     pub resumed_with_other_disks: bool,
     pub refused_a_birth_that_landed: bool,
     pub refused_the_owners_volume: bool,
+    pub killed_needlessly: bool,
 }
 
 impl Ledger {
@@ -43,6 +45,8 @@ pub enum Promise {
     OneMachinePerVolume,
     /// The bucket never refuses a volume write from the host that owns the machine.
     OwnerKeepsItsVolume,
+    /// A second claim is refused only if another host has written to the log.
+    NoNeedlessKill,
     /// Memory is resumed only with the root disk and the volume that it was saved with.
     MemoryOnlyWithItsDisks,
     /// A creator that is told that it lost the name has not created the machine.
@@ -59,11 +63,12 @@ pub enum Promise {
 
 impl Promise {
     pub(crate) const ON_ANSWERS: [Self; 2] = [Self::OneAnsweringOwner, Self::NoStaleAnswer];
-    pub(crate) const ON_STORED_DATA: [Self; 9] = [
+    pub(crate) const ON_STORED_DATA: [Self; 10] = [
         Self::NothingAcknowledgedIsLost,
         Self::NoNeededPackIsDeleted,
         Self::OneMachinePerVolume,
         Self::OwnerKeepsItsVolume,
+        Self::NoNeedlessKill,
         Self::MemoryOnlyWithItsDisks,
         Self::RefusedCreateHadNoEffect,
         Self::OneBirthPerCall,
@@ -99,6 +104,9 @@ impl Promise {
                     !fleet.ledger.refused_the_owners_volume
                 })
             }
+            Self::NoNeedlessKill => Property::always("no needless kill", |_, fleet: &Fleet| {
+                !fleet.ledger.killed_needlessly
+            }),
             Self::MemoryOnlyWithItsDisks => {
                 Property::always("memory only with its disks", |_, fleet: &Fleet| {
                     !fleet.ledger.resumed_with_other_disks
@@ -124,9 +132,14 @@ impl Promise {
 /// The record and the volume of each host that would release an answer now.
 fn answering(world: &World, fleet: &Fleet) -> impl Iterator<Item = (Record, Option<Deeds>)> {
     let checks = world.upholds(Safeguard::LeaseCheck);
-    (fleet.hosts.iter().zip(&fleet.leases))
-        .filter(move |(host, lease)| host.is_open && (lease.is_live() || !checks))
-        .filter_map(|(host, _)| Some((host.owned?, host.volume.map(|volume| volume.contents))))
+    let is_own_claim = world.upholds(Safeguard::AnswerUnderTheClaim);
+    let is_ready = |host: &&Host| host.is_open && host.volume.is_none_or(|it| it.is_claimed());
+    fleet.hosts.iter().filter(is_ready).filter_map(move |host| {
+        let record = host.owned?;
+        let lease = host.new_lease.filter(|_| !is_own_claim).or(record.machine()?.owner)?;
+        let may_answer = fleet.leases[usize::from(lease)].is_live() || !checks;
+        may_answer.then_some((record, host.volume.map(|volume| volume.contents)))
+    })
 }
 
 fn living(fleet: &Fleet) -> impl Iterator<Item = Machine> {
@@ -184,6 +197,8 @@ fn cleared_tombstone_leaves_nothing(_: &World, Fleet { bucket, ledger, .. }: &Fl
 pub enum Sight {
     /// A host answers for a machine while another still believes that it owns it.
     Rescue,
+    /// A guest answers after its machine and its volume have been claimed again.
+    KeptGuest,
     /// Two hosts answer for one machine, as they can with wrong clocks.
     TwoOwners,
     /// A host answers from memory that another host saved.
@@ -220,6 +235,7 @@ impl Sight {
                     believers().any(|old| old.key.log == new.key.log && old.epoch < new.epoch)
                 })
             }),
+            Self::KeptGuest => ("a guest that is kept", has_kept_guest),
             Self::TwoOwners => ("two owners", |world, fleet| !one_answering_owner(world, fleet)),
             Self::ResumeElsewhere => ("a resume elsewhere", |world, fleet| {
                 answering(world, fleet).any(|(record, volume)| {
@@ -278,6 +294,13 @@ impl Sight {
         };
         Property::sometimes(name, condition)
     }
+}
+
+fn has_kept_guest(world: &World, fleet: &Fleet) -> bool {
+    answering(world, fleet).any(|(record, _)| {
+        let owner = record.machine().and_then(|machine| machine.owner);
+        !record.is_fence && owner != Some(record.author)
+    })
 }
 
 fn volume_has_moved(_: &World, Fleet { bucket, .. }: &Fleet) -> bool {

@@ -43,6 +43,14 @@ pub enum Safeguard {
     /// An owner stops answering before it sends a release, a delete or a restore.
     StopBeforeSending,
 
+    /// A host whose lease was ended writes a second claim, and does not merely read that nobody
+    /// else has claimed the machine.
+    ReclaimByWriting,
+    /// It writes that after its own last entry, and not after whatever is the tail.
+    ReclaimAtOwnPosition,
+    /// An answer needs the lease under which its machine was claimed, and not merely a newer one.
+    AnswerUnderTheClaim,
+
     /// A volume write is acknowledged only after its commit.
     DurableAck,
     /// A taker writes a fence entry in the volume's log, and does not merely read it.

@@ -22,6 +22,8 @@ pub enum Op {
     Fork,
     /// Take it over, claim its volume and wake it.
     TakeOver,
+    /// Take a new lease because the last has ended, and claim it again with its guest.
+    Reclaim,
     /// Its guest writes to the volume.
     WriteVolume,
     /// Commit its memory. The guest goes on, as one does that is woken during the upload.
@@ -80,7 +82,7 @@ pub enum Clocks {
         /// How many ticks a term has.
         term: u8,
         /// This many hosts, from the first, renew, lapse, resign and are revoked, without limit.
-        /// The others' leases just hold.
+        /// The others' first leases just hold.
         mortal_hosts: u8,
     },
     /// Anyone may take any machine at any time, and no owner knows. This includes all that can
@@ -112,6 +114,7 @@ pub struct World {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Fleet {
     pub(crate) hosts: Vec<Host>,
+    /// The first lease of each host, and then those that hosts have taken since.
     pub(crate) leases: Vec<Lease>,
     pub(crate) bucket: Bucket,
     pub(crate) ledger: Ledger,
@@ -149,8 +152,22 @@ impl World {
         }
     }
 
+    pub(crate) fn new_lease(&self) -> Lease {
+        match self.clocks {
+            Clocks::Good { term, .. } => Lease::new(term),
+            Clocks::Wrong => Lease::worthless(),
+        }
+    }
+
+    /// Which of so many `leases` can lapse and end.
+    fn mortal(&self, leases: usize) -> impl Iterator<Item = usize> + use<> {
+        let mortal_hosts = usize::from(self.term_and_mortal_hosts().1);
+        let later = self.hosts.len()..if mortal_hosts > 0 { leases } else { 0 };
+        (0..mortal_hosts).chain(later)
+    }
+
     fn apply(&self, fleet: &mut Fleet, action: Action) -> Option<()> {
-        let (term, mortal_hosts) = self.term_and_mortal_hosts();
+        let (term, _) = self.term_and_mortal_hosts();
         match action {
             Action::Begin(id, op, luck) => {
                 Turn::of(self, fleet, id).begin(op)?;
@@ -177,7 +194,7 @@ impl World {
                 fleet.bucket.redact(read)?;
             }
             Action::Lease(id, event) => fleet.leases[usize::from(id)].apply(self, term, event)?,
-            Action::Tick => fleet.leases[..mortal_hosts.into()].iter_mut().for_each(Lease::tick),
+            Action::Tick => self.mortal(fleet.leases.len()).for_each(|id| fleet.leases[id].tick()),
         }
         Some(())
     }
@@ -188,14 +205,10 @@ impl Model for World {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Fleet> {
-        let lease = match self.clocks {
-            Clocks::Good { term, .. } => Lease::new(term),
-            Clocks::Wrong => Lease::worthless(),
-        };
         let volume = Record::fence_entry(Name::Volume, None, 0, State::Volume(Volume::default()));
         let mut fleet = Fleet {
             hosts: vec![Host::default(); self.hosts.len()],
-            leases: vec![lease; self.hosts.len()],
+            leases: vec![self.new_lease(); self.hosts.len()],
             bucket: Bucket { entries: vec![volume], ..Bucket::default() },
             ledger: Ledger::default(),
         };
@@ -229,7 +242,7 @@ impl Model for World {
         let deletes = bucket.delete_queue.iter().filter(|&&key| bucket.get(key).is_some());
         actions.extend(deletes.map(|&key| Action::DeleteLands(key)));
         let (term, mortal_hosts) = self.term_and_mortal_hosts();
-        for (id, lease) in (0..mortal_hosts).zip(&fleet.leases) {
+        for (id, lease) in self.mortal(fleet.leases.len()).map(|id| (id as u8, &fleet.leases[id])) {
             let can_happen = |&event: &Event| { *lease }.apply(self, term, event).is_some();
             let shortcuts = Event::SHORTCUTS.into_iter().filter(|_| self.has_shortcuts);
             let events = Event::USUAL.into_iter().chain(shortcuts);

@@ -16,7 +16,8 @@
 //! term, the watch ends it in the bucket and gossip spreads the news. The router then sends each
 //! request to the best host in the machine's `ranking`, where `machine/takeover.rs` confirms the
 //! lease's end and claims the machine's log in a higher epoch. That claim fences the old owner.
-//! Machines that no request asks for are taken over in the same way by `reconcile/rescue.rs`.
+//! If the old owner was only stopped, `machine/owner/reclaim.rs` keeps the machines that no request
+//! has asked for. Otherwise `reconcile/rescue.rs` takes them over after a while.
 //!
 //! **A garbage collection.** After each commit, `machine/log_writer` gives the objects that the
 //! machine no longer needs to the delete queue ([`roost_fence::gc`]). After a delete, `gc.rs`
@@ -36,7 +37,7 @@
 //! | `api` | the API's calls, as methods of [`Node`] |
 //! | `routing` | getting a request or a command to its machine's owner |
 //! | `handler` | carrying out the calls that reach this host |
-//! | `local` | this host's incarnation, which holds the parts below while its lease lasts |
+//! | `local` | this host's incarnation, which holds the parts below; the machines outlive it |
 //! | `ranking` | which hosts should take a machine |
 //! | `machine` | a machine's life on its owner: create, takeover, wake, sleep, commit |
 //! | `admission` | which wakes and commits may go ahead when the host is overloaded |

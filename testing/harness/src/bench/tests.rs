@@ -71,6 +71,7 @@ fn going_back_is_wrong_unless_that_host_was_killed() {
         machine: "vole".into(),
         host: "a".into(),
         skipped_an_epoch: false,
+        has_stayed: false,
         woke_us: 1,
         from_us: 2,
         violation: Violation { at_us: 3, evidence: "it went back".into() },

@@ -1,6 +1,7 @@
 //! What the faults in a history excuse. Every allowance that the checks make is in this file.
 
 use crate::checker::call::Op;
+use crate::checker::report::Rollback;
 use crate::history::{Fault, FaultKind, SECOND_US};
 
 /// The bound on delivery, on answers and on failover.
@@ -37,25 +38,22 @@ impl<'r> Faults<'r> {
         arrival_us.saturating_add(BOUND_US + TRANSIT_US)
     }
 
-    /// Whether a guest of `machine` can have crashed or been fenced between two times. It had been
-    /// awake since `woke_us` on `host`, which is none if it may have run on hosts that no client
-    /// saw.
-    pub fn may_lose(
-        &self,
-        machine: &str,
-        host: Option<&str>,
-        woke_us: u64,
-        (from_us, to_us): (u64, u64),
-    ) -> bool {
-        let hit = |fault: &Fault| host.is_none_or(|host| fault.hits(host));
+    /// Whether the guest that was lost in `rollback` can have crashed, or another host can have
+    /// claimed its machine.
+    pub fn may_lose(&self, rollback: &Rollback) -> bool {
+        let &Rollback { ref machine, ref host, woke_us, from_us, .. } = rollback;
+        let to_us = rollback.violation.at_us;
+        let hit = |fault: &Fault| rollback.skipped_an_epoch || fault.hits(host);
+        // A host that has only lost its lease keeps what no other host has claimed.
+        let is_kept = rollback.has_stayed && !self.may_restart(host, from_us, to_us);
         // Damage to a cache waits there until the guest needs the page.
         let damaged = self.around(woke_us, to_us).any(|f| f.kind == FaultKind::Cache && hit(f));
         damaged
             || self.around(from_us, to_us).any(|fault| match fault.kind {
-                FaultKind::Kill
-                | FaultKind::Pause
-                | FaultKind::Partition
-                | FaultKind::BucketCut => hit(fault),
+                FaultKind::Kill => hit(fault),
+                FaultKind::Pause | FaultKind::Partition | FaultKind::BucketCut => {
+                    hit(fault) && !is_kept
+                }
                 FaultKind::KillGuest => {
                     fault.machine.as_ref().map_or(hit(fault), |it| it == machine)
                 }

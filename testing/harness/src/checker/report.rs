@@ -67,6 +67,8 @@ pub struct Rollback {
     pub host: String,
     /// Whether an epoch passed that no client saw, and that may have been on any host.
     pub skipped_an_epoch: bool,
+    /// Whether the next epoch was on that host too, so that no other host had claimed the machine.
+    pub has_stayed: bool,
     /// When the request was sent that woke the guest which was lost.
     pub woke_us: u64,
     /// When the last request was sent that this guest answered.
@@ -154,11 +156,8 @@ impl Report {
     /// Counts each rollback that none of `faults` excuses as a violation. Call it once.
     pub fn judge_rollbacks(&mut self, faults: &[Fault]) {
         for rollback in self.rollbacks.clone() {
-            let Rollback { machine, host, woke_us, from_us, violation, .. } = rollback;
-            let host = Some(host.as_str()).filter(|_| !rollback.skipped_an_epoch);
-            let excused =
-                Faults(faults).may_lose(&machine, host, woke_us, (from_us, violation.at_us));
-            self.judge(Promise::BackOnlyOnCrash, excused, || violation);
+            let excused = Faults(faults).may_lose(&rollback);
+            self.judge(Promise::BackOnlyOnCrash, excused, || rollback.violation);
         }
     }
 

@@ -108,6 +108,36 @@ fn only_a_crash_of_its_own_host_excuses_going_back() {
 }
 
 #[test]
+fn a_lost_lease_excuses_going_back_only_if_another_host_claimed_the_machine() {
+    for kind in [FaultKind::Pause, FaultKind::Partition, FaultKind::BucketCut] {
+        tells_apart(Promise::BackOnlyOnCrash, |bad| {
+            let mut s = machine();
+            let saved = s.guest.clone();
+            s.work(MEMORY);
+            s.fault(kind, "a", 0);
+            s.moves(saved);
+            s.host = if bad { "a" } else { "b" };
+            s.work(&[]);
+            s
+        });
+    }
+}
+
+#[test]
+fn a_guest_that_is_kept_in_a_new_epoch_has_not_been_saved_by_that() {
+    let mut s = Script::new(Role::Sequential, true);
+    let saved = s.booted(&s.guest);
+    s.work(&[("memory", 16), ("disk", 16), ("volume", 0)]);
+    s.fault(FaultKind::Pause, "a", 0);
+    (s.epoch, s.wake) = (2, "none");
+    s.work(&[]);
+    s.crashes(saved);
+    s.work(&[]);
+    let report = roost_harness::checker::check(&s.history);
+    assert_eq!(report.broken(), [], "{report}");
+}
+
+#[test]
 fn damage_to_a_cache_excuses_only_the_guests_that_were_there() {
     tells_apart(Promise::BackOnlyOnCrash, |bad| {
         let mut s = machine();

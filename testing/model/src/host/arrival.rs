@@ -15,14 +15,15 @@ impl Turn<'_> {
     pub(super) fn claim_machine(&mut self, tail: Record) -> Option<Task> {
         let machine = tail.machine()?;
         let has_ended = |owner| {
-            owner == self.id
+            owner == self.incarnation()
                 || self.leases[usize::from(owner)]
                     .counts_as_ended(self.world, Safeguard::TakerReadsTheLease)
         };
         if !machine.owner.is_none_or(has_ended) && self.world.upholds(Safeguard::AwaitLeaseEnd) {
             return None;
         }
-        let machine = Machine { owner: Some(self.id), saved: machine.saved.usable(), ..machine };
+        let machine =
+            Machine { owner: Some(self.incarnation()), saved: machine.saved.usable(), ..machine };
         let mut claim =
             Record::fence_entry(self.name, Some(tail), self.id, State::Machine(machine));
         claim.epoch += 1;
@@ -42,7 +43,7 @@ impl Turn<'_> {
         birth.deeds |= self.deed();
         birth.state = State::Machine(Machine {
             birth: Birth { key: birth.key, nonce: self.op_number(), is_copy },
-            owner: Some(self.id),
+            owner: Some(self.incarnation()),
             has_volume: op == Op::CreateWithVolume,
             saved: share.map(|share| share.snapshot).unwrap_or_default(),
             checkpoint: None,
@@ -163,7 +164,8 @@ impl Turn<'_> {
     pub(super) fn attach(&mut self, last: Record) {
         self.sweep(&last);
         let written = last.volume().map_or(0, |volume| volume.writes);
-        self.host.volume = Some(Attached { last, written, contents: last.deeds, commit: None });
+        let (wanted_epoch, contents) = (last.epoch, last.deeds);
+        self.host.volume = Some(Attached { last, written, wanted_epoch, contents, commit: None });
     }
 
     /// `collect::garbage`.

@@ -17,6 +17,8 @@ const MAX_OPS: u8 = 12;
 pub struct Host {
     pub ops_begun: u8,
     pub task: Task,
+    /// Its latest lease, unless that is its first, which has the host's own number.
+    pub new_lease: Option<HostId>,
     /// The last entry that it committed, while it believes that it owns the machine.
     pub owned: Option<Record>,
     pub volume: Option<Attached>,
@@ -29,8 +31,16 @@ pub struct Host {
 pub struct Attached {
     last: Record,
     written: u8,
+    /// The epoch that the volume is to be claimed again for.
+    wanted_epoch: u8,
     pub contents: Deeds,
     pub commit: Option<Write>,
+}
+
+impl Attached {
+    pub fn is_claimed(&self) -> bool {
+        self.last.epoch >= self.wanted_epoch
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -81,6 +91,7 @@ pub enum AfterWrite {
     Detached(Birth),
     Committed,
     WentBack,
+    Reclaimed,
     Resigned,
     Nothing,
 }
@@ -100,7 +111,7 @@ pub struct Turn<'a> {
     host: &'a mut Host,
     bucket: &'a mut Bucket,
     ledger: &'a mut Ledger,
-    leases: &'a [crate::lease::Lease],
+    leases: &'a mut Vec<crate::lease::Lease>,
 }
 
 impl<'a> Turn<'a> {
@@ -205,6 +216,7 @@ impl<'a> Turn<'a> {
             }
             AfterWrite::Detached(birth) => self.finish_tombstone(&record, birth),
             AfterWrite::Committed => self.committed(record),
+            AfterWrite::Reclaimed => self.reclaimed(record),
             AfterWrite::Resigned => self.let_go(),
             AfterWrite::Nothing => {}
         }
@@ -220,6 +232,11 @@ impl<'a> Turn<'a> {
                 self.ledger.refused_a_birth_that_landed |= self.bucket.entries.contains(&record);
                 self.let_go();
             }
+            AfterWrite::Reclaimed => {
+                let tail = self.bucket.last(self.name);
+                self.ledger.killed_needlessly |= tail.is_some_and(|tail| tail.author == self.id);
+                self.let_go();
+            }
             AfterWrite::Committed | AfterWrite::WentBack | AfterWrite::Resigned => self.let_go(),
             AfterWrite::TookOver
             | AfterWrite::Reserved(_)
@@ -228,6 +245,11 @@ impl<'a> Turn<'a> {
             | AfterWrite::Nothing => {}
         }
         Task::Idle
+    }
+
+    /// The lease that a claim by this host names as the owner.
+    fn incarnation(&self) -> HostId {
+        self.host.new_lease.unwrap_or(self.id)
     }
 
     /// Tells the latest operation from all others, of any host.

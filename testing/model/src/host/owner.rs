@@ -56,6 +56,7 @@ impl Turn<'_> {
                 machine.share = Some(Share { id: entry, open: true, snapshot });
             }
             Op::CloseShare => machine.share.as_mut().filter(|share| share.open)?.open = false,
+            Op::Reclaim => return self.reclaim(last, machine),
             Op::DropShare => return self.drop_share(last),
             Op::Unpin => return self.unpin(last),
             Op::LoseGuest => return self.go_back(Machine { saved: saved.usable(), ..machine }),
@@ -109,6 +110,33 @@ impl Turn<'_> {
         Some(self.once_durable(self.terms(None).volume_writes, entry, AfterWrite::WentBack))
     }
 
+    /// The second claim is an ordinary commit, and so comes after the host's commits in doubt.
+    fn reclaim(&mut self, last: Record, machine: Machine) -> Option<Task> {
+        self.leases[usize::from(self.incarnation())].has_ended().then_some(())?;
+        self.host.new_lease = Some(self.leases.len() as u8);
+        self.leases.push(self.world.new_lease());
+        let mut claim = self.entry(Machine { owner: self.host.new_lease, ..machine })?;
+        claim.epoch += 1;
+        let tail = self.bucket.last(self.name)?;
+        if !self.world.upholds(Safeguard::ReclaimAtOwnPosition) {
+            claim.key = tail.next();
+        }
+        if !self.world.upholds(Safeguard::ReclaimByWriting) && tail == last {
+            self.host.owned = Some(Record { state: claim.state, ..last });
+            return Some(Task::Idle);
+        }
+        Some(Task::Writing(Write::append(claim), AfterWrite::Reclaimed))
+    }
+
+    /// The guest answers again once the volume has been claimed too.
+    pub(super) fn reclaimed(&mut self, claim: Record) {
+        self.committed(claim);
+        if let Some(volume) = &mut self.host.volume {
+            volume.wanted_epoch = claim.epoch;
+            self.begin_volume_commit();
+        }
+    }
+
     fn resign(&mut self, state: State) -> Option<Task> {
         self.stop_answering();
         let mut fence_entry = Record::fence_entry(self.name, self.host.owned, self.id, state);
@@ -138,10 +166,13 @@ impl Turn<'_> {
     fn begin_volume_commit(&mut self) -> Option<()> {
         let attached = self.host.volume.as_mut()?;
         let (last, volume) = (attached.last, attached.last.volume()?);
-        if attached.commit.is_none() && attached.written > volume.writes {
-            let volume = Volume { data: Some(last.next()), writes: attached.written, ..volume };
+        let has_writes = attached.written > volume.writes;
+        if attached.commit.is_none() && (has_writes || !attached.is_claimed()) {
+            let data = if has_writes { Some(last.next()) } else { volume.data };
+            let volume = Volume { data, writes: attached.written, ..volume };
             let entry = last.then(self.id, State::Volume(volume));
-            attached.commit = Some(Write::append(Record { deeds: attached.contents, ..entry }));
+            let (deeds, epoch) = (attached.contents, attached.wanted_epoch);
+            attached.commit = Some(Write::append(Record { deeds, epoch, ..entry }));
         }
         Some(())
     }
@@ -173,7 +204,7 @@ impl Turn<'_> {
     /// The guest dies of it, and a sleep that was waiting for the volume is not committed.
     fn lose_volume(&mut self) {
         let tail = self.bucket.last(self.name);
-        let is_rightful = tail.and_then(|tail| tail.machine()?.owner) == Some(self.id);
+        let is_rightful = tail.is_some_and(|tail| tail.has_writer() && tail.author == self.id);
         self.ledger.refused_the_owners_volume |= is_rightful;
         (self.host.volume, self.host.is_open) = (None, false);
         match self.host.task {

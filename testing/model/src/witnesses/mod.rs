@@ -7,7 +7,6 @@
 
 mod holder;
 mod lease;
-pub mod reclaim;
 
 use stateright::{Model, Property};
 

@@ -21,6 +21,8 @@ every_promise_holds! {
     leases,
     lease_shortcuts,
     failover,
+    second_claim,
+    second_claims_and_collection,
     rival_takers,
     stale_volume_owners,
     rival_creators,
@@ -80,6 +82,11 @@ without! {
     conditional_endings: ConditionalEnding in leases breaks OneAnsweringOwner;
     stopping_before_resigning: StopBeforeResigning in leases breaks NoStaleAnswer;
     stopping_before_a_release: StopBeforeSending in failover breaks OneAnsweringOwner;
+
+    writing_the_second_claim: ReclaimByWriting in second_claim breaks OneAnsweringOwner;
+    reclaiming_at_ones_own_position: ReclaimAtOwnPosition in second_claim breaks OneAnsweringOwner;
+    answering_under_the_claim: AnswerUnderTheClaim in second_claim breaks OneAnsweringOwner;
+    reading_a_second_claim_back: ReadBack in second_claim breaks NoNeedlessKill;
 
     durable_acknowledgements: DurableAck in failover breaks NothingAcknowledgedIsLost;
     fencing_the_volume: FenceTheVolume in stale_volume_owners breaks OwnerKeepsItsVolume;

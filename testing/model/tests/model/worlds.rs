@@ -51,6 +51,26 @@ pub fn failover() -> World {
     World { clocks, ..world(&hosts, &[Rescue, ResumeElsewhere, DoomedClaim, LateWrite]) }
 }
 
+/// An owner whose lease has ended claims its machine and its volume again, while another host wants
+/// them. The new lease can end too.
+pub fn second_claim() -> World {
+    let hosts =
+        [host(A, &[CreateWithVolume], 2, &[WriteVolume, Reclaim]), host(A, &[], 1, &[TakeOver])];
+    let clocks = Clocks::Good { term: 1, mortal_hosts: 1 };
+    World { clocks, ..world(&hosts, &[KeptGuest, Rescue]) }
+}
+
+/// Second claims among sleeps and collection, while the machine is taken and deleted, and its volume
+/// goes to another.
+pub fn second_claims_and_collection() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume], 2, &[WriteVolume, Sleep, Reclaim]),
+        host(A, &[], 2, &[TakeOver, Reclaim, Delete]),
+        host(B, &[], 1, &[CreateWithVolume]),
+    ];
+    world(&hosts, &[KeptGuest, DoomedClaim, LateWrite])
+}
+
 /// An owner commits and collects under two takers, who go on to commit if they win.
 pub fn rival_takers() -> World {
     let taker = host(A, &[], 2, &[TakeOver, Flush]);

@@ -6,33 +6,19 @@
 mod worlds;
 
 use std::collections::BTreeSet;
-use std::fmt::Debug;
-use std::hash::Hash;
 
-use roost_model::witnesses::reclaim::{self, Reclaim};
 use roost_model::witnesses::{Promise, Rule, Timing, World};
 use stateright::{Checker, HasDiscoveries, Model};
 
-trait Searchable:
-    Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
-    + Debug
-    + Send
-    + Sync
-    + 'static
-{
-}
-impl Searchable for World {}
-impl Searchable for Reclaim {}
-
 /// Visits every state. Runs here are so long that a depth-first search needs gigabytes for them.
-fn holds(name: &str, model: impl Searchable) {
+fn holds(name: &str, model: World) {
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     checker.assert_properties();
     println!("{name}: {} states", checker.unique_state_count());
 }
 
 /// Finds a run that breaks `promise`.
-fn breaks(name: &str, model: impl Searchable, promise: &'static str) {
+fn breaks(name: &str, model: World, promise: &'static str) {
     let until = HasDiscoveries::AnyOf(BTreeSet::from([promise]));
     let found = model.checker().finish_when(until).spawn_bfs().join().discovery(promise);
     let steps = found.unwrap_or_else(|| panic!("\"{promise}\" holds")).into_actions();
@@ -58,8 +44,7 @@ every_promise_holds!(
     exits,
     outages,
     living_holder,
-    living_holder_with_slow_messages,
-    reclaim
+    living_holder_with_slow_messages
 );
 
 /// Each of these worlds is searched whole above, so the missing rule is what breaks it.
@@ -126,18 +111,4 @@ fn an_overdue_grant_must_leave_room_for_two_delays() {
 #[test]
 fn the_interval_must_leave_room_for_two_delays() {
     is_too_slow("a longer interval", |timing| Timing { interval: timing.interval + 1, ..timing });
-}
-
-#[test]
-fn a_second_claim_needs_each_of_its_rules() {
-    use reclaim::Rule::*;
-    for (rule, promise) in [
-        (ClaimTheMachine, reclaim::MEMORY_IS_CURRENT),
-        (ClaimTheVolume, reclaim::MEMORY_IS_CURRENT),
-        (ClaimAtOwnPosition, reclaim::MEMORY_IS_CURRENT),
-        (SettleDoubts, reclaim::VOLUME_MATCHES_MEMORY),
-        (ReadBack, reclaim::NO_NEEDLESS_KILL),
-    ] {
-        breaks(&format!("without {rule:?}"), Reclaim(Some(rule)), promise);
-    }
 }

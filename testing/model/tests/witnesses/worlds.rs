@@ -1,6 +1,5 @@
 //! The bounds of each search. One world with everything in it would be too large.
 
-use roost_model::witnesses::reclaim::Reclaim;
 use roost_model::witnesses::{Outage, Sight, Timing, Witnesses, World};
 
 const A: Witnesses = 1;
@@ -92,9 +91,4 @@ pub fn outages() -> World {
         sights: &[Sight::RidesOutInDoubt, Sight::WitnessNearlyEnds, Sight::OutageOutlastsRideOut],
         ..living_holder()
     }
-}
-
-/// A host whose lease was ended claims a machine again.
-pub fn reclaim() -> Reclaim {
-    Reclaim(None)
 }

@@ -28,7 +28,8 @@ fn a_host_whose_loop_hangs_stops_renewing_and_answers_nothing_stale() {
         let (hung, others) = owner_and_others(world, name);
         let hang = world.pause(&hung);
         // Nobody asks for the machine: the silent lease alone must do it.
-        assert!(world.until(seconds(10), || epoch(world, name) == Epoch(2)).await);
+        await_unasked_rescue(world, &hung, name).await;
+        assert_eq!(epoch(world, name), Epoch(2));
         count_at(world, &others[0], name).await.expect("its new host serves it");
         let (outcome, ()) = futures::join!(count_at(world, &hung, name), async {
             world.pass_ms(100).await;

@@ -13,4 +13,5 @@ mod placement;
 mod refusals;
 mod regressions;
 mod script;
+mod second_claim;
 mod tokens;

@@ -62,7 +62,7 @@ fn a_host_that_is_revoked_while_it_leaves_does_not_join_again() {
         let name = &populate(world, "m", 1, 0).await[0];
         let (leaver, others) = owner_and_others(world, name);
         let pause = world.pause(&leaver);
-        assert!(world.until(seconds(10), || !is_on(world, name, &leaver)).await);
+        await_unasked_rescue(world, &leaver, name).await;
         // It cannot hand over what it believes that it has, and meanwhile finds itself revoked.
         let (has_left, ()) = futures::join!(world.terminate(&leaver), async {
             world.pass_ms(1).await;

@@ -8,7 +8,7 @@ use roost_sim::{
     Ask, BucketFault, Chance, Failure, Fault, Host, NetworkFault, Reply, Setup, Symptom, Work,
     World, name, ways,
 };
-use roost_types::{Code, Epoch, LogName, Name, Settings};
+use roost_types::{Code, Epoch, IncarnationId, LogName, Name, Settings};
 
 /// Every scenario must hold under this many different schedules.
 const SCHEDULES: u64 = 8;
@@ -116,6 +116,23 @@ pub fn owned_by(world: &World, names: &[Name], host: &Host) -> Vec<Name> {
 pub fn owned_by_any(world: &World, names: &[Name], hosts: &[Arc<Host>]) -> Vec<Name> {
     let is_theirs = |name: &&Name| hosts.iter().any(|host| is_on(world, name, host));
     names.iter().filter(is_theirs).cloned().collect()
+}
+
+pub fn incarnation(host: &Host) -> IncarnationId {
+    host.node().expect("it has started").incarnation_id()
+}
+
+/// Demands that the lease of a `host` that is stopped ends within 10 s.
+pub async fn await_lease_end(world: &World, host: &Host) {
+    assert!(world.until(seconds(10), || world.oracle().holder(incarnation(host)).is_none()).await);
+}
+
+/// Demands that, with no request, the lease of a `host` that has just been stopped ends and `name`
+/// is taken over. Both have 10 s between them, besides the 20 s that the host is given to return.
+pub async fn await_unasked_rescue(world: &World, host: &Host, name: &Name) {
+    let due = world.now() + seconds(10 + 20);
+    await_lease_end(world, host).await;
+    assert!(world.until(due - world.now(), || !is_on(world, name, host)).await);
 }
 
 /// A machine's owner, and the other hosts.

@@ -2,12 +2,15 @@
 //!
 //! A machine that is asked for does not wait for this: the request takes it over at once. Either
 //! way only ownership moves, and no memory or disk is read.
+//!
+//! A host whose lease was ended may only have been stopped, and then keeps whatever nobody else has
+//! claimed. So its machines are left alone for a while, unless they are asked for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roost_store::Work;
-use roost_types::{LogName, Row};
+use roost_store::{Class, Work};
+use roost_types::{IncarnationId, Instant, LogName, Name, Row};
 
 use super::reconciler::Reconciler;
 use crate::api::Node;
@@ -16,12 +19,13 @@ use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
 use crate::tuning::reconcile::{
     FLEET_RESCUES_PER_S, HOST_RESCUES_PER_S, LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DEADLINE,
-    RESCUE_INTERVAL_PER_ROW,
+    RESCUE_DELAY, RESCUE_INTERVAL_PER_ROW,
 };
 
 /// Rescues this host's share of the orphans, for as long as the incarnation lasts.
 pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
-    let (mut interval, mut waiting) = (POLL_INTERVAL, BTreeSet::new());
+    let (mut interval, mut waiting, mut delays) =
+        (POLL_INTERVAL, BTreeSet::new(), Delays::default());
     loop {
         local.env.sleep_coarsely(local.env.jitter(interval)).await;
         if !local.lease.is_live() || local.machines.is_closing() {
@@ -35,10 +39,61 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         // This host may have written such a row while the owner lived, and then missed the delete.
         reconciler.enqueue(unwanted.difference(&waiting).cloned());
         waiting = unwanted;
-        if !rows.is_empty() {
-            let limit = rate_limit(&local, rows.len());
-            let rescue = |row| rescue(&node, &local, &reconciler, row);
-            limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, rescue).await;
+        delays.update(&local);
+        let (mut delayed, rows): (Vec<_>, _) =
+            rows.into_iter().partition(|row| delays.holds_back(row, local.env.now()));
+        delayed.retain(|row| delays.is_unchecked(row));
+        let limit = rate_limit(&local, rows.len() + delayed.len());
+        let rescue = |row| rescue(&node, &local, &reconciler, row);
+        limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, rescue).await;
+        limit.for_each(&local.env, delayed, LOOKUPS_AT_ONCE / 2, |row| check(&local, row)).await;
+    }
+}
+
+/// The owners whose leases have ended, and whose machines are left alone for a while.
+#[derive(Default)]
+struct Delays(BTreeMap<IncarnationId, Delay>);
+
+struct Delay {
+    until: Instant,
+    /// The machines whose rows have been checked against the bucket meanwhile.
+    checked: BTreeSet<Name>,
+}
+
+impl Delays {
+    /// Begins the delay of each author that has newly ended. An owner that is no author gets none,
+    /// since it was gone before any of the present hosts could hear from it.
+    fn update(&mut self, local: &LocalIncarnation) {
+        let ended = BTreeSet::from_iter(local.gossip().ended_authors());
+        self.0.retain(|owner, _| ended.contains(owner));
+        let until = local.env.now() + RESCUE_DELAY;
+        for owner in ended {
+            self.0.entry(owner).or_insert(Delay { until, checked: BTreeSet::new() });
+        }
+    }
+
+    fn holds_back(&self, row: &Row, now: Instant) -> bool {
+        owner_of(row).and_then(|owner| self.0.get(&owner)).is_some_and(|delay| now < delay.until)
+    }
+
+    /// True only the first time that it is asked of a row which is held back.
+    fn is_unchecked(&mut self, row: &Row) -> bool {
+        let delay = owner_of(row).and_then(|owner| self.0.get_mut(&owner));
+        delay.is_some_and(|delay| delay.checked.insert(row.name().clone()))
+    }
+}
+
+fn owner_of(row: &Row) -> Option<IncarnationId> {
+    row.machine()?.owner
+}
+
+/// Corrects a row whose rescue is delayed, since its owner may have deleted the machine and told
+/// nobody. This costs no gossip if the row is right. If it fails, the rescue corrects the row.
+async fn check(local: &LocalIncarnation, row: Row) {
+    if is_current(local, &row) && has_headroom(local) {
+        let log = local.fence.log(row.key);
+        if let Ok(Some(tail)) = log.tail_near(row.stamp, Class::Background).await {
+            local.replica.observe(log.name(), &tail.record);
         }
     }
 }
@@ -74,7 +129,7 @@ fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> (Vec<Row>, BTreeSet<Log
 
     // An owner's lease may have been removed so long ago that gossip has forgotten it. Only one is
     // reported in a round, because after a whole fleet's restart every host has rows of every one.
-    let owners = others.iter().filter_map(|row| row.machine()?.owner);
+    let owners = others.iter().filter_map(owner_of);
     let unknown: Vec<_> = owners.filter(|&owner| gossip.member(owner).is_none()).collect();
     if let Some(chosen) = (local.env.random() as usize).checked_rem(unknown.len()) {
         local.detector.suspect(unknown[chosen]);
@@ -83,9 +138,8 @@ fn orphans_in_own_rows(local: &Arc<LocalIncarnation>) -> (Vec<Row>, BTreeSet<Log
 }
 
 async fn rescue(node: &Node, local: &Arc<LocalIncarnation>, reconciler: &Reconciler, row: Row) {
-    let is_current = || local.gossip().get(&row.key).is_some_and(|now| now.stamp == row.stamp);
     // While requests are queueing for the bucket, the row is left for a later round.
-    if !is_current() || !local.host.parts.bucket.limiter().has_headroom(Work::Takeover) {
+    if !is_current(local, &row) || !has_headroom(local) {
         return;
     }
     if local.replica.is_orphan(&row) && local.ranking().takers(row.name()).next().is_some() {
@@ -96,7 +150,15 @@ async fn rescue(node: &Node, local: &Arc<LocalIncarnation>, reconciler: &Reconci
     }
     // If no new owner has replaced the row, this host becomes its author, so that it stays listed.
     // The row is read from the bucket first, because its author may have deleted it before dying.
-    if is_current() {
+    if is_current(local, &row) {
         reconciler.enqueue([row.key]);
     }
+}
+
+fn is_current(local: &LocalIncarnation, row: &Row) -> bool {
+    local.gossip().get(&row.key).is_some_and(|now| now.stamp == row.stamp)
+}
+
+fn has_headroom(local: &LocalIncarnation) -> bool {
+    local.host.parts.bucket.limiter().has_headroom(Work::Takeover)
 }

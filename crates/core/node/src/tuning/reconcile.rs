@@ -56,6 +56,9 @@ pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
 
 // Rescue. A takeover is four or five bucket calls.
 
+/// How long after a lease has ended its machines are left for their host to claim again, unless
+/// they are asked for.
+pub const RESCUE_DELAY: Duration = fraction(PROMISED_WAIT, 2, 1);
 /// How many orphans each host takes over in a second, within [`FLEET_RESCUES_PER_S`].
 pub const HOST_RESCUES_PER_S: usize = 5;
 /// The least and the most that the fleet as a whole takes over in a second.

@@ -36,6 +36,7 @@ mod overload;
 mod pauses;
 mod peer_port;
 mod rescue;
+mod second_claim;
 mod secrets;
 mod sleep;
 mod slow_bucket;

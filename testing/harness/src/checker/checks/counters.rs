@@ -228,10 +228,12 @@ impl Counters {
 
     fn rollback(&self, previous: &Step, step: &Step) -> Rollback {
         let what = "memory went back, and nothing had been done to the guest or its host";
+        let skipped_an_epoch = step.epoch > previous.epoch.map(|it| it.saturating_add(1));
         Rollback {
             machine: self.name.clone(),
             host: previous.host.clone().unwrap_or_default(),
-            skipped_an_epoch: step.epoch > previous.epoch.map(|it| it.saturating_add(1)),
+            skipped_an_epoch,
+            has_stayed: !skipped_an_epoch && step.host == previous.host,
             woke_us: self.woke_us,
             from_us: previous.request.evidence.sent_us,
             violation: step.violation(what, Some(previous)),

@@ -13,7 +13,7 @@ use futures::future::join_all;
 pub use roost_client::probe::Space::{Disk, Memory, Volume};
 pub use roost_client::{Answer, CallError, Client, Method, NewMachine, Request, Wake};
 pub use roost_launcher::{BucketSpec, Fleet, FleetSpec, HostSpec, Member, Signal};
-use roost_store::{Backend, S3Backend};
+use roost_store::{Backend, Part, S3Backend};
 pub use serde_json::{Value, json};
 
 pub use self::probes::{MARKED, Probes, sleepless};
@@ -118,6 +118,34 @@ impl Lab {
         self.cut_power(owner).await;
         self.wipe_cache(owner).unwrap();
         self.besides(owner)
+    }
+
+    /// Stops a host, and waits until the bucket shows that the others have ended its lease.
+    pub async fn stop_past_its_lease(&self, host: usize) {
+        processes::freeze(self.pid(host).unwrap()).await;
+        until("its lease has ended", async || {
+            for (key, _) in self.objects("leases/").await {
+                let Ok(lease) = self.store.get(&key, Part::Whole).await else { continue };
+                let lease: Value = serde_json::from_slice(&lease.bytes).unwrap();
+                if lease["incarnation"]["host"] == self.name(host) && lease["state"] != "ended" {
+                    return false;
+                }
+            }
+            true
+        })
+        .await;
+    }
+
+    /// Lets a stopped host run, and waits until `name` is its own in a later epoch than `epoch`.
+    /// Nothing asks for the machine meanwhile, since another host would then take it.
+    pub async fn resume_and_reclaim(&self, host: usize, name: &str, epoch: u64) {
+        self.signal(host, Signal::CONT);
+        until("it has claimed the machine again", async || {
+            let machine = self.client(host).machine(name).await;
+            machine.is_ok_and(|it| it.epoch > epoch && it.state != "unknown")
+        })
+        .await;
+        assert_eq!(self.owner(name).await, host);
     }
 
     /// Kills every host, wipes every cache, and starts hosts with new names.

@@ -100,6 +100,14 @@ async fn a_guest_reaches_only_the_internet_and_only_when_allowed_and_under_a_lea
     assert_eq!(bytes_heard(), at_the_lapse);
     lab.tap.set(Mode::Normal);
     until("the guest is heard again", async || bytes_heard() > at_the_lapse).await;
+
+    // The same connection also outlives the end of the lease.
+    lab.add_host(HostSpec::default()).await.unwrap();
+    lab.acquainted().await;
+    lab.stop_past_its_lease(0).await;
+    lab.resume_and_reclaim(0, "open", 1).await;
+    let at_the_claim = bytes_heard();
+    until("the guest is heard in its new epoch", async || bytes_heard() > at_the_claim + 20).await;
 }
 
 /// A server in another network namespace, with several addresses, which writes what it hears to a

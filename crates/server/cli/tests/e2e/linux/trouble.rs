@@ -39,6 +39,26 @@ async fn a_host_without_qemu_says_so_and_is_given_no_linux_machine() {
 }
 
 #[tokio::test]
+async fn a_guest_carries_on_after_its_host_was_stopped_past_its_lease() {
+    let lab = Lab::with_linux(1).await;
+    lab.client(0).create_volume("data", 64).await.unwrap();
+    start_counter(&lab, "vole", "--volume data").await;
+    let other = add_host(&lab, |_| {}).await;
+    let (before, _) = ask(&lab.client(other), "vole", Method::POST).await;
+    // The guest goes on writing to both disks while its host is stopped.
+    let writer = "while :; do date >>log; date >>/volume/log; sync; sleep 0.1; done";
+    succeeds(lab.cli("exec vole --detach -- sh -c").arg(writer)).await;
+
+    lab.stop_past_its_lease(0).await;
+    lab.resume_and_reclaim(0, "vole", 1).await;
+    let (after, answer) = ask(&lab.client(0), "vole", Method::POST).await;
+    assert_eq!((after.count, after.identity, answer.epoch()), (2, before.identity, Some(2)));
+    let still_writes =
+        "n=$(wc -l </volume/log); until [ $(wc -l </volume/log) -gt $n ]; do :; done";
+    lab.sh("vole", still_writes).await;
+}
+
+#[tokio::test]
 async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epoch() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;

@@ -1,0 +1,181 @@
+//! A host whose lease was ended keeps every machine that nobody else has claimed.
+//!
+//! The oracle carries all of a machine's state across a second claim, so `settle` reads it back.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World};
+use roost_types::{Epoch, Name};
+
+use crate::script::*;
+
+async fn stop_past_its_lease(world: &World, host: &Host) {
+    let _stopped = world.pause(host);
+    await_lease_end(world, host).await;
+    world.executor.sleep(seconds(1)).await;
+}
+
+async fn await_epoch(world: &World, name: &Name, wanted: u64) {
+    assert!(world.until(seconds(10), || epoch(world, name) >= Epoch(wanted)).await);
+}
+
+/// Holds up every call of `host` to the bucket, except those for its lease.
+fn slow_commits(world: &World, host: &Host, ms: u64) -> roost_sim::Fault {
+    world.break_bucket(BucketFault { spares_leases: true, ..bucket(Some(host), Symptom::Slow(ms)) })
+}
+
+#[test]
+fn only_the_machine_that_was_asked_for_elsewhere_is_lost() {
+    scenario(hosts(3), async |world| {
+        let with_volume = create_with_volume(world).await;
+        for work in [Work::Volume, Work::Disk, Work::VolumeUnsynced] {
+            world.call(Ask::Request(work).of(&with_volume)).await.expect("all is well");
+        }
+        let (host, others) = owner_and_others(world, &with_volume);
+        let running = owned_by(world, &populate(world, "running", 30, 0).await, &host);
+        let sleeping = owned_by(world, &populate(world, "sleeping", 30, 100).await, &host);
+        world.executor.sleep(seconds(2)).await;
+
+        let stopped = world.pause(&host);
+        let (wanted, running) = running.split_first().expect("it owns some");
+        let read = Ask::Request(Work::Read).of(wanted);
+        world.call_at(&others[0], read).await.expect("it is taken over");
+        world.executor.sleep(seconds(12)).await;
+        drop(stopped);
+        world.executor.sleep(seconds(5)).await;
+
+        assert!(!is_on(world, wanted, &host));
+        for name in running.iter().chain(&sleeping).chain([&with_volume]) {
+            assert!(is_on(world, name, &host) && epoch(world, name) == Epoch(2), "{name}");
+        }
+        assert_eq!(world.oracle().counted("guests kept"), running.len() as u64 + 1);
+        assert_eq!(world.oracle().counted("guests taken from a living host"), 1);
+        world.call(Ask::Request(Work::Volume).of(&with_volume)).await.expect("it has its volume");
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn a_sleep_that_was_not_yet_committed_is_kept() {
+    scenario(hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 200).await[0];
+        let (host, _) = owner_and_others(world, name);
+        let cut = world.break_bucket(bucket(Some(&host), Symptom::Refused));
+        assert!(world.until(seconds(1), || world.guests().is_empty()).await);
+        stop_past_its_lease(world, &host).await;
+        drop(cut);
+        await_epoch(world, name, 2).await;
+        world.settle(false).await;
+        assert_eq!(world.oracle().counted("boots"), 1);
+    });
+}
+
+#[test]
+fn the_new_lease_may_end_while_the_second_claim_is_on_its_way() {
+    scenario_times(32, hosts(3), async |world| {
+        let name = &create_with_volume(world).await;
+        world.call(Ask::Request(Work::VolumeUnsynced).of(name)).await.expect("all is well");
+        let (host, _) = owner_and_others(world, name);
+        let first = incarnation(&host);
+        stop_past_its_lease(world, &host).await;
+        let slow = slow_commits(world, &host, 300);
+        assert!(world.until(seconds(5), || incarnation(&host) != first).await);
+        world.executor.sleep(world.chance.millis(0..1000)).await;
+        stop_past_its_lease(world, &host).await;
+        drop(slow);
+        world.executor.sleep(seconds(5)).await;
+        count(world, name).await.expect("it has been claimed again");
+        assert!(is_on(world, name, &host));
+        world.settle(false).await;
+        assert_eq!(world.oracle().counted("boots"), 1);
+        assert_eq!(world.oracle().counted("resumes"), 0);
+    });
+}
+
+#[test]
+fn a_machine_that_was_deleted_and_collected_meanwhile_stays_deleted() {
+    scenario(hosts(3), async |world| {
+        let name = &create_with_volume(world).await;
+        for ask in [Ask::Request(Work::Volume), Ask::Suspend, Ask::Request(Work::Disk)] {
+            world.call(ask.of(name)).await.expect("all is well");
+        }
+        let (host, others) = owner_and_others(world, name);
+        // The host hears nothing of the delete, and so only the bucket can refuse its claim.
+        let cut = split(world, std::slice::from_ref(&host), &others);
+        let stopped = world.pause(&host);
+        while world.call_at(&others[0], Ask::Delete.of(name)).await.is_err() {}
+        world.executor.sleep(seconds(20)).await;
+        others.iter().for_each(|other| assert!(world.kill(other)));
+        drop((stopped, cut));
+        assert!(world.until(seconds(60), || world.guests().is_empty()).await);
+        assert_eq!(world.oracle().counted("guests kept"), 0);
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn a_guest_that_was_stopped_for_over_a_minute_answers_only_after_a_flush() {
+    scenario(Setup { slots: 1, is_crowded: true, ..hosts(2) }, async |world| {
+        // The other host is full, so it cannot take the machine however long it waits.
+        let name = &populate(world, "m", 2, 0).await[0];
+        let (host, _) = owner_and_others(world, name);
+        let stopped = world.pause(&host);
+        world.executor.sleep(seconds(70)).await;
+        drop(stopped);
+        let reply = count_at(world, &host, name).await.expect("it is claimed again");
+        assert_eq!((reply.epoch, world.oracle().counted("guests kept")), (Epoch(2), 1));
+        world.settle(false).await;
+    });
+}
+
+#[test]
+fn a_host_that_is_told_to_leave_as_it_finds_its_lease_ended_saves_its_guests() {
+    scenario(hosts(3), async |world| {
+        let names = populate(world, "m", 12, 0).await;
+        let (host, _) = owner_and_others(world, &names[0]);
+        stop_past_its_lease(world, &host).await;
+        world.executor.sleep(world.chance.millis(0..200)).await;
+        assert!(world.terminate(&host).await);
+        world.settle(false).await;
+        assert_eq!(world.oracle().counted("boots"), 12);
+    });
+}
+
+/// Asks for `names` at 75 requests a second, with Zipf 1.0, for `length_s` seconds.
+async fn skewed_traffic(world: &World, entries: &[Arc<Host>], names: &[Name], length_s: u64) {
+    let ask = async |_| {
+        world.executor.sleep(world.chance.millis(0..1000 * length_s)).await;
+        let exponent = world.chance.within(0..1000) as f64 / 1000.0;
+        let rank = ((names.len() + 1) as f64).powf(exponent) as usize - 1;
+        let entry = &entries[world.chance.within(0..entries.len() as u64) as usize];
+        drop(count_at(world, entry, &names[rank]).await);
+    };
+    join_all((0..75 * length_s).map(ask)).await;
+}
+
+/// With `--nocapture` this prints the figures of `journal/decisions/second-claim.md`.
+#[test]
+fn a_host_that_is_stopped_under_load_keeps_the_guests_that_nobody_asks_for() {
+    for (idle_timeout_ms, stopped_s) in [(0, 6), (0, 15), (2500, 6), (2500, 15)] {
+        scenario_times(1, hosts(4), async |world| {
+            let (host, others) = (world.hosts().remove(0), world.hosts().split_off(1));
+            let names = owned_by(world, &populate(world, "m", 1800, idle_timeout_ms).await, &host);
+            let stop = async {
+                world.executor.sleep(seconds(5)).await;
+                let _stopped = world.pause(&host);
+                world.executor.sleep(seconds(stopped_s)).await;
+            };
+            futures::join!(skewed_traffic(world, &others, &names, stopped_s + 20), stop);
+            let [running, asleep, taken] =
+                ["guests kept", "sleeping machines kept", "guests taken from a living host"]
+                    .map(|what| world.oracle().counted(what));
+            println!(
+                "idle after {idle_timeout_ms} ms, stopped for {stopped_s} s: of {} machines, \
+                 {running} were kept running and {asleep} asleep; {taken} guests were lost",
+                names.len()
+            );
+            assert!(running + asleep > names.len() as u64 / 4);
+        });
+    }
+}
