@@ -47,7 +47,7 @@ pub struct Scenario {
     pub load_percent: u32,
     /// What goes wrong.
     pub fault: Fault,
-    /// How many hosts are cut off or lost.
+    /// How many hosts are cut off or lost. Those on a starved computer are victims anyway.
     pub victims: usize,
     /// How long the fault lasts.
     pub length: Duration,
@@ -55,7 +55,7 @@ pub struct Scenario {
     pub aftermath: Duration,
 }
 
-/// The hosts that were cut off or lost.
+/// The hosts that were cut off, lost or starved.
 struct Victims {
     processes: Vec<ProcessId>,
     /// For each machine, whether it was on one of them.
@@ -105,6 +105,8 @@ impl Scenario {
         world.executor.sleep_until(time).await;
         let hosts = world.hosts();
         let (victims, others) = hosts.split_at(self.victims);
+        let first_computers: Vec<_> = hosts.iter().step_by(world.computers().len()).cloned().collect();
+        let victims = if self.fault == Fault::Starve { &first_computers } else { victims };
         let processes = victims.iter().map(|host| host.process.id()).collect();
         let struck = Victims { processes, machines: load.owned_by(victims) };
         let cut = || {
