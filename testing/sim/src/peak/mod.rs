@@ -105,7 +105,8 @@ impl Scenario {
         world.executor.sleep_until(time).await;
         let hosts = world.hosts();
         let (victims, others) = hosts.split_at(self.victims);
-        let first_computers: Vec<_> = hosts.iter().step_by(world.computers().len()).cloned().collect();
+        let first_computers: Vec<_> =
+            hosts.iter().step_by(world.computers().len()).cloned().collect();
         let victims = if self.fault == Fault::Starve { &first_computers } else { victims };
         let processes = victims.iter().map(|host| host.process.id()).collect();
         let struck = Victims { processes, machines: load.owned_by(victims) };
