@@ -151,3 +151,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A restore could undo answers that were given long after it had got 502.** Once it had cut a capture short it counted as begun, and then waited for queued commits with the guest still answering. Found by a review, made separately, of a fix that was an hour old. `a_restore_that_has_begun_lets_its_guest_acknowledge_nothing_more`, in the simulator.
 - **A second signal gave a leaving host's uploads 5 s, and not 45.** Found by the same review. `a_host_that_stops_waiting_for_a_guest_still_waits_for_a_slow_bucket`, in the simulator.
 - **The reconciler dropped the lookup of a row that vanished while it was queued,** so the row stayed missing until the next scan of the index. Found by the same review. It has no test.
+- **A machine whose volume write was stuck held up its other requests for up to 6 s at a time.** Once that write's client had given up, the machine counted as idle, and its gate was closed for a pause that could not finish. e2e `outages::a_guest_whose_volume_is_stalled_is_not_asked_to_pause`.
+- **128 stuck volume writes shut every other request out of their machine,** because they filled the limit on a guest's concurrent requests. The first fix evicted once for each newcomer, and its own test showed that the freed place could go to another. e2e `outages::writes_to_a_stalled_volume_do_not_shut_out_other_requests`.
+- **Under lasting overload, cold wakes were held for 8 s and then refused.** Their wait was foretold from the latency of the last few, and the queue filled whenever those happened to be small. `after_a_wipe_wakes_are_served_from_the_start_and_the_lasting_excess_is_refused_at_once`.
+- **A request whose guest waited for the bucket made the host where it had entered suspect the owner.** The owner reported it as a call that it had itself left unanswered. Found by reading. It has no test.

@@ -86,20 +86,20 @@ fn deferred_sleeps_go_one_at_a_time_but_a_suspend_does_not_wait_for_them() {
     });
 }
 
-/// Its writes are as old as may be by then, so a wake would have to wait for that sleep.
+/// Their writes are as old as may be by then, so a wake would have to wait for those sleeps.
 #[test]
-fn a_sleep_with_an_unflushed_root_disk_is_first_to_be_saved_after_a_long_outage() {
+fn sleeps_with_an_unflushed_root_disk_are_first_to_be_saved_after_a_long_outage() {
     scenario(hosts(1), async |world| {
         let (names, outage) = sleepers_and_an_outage(world).await;
-        let (others, last) = names.split_at(MACHINES - 1);
-        let before = positions(world, &names);
+        let (others, unflushed) = names.split_at(MACHINES - 2);
+        let (before, others_before) = (positions(world, unflushed), positions(world, others));
         wake_each(world, others, Work::Count).await;
-        wake_each(world, last, Work::Disk).await;
+        wake_each(world, unflushed, Work::Disk).await;
         world.executor.sleep(seconds(60)).await;
-        assert!(count(world, &last[0]).await.is_err(), "it may not answer before its flush");
+        assert!(count(world, &unflushed[0]).await.is_err(), "it may not answer before its flush");
         drop(outage);
-        count(world, &last[0]).await.expect("its sleep has landed");
-        assert!(how_many_saved(world, &names, &before) < MACHINES);
+        assert!(world.until(seconds(10), || how_many_saved(world, unflushed, &before) == 2).await);
+        assert!(how_many_saved(world, others, &others_before) < others.len());
         world.settle(true).await;
     });
 }

@@ -19,7 +19,7 @@ use roost_types::{Env, Instant};
 
 use crate::tuning::admission::{
     BEHIND_AFTER, BEHIND_SLEEPS, MAX_DEFERRED_BYTES, MAX_HOST_BYTES, MAX_MACHINE_BYTES,
-    MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS,
+    MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS, YIELD_TO_WAKES_FOR,
 };
 
 /// The waiting commits of all this host's machines. Clones share the counts.
@@ -107,10 +107,12 @@ impl CommitQueue {
             return UploadPermit::default();
         }
         metrics::counter!("roost_sleeps_deferred_total").increment(1);
+        let yield_until = env.now() + YIELD_TO_WAKES_FOR;
         let previous = self.host.deferred.clone().lock_owned().await;
         // One upload that is stuck, or very large, does not hold up the rest for long.
         let must_wait = |counts: &HostCounts, now| {
             counts.is_bucket_behind(now)
+                || now < yield_until && limiter.is_queueing(Work::Wake)
                 || previous.is_some_and(|key| counts.uploads.contains(&key) && !is_late(&key, now))
         };
         while must_wait(&counts.lock(), env.now()) {
@@ -183,5 +185,42 @@ impl Drop for QueuedCommit {
         machine.sleeps -= usize::from(self.is_sleep);
         machine.bytes -= bytes;
         metrics::gauge!("roost_unsaved_bytes").set(host.bytes as f64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use roost_store::{Bucket, MemoryBackend};
+    use roost_types::TokioTimeRuntime;
+
+    use super::*;
+
+    /// How long a sleep is deferred if cold wakes queue for `length`.
+    async fn deferral(length: Duration) -> Duration {
+        let env = Env::new(TokioTimeRuntime::seeded(0));
+        let bucket = Bucket::new(env.clone(), Arc::new(MemoryBackend::default()));
+        let (limiter, began) = (bucket.limiter(), env.now());
+        let wake = || limiter.admit(Work::Wake, 1 << 30);
+        let _running = [wake().await, wake().await];
+        // This wake stays queued for as long as it is kept, since nothing polls its timeout.
+        let mut queued = Box::pin(wake());
+        assert!(futures::poll!(&mut queued).is_pending());
+        let sleep = async {
+            CommitQueue::new(HostCommits::default()).admit_upload(&env, limiter).await;
+            env.now() - began
+        };
+        let give_up = async {
+            env.sleep(length).await;
+            drop(queued);
+        };
+        tokio::join!(sleep, give_up).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sleep_gives_way_to_queueing_cold_wakes_but_not_for_ever() {
+        assert_eq!(deferral(Duration::from_secs(3)).await.as_secs(), 3);
+        assert_eq!(deferral(3 * YIELD_TO_WAKES_FOR).await.as_secs(), YIELD_TO_WAKES_FOR.as_secs());
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_types::PAGE_BYTES;
 use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
 
-use super::machine::COMMIT_AT_PAGES;
+use super::machine::{COMMIT_AT_PAGES, FLUSH_AFTER};
 
 // The queue of wakes.
 
@@ -47,6 +47,8 @@ pub const MAX_MACHINE_SLEEPS: usize = 2;
 /// large machines may rightly take longer than that, and a burst may rightly be more.
 pub const BEHIND_SLEEPS: usize = 16;
 pub const BEHIND_AFTER: Duration = Duration::from_secs(1);
+/// A sleep gives way to queueing cold wakes for no longer than a write to the root disk waits.
+pub const YIELD_TO_WAKES_FOR: Duration = FLUSH_AFTER;
 /// While sleeps are being deferred, idle guests are left running once this much is waiting. It is a
 /// sixth of the 150 MB that a host may take.
 pub const MAX_DEFERRED_BYTES: usize = 24 << 20;

@@ -1,0 +1,63 @@
+# The data path in an outage of the bucket
+
+## The problem
+
+Once a lease can outlast an outage ([witnesses.md](witnesses.md)), everything else has to work without the bucket too. To see what did not,
+we put a proxy in front of the bucket that held every call but those on `leases/` for 45 s, under the reference load on three hosts. On `18303d2`:
+
+- Idle guests were left running as soon as 16 sleeps were late. There were 150 guests before the outage and 630 at its end.
+- They all went to sleep in the first seconds after it. On 400 hosts that would be some 65,000 writes at once.
+- Requests that needed no bucket had a p99 of 1.2 to 1.9 s in the last 15 s, against 6 ms before.
+- Every stuck write was sent again each 3 s. A frozen bucket finds all those copies in its sockets when it thaws.
+
+Then the old build and the new ran side by side, as debug builds on a shared computer, once. Neither gave a wrong answer or lost a guest.
+
+| three hosts, 45 s | `18303d2` | now |
+| --- | --- | --- |
+| guests at the end of the outage, from about 150 | 668 | 184 |
+| warm wakes in its last 15 s, of some 340 asked for | 123 | 288 |
+| warm wakes' p99: before, in the worst 15 s of it, and from 15 s after | 6.5, 4.7, 10.0 ms | 7.7, 6.9, 9.2 ms |
+| commits in the first second after it | 637 | 190 |
+| commits a second in the next 14, where 22 are usual | 24 | 58 |
+| the largest host's memory | 85 MB | 95 MB |
+
+The old build's slow requests did not come back in that run. They need a machine whose volume writer gives up while others still ask for it.
+
+## Sleeps are deferred, and go one at a time
+
+Nobody waits for an idle machine's sleep. While the bucket is behind, the guest ends as usual, but its capture waits before it is packed. So it holds only
+its changed pages, and a later sleep of the same machine replaces it. The machine shows as running meanwhile. Anything that is queued behind the sleep,
+such as a suspend, a move or a flush, releases it at once. So does a root disk that is due for its flush.
+
+| for the pages | |
+| --- | --- |
+| keep the guests, as before | The host's own memory hardly grows. But the guests are four times as many after 45 s, which a computer with Linux guests has no room for. |
+| spill them to the cache's disk | The cache may be wiped at any time, which would then lose a living host's state. Not built. |
+| **hold them up to 24 MiB, and keep guests beyond that** | The reference load reaches that bound after about 40 s. |
+
+| for the pace afterwards | |
+| --- | --- |
+| an adaptive limit, as for cold wakes | It finds the bucket's limit by filling it until writes take their target, and volume writes would take as long. Not built. |
+| a fixed rate | It is too slow for a busy host or too fast for a slow bucket. Not built. |
+| **one upload in flight for each host** | It slows with the bucket, and needs no number. New sleeps do not queue behind it, so it ends at any load. |
+
+A host catches up on 45 s in about 15 s, at two to three times its usual rate of writes.
+
+While the bucket answers nothing, the calls that no request waits for are sent one a second, and any answer lifts that. In virtual time, 30 callers then send
+fewer than 90 calls in 45 s. Behind our proxy the leases' answers kept lifting it, and 93 MiB of stale copies reached the bucket at the thaw, against 144 before. Volume writes are not held back.
+
+## What waited behind a volume write
+
+We had assumed that a probe holds every request behind a blocked volume write. It holds only that write's answer. The host did the rest, in two ways.
+
+- When the writer had given up, the machine counted as idle. Its gate was closed for a pause that could not finish, for 6 s at a time. A machine is now not put
+  to sleep while a commit of its volume has taken over half a second.
+- A guest is given 128 requests at once. With clients that retry for 30 s, a machine with about 40 requests a second would fill that with stuck writes.
+  The host cannot tell which requests will write, and a higher limit would only move the cliff. So while the volume is stalled, a newcomer evicts the oldest, which gets 502.
+
+## What is left
+
+- A volume write is answered with 502 after 9 s, as often as it is retried. It has reached the guest, so 503 would not be true.
+- A Linux guest syncs its disks as it goes to sleep. If it has unsynced writes to a volume just then, it stays paused until the bucket is back. We found this by reading, and have run no Linux guest through an outage.
+- Past the 24 MiB, the guests that were kept go to sleep together at the end. With Linux guests that is nearly all of them, and only the limit on large uploads paces them.
+- A crash during an outage loses the memory of every deferred sleep, as it would have lost those guests.
