@@ -61,7 +61,7 @@ if the kill came within 30 s of that host's last answer for the machine.
 
 ## Runs
 
-All were on a shared computer of 32 cores whose load average was between 60 and 110, so their waits mean
+All were on a shared computer of 32 cores whose load average was mostly between 60 and 250, so their waits mean
 little.
 
 | build | run | result |
@@ -69,3 +69,9 @@ little.
 | `18303d2` | the stage `overloaded`: 48 hosts on 2 cores, 16 cut off for 22 s, the bucket frozen for 10 s | **Failed,** as it should: 16 living hosts lost their leases, and 50 machines their memory. At rest the hosts' own processes took 0.9 of the 2 cores, without their guests. |
 | `e7790e9` | the stage `fleet`, as the user nobody | **Failed.** When all 50 started at once they stalled, 2 living hosts had their leases ended, and 2 machines went back. That was the old failure detector. |
 | `18303d2` | 60 hosts in 30 namespaces, with 18 servers of the bucket and 8 generators | The layout of the full run worked. |
+| `092c10b` | the stage `overloaded`, with resigning but still the old failure detector | **Failed.** The 16 that were cut off resigned and lost nothing. But 11 s after the healing one stalled host had its lease ended, and 3 machines went back. |
+| `4363c0f` | `box` at its default sizes, with debug builds | **Failed.** The limits held up to and including the cut. Then we started the next row's fleet beside it, and compilers ran too. With the cores full, 4,120 requests went unserved after a tenth was lost. In the wipe 18,373 did, 21 living hosts lost their leases and 65 machines went back. The generator's results took 203 kB. |
+| `4363c0f` | 26 hosts with 450 machines each, a split of 15 s and a wipe | **Failed,** on the same full cores: 32,370 requests went unserved, 11 living hosts lost their leases and 44 machines went back. The scripts kept to their schedule. |
+
+No answer was wrong in any of these. Starting two fleets at once was our mistake: it left the default
+`box` without a run on a computer that had room for it.
