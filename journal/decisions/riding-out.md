@@ -44,7 +44,7 @@ such as a suspend, a move or a flush, releases it at once. So does a root disk t
 A host catches up on 45 s in about 15 s, at two to three times its usual rate of writes.
 
 While the bucket answers nothing, the calls that no request waits for are sent one a second, and any answer lifts that. In virtual time, 30 callers then send
-fewer than 90 calls in 45 s. Behind our proxy the leases' answers kept lifting it, and 93 MiB of stale copies reached the bucket at the thaw, against 144 before. Volume writes are not held back.
+fewer than 90 calls in 45 s. Behind our proxy the leases' answers kept lifting it, and 93 MiB of stale copies reached the bucket at the thaw, against 144 before. With the bucket's process stopped for 90 s it was 25 MiB against 81, and neither build lost anything. Volume writes are not held back.
 
 ## What waited behind a volume write
 
@@ -57,6 +57,9 @@ We had assumed that a probe holds every request behind a blocked volume write. I
 
 ## What is left
 
+- All these runs were made before a lease could outlast an outage, so the two have not been measured together.
+- Once the lease has lapsed, every request is held for 9 s. In the 90 s freeze that took a host of either build from 75 to 130 MB. With deferred sleeps and a large fleet's
+  replica as well, it would probably pass the 150 MB. Those requests should be refused at once.
 - A volume write is answered with 502 after 9 s, as often as it is retried. It has reached the guest, so 503 would not be true.
 - A Linux guest syncs its disks as it goes to sleep. If it has unsynced writes to a volume just then, it stays paused until the bucket is back. We found this by reading, and have run no Linux guest through an outage.
 - Past the 24 MiB, the guests that were kept go to sleep together at the end. With Linux guests that is nearly all of them, and only the limit on large uploads paces them.
