@@ -12,6 +12,7 @@ TESTS_NEEDING=(
     'linux_guests          test(/^linux::/)'
     'linux_guests_as_user  test(/^linux::/) & test(an_image_that_is_made_without_root)'
     'user_namespaces       test(/^linux::/) & (test(memory_from_another_qemu) | test(reaches_only_the_internet))'
+    'virtual_networks      binary(partitions)'
     'virtual_networks      test(/^linux::/) & test(reaches_only_the_internet)'
 )
 

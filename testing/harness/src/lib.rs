@@ -13,6 +13,8 @@ mod nemesis;
 pub mod soak;
 pub mod trial;
 
+pub use nemesis::{Namespaces, between};
+
 use std::path::PathBuf;
 
 use anyhow::ensure;

@@ -10,7 +10,9 @@ use roost_store::Class;
 use roost_types::{Code, Env, Error, Instant, LogName, Position, Result, Row, Value};
 
 use crate::rate_limit::RateLimit;
-use crate::tuning::routing::{ANONYMOUS_WAITS, FLEET_LOOKUPS, HOST_LOOKUPS, RECHECKS};
+use crate::tuning::routing::{
+    ANONYMOUS_WAITS, FLEET_LOOKUPS, HOST_LOOKUPS, RECHECKS, RECHECKS_SHARED_BY,
+};
 
 pub(crate) struct Replica {
     env: Env,
@@ -100,8 +102,8 @@ impl LookupBudgets {
     }
 
     /// Spends the budget for looking up a machine whose owner is alive but out of reach.
-    pub fn spend_recheck(&self, now: Instant) -> bool {
-        self.rechecks.spend(now)
+    pub fn spend_recheck(&self, hosts: usize, now: Instant) -> bool {
+        self.rechecks.spend_as_one_of(hosts.max(RECHECKS_SHARED_BY), now)
     }
 
     /// Spends the budget for holding a request with no token until gossip may have named its

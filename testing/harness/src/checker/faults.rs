@@ -51,9 +51,7 @@ impl<'r> Faults<'r> {
         damaged
             || self.around(from_us, to_us).any(|fault| match fault.kind {
                 FaultKind::Kill => hit(fault),
-                FaultKind::Pause | FaultKind::Partition | FaultKind::BucketCut => {
-                    hit(fault) && !is_kept
-                }
+                FaultKind::Pause | FaultKind::BucketCut => hit(fault) && !is_kept,
                 FaultKind::KillGuest => {
                     fault.machine.as_ref().map_or(hit(fault), |it| it == machine)
                 }
@@ -63,6 +61,8 @@ impl<'r> Faults<'r> {
                     hit(fault) && meanwhile.any(|other| other.kind == FaultKind::BucketDown)
                 }
                 FaultKind::Unknown => true,
+                // A host that is cut off from its peers saves its machines before it resigns.
+                FaultKind::Partition => false,
                 FaultKind::Cache | FaultKind::Drain | FaultKind::StopGuest => false,
                 FaultKind::BucketDown | FaultKind::BucketSlow => false,
             })

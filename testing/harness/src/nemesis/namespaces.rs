@@ -3,17 +3,19 @@
 //! computer's own network is never touched, and nothing is left behind however a trial ends.
 
 use std::env;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::{Context, ensure};
+use roost_launcher::{BucketSpec, HostSpec, ProcessSpec};
 
 /// Holds the namespaces that the trial left, which shows that it is no longer in them.
 const OUTSIDE: &str = "TRIAL_OUTSIDE";
 const CACHE_SIZE: &str = "size=8g";
 
+/// Proof that this process is in namespaces of its own, where it may make networks and mounts.
 pub struct Namespaces(());
 
 impl Namespaces {
@@ -50,8 +52,22 @@ impl Namespaces {
         Err(error).context("entering new namespaces")
     }
 
+    /// A host's address on the bridge.
     pub fn address(host: usize) -> IpAddr {
         Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 1, 1).to_bits() + host as u32).into()
+    }
+
+    /// How to start the bucket, so that every host reaches it.
+    pub fn bucket() -> BucketSpec {
+        let listen = Some(SocketAddr::new(Self::HUB, 9000));
+        BucketSpec::Local(ProcessSpec { listen, ..ProcessSpec::default() })
+    }
+
+    /// Has `spec` start a host in its own network.
+    pub fn place(host: usize, spec: &mut HostSpec) {
+        spec.process.prefix = Self::prefix(host);
+        spec.process.listen = Some(SocketAddr::new(Self::address(host), 7070));
+        spec.peer_listen = Some(SocketAddr::new(Self::address(host), 7071));
     }
 
     /// Put before a command, runs it in a host's network.
@@ -59,6 +75,7 @@ impl Namespaces {
         vec!["nsenter".into(), format!("--net=/run/netns/h{host}")]
     }
 
+    /// Makes the bridge, and a network namespace on it for each of so many hosts.
     pub async fn wire(&self, hosts: usize) -> anyhow::Result<()> {
         let hub = Self::HUB;
         let mut script = format!(
@@ -89,6 +106,7 @@ impl Namespaces {
         shell(&links.iter().map(rule).collect::<String>(), &[]).await
     }
 
+    /// Ends the cut of this name.
     pub async fn mend(&self, name: &str, links: &[(usize, usize)]) -> anyhow::Result<()> {
         let hosts: std::collections::BTreeSet<_> = links.iter().map(|link| link.1).collect();
         let undo = |host| format!("{} nft delete table ip {name}\n", Self::prefix(host).join(" "));
@@ -108,6 +126,7 @@ impl Namespaces {
         shell(script, &[dir]).await
     }
 
+    /// Undoes [`Self::fill`].
     pub async fn make_room(&self, dir: &Path) -> anyhow::Result<()> {
         shell(&format!(r#"mount --options-mode ignore -o remount,{CACHE_SIZE} "$1""#), &[dir]).await
     }

@@ -1,13 +1,13 @@
 //! The fleet that a trial starts, with all the handles by which it can be harmed.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
 use roost_client::Tls;
-use roost_launcher::{BucketSpec, Fleet, FleetSpec, HostSpec, Member, ProcessSpec};
+use roost_launcher::{Fleet, FleetSpec, HostSpec, Member};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -52,8 +52,7 @@ impl Rig {
         if let Some(namespaces) = &namespaces {
             namespaces.wire(hosts).await?;
             hub = Namespaces::HUB;
-            let listen = Some(SocketAddr::new(hub, 9000));
-            spec.bucket = BucketSpec::Local(ProcessSpec { listen, ..ProcessSpec::default() });
+            spec.bucket = Namespaces::bucket();
         }
         let fleet = Fleet::start(spec.bucket_args(BUCKET_DELAYS)).await?;
 
@@ -69,9 +68,7 @@ impl Rig {
                 }
             }
             if let Some(namespaces) = &namespaces {
-                spec.process.prefix = Namespaces::prefix(host);
-                spec.process.listen = Some(SocketAddr::new(Namespaces::address(host), 7070));
-                spec.peer_listen = Some(SocketAddr::new(Namespaces::address(host), 7071));
+                Namespaces::place(host, &mut spec);
                 if tampering && Self::fillable(host) == host {
                     namespaces.mount(&fleet.cache_dir(host)).await?;
                 }

@@ -69,7 +69,7 @@ fn only_other_hosts_may_show_the_epoch_before_a_restore() {
 
 #[test]
 fn a_machine_that_was_said_to_be_asleep_loses_nothing_in_a_crash() {
-    let faults = [None, Some(FaultKind::KillGuest), Some(FaultKind::Partition)];
+    let faults = [None, Some(FaultKind::KillGuest), Some(FaultKind::BucketCut)];
     for (lawful_state, fault) in ["running", "running", "unknown"].into_iter().zip(faults) {
         tells_apart(Promise::DiskFlushed, |bad| {
             let mut s = Script::new(Role::Sequential, false);
@@ -84,6 +84,19 @@ fn a_machine_that_was_said_to_be_asleep_loses_nothing_in_a_crash() {
             s
         });
     }
+}
+
+#[test]
+fn a_partition_between_hosts_excuses_no_lost_state() {
+    tells_apart(Promise::BackOnlyOnCrash, |bad| {
+        let mut s = Script::new(Role::Sequential, false);
+        let before = s.guest.clone();
+        s.work(&[("disk", 16)]);
+        s.fault(if bad { FaultKind::Partition } else { FaultKind::BucketCut }, s.host, 0);
+        s.moves(s.booted(&before));
+        s.work(&[]);
+        s
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod peak;
 mod placement;
 mod refusals;
 mod regressions;
+mod resigning;
 mod script;
 mod second_claim;
 mod tokens;

@@ -16,7 +16,7 @@ use crate::calls::{Answer, Command};
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::standing::Standing;
-use crate::tuning::standing::{RELEASE_AFTER, RELEASES_AT_ONCE};
+use crate::tuning::standing::{RELEASE_AFTER, RELEASES_AT_ONCE, SLOW_HOST_RELEASES_AFTER};
 
 /// Ends the lease of `local` once its host should resign, and all its machines are saved.
 pub async fn resign_when_due(local: Arc<LocalIncarnation>) {
@@ -85,7 +85,14 @@ async fn save_all(local: &Arc<LocalIncarnation>) {
             local.env.sleep(RETRY_INTERVAL).await;
         }
     };
-    join_all(local.machines.owned().into_iter().map(save)).await;
+    // The sleeping ones are asked too, in case one was about to wake. They go last and a few at a
+    // time, since a slow host that queued them all would delay its guests' saves still more.
+    let (awake, asleep): (Vec<_>, Vec<_>) =
+        local.machines.owned().into_iter().partition(|(_, _, is_awake)| *is_awake);
+    join_all(awake.into_iter().map(&save)).await;
+    for batch in asleep.chunks(RELEASES_AT_ONCE) {
+        join_all(batch.iter().cloned().map(&save)).await;
+    }
 }
 
 /// Releases the sleeping machines, if some guest is slow to pause. It never returns.
@@ -98,8 +105,12 @@ async fn release_while_a_guest_runs(local: &Arc<LocalIncarnation>) {
         }
     };
     loop {
-        local.env.sleep(RELEASE_AFTER).await;
-        join_all(local.machines.owned().into_iter().map(release)).await;
+        let running = local.machines.summary().running;
+        let is_slow = local.host.roll_caller.standing() == Standing::Slow;
+        local.env.sleep(if is_slow { SLOW_HOST_RELEASES_AFTER } else { RELEASE_AFTER }).await;
+        if local.machines.summary().running >= running {
+            join_all(local.machines.owned().into_iter().map(release)).await;
+        }
     }
 }
 

@@ -127,7 +127,7 @@ impl View for HostView<'_> {
     }
 
     fn spend_recheck(&self) -> bool {
-        self.0.replica.budgets.spend_recheck(self.now())
+        self.0.replica.budgets.spend_recheck(self.0.membership.fleet_size(), self.now())
     }
 }
 

@@ -26,6 +26,8 @@ pub(super) enum Message {
         caller: IncarnationId,
         /// The size of the caller's group, or 0 if the receiver is not in it.
         group: u32,
+        /// How many hosts the caller knows of. While hosts resign, each knows of a different few.
+        fleet: u32,
         room: Room,
     },
     Answer {
@@ -71,6 +73,7 @@ pub(super) struct RollCall {
 struct HeardCall {
     round: u32,
     group: u32,
+    is_majority: bool,
     room: Room,
 }
 
@@ -111,6 +114,7 @@ impl RollCall {
     /// Takes this host's present incarnation, and the hosts that it knows of.
     pub fn set_roll(&mut self, me: IncarnationId, mut roll: Roll) {
         roll.remove(&self.address);
+        self.answers.retain(|address, _| roll.contains_key(address));
         (self.me, self.roll) = (me, roll);
     }
 
@@ -141,7 +145,7 @@ impl RollCall {
         let (from, caller, room) = (self.address, self.me, self.own_room(pace));
         let call = |&to| {
             let group = if self.answers.contains_key(&to) { self.own_group() } else { 0 };
-            (to, Message::Call { from, caller, group, room })
+            (to, Message::Call { from, caller, group, fleet: self.fleet(), room })
         };
         Turn::Call { calls: self.roll.keys().map(call).collect(), group, is_news }
     }
@@ -149,17 +153,21 @@ impl RollCall {
     /// Takes a datagram, and returns the one to send back, if any.
     pub fn receive(&mut self, message: Message, pace: Pace) -> Option<(SocketAddr, Message)> {
         match message {
-            Message::Call { from, caller, group, room } => {
+            Message::Call { from, caller, group, fleet, room } => {
+                let is_majority = group * 2 > fleet.max(self.fleet());
                 if group > 0 {
-                    self.callers.insert(from, HeardCall { round: self.round, group, room });
+                    let call = HeardCall { round: self.round, group, is_majority, room };
+                    self.callers.insert(from, call);
                 }
-                if caller < self.me && self.is_majority(group) {
+                if caller < self.me && is_majority {
                     self.follows_until = self.round + WINDOW;
                 }
                 Some((from, Message::Answer { from: self.address, group: self.group(), pace }))
             }
             Message::Answer { from, group, pace } => {
-                self.answers.insert(from, HeardAnswer { call: self.calls, group, pace });
+                if self.roll.contains_key(&from) {
+                    self.answers.insert(from, HeardAnswer { call: self.calls, group, pace });
+                }
                 None
             }
         }
@@ -174,10 +182,6 @@ impl RollCall {
         1 + self.roll.len() as u32
     }
 
-    fn is_majority(&self, group: u32) -> bool {
-        group * 2 > self.fleet()
-    }
-
     fn own_group(&self) -> u32 {
         1 + self.answers.len() as u32
     }
@@ -189,7 +193,9 @@ impl RollCall {
 
     /// Whether no group that lacks this host can be larger than one that has it.
     pub fn is_in_majority(&self) -> bool {
-        self.is_following() || self.is_majority(self.group())
+        self.is_following()
+            || self.own_group() * 2 > self.fleet()
+            || self.callers.values().any(|call| call.is_majority)
     }
 
     /// Whether a group of `size` is larger than any that this host is in, and out of its reach even

@@ -68,7 +68,10 @@ pub const HOST_LOOKUPS: Rate = Rate { per_s: 100, burst: 1000 };
 /// Limits the whole fleet's lookups for when every host lacks every name, as after a wipe.
 pub const FLEET_LOOKUPS: Rate = Rate { per_s: 16_000, burst: 16_000 };
 /// Limits lookups of machines whose owner is alive but out of reach, as half are in a partition.
-pub const RECHECKS: Rate = Rate { per_s: 2, burst: 20 };
+/// The whole fleet shares this, and so a small one soon finds what a cut-off host has released.
+pub const RECHECKS: Rate = Rate { per_s: 800, burst: 8000 };
+/// No host has a larger share of them than in a fleet of this size.
+pub const RECHECKS_SHARED_BY: usize = 16;
 /// Limits how many requests with no token are held in case gossip is about to name their machine.
 pub const ANONYMOUS_WAITS: Rate = Rate { per_s: 1, burst: 20 };
 

@@ -35,10 +35,11 @@ pub const FORGET_GROUP_AFTER: Duration = fraction(ROUND, 3 * MAX_ROUNDS_BETWEEN_
 
 /// A host's pace is judged by how long its tasks waited to run, in so many of the last rounds.
 pub const PACE_ROUNDS: usize = 10;
-/// It is slow if they waited this long in three rounds of every four.
-pub const SLOW_DELAY: Duration = Duration::from_millis(400);
+/// It is slow if they waited this long in three rounds of every four. A wake waits some fifteen
+/// times, so it then takes seconds.
+pub const SLOW_DELAY: Duration = Duration::from_millis(100);
 /// It is prompt if they waited no longer than this in half of the rounds.
-pub const PROMPT_DELAY: Duration = fraction(SLOW_DELAY, 1, 10);
+pub const PROMPT_DELAY: Duration = fraction(SLOW_DELAY, 1, 5);
 /// How long a host that resigned for being slow claims nothing. An empty host looks prompt even on
 /// a starved computer, so the time doubles if it is soon slow again.
 pub const STAY_ASIDE_FOR: RangeInclusive<Duration> =
@@ -48,8 +49,11 @@ pub const NEEDED_AFTER: Duration = fraction(ROUND, 6, 1);
 
 // Resigning.
 
-/// If some guest has not paused after this long, the other machines are released one by one.
-pub const RELEASE_AFTER: Duration = Duration::from_secs(1);
+/// If some guests run and none has paused for this long, the other machines are released one by one.
+pub const RELEASE_AFTER: Duration = Duration::from_millis(500);
+/// The same for a slow host, where every guest is slow to pause and releases would only add to that.
+pub const SLOW_HOST_RELEASES_AFTER: Duration = Duration::from_secs(10);
+/// How many sleeping machines are dealt with at once.
 pub const RELEASES_AT_ONCE: usize = 32;
 
 // A request that comes with the cut can wait for the host to notice it, to see a larger group
@@ -57,6 +61,6 @@ pub const RELEASES_AT_ONCE: usize = 32;
 const _: () = assert!(is_shorter(
     fraction(ROUND, WINDOW as u64 + 3, 1)
         .saturating_add(*OUTNUMBERED_FOR.start())
-        .saturating_add(RELEASE_AFTER),
+        .saturating_add(RELEASE_AFTER.saturating_mul(2)),
     fraction(REQUEST_DEADLINE, 2, 3),
 ));

@@ -135,7 +135,7 @@ pub async fn partition(rig: &Rig, first: usize) -> anyhow::Result<()> {
                 format!("{note}: new epochs, with the healing: {}", count_and_first(&moved));
             rig.recorder.measure(Promise::Minority, moved.is_empty(), detail);
             let lost = leases_lost(rig).await?;
-            let detail = format!("{note}: leases lost, with the healing: {lost}");
+            let detail = format!("{note}: leases lost or resigned, with the healing: {lost}");
             rig.recorder.measure(Promise::Minority, lost == 0.0, detail);
         }
     }
@@ -147,12 +147,13 @@ async fn leases_lost(rig: &Rig) -> anyhow::Result<f64> {
     for host in rig.hosts() {
         let metrics = rig.fleet.client(host).metrics().await?;
         lost += metrics.sum("roost_leases_lost_total", "").context("no count of lost leases")?;
+        lost += metrics.sum("roost_resignations_total", "").context("no count of resignations")?;
     }
     Ok(lost)
 }
 
-/// The answers that show one of the `few` taking a machine from the other side. A majority may
-/// revoke the few, and a revoked host owns nothing; in an `even` split neither side may take from
+/// The answers that show one of the `few` taking a machine from the other side. The few resign
+/// and then claim nothing, while in an `even` split neither side may take from
 /// the other.
 fn taken_by<'r>(
     few: &[String],

@@ -1,0 +1,134 @@
+//! A living host is never robbed. It saves its machines and resigns if it is cut off or slow. The
+//! oracle reports any state that is lost meanwhile, since a partition excuses none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_node::HostStatus;
+use roost_sim::{Hardware, Host, NetworkFault, Setup, Trouble, World, name, ways};
+use roost_types::Name;
+
+use crate::script::*;
+
+/// Asks for each machine as a client that retries does, and returns when the last had answered.
+async fn time_to_answer(world: &World, entry: &Arc<Host>, names: &[Name]) -> Duration {
+    let began = world.now();
+    let insist = async |name| {
+        while count_at(world, entry, name).await.is_err() && world.now() - began < seconds(60) {
+            world.pass_ms(500).await;
+        }
+    };
+    join_all(names.iter().map(insist)).await;
+    world.now() - began
+}
+
+fn status(host: &Host) -> HostStatus {
+    let hosts = host.node().expect("it runs").hosts();
+    hosts.into_iter().find(|it| it.name == host.name).expect("it lists itself").status
+}
+
+#[test]
+fn a_host_that_is_cut_off_resigns_once_and_takes_machines_again_after_the_healing() {
+    for is_one_way in [false, true] {
+        scenario(hosts(3), async |world| {
+            let names = populate(world, "m", 12, 0).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let (theirs, alone) = (owned_by(world, &names, &owner), [owner.clone()]);
+            let cut = match is_one_way {
+                true => world.break_network(NetworkFault::Cut(ways(&alone, &others))),
+                false => split(world, &alone, &others),
+            };
+            assert!(time_to_answer(world, &others[0], &theirs).await < seconds(10));
+            traffic(world, &alone, &theirs, seconds(60)).await;
+            assert!(!names.iter().any(|name| is_on(world, name, &owner)));
+            assert_eq!((leases_given_up(world), status(&owner)), (1, HostStatus::Draining));
+            drop(cut);
+            assert!(world.until(seconds(6), || status(&owner) == HostStatus::Alive).await);
+            let has_some = || names.iter().any(|name| is_on(world, name, &owner));
+            assert!(world.until(seconds(120), has_some).await);
+            world.demand_answers().await;
+        });
+    }
+}
+
+#[test]
+fn a_busy_guest_neither_holds_up_the_other_machines_nor_loses_its_state() {
+    scenario(hosts(3), async |world| {
+        let busy = populate(world, "busy", 1, 0).await;
+        let (guest, _busy) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        let names = populate(world, "m", 24, 0).await;
+        let (owner, others) = owner_and_others(world, &busy[0]);
+        let theirs = owned_by(world, &names, &owner);
+        guest.keep_busy(seconds(40));
+        let _cut = split(world, std::slice::from_ref(&owner), &others);
+        // While the lease lives, a request that was sent into the cut may wait out its deadline. So
+        // it is later requests that show when the machines answer.
+        let later = async {
+            world.pass_ms(8000).await;
+            assert!(time_to_answer(world, &others[0], &theirs).await < seconds(2));
+        };
+        futures::join!(later, traffic(world, &others[..1], &theirs, seconds(6)));
+        world.pass_ms(15_000).await;
+        assert!(guest.is_alive() && leases_given_up(world) == 0);
+        assert!(time_to_answer(world, &others[0], &busy).await < seconds(30));
+    });
+}
+
+#[test]
+fn a_host_that_is_reached_again_before_it_could_resign_carries_on() {
+    scenario(hosts(3), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (guest, _busy) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        let (owner, others) = owner_and_others(world, machine);
+        guest.keep_busy(seconds(40));
+        let cut = split(world, std::slice::from_ref(&owner), &others);
+        world.pass_ms(12_000).await;
+        assert_eq!(status(&owner), HostStatus::Draining);
+        drop(cut);
+        world.pass_ms(40_000).await;
+        world.call(roost_sim::Ask::Suspend.of(machine)).await.expect("it has paused");
+        count(world, machine).await.expect("its host wakes machines again");
+        assert!(is_on(world, machine, &owner) && leases_given_up(world) == 0);
+    });
+}
+
+#[test]
+fn a_host_that_has_resigned_serves_again_if_the_larger_group_dies() {
+    scenario(hosts(3), async |world| {
+        let names = populate(world, "m", 6, 100).await;
+        let (owner, others) = owner_and_others(world, &names[0]);
+        let _cut = split(world, std::slice::from_ref(&owner), &others);
+        time_to_answer(world, &others[0], &names).await;
+        others.iter().for_each(|host| assert!(world.kill(host)));
+        assert!(time_to_answer(world, &owner, &names).await < seconds(20));
+        world.call_at(&owner, create(0).of(&name("more"))).await.expect("it is the whole fleet");
+    });
+}
+
+#[test]
+fn nobody_resigns_when_every_host_is_alone() {
+    scenario(hosts(3), async |world| {
+        let names = populate(world, "m", 9, 0).await;
+        let (before, hosts) = (epochs(world, &names), world.hosts());
+        let _cut = split(world, &hosts[..1], &hosts[1..]);
+        let _another = split(world, &hosts[1..2], &hosts[2..]);
+        traffic(world, &hosts, &names, seconds(40)).await;
+        assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+    });
+}
+
+#[test]
+fn a_starved_host_resigns_unless_all_are_starved() {
+    let hardware = Some(Hardware { computers: 3, cores: 1, bucket_servers: 1 });
+    for (starved, resignations) in [(1, 1), (3, 0)] {
+        scenario_times(2, Setup { hardware, ..hosts(3) }, async |world| {
+            let (names, hosts) = (populate(world, "m", 90, 0).await, world.hosts());
+            world.pass_ms(5000).await;
+            let starve =
+                join_all(hosts[..starved].iter().map(|it| world.starve(it, 2000, seconds(40))));
+            futures::join!(starve, traffic(world, &hosts, &names, seconds(40)));
+            assert_eq!(world.oracle().counted("leases resigned"), resignations);
+        });
+    }
+}
