@@ -155,3 +155,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **128 stuck volume writes shut every other request out of their machine,** because they filled the limit on a guest's concurrent requests. The first fix evicted once for each newcomer, and its own test showed that the freed place could go to another. e2e `outages::writes_to_a_stalled_volume_do_not_shut_out_other_requests`.
 - **Under lasting overload, cold wakes were held for 8 s and then refused.** Their wait was foretold from the latency of the last few, and the queue filled whenever those happened to be small. `after_a_wipe_wakes_are_served_from_the_start_and_the_lasting_excess_is_refused_at_once`.
 - **A request whose guest waited for the bucket made the host where it had entered suspect the owner.** The owner reported it as a call that it had itself left unanswered. Found by reading. It has no test.
+- **A minority took itself for a majority while it resigned,** so that one host came back and resigned twice. A host that has resigned is off its peers' rolls until gossip meets its next incarnation, but its answers still counted. `a_minority_does_not_become_a_majority_by_resigning`.
+- **A deleted machine stayed listed as an orphan of a full fleet.** A host that had itself published the row never read it again while no slot was free. It now does so once. A new schedule of `a_deleted_machine_is_not_listed_as_an_orphan_of_a_full_fleet` showed it.

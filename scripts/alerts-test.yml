@@ -49,6 +49,7 @@ tests:
       - { series: 'roost_bucket_calls_total{job="roost", outcome="ok"}', values: 0+500x30 }
       - { series: 'roost_bucket_calls_total{job="roost", outcome="busy"}', values: 0+50x30 }
       - { series: 'roost_leases_lost_total{job="roost", instance="a"}', values: 0x25 1x5 }
+      - { series: 'roost_resignations_total{job="roost", instance="a", reason="slow"}', values: 0x25 1x5 }
       - { series: 'roost_lease_lapses_total{job="roost", instance="a"}', values: 0+1x30 }
       - { series: 'roost_wakes_refused_total{job="roost", instance="a"}', values: 0+5x30 }
       - { series: 'roost_guests_lost_total{job="roost", instance="a", why="crashed"}', values: 0+2x30 }
@@ -56,4 +57,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 14 }]

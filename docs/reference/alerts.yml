@@ -82,6 +82,13 @@ groups:
           summary: "{{ $labels.instance }} was taken for dead, and some guests may have lost unsaved state."
           description: Look for swapping, a starved CPU or a network fault. It rejoins by itself.
 
+      - alert: RoostHostResigned
+        expr: increase(roost_resignations_total[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} gave its machines away, because it is {{ $labels.reason }}."
+          description: No state was lost. Look for a network fault or a starved CPU.
+
       - alert: RoostHostNearlyLostItsLease
         expr: increase(roost_lease_lapses_total[1h]) > 2 or increase(roost_host_stalls_total[1h]) > 2
         labels: { severity: ticket }

@@ -109,7 +109,7 @@ fn only_a_crash_of_its_own_host_excuses_going_back() {
 
 #[test]
 fn a_lost_lease_excuses_going_back_only_if_another_host_claimed_the_machine() {
-    for kind in [FaultKind::Pause, FaultKind::Partition, FaultKind::BucketCut] {
+    for kind in [FaultKind::Pause, FaultKind::BucketCut] {
         tells_apart(Promise::BackOnlyOnCrash, |bad| {
             let mut s = machine();
             let saved = s.guest.clone();

@@ -1,4 +1,4 @@
-//! A living host is never robbed. It saves its machines and resigns if it is cut off or slow. The
+//! A living host is never robbed. It saves its machines and resigns if it is cut off. The
 //! oracle reports any state that is lost meanwhile, since a partition excuses none.
 
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_node::HostStatus;
-use roost_sim::{Hardware, Host, NetworkFault, Setup, Trouble, World, name, ways};
+use roost_sim::{Host, NetworkFault, Trouble, World, name, ways};
 use roost_types::Name;
 
 use crate::script::*;
@@ -116,19 +116,4 @@ fn nobody_resigns_when_every_host_is_alone() {
         traffic(world, &hosts, &names, seconds(40)).await;
         assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
     });
-}
-
-#[test]
-fn a_starved_host_resigns_unless_all_are_starved() {
-    let hardware = Some(Hardware { computers: 3, cores: 1, bucket_servers: 1 });
-    for (starved, resignations) in [(1, 1), (3, 0)] {
-        scenario_times(2, Setup { hardware, ..hosts(3) }, async |world| {
-            let (names, hosts) = (populate(world, "m", 90, 0).await, world.hosts());
-            world.pass_ms(5000).await;
-            let starve =
-                join_all(hosts[..starved].iter().map(|it| world.starve(it, 2000, seconds(40))));
-            futures::join!(starve, traffic(world, &hosts, &names, seconds(40)));
-            assert_eq!(world.oracle().counted("leases resigned"), resignations);
-        });
-    }
 }

@@ -16,7 +16,7 @@ use crate::calls::{Answer, Command};
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
 use crate::standing::Standing;
-use crate::tuning::standing::{RELEASE_AFTER, RELEASES_AT_ONCE, SLOW_HOST_RELEASES_AFTER};
+use crate::tuning::standing::{RELEASE_AFTER, RELEASES_AT_ONCE};
 
 /// Ends the lease of `local` once its host should resign, and all its machines are saved.
 pub async fn resign_when_due(local: Arc<LocalIncarnation>) {
@@ -106,9 +106,10 @@ async fn release_while_a_guest_runs(local: &Arc<LocalIncarnation>) {
     };
     loop {
         let running = local.machines.summary().running;
+        local.env.sleep(RELEASE_AFTER).await;
+        // A slow host does not wait for its guests to stall: each release takes requests off it.
         let is_slow = local.host.roll_caller.standing() == Standing::Slow;
-        local.env.sleep(if is_slow { SLOW_HOST_RELEASES_AFTER } else { RELEASE_AFTER }).await;
-        if local.machines.summary().running >= running {
+        if is_slow || local.machines.summary().running >= running {
             join_all(local.machines.owned().into_iter().map(release)).await;
         }
     }

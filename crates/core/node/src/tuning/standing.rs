@@ -49,10 +49,8 @@ pub const NEEDED_AFTER: Duration = fraction(ROUND, 6, 1);
 
 // Resigning.
 
-/// If some guests run and none has paused for this long, the other machines are released one by one.
+/// If some guests run and none has paused for this long, the other machines are released singly.
 pub const RELEASE_AFTER: Duration = Duration::from_millis(500);
-/// The same for a slow host, where every guest is slow to pause and releases would only add to that.
-pub const SLOW_HOST_RELEASES_AFTER: Duration = Duration::from_secs(10);
 /// How many sleeping machines are dealt with at once.
 pub const RELEASES_AT_ONCE: usize = 32;
 
