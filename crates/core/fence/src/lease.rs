@@ -40,9 +40,6 @@ pub struct LeaseRecord {
     /// The hosts that its holder reaches, if it calls the roll and some do not answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<Group>,
-    /// A majority that cannot reach the holder, and asks it to resign.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub asked_by: Option<Group>,
 }
 
 /// The hosts that answered one roll call. A host that they cannot reach reads this, to learn
@@ -151,23 +148,6 @@ impl Fence {
         self.write_lease(record, Condition::Matches(seen.etag.clone())).await.map(drop)
     }
 
-    /// Asks `holder` to resign, unless an earlier request is still there. So a dead host's lease is
-    /// changed only once.
-    pub async fn ask_to_resign(
-        &self,
-        holder: IncarnationId,
-        group: Group,
-    ) -> Result<(), FenceError> {
-        let seen = self.read_lease(holder, Class::Waiting).await?;
-        let is_due =
-            |it: &LeaseVersion| it.record.state == LeaseState::Held && it.record.asked_by.is_none();
-        if let Some(LeaseVersion { record, etag }) = seen.filter(is_due) {
-            let record = LeaseRecord { asked_by: Some(group), ..record };
-            self.write_lease(record, Condition::Matches(etag)).await?;
-        }
-        Ok(())
-    }
-
     async fn write_lease(
         &self,
         record: LeaseRecord,
@@ -217,7 +197,6 @@ impl Fence {
             state,
             max_format,
             group: None,
-            asked_by: None,
         };
         let doubt = match self.write_lease(record, Condition::Absent).await {
             Err(doubt @ StoreError::Unknown(_)) => doubt,
@@ -262,7 +241,6 @@ struct Shared {
     renewed: Notify,
     group: Mutex<Option<Group>>,
     has_new_group: Notify,
-    request: Mutex<Option<Group>>,
     resigning: CancellationToken,
     over: CancellationToken,
 }
@@ -283,7 +261,6 @@ impl Lease {
             renewed: Notify::new(),
             group: Mutex::default(),
             has_new_group: Notify::new(),
-            request: Mutex::default(),
             resigning: CancellationToken::new(),
             over: CancellationToken::new(),
         }));
@@ -314,11 +291,6 @@ impl Lease {
         if group.is_some() {
             self.0.has_new_group.notify_one();
         }
-    }
-
-    /// The request to resign that the last renewal found in the lease, if any.
-    pub fn take_request(&self) -> Option<Group> {
-        self.0.request.lock().take()
     }
 
     /// When a renewal last failed.
@@ -378,8 +350,7 @@ impl Lease {
             before_renewal();
             let state = if resigning { LeaseState::Ended } else { LeaseState::Held };
             let group = *shared.group.lock();
-            let record =
-                LeaseRecord { renewals, state, group, asked_by: None, ..current.record.clone() };
+            let record = LeaseRecord { renewals, state, group, ..current.record.clone() };
             let sent = shared.env.now();
             let outcome = fence.write_lease(record, Condition::Matches(current.etag.clone())).await;
             due = shared.env.now() + shared.env.jitter(RENEW_RETRY_DELAY);
@@ -391,31 +362,29 @@ impl Lease {
                     due = sent + RENEW_INTERVAL;
                 }
                 // Either it was revoked, or an earlier renewal landed without our knowing.
-                Err(StoreError::Refused) => {
-                    match fence.read_lease(shared.incarnation.id, Class::Lease).await {
-                        Ok(Some(found)) if found.record.state == LeaseState::Held => {
-                            *shared.request.lock() = found.record.asked_by;
-                            current = found;
-                        }
-                        // Resigning spares the others from waiting out the term.
-                        Ok(Some(found)) if found.record.state == LeaseState::Revoked => {
-                            current = found;
-                            shared.resigning.cancel();
-                        }
-                        Ok(_) => break,
-                        // Nobody else may end a lease that they cannot read, and it may have been
-                        // revoked before it was spoilt. So its holder stops answering, and ends it.
-                        Err(FenceError::Unreadable { .. }) => {
-                            shared.live_until_nanos.store(0, SeqCst);
-                            let ended =
-                                LeaseRecord { state: LeaseState::Ended, ..current.record.clone() };
-                            if fence.write_lease(ended, Condition::None).await.is_ok() {
-                                break;
-                            }
-                        }
-                        Err(error) => tracing::debug!(%error, "cannot read the lease back"),
+                Err(StoreError::Refused) => match fence
+                    .read_lease(shared.incarnation.id, Class::Lease)
+                    .await
+                {
+                    Ok(Some(found)) if found.record.state == LeaseState::Held => current = found,
+                    // Resigning spares the others from waiting out the term.
+                    Ok(Some(found)) if found.record.state == LeaseState::Revoked => {
+                        current = found;
+                        shared.resigning.cancel();
                     }
-                }
+                    Ok(_) => break,
+                    // Nobody else may end a lease that they cannot read, and it may have been
+                    // revoked before it was spoilt. So its holder stops answering, and ends it.
+                    Err(FenceError::Unreadable { .. }) => {
+                        shared.live_until_nanos.store(0, SeqCst);
+                        let ended =
+                            LeaseRecord { state: LeaseState::Ended, ..current.record.clone() };
+                        if fence.write_lease(ended, Condition::None).await.is_ok() {
+                            break;
+                        }
+                    }
+                    Err(error) => tracing::debug!(%error, "cannot read the lease back"),
+                },
                 Err(error) => {
                     shared.failed_at_nanos.store(shared.env.now().as_nanos(), SeqCst);
                     metrics::counter!("roost_lease_renewal_failures_total").increment(1);

@@ -51,8 +51,7 @@ impl Oracle {
         let goes_down = before.state == LeaseState::Held
             || before.state == LeaseState::Revoked && state == LeaseState::Ended;
         demand!(self, goes_down, "one-host", "the lease of {host} came back as {state:?}");
-        let (holder, is_taken) =
-            (before.holder, writer != before.holder && state != LeaseState::Held);
+        let (holder, is_taken) = (before.holder, writer != before.holder);
         if is_taken {
             tracing::info!(%host, %incarnation, ?state, by = writer.0, "a lease is taken away");
             let since = before.changed_at.saturating_sub(AFTERMATH);

@@ -74,7 +74,6 @@ impl CutOff {
 
     /// The leases to read after a call, which are two at most. The first of the unreached hosts is
     /// the caller of its group, and most often that is the group to look for.
-    #[allow(dead_code, reason = "only a host that resigns by itself reads leases")]
     pub fn leases_to_read(&mut self, roll_call: &RollCall) -> Vec<IncarnationId> {
         let Some(doubt) = &mut self.0 else { return Vec::new() };
         let unreached = roll_call.unreached();

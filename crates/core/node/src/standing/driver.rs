@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_fence::Fence;
-use roost_fence::lease::{Group, Lease};
+use roost_fence::lease::{Lease, LeaseState};
 use roost_gossip::{Gossip, Summary};
+use roost_store::Class;
 use roost_types::codec::Format;
 use roost_types::{Env, IncarnationId, Instant, Network};
 use tokio::sync::watch;
@@ -48,6 +49,8 @@ struct State {
     observing_since: Option<Instant>,
     /// How long the last one waited to run.
     delay: Duration,
+    /// How many reads of leases are under way.
+    reads: usize,
 }
 
 impl RollCaller {
@@ -60,6 +63,7 @@ impl RollCaller {
             load: Load::default(),
             observing_since: None,
             delay: Duration::ZERO,
+            reads: 0,
         };
         Arc::new(Self {
             env: parts.env.clone(),
@@ -119,13 +123,6 @@ impl RollCaller {
         let pace = state.slowness.pace(state.load);
         let turn = state.roll_call.tick(pace);
         state.cut_off.on_round(now, &state.roll_call);
-        if let Some(group) = state.lease.take_request() {
-            // A request proves its writer alive, so it counts as a new call.
-            for call in [0, 1] {
-                let group = Some(Group { call, ..group });
-                state.cut_off.on_lease(now, &state.roll_call, IncarnationId(0), group);
-            }
-        }
         let (room, fleet) = (state.roll_call.room(pace), state.roll_call.fleet());
         state.slowness.on_round(now, state.load, room, fleet);
         self.conclude(state);
@@ -133,11 +130,13 @@ impl RollCaller {
             Turn::Follow => state.lease.publish(None),
             Turn::Wait => {}
             Turn::Call { calls, group, is_news } => {
-                if let Some(group) = group.filter(|_| is_news && state.roll_call.is_in_majority()) {
-                    for holder in state.roll_call.unreached() {
-                        let fence = self.fence.clone();
-                        self.env
-                            .spawn(async move { drop(fence.ask_to_resign(holder, group).await) });
+                if is_news {
+                    state.lease.publish(group);
+                }
+                if state.reads == 0 {
+                    for holder in state.cut_off.leases_to_read(&state.roll_call) {
+                        state.reads += 1;
+                        self.env.spawn(self.clone().read_lease(holder));
                     }
                 }
                 drop(guard);
@@ -168,6 +167,21 @@ impl RollCaller {
         let mut state = self.state.lock();
         state.roll_call.set_roll(lease.incarnation().id, roll);
         (state.lease, state.load, state.delay, state.observing_since) = (lease, load, delay, None);
+    }
+
+    async fn read_lease(self: Arc<Self>, holder: IncarnationId) {
+        let read = self.fence.read_lease(holder, Class::Waiting).await;
+        let read = read.map(|found| found.filter(|it| it.record.state != LeaseState::Ended));
+        if let Ok(None) = read {
+            self.gossip.announce_ended(holder);
+        }
+        let state = &mut *self.state.lock();
+        state.reads -= 1;
+        if let Ok(found) = read {
+            let group = found.and_then(|found| found.record.group);
+            state.cut_off.on_lease(self.env.now(), &state.roll_call, holder, group);
+            self.conclude(state);
+        }
     }
 
     fn conclude(&self, state: &State) {
