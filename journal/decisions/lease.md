@@ -1,5 +1,7 @@
 # The lease
 
+**What this says about watching and ending leases is superseded by [witnesses](witnesses.md).**
+
 ## The problem
 
 The fence refuses a stale owner's writes, but that owner can still answer from memory. Asking the

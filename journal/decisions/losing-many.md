@@ -1,5 +1,7 @@
 # When a large fleet loses hosts
 
+**What this says about watching and ending leases is superseded by [witnesses](witnesses.md).**
+
 ## The problem
 
 400 real hosts carried their load, but not their faults ([scale.md](../runs/running-400-hosts.md)). With 40 lost, a few requests took 10.5 s and we

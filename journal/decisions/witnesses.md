@@ -1,14 +1,14 @@
 # Witnesses
 
-**This is a checked design. It is not built yet.** [The lease](lease.md) and
-[the protocol](../../docs/internals/protocol.md) describe what runs today.
+This design was model-checked first and then built. [As built](#as-built) has the numbers, and the
+places where the code differs from the model.
 
 ## The problem
 
-Failure detection has grown one mechanism for each failure that a run showed: watches, requests to
+Failure detection had grown one mechanism for each failure that a run showed: watches, requests to
 watch, backup watchers, majority checks, confirming pings and revocation. On 400 hosts at the peak,
 `ebe6d54` still ended 9 healthy leases when the bucket froze for 10 s, and revoked 14 healthy hosts
-after a partition had healed. A host also stops answering one term into any outage of the bucket.
+after a partition had healed. A host also stopped answering one term into any outage of the bucket.
 
 We sketched one design to replace all of that, and modelled it before writing any of it.
 
@@ -17,7 +17,7 @@ We sketched one design to replace all of that, and modelled it before writing an
 ## The design
 
 Each version of a lease has a number, records a **ride-out**, and names its **witnesses**: about
-three live incarnations, first in the holder's rendezvous ranking. A version without witnesses
+three live incarnations (four, as built), first in the holder's rendezvous ranking. A version without witnesses
 records one term as its ride-out. A **grant** is a witness's promise not to end the lease for a
 term. An **ending** is a write of the state `ended`, with `If-Match`. Every host plays three roles.
 
@@ -154,25 +154,50 @@ We did not, because a host that dies alone would then always keep its machines f
   that stays live. It relies on fence entries never being deleted, which [the main model](model.md)
   checks. It has been moved there since: see [the second claim](second-claim.md).
 
-## The order in which to build it
+## As built
 
-Each step is meant to be released alone, with the simulator checking the promises that it concerns.
+The holder is `fence/src/lease/holder`, and the witness and the observer are one state machine in
+`fence/src/watch/state.rs`. Neither does any I/O. Both run on the liveness thread, which has its own
+runtime, its own connections to the bucket and its own cipher for datagrams.
 
-1. **The second claim,** in `node/src/machine` and `fence/src/claim.rs`. It needs no witnesses, and makes
-   every wrong verdict cheap, including those of the old detector.
-2. **Resigning in place of revocation.** A host that is cut off saves its machines and resigns, as
-   `background/leave.rs` does on shutdown. This removes `liveness/quorum.rs`, and `try_to_revoke`,
-   `revoke_from_majority` and `stays_unreachable` from `liveness/failure_detector.rs`. It must come
-   before step 5: ending a revoked lease after one term is unsafe once grants count
-   (`OnlyNamedWitnessesEnd`). Replacing the fleet's key also revokes leases, and such a lease must
-   then stand for its ride-out.
-3. **The three roles, as state machines without I/O,** in `fence`. They replace the decisions in
-   `Lease::renew_until_ended` and all of `Watch`. The lease's record gains witnesses and a ride-out, at
-   a new version. Every host still names no witnesses, so everyone is an observer, as today.
-4. **Heartbeats and grants** in `node/src/liveness`, on a thread that load cannot delay. Hosts name
-   witnesses, and whoever misses a host tells those. This replaces the rest of the failure detector's
-   watches (`watch`, `await_watch_permit`, `ask_watchers`), `watchers_of` and `is_watcher_of` in
-   `membership.rs`, and their constants in `tuning/liveness.rs`. `check_for_crash`, the relays,
-   `backlog.rs` and the rest of `membership.rs` stay.
-5. **A ride-out longer than a term,** and last of all a longer `interval`. Until then no grant extends
-   any answer, so steps 3 and 4 can run in a fleet without safety resting on them.
+| `--ride-out-s` | recorded in the lease | written every | outage ridden out |
+| ---: | ---: | ---: | ---: |
+| 0 | 2.5 s | 0.6 s | as before |
+| 6, the default | 7.5 s | 0.94 s | 5 s |
+| 55 | 58.5 s | 7.3 s | 47 s |
+
+The lease records more than the flag: 1.2 s to give up a lost write and make another, and 4% for
+clocks. A default of 7 would record 8.5 s, which leaves too little of the promised 10 s to miss a
+host that died with its witnesses and to wake its machines.
+
+**Four witnesses, and not three.** When 40 of 400 hosts are lost at random, one of them has lost all
+its witnesses in 3.5% of cases with three, 0.3% with four and 0.03% with five. That host has 2.5% of
+the lost machines, so it alone decides their p99. Each witness costs 8 datagrams a second, and is one
+more host whose death during an outage pauses the holder. These odds are calculated, not measured.
+
+**Where the code differs from the model**
+
+- A witness keeps two times, since its last grant and since a version first showed, and a heartbeat
+  or a listing can show a version before any read. In the model, that is a watch begun straight after
+  a grant. It keeps the read out of every failover.
+- The witness's term counts from when the holder was first missed, by a call or by its next
+  heartbeat. So a host that is stopped for just under a term keeps its lease.
+- A holder names only peers that are granting, and keeps the same names while a write is in doubt.
+  Otherwise one break in the heartbeats during an outage would name nobody, and end the ride-out.
+- After an outage a watcher waits as long again, up to one more term, since hosts do not all get
+  through at once. Failed writes are repeated ever more slowly, down to twice a second.
+- A host that misses a peer asks the first three reachable hosts in the peer's ranking, and they
+  report. It observes the lease itself only if none of them answers.
+- Renewals and heartbeats stop when the request path has not run for 6 s.
+
+**What it costs.** 64 simulated hosts that are all killed and restarted end the old leases after
+7.8 s, where it used to take under 3 s. With `--ride-out-s 0` it still does.
+
+**What we guessed wrong.** We first counted a witness's term from when the next heartbeat was due. A
+request for a killed host's machine then took 3.11 s in the simulator, against a test's limit of 3 s.
+Counting from the first failed call gave 3.03 s, and having observers tell their askers of the end,
+ahead of gossip, did not mend it. The cause was a write just before the death, which no heartbeat had
+yet named, so that its term began only at the witness's read. Heartbeats now follow each write.
+
+**Not done.** The design has not been measured on a large real fleet. The test of a deadlock uses
+real threads, but not a whole host process.

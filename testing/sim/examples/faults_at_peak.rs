@@ -56,11 +56,12 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
         load_percent: 24,
         ..scenario(Fault::Cut, 17, 22)
     };
+    let riding_out = Setup { ride_out: roost_types::tuning::MAX_RIDE_OUT, ..setup.clone() };
     vec![
         ("none", scenario(Fault::None, 0, 0)),
         ("freeze-5", scenario(Fault::Freeze, 0, 5)),
         ("freeze-10", scenario(Fault::Freeze, 0, 10)),
-        ("freeze-45", scenario(Fault::Freeze, 0, 45)),
+        ("freeze-45", Scenario { setup: riding_out, ..scenario(Fault::Freeze, 0, 45) }),
         ("freeze-90", scenario(Fault::Freeze, 0, 90)),
         ("even-split", scenario(Fault::Cut, args.hosts / 2, 60)),
         ("tenth-cut", scenario(Fault::Cut, args.hosts / 10, 60)),

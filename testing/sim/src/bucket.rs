@@ -30,6 +30,13 @@ pub struct BucketFault {
     pub symptom: Symptom,
 }
 
+impl BucketFault {
+    /// Whether no host gets an answer. Such an outage must cost none of them its lease.
+    pub fn is_outage(&self) -> bool {
+        self.process.is_none() && self.percent == 100 && !matches!(self.symptom, Symptom::Slow(_))
+    }
+}
+
 /// What happens to a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Symptom {
@@ -80,7 +87,13 @@ fn at_once<T>(call: impl Future<Output = T>) -> T {
 impl Remote {
     fn symptom(&self, key: &str) -> Option<Symptom> {
         let world = &self.world;
+        let excuse_lease = || {
+            if key.starts_with("leases/") {
+                world.oracle().lease_call_failed(self.process);
+            }
+        };
         if !world.throttle.lock().admits(world.now()) {
+            excuse_lease();
             return Some(Symptom::Busy);
         }
         let faults = world.bucket_faults.lock();
@@ -88,7 +101,11 @@ impl Remote {
             fault.process.is_none_or(|process| process == self.process)
                 && !(fault.spares_leases && key.starts_with("leases/"))
         });
-        applying.find(|fault| world.chance.percent(fault.percent)).map(|fault| fault.symptom)
+        let fault = applying.find(|fault| world.chance.percent(fault.percent))?;
+        if !fault.is_outage() {
+            excuse_lease();
+        }
+        Some(fault.symptom)
     }
 
     /// Makes a call. Once sent, it has effect whatever becomes of its caller.
@@ -177,6 +194,7 @@ impl Backend for Remote {
         self.call(key, bytes, move |world| {
             let etag = at_once(world.store.put(&owned, body, condition))?;
             world.oracle().was_put(&owned, writer);
+            world.demand_no_answers_under_ended_lease(&owned);
             Ok(etag)
         })
         .await

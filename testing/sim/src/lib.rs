@@ -24,10 +24,13 @@ mod nemesis;
 mod network;
 mod oracle;
 pub mod peak;
+mod ride_out;
 mod settle;
 mod versions;
 mod workload;
 mod world;
+
+use std::time::Duration;
 
 use roost_types::Safeguard;
 use tracing_subscriber::EnvFilter;
@@ -44,6 +47,9 @@ pub use network::NetworkFault;
 pub use oracle::{Trouble, Violation};
 pub use workload::name;
 pub use world::{Fault, Host, Outcome, Setup, World, ways};
+
+/// The values of `--ride-out-s` that seeds take in turn.
+const RIDE_OUTS_S: [u64; 7] = [6, 0, 6, 55, 6, 3, 20];
 
 /// Draws a fleet of 1 to 40 hosts. Most are small, because a small fleet is quick to simulate and
 /// its faults meet each other more often.
@@ -85,6 +91,8 @@ pub fn simulate_fleet(seed: u64, hosts: Option<usize>, removed: Option<Safeguard
         listing_page: chance.one_of([3, 10, 1000]),
         hiccup_percent: chance.one_of([0, 1, 10]),
         timeout_s: None,
+        // This draws nothing, so that a seed has the same faults whatever the ride-outs are.
+        ride_out: Duration::from_secs(RIDE_OUTS_S[seed as usize % RIDE_OUTS_S.len()]),
         removed,
     };
     let workload = workload::Workload::draw(&chance);

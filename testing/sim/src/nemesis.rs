@@ -128,7 +128,13 @@ impl Injector<'_> {
                 self.hold(world.break_network(self.network_fault(kind, &host))).await;
             }
             FaultKind::BucketAway | FaultKind::BucketFlaky => {
-                self.hold(world.break_bucket(self.bucket_fault(kind, &host))).await;
+                let (fault, was_calm) = (self.bucket_fault(kind, &host), world.is_calm());
+                let is_ridden_out = was_calm && fault.is_outage();
+                tokio::select! {
+                    biased;
+                    () = self.hold(world.break_bucket(fault)) => {}
+                    never = world.demand_ride_out(), if is_ridden_out => match never {},
+                }
             }
             FaultKind::UnlistedLeases => {
                 *world.unlisted_lease_percent.lock() = chance.within(5..50);

@@ -124,7 +124,8 @@ impl World {
     /// `clear_out` everything is deleted first, so that nothing but fence entries may be left.
     pub async fn settle(&self, clear_out: bool) {
         self.until(COLLECT_WITHIN, || self.oracle().troubles.is_over()).await;
-        self.executor.sleep(AFTERMATH).await;
+        let extra_wait = self.oracle().extra_wait_for_the_dead();
+        self.executor.sleep(AFTERMATH + extra_wait).await;
         // A client may have repeated a call only just now.
         self.until(AFTERMATH, || !self.oracle().has_open_calls()).await;
         while self.living(Kind::Machine).len() > self.hosts().len() * self.setup.slots as usize {

@@ -59,6 +59,8 @@ pub struct Setup {
     pub hiccup_percent: u64,
     /// If set, every machine that a client creates is to be deleted this long afterwards.
     pub timeout_s: Option<u32>,
+    /// The `--ride-out-s` of every host.
+    pub ride_out: Duration,
     /// A planted bug.
     pub removed: Option<Safeguard>,
 }
@@ -77,6 +79,7 @@ impl Default for Setup {
             listing_page: 1000,
             hiccup_percent: 1,
             timeout_s: None,
+            ride_out: roost_types::tuning::DEFAULT_RIDE_OUT,
             removed: None,
         }
     }
@@ -315,8 +318,8 @@ impl World {
         let network = Arc::new(port.clone());
         let driver = Arc::new(SimDriver { world, env: env.clone(), process: id, address });
         let starts_at_once = if self.setup.hardware.is_some() { 2 * SERVING_THREADS } else { 8 };
-        let config =
-            Config { host: name.clone(), address, slots: self.setup.slots, starts_at_once };
+        let Setup { slots, ride_out, .. } = self.setup;
+        let config = Config { host: name.clone(), address, slots, starts_at_once, ride_out };
         let (leaving, node) = Default::default();
         let host = Arc::new(Host { name, process, medium, env, port, leaving, node });
         let started = host.clone();
@@ -376,6 +379,7 @@ impl World {
     fn end(&self, host: &Host) {
         tracing::info!(name = %host.name, process = host.process.id().0, "a host ends");
         host.process.kill();
+        self.oracle().host_ended(host.process.id());
         self.hosts.lock().insert(host.address(), None);
     }
 

@@ -2,34 +2,99 @@
 
 use std::time::Duration;
 
-use roost_types::tuning::{LEASE_TERM, fraction, is_shorter};
+use roost_types::tuning::{
+    DEFAULT_RIDE_OUT, LEASE_TERM, MAX_RIDE_OUT, PROMISED_DISK_AGE, PROMISED_WAIT, fraction,
+    is_shorter,
+};
 
-// Leases.
+// Holding a lease.
 
 /// How far, in percent, a host's clock may run fast or slow.
 const CLOCK_ERROR_PERCENT: u64 = 2;
-/// How long a holder relies on its lease, counted from before it sent the renewal.
-pub const LEASE_HELD_FOR: Duration = fraction(LEASE_TERM, 100 - 2 * CLOCK_ERROR_PERCENT, 100);
-/// How often a holder renews its lease.
-pub const RENEW_INTERVAL: Duration = fraction(LEASE_HELD_FOR, 1, 4);
-/// How soon a holder tries again after a renewal has failed.
-pub const RENEW_RETRY_DELAY: Duration = fraction(RENEW_INTERVAL, 1, 10);
-/// How often a watcher reads a lease. A healthy holder renews it between any two reads.
-pub const WATCH_INTERVAL: Duration = fraction(RENEW_INTERVAL, 4, 3);
-/// How soon a watcher reads a lease again after its first read, or after one that failed.
-pub const WATCH_RETRY_DELAY: Duration = fraction(WATCH_INTERVAL, 1, 8);
+/// How many witnesses a holder names, if it has so many peers. If a tenth of 400 hosts is lost, one
+/// of them dies with all its witnesses in 3.5% of cases with three, and in 0.3% with four.
+pub const WITNESSES: usize = 4;
+/// How often a holder sends each witness a heartbeat.
+pub const HEARTBEAT_INTERVAL: Duration = fraction(LEASE_TERM, 1, 10);
+/// When a grant is this old its holder writes the lease, and its witness reads it.
+pub const GRANT_OVERDUE: Duration = fraction(LEASE_TERM, 6, 25);
+/// A witness is replaced once it has left so many heartbeats in a row unanswered.
+pub const MAX_UNANSWERED_HEARTBEATS: u32 = 4;
+/// How soon a holder tries again after a write has failed. It doubles up to [`PROBE_INTERVAL`].
+pub const WRITE_RETRY_DELAY: Duration = fraction(GRANT_OVERDUE, 1, 10);
+/// What a holder may need after an outage to give up a write that was lost, and make another.
+const RECOVERY_TIME: Duration = fraction(LEASE_TERM, 12, 25);
+/// A lease is kept no longer once the threads that serve requests have been stuck for this long.
+pub const MAX_STALL: Duration = Duration::from_secs(6);
+
+/// For how long a holder relies on a term or a ride-out that others count on their own clocks.
+pub const fn held_for(span: Duration) -> Duration {
+    fraction(span, 100 - 2 * CLOCK_ERROR_PERCENT, 100)
+}
+
+/// The ride-out that a lease records, so that its holder can ride out what the operator `asked`.
+pub const fn recorded_ride_out(asked: Duration) -> Duration {
+    let needed = asked.saturating_add(RECOVERY_TIME);
+    let recorded = fraction(needed, 100, 100 - 2 * CLOCK_ERROR_PERCENT);
+    Duration::from_millis(longer(recorded, LEASE_TERM).as_millis() as u64)
+}
+
+/// How often a lease that records `ride_out` is written, while all its witnesses grant.
+pub const fn renewal_interval(ride_out: Duration) -> Duration {
+    longer(fraction(ride_out, 1, 8), GRANT_OVERDUE)
+}
+
+const fn longer(one: Duration, other: Duration) -> Duration {
+    if is_shorter(one, other) { other } else { one }
+}
+
+/// A holder with the slowest clock stops before a watcher with the fastest has counted `span`.
+const fn allows_for_clocks(span: Duration) -> bool {
+    is_shorter(
+        fraction(held_for(span), 100, 100 - CLOCK_ERROR_PERCENT),
+        fraction(span, 100, 100 + CLOCK_ERROR_PERCENT),
+    )
+}
+
+/// The longest ride-out that any lease records.
+pub const MAX_RECORDED_RIDE_OUT: Duration = recorded_ride_out(MAX_RIDE_OUT);
+const _: () = assert!(allows_for_clocks(LEASE_TERM) && allows_for_clocks(MAX_RECORDED_RIDE_OUT));
+const _: () = assert!(is_shorter(MAX_RECORDED_RIDE_OUT, PROMISED_DISK_AGE));
+// One heartbeat can be lost without a grant falling overdue.
+const _: () = assert!(is_shorter(fraction(HEARTBEAT_INTERVAL, 2, 1), GRANT_OVERDUE));
+// The model's bound, `grant_overdue + 2 * delay < term`, holds for writes that take 0.9 s. Its
+// other bound then holds too, since the interval is `GRANT_OVERDUE` or an eighth of the ride-out.
+const _: () =
+    assert!(is_shorter(GRANT_OVERDUE, LEASE_TERM.saturating_sub(Duration::from_millis(1800))));
+// A host that has deadlocked, or has died with all its witnesses, is replaced within the promised
+// wait. The second leaves two seconds to miss it and to wake its machines, so no longer default does.
+const _: () =
+    assert!(is_shorter(MAX_STALL, PROMISED_WAIT.saturating_sub(fraction(LEASE_TERM, 3, 2))));
+const _: () =
+    assert!(is_shorter(recorded_ride_out(DEFAULT_RIDE_OUT), fraction(PROMISED_WAIT, 4, 5)));
+
+// Watching leases.
+
+/// How often a watcher reads a lease whose holder it does not hear.
+pub const WATCH_INTERVAL: Duration = fraction(LEASE_TERM, 1, 5);
+/// An observer watches for at least this long after it was last asked to.
+pub const OBSERVE_FOR: Duration = fraction(LEASE_TERM, 4, 5);
+/// How often a watcher that may soon end a lease writes its own, to show that the bucket is there.
+pub const PROBE_INTERVAL: Duration = WATCH_INTERVAL;
+/// A longer time without a probe might hide an outage.
+pub const MAX_PROBE_GAP: Duration = fraction(PROBE_INTERVAL, 3, 2);
+/// A probe that takes longer than this has failed, even if it is then acknowledged.
+pub const MAX_PROBE_TIME: Duration = fraction(LEASE_TERM, 2, 5);
+/// To how many holders a host grants at most. Hashing gives it about [`WITNESSES`].
+pub const MAX_WATCHES: usize = 4096;
+
+// A witness that begins to probe when a grant is overdue still has a term of probes behind it when
+// the holder has been silent for a term. And a host without witnesses writes often enough anyway.
+const _: () = assert!(is_shorter(GRANT_OVERDUE, MAX_PROBE_GAP));
+
 /// How many ended leases a host remembers: ten restarts of every host in a fleet of 400. One that
 /// it has forgotten costs one more read.
 pub const MAX_ENDS_REMEMBERED: usize = 4096;
-
-// A holder with the slowest clock stops answering before a watcher with the fastest ends its lease.
-const _: () = assert!(is_shorter(
-    fraction(LEASE_HELD_FOR, 100, 100 - CLOCK_ERROR_PERCENT),
-    fraction(LEASE_TERM, 100, 100 + CLOCK_ERROR_PERCENT),
-));
-// Two renewals in a row can be lost without the lease lapsing.
-const _: () = assert!(is_shorter(fraction(RENEW_INTERVAL, 3, 1), LEASE_HELD_FOR));
-const _: () = assert!(is_shorter(RENEW_INTERVAL, WATCH_INTERVAL));
 
 // Logs.
 

@@ -102,10 +102,6 @@ pub(crate) async fn execute(
             Ok(Answer::Done)
         }
         Call::Vacancy => Ok(Answer::Vacancy(local.machines.vacancy())),
-        Call::Watch(peer) => {
-            local.detector.suspect(peer);
-            Ok(Answer::Done)
-        }
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
 }

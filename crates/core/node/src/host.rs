@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_chunks::Chunks;
 use roost_driver::Driver;
@@ -26,6 +27,8 @@ pub struct Config {
     pub slots: u32,
     /// How many guests may be starting at once, apart from those that wait for the bucket.
     pub starts_at_once: usize,
+    /// For how long it goes on answering while the bucket is away.
+    pub ride_out: Duration,
 }
 
 /// The world that a host acts on.

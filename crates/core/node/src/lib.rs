@@ -12,8 +12,8 @@
 //! and gives the request a [`Permit`] to pass `machine/gate.rs`.
 //!
 //! **A failover.** The router holds requests for an owner that does not answer, and
-//! `liveness/failure_detector.rs` watches that owner's lease. Once the lease has been silent for a
-//! term, the watch ends it in the bucket and gossip spreads the news. The router then sends each
+//! that owner's witnesses miss its heartbeats (`liveness/heartbeats.rs`). After a term of silence
+//! one of them ends its lease in the bucket, and gossip spreads the news. The router then sends each
 //! request to the best host in the machine's `ranking`, where `machine/takeover.rs` confirms the
 //! lease's end and claims the machine's log in a higher epoch. That claim fences the old owner.
 //! If the old owner was only stopped, `machine/owner/reclaim.rs` keeps the machines that no request

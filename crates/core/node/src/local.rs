@@ -9,7 +9,7 @@ use roost_types::{Env, IncarnationId};
 
 use crate::calls::{LatestAttempts, Peers};
 use crate::host::Host;
-use crate::liveness::{Backlog, FailureDetector, Membership};
+use crate::liveness::{Backlog, FailureDetector, Heartbeats, Membership};
 use crate::machine::Machines;
 use crate::ranking::{Ranking, Survey};
 use crate::replica::Replica;
@@ -43,12 +43,19 @@ impl LocalIncarnation {
         let (fence, replica) = (host.fence.clone(), host.replica.clone());
         let membership =
             Arc::new(Membership::new(lease.incarnation().id, gossip.clone(), fence.clone()));
-        let detector = FailureDetector::new(
-            env.clone(),
+        let heartbeats = Heartbeats::start(
+            &env,
             fence.clone(),
             lease.clone(),
             gossip.clone(),
             membership.clone(),
+            host.parts.network.clone(),
+        );
+        let detector = FailureDetector::new(
+            env.clone(),
+            gossip.clone(),
+            membership.clone(),
+            heartbeats,
             peers.clone(),
         );
         let machines = match previous {

@@ -152,6 +152,7 @@ impl Node {
 
     /// Takes a liveness datagram from a peer. It must be called on the liveness thread.
     pub fn on_liveness_datagram(&self, datagram: &[u8]) {
+        self.local().detector.on_datagram(datagram);
         self.host.roll_caller.on_datagram(datagram);
     }
 
@@ -194,21 +195,22 @@ impl Node {
     }
 }
 
-/// Takes a lease, and returns it with a cell for its incarnation. Each renewal first calls into
-/// that incarnation, so a host that has deadlocked stops renewing and is replaced.
+/// Takes a lease, and returns it with a cell for its incarnation. The lease is kept only while
+/// calls into that incarnation return, so a host that has deadlocked is replaced.
 async fn take_lease(
     config: &Config,
     parts: &Parts,
 ) -> (Lease, Arc<OnceLock<Weak<LocalIncarnation>>>) {
     let watched = Arc::new(OnceLock::<Weak<LocalIncarnation>>::new());
     let cell = watched.clone();
-    let before_renewal = move || {
+    let check_progress = move || {
         if let Some(local) = cell.get().and_then(Weak::upgrade) {
             local.machines.advertise();
         }
     };
     let fence = Fence::new(parts.env.clone(), parts.bucket.clone());
-    let acquire = fence.acquire_lease(config.host.clone(), config.address, before_renewal);
+    let acquire =
+        fence.acquire_lease(config.host.clone(), config.address, config.ride_out, check_progress);
     let lease = parts.fleet.take_lease(acquire).await;
     tracing::info!(host = %config.host, incarnation = %lease.incarnation().id, "took a lease");
     (lease, watched)

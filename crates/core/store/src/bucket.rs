@@ -58,15 +58,13 @@ impl Call<'_> {
     /// For how long it may queue and be retried. An attempt in flight is not cut short by this.
     fn max_wait(self) -> Duration {
         match self.class {
-            Class::Lease => Duration::ZERO,
-            Class::Waiting => MAX_REQUEST_WAIT,
+            Class::Lease | Class::Waiting => MAX_REQUEST_WAIT,
             Class::Suspend | Class::Background => MAX_BACKGROUND_WAIT,
         }
     }
 
     fn timeout(self, failures: u32) -> Duration {
         let base = match self.operation {
-            _ if self.class == Class::Lease => return SLOW_CALL,
             Operation::Get | Operation::List => READ_TIMEOUT,
             Operation::Put | Operation::Delete => 2 * READ_TIMEOUT,
         };
@@ -250,6 +248,9 @@ impl Bucket {
         call: Call<'_>,
         attempt: impl Fn() -> Attempt<'a, T>,
     ) -> Result<T, StoreError> {
+        if call.class == Class::Lease {
+            return self.call_for_lease(call.operation, attempt()).await;
+        }
         let meter = self.meters.of(call.operation, call.class);
         let deadline = self.env.now() + call.max_wait();
         let priority = self.limiter.next_priority(call.class);
@@ -264,7 +265,7 @@ impl Bucket {
                 return Err(StoreError::Busy);
             };
             let outcome = self.run_attempt(permit, call, failures, attempt()).await;
-            self.record(call, outcome.as_ref().err(), sent);
+            self.record(call, outcome.as_ref().err(), sent, self.env.now());
             let pause = match &outcome {
                 Ok(_) | Err(StoreError::NotFound | StoreError::Refused) => return outcome,
                 Err(StoreError::Busy) => RETRY_BACKOFF / 10,
@@ -285,9 +286,33 @@ impl Bucket {
         }
     }
 
-    /// Learns what there is to learn from the outcome of an attempt that was sent at `sent`.
-    fn record(&self, call: Call<'_>, error: Option<&StoreError>, sent: Instant) {
-        let now = self.env.now();
+    /// Makes one attempt, at once. A lease is kept from a thread that must not wait for the others,
+    /// so this leaves the logging and most of the bookkeeping to them.
+    async fn call_for_lease<T>(
+        &self,
+        operation: Operation,
+        attempt: Attempt<'_, T>,
+    ) -> Result<T, StoreError> {
+        let (sent, late) = (self.env.now(), || format!("timed out after {SLOW_CALL:?}"));
+        let outcome = self.env.timeout(SLOW_CALL, attempt).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(StoreError::Unknown(late())));
+        let (bucket, error, now) = (self.clone(), outcome.as_ref().err().cloned(), self.env.now());
+        if let (Operation::Put, None) = (operation, &error)
+            && let Some(unix_ms) = self.for_leases.last_date_unix_ms()
+        {
+            self.clock.record(unix_ms, sent, now);
+        }
+        if error == Some(StoreError::Busy) {
+            self.limiter.record_throttling(sent);
+        }
+        self.env.spawn(async move {
+            bucket.record(Call::new(operation, Class::Lease, 0), error.as_ref(), sent, now);
+        });
+        outcome
+    }
+
+    /// Learns what there is to learn from the outcome of an attempt, which lasted until `now`.
+    fn record(&self, call: Call<'_>, error: Option<&StoreError>, sent: Instant, now: Instant) {
         if call.class == Class::Lease {
             self.outage.record(error);
         }
@@ -296,9 +321,6 @@ impl Bucket {
         match (call.operation, error) {
             (Operation::Put, None) if call.class == Class::Lease => {
                 self.limiter.record_latency(true, now - sent);
-                if let Some(unix_ms) = self.for_leases.last_date_unix_ms() {
-                    self.clock.record(unix_ms, sent, now);
-                }
             }
             // Streamed reads are left out of the baseline. They are what overloads a bucket, and
             // may have done so ever since this host started.

@@ -228,6 +228,17 @@ impl Env {
         Task(handle)
     }
 
+    /// Runs `work` as a task of its own, and waits for its output. This never completes if the
+    /// scope is cancelled first.
+    pub async fn run<F>(&self, work: F) -> F::Output
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let _task = self.spawn_owned(async move { drop(sender.send(work.await)) });
+        output_of(receiver).await
+    }
+
     /// Like [`Env::spawn_owned`], for a task whose steps are too long for the threads that serve
     /// requests.
     pub fn spawn_aside(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
@@ -240,11 +251,7 @@ impl Env {
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.runtime.offload(Box::new(move || drop(sender.send(work()))));
-        match receiver.await {
-            Ok(output) => output,
-            // The runtime is shutting down, and will drop this task too.
-            Err(_) => std::future::pending().await,
-        }
+        output_of(receiver).await
     }
 
     /// A random number.
@@ -275,6 +282,14 @@ impl Env {
     #[inline]
     pub const fn upholds(&self, _safeguard: Safeguard) -> bool {
         true
+    }
+}
+
+async fn output_of<T>(receiver: tokio::sync::oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(output) => output,
+        // The scope or the runtime is ending, and will drop this task too.
+        Err(_) => std::future::pending().await,
     }
 }
 

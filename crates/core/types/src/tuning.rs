@@ -3,8 +3,12 @@
 
 use std::time::Duration;
 
-/// How long a lease must be seen unchanged before another host may end it.
+/// How long a host must have been silent before one of its witnesses may end its lease.
 pub const LEASE_TERM: Duration = Duration::from_millis(2500);
+/// For how long a host answers while the bucket is away, unless `--ride-out-s` says otherwise.
+pub const DEFAULT_RIDE_OUT: Duration = Duration::from_secs(6);
+/// The most that `--ride-out-s` may say. Any longer, and root disks would grow too old meanwhile.
+pub const MAX_RIDE_OUT: Duration = Duration::from_secs(55);
 /// Clients are promised that a request reaches its guest within this time of arriving, or never.
 pub const PROMISED_WAIT: Duration = Duration::from_secs(10);
 /// How long a request or a call may take to begin having effect. The rest of the promised wait is

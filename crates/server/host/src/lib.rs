@@ -27,6 +27,6 @@ mod process;
 mod tuning;
 
 pub use commands::{doctor, fleet};
-pub use process::args::Args;
+pub use process::args::{Args, ride_out_s};
 pub use process::crash_monitor::main_if_crash_monitor;
 pub use process::run;

@@ -1,6 +1,7 @@
-//! One lease under the design in `journal/decisions/witnesses.md`, which is **not built yet**.
+//! One lease under the design in `journal/decisions/witnesses.md`, which `fence/src/lease` and
+//! `fence/src/watch` follow.
 //!
-//! This model stands apart from the rest of the crate, which describes the code as it is. As there,
+//! This model stands apart from the rest of the crate, whose leases have no witnesses. As there,
 //! times are counted in ticks and an ETag is only "still the latest or not". Nobody has to take any
 //! step, so pauses, lost messages and a bucket that is away for one host need no events of their
 //! own. Only a world with a [`Timing`] obliges the holder to do anything.

@@ -1,11 +1,14 @@
-//! A lease is taken away only from a host that something is wrong with, and only after its term.
+//! A lease is taken away only from a host that something is wrong with, and only once it has run
+//! out. An outage of the bucket for all hosts is nothing that is wrong with one.
 
 use std::time::Duration;
 
-use roost_fence::lease::{LeaseState, TERM};
+use roost_fence::lease::{LeaseRecord, LeaseState, TERM};
+use roost_fence::tuning::renewal_interval;
 use roost_types::IncarnationId;
+use roost_types::tuning::DEFAULT_RIDE_OUT;
 
-use super::{Oracle, demand};
+use super::{Oracle, Trouble, demand};
 use crate::executor::ProcessId;
 
 /// How long after it has ended a fault may still cost a host its lease.
@@ -14,6 +17,7 @@ const AFTERMATH: Duration = Duration::from_secs(10);
 pub struct Seen {
     pub holder: ProcessId,
     pub state: LeaseState,
+    pub record: LeaseRecord,
     /// Whether another host ended it.
     pub was_taken: bool,
     pub is_removed: bool,
@@ -33,12 +37,13 @@ impl Oracle {
             return self
                 .report("bucket-sound", format!("the lease of {incarnation} cannot be read"));
         };
-        let (now, state, host) = (self.now(), lease.state, lease.incarnation.host);
+        let (now, state, host) = (self.now(), lease.state, lease.incarnation.host.clone());
         let Some(before) = self.leases.get(&incarnation) else {
             let (was_taken, is_removed) = (false, false);
             let seen = Seen {
                 holder: writer,
                 state,
+                record: lease,
                 was_taken,
                 is_removed,
                 began_at: now,
@@ -55,20 +60,64 @@ impl Oracle {
         if is_taken {
             tracing::info!(%host, %incarnation, ?state, by = writer.0, "a lease is taken away");
             let since = before.changed_at.saturating_sub(AFTERMATH);
-            let is_excused = self.troubles.any_since(since, |it| it.hinders(holder));
+            // An outage may keep a host that exits from ending its lease, or make one give up a lease
+            // whose creation has got no answer.
+            let is_abandoned = self.ended_hosts.contains(&holder) || before.record.number == 0;
+            let is_excused = self.lease_call_failed_at.get(&holder).is_some_and(|at| *at >= since)
+                || self.troubles.any_since(since, |it| {
+                    it.hinders(holder) && (is_abandoned || !matches!(it, Trouble::Bucket(_)))
+                });
             demand!(self, is_excused, "no-false-takeover", "{host} is healthy, but {state:?}");
             let is_end = state == LeaseState::Ended;
             demand!(self, is_end, "no-false-takeover", "a peer made {host}'s lease {state:?}");
             // The fastest clock gains 2%.
-            let waited = now - before.changed_at >= TERM * 98 / 100;
-            demand!(self, waited, "one-host", "the lease of {host} was ended within its term");
+            let is_witness = self.witnesses_of(before).any(|it| it.holder == writer);
+            let least = if is_witness { TERM } else { before.record.ride_out() };
+            let waited = now - before.changed_at >= least * 98 / 100;
+            demand!(self, waited, "one-host", "the lease of {host} was ended within {least:?}");
             self.count("leases ended");
+            if !is_witness {
+                self.count("leases ended by observers");
+            }
         } else if state == LeaseState::Ended {
             self.count("leases resigned");
         }
         let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");
-        (seen.state, seen.changed_at) = (state, now);
+        (seen.state, seen.record, seen.changed_at) = (state, lease, now);
         seen.was_taken |= is_taken;
+    }
+
+    fn witnesses_of<'a>(&'a self, lease: &'a Seen) -> impl Iterator<Item = &'a Seen> {
+        lease.record.witnesses.iter().map(|witness| &self.leases[witness])
+    }
+
+    /// The processes that the lease of `incarnation` names as witnesses, if all their leases are
+    /// held.
+    pub fn witnesses(&self, incarnation: IncarnationId) -> Option<Vec<ProcessId>> {
+        let witnesses = self.leases[&incarnation].record.witnesses.iter();
+        witnesses.map(|&witness| self.holder(witness)).collect()
+    }
+
+    /// The longest outage through which the lease of `incarnation` is promised to stay live.
+    pub fn promised_ride_out(&self, incarnation: IncarnationId) -> Duration {
+        let interval = renewal_interval(self.leases[&incarnation].record.ride_out());
+        self.ride_out.saturating_sub(interval)
+    }
+
+    /// How much longer than by default the machines of a killed host may have to wait.
+    pub(crate) fn extra_wait_for_the_dead(&self) -> Duration {
+        let has_killed =
+            self.troubles.any_since(Duration::ZERO, |it| matches!(it, Trouble::Killed(_)));
+        self.ride_out.saturating_sub(DEFAULT_RIDE_OUT) * u32::from(has_killed) * 11 / 10
+    }
+
+    pub(crate) fn host_ended(&mut self, process: ProcessId) {
+        self.ended_hosts.insert(process);
+    }
+
+    /// Notes that the bucket has let down a call on a lease, and not by being away for everyone.
+    pub(crate) fn lease_call_failed(&mut self, caller: ProcessId) {
+        self.lease_call_failed_at.insert(caller, self.now());
     }
 
     pub(super) fn lease_was_deleted(&mut self, incarnation: IncarnationId) {

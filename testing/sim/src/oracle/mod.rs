@@ -3,7 +3,7 @@
 //!
 //! | module | checks |
 //! | --- | --- |
-//! | `leases` | that no healthy host loses its lease |
+//! | `leases` | that no living host loses its lease, whatever its peers or an outage do |
 //! | `logs` | that each log is one chain, and that nothing needed is deleted |
 //! | `epoch_state` | that what is committed, resumed and answered is a lawful state of the machine |
 //! | `calls`, `replies` | that what clients are told is what happened |
@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::calls::CallId;
 pub use self::epoch_state::{GuestId, Moment};
+pub(crate) use self::leases::run_of;
 pub use self::troubles::Trouble;
 use crate::executor::{Executor, ProcessId};
 use crate::versions::Versions;
@@ -79,7 +80,10 @@ pub struct Oracle {
     is_measured: bool,
     /// Of each host.
     slots: usize,
+    ride_out: Duration,
     leases: BTreeMap<IncarnationId, leases::Seen>,
+    lease_call_failed_at: BTreeMap<ProcessId, Duration>,
+    ended_hosts: BTreeSet<ProcessId>,
     /// The entries that extended each log, in order.
     logs: BTreeMap<LogName, Vec<logs::Commit>>,
     commits: u64,
@@ -104,7 +108,10 @@ impl Oracle {
             is_crowded: setup.is_crowded,
             is_measured: setup.is_measured,
             slots: setup.slots as usize,
+            ride_out: setup.ride_out,
             leases: BTreeMap::new(),
+            lease_call_failed_at: BTreeMap::new(),
+            ended_hosts: BTreeSet::new(),
             logs: BTreeMap::new(),
             commits: 0,
             objects: BTreeMap::new(),
@@ -147,7 +154,7 @@ impl Oracle {
     }
 
     pub(crate) fn was_put(&mut self, key: &str, writer: ProcessId) {
-        if let Some(incarnation) = leases::run_of(key) {
+        if let Some(incarnation) = run_of(key) {
             return self.lease_was_put(incarnation, writer);
         }
         match PackId::parse(key) {
@@ -158,7 +165,7 @@ impl Oracle {
 
     pub(crate) fn was_deleted(&mut self, key: &str, deleter: ProcessId) {
         tracing::debug!(key, deleter = deleter.0, "deleted");
-        if let Some(incarnation) = leases::run_of(key) {
+        if let Some(incarnation) = run_of(key) {
             self.lease_was_deleted(incarnation);
         } else if let Some(pack) = PackId::parse(key) {
             self.object_was_deleted(&pack);

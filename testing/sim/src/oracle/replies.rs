@@ -279,7 +279,9 @@ impl Oracle {
         };
         let since = attempt.began.saturating_sub(AFTERMATH);
         self.is_crowded
-            || self.troubles.any_since(since, |_| true)
+            || self
+                .troubles
+                .any_since(since.saturating_sub(self.extra_wait_for_the_dead()), |_| true)
             || self.was_overloaded(attempt, log, since)
             || code == Code::Interrupted && self.ledger.attempts.iter().any(is_rival)
     }

@@ -2,10 +2,13 @@
 //! size.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use futures::future::join_all;
 use roost_fence::lease::TERM;
+use roost_fence::tuning::recorded_ride_out;
 use roost_sim::{Ask, NetworkFault, Setup, Trouble, World, name, ways};
+use roost_types::tuning::DEFAULT_RIDE_OUT;
 use roost_types::{Kind, Name};
 
 use crate::script::*;
@@ -52,8 +55,18 @@ fn one_request_at_any_host_starts_the_term_of_a_lost_one() {
 /// renewed.
 #[test]
 fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls() {
+    restart_under_load(Duration::ZERO, TERM);
+}
+
+/// No witness is left, so this is the price of riding out an outage.
+#[test]
+fn with_a_ride_out_it_ends_them_once_that_is_over() {
+    restart_under_load(DEFAULT_RIDE_OUT, recorded_ride_out(DEFAULT_RIDE_OUT));
+}
+
+fn restart_under_load(ride_out: Duration, leases_last: Duration) {
     const HOSTS: u64 = 64;
-    scenario_times(1, steady(HOSTS as usize), async |world| {
+    scenario_times(1, Setup { ride_out, ..steady(HOSTS as usize) }, async |world| {
         let names = create_many(world, 256).await;
         let (_swamped, before) = (world.trouble(Trouble::Shortage), world.now());
         let calls_before = world.oracle().counted("calls on leases");
@@ -73,7 +86,8 @@ fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls
         let (outcomes, (took, calls)) =
             futures::join!(join_all(hosts.iter().enumerate().map(ask)), watch);
         println!("all had ended after {took:?}, and {} calls by each host", calls / HOSTS);
-        assert!(took < TERM + seconds(1) / 2 && calls / HOSTS < 150);
+        let limit = leases_last + seconds(1) / 2;
+        assert!(took < limit && calls / HOSTS < 50 * limit.as_secs());
         assert!(outcomes.iter().flatten().all(Result::is_ok));
     });
 }

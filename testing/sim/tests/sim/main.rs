@@ -17,3 +17,4 @@ mod resigning;
 mod script;
 mod second_claim;
 mod tokens;
+mod witnesses;

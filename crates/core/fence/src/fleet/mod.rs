@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::member::{FleetMember, Raise};
 use crate::lease::{LeaseState, LeaseVersion, TERM};
 use crate::tuning::CLAIM_ATTEMPTS;
+use crate::tuning::renewal_interval;
 use crate::{Fence, FenceError};
 
 /// Where the fleet record is, under the fleet's prefix.
@@ -184,8 +185,9 @@ impl Fence {
     ) -> Result<(), FleetError> {
         let (record, etag) = self.find_fleet().await?.ok_or(FleetError::Absent)?;
         let before = self.open_leases().await?;
-        if !before.is_empty() {
-            self.env.sleep(TERM).await;
+        let intervals = before.iter().map(|lease| renewal_interval(lease.record.ride_out()));
+        if let Some(longest) = intervals.max() {
+            self.env.sleep(longest + TERM).await;
         }
         if let Some(lease) = self.open_leases().await?.into_iter().find(|it| !before.contains(it)) {
             return Err(FleetError::HostRunning(lease.record.incarnation.host));
@@ -196,7 +198,7 @@ impl Fence {
         let revocations = stream::iter(self.leases(Class::Waiting).await?).map(async |holder| {
             match self.revoke(holder).await {
                 // The holder of a lease that cannot be read ends it by itself.
-                Ok(_) | Err(FenceError::Unreadable { .. }) => Ok(()),
+                Ok(()) | Err(FenceError::Unreadable { .. }) => Ok(()),
                 Err(error) => Err(error),
             }
         });

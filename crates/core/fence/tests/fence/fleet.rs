@@ -64,7 +64,7 @@ async fn join(fence: &Fence, keys: &str) -> Result<FleetMember, FleetError> {
 
 async fn take_lease(fence: &Fence, member: &FleetMember) -> Result<Lease, FleetError> {
     let name = "host".parse().expect("a good name");
-    let acquire = fence.acquire_lease(name, ([127, 0, 0, 1], 1).into(), || ());
+    let acquire = fence.acquire_lease(name, ([127, 0, 0, 1], 1).into(), Duration::ZERO, || ());
     tokio::select! {
         biased;
         lease = member.take_lease(acquire) => Ok(lease),

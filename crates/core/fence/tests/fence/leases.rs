@@ -69,9 +69,8 @@ async fn outlast_after_a_listing(meanwhile: impl AsyncFnOnce(&Host, &Host)) -> D
     sleep(Duration::from_secs(2)).await;
     meanwhile(&holder, &watcher).await;
     let mut roll = watcher.fence.list_leases(&roll, CLASS).await.expect("a bucket");
-    let (peer, began) = (held.incarnation().id, Instant::now());
-    let mut watch = Watch::new(watcher.fence.clone(), own, peer).after(roll.remove(&peer));
-    while watch.step().await != Verdict::Ended {}
+    let (listed, began) = (roll.remove(&held.incarnation().id), Instant::now());
+    watcher.outlast_listed(&own, &held, listed).await;
     assert!(!held.is_live());
     began.elapsed()
 }
@@ -123,4 +122,28 @@ async fn an_outage_for_all_ends_no_lease() {
     };
     let watching = timeout(Duration::from_secs(90), watcher.outlast(&own, &held));
     assert!(tokio::join!(watching, outage).0.is_err());
+}
+
+/// The check of progress blocks for good, as it would on a lock that is never released.
+#[tokio::test]
+async fn a_host_that_has_deadlocked_stops_renewing_but_not_at_once() {
+    let (thread, (release, lock)) = (tokio::runtime::Handle::current(), std::sync::mpsc::channel());
+    let requests =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let entered = requests.enter();
+    let env = Env::new(roost_types::SystemRuntime::current().with_liveness(thread));
+    drop(entered);
+    let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
+    let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
+    let deadlock = move || lock.recv().unwrap_or(());
+    let held = fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, deadlock).await;
+    let read = async || fence.read_lease(held.incarnation().id, Class::Lease).await.unwrap();
+    let first = read().await;
+    sleep(roost_fence::tuning::MAX_STALL + TERM).await;
+    let last = read().await;
+    sleep(TERM).await;
+    assert!(first != last && last == read().await && !held.is_live());
+    drop::<std::sync::mpsc::Sender<()>>(release);
+    assert!(held.until_live().await);
+    requests.shutdown_background();
 }

@@ -15,14 +15,15 @@ use proptest::prelude::*;
 use roost_fence::fork::pin_key;
 use roost_fence::gc::{DeleteQueue, garbage};
 use roost_fence::index::{BirthOutcome, Intent};
-use roost_fence::lease::Lease;
+use roost_fence::lease::{Lease, ListedVersion};
 use roost_fence::log::{Fenced, Log, Writer};
 use roost_fence::record::{Birth, Holder, Origin, Record, RequestId, State, Volume};
-use roost_fence::watch::{Verdict, Watch};
+use roost_fence::watch::{Verdict, Watches};
 use roost_fence::{Fence, FenceError};
 use roost_store::{
     Backend, Bucket, Class, Condition, ETag, MemoryBackend, Object, Page, Part, StoreError,
 };
+use roost_types::tuning::DEFAULT_RIDE_OUT;
 use roost_types::{Env, Epoch, LogName, Position, TokioTimeRuntime};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -87,6 +88,7 @@ impl Backend for Link {
 }
 
 struct Host {
+    env: Env,
     fence: Fence,
     log: Log,
     link: Arc<Link>,
@@ -97,8 +99,8 @@ fn hosts<const N: usize>() -> [Host; N] {
     std::array::from_fn(|index| {
         let env = Env::new(TokioTimeRuntime::seeded(index as u64));
         let link = Arc::new(Link { store: store.clone(), fault: Mutex::default() });
-        let fence = Fence::new(env.clone(), Bucket::new(env, link.clone()));
-        Host { log: fence.log(LogName::volume(&name())), fence, link }
+        let fence = Fence::new(env.clone(), Bucket::new(env.clone(), link.clone()));
+        Host { env, log: fence.log(LogName::volume(&name())), fence, link }
     })
 }
 
@@ -153,13 +155,26 @@ impl Host {
 
     async fn lease(&self) -> Lease {
         let (host, address) = ("host".parse(), "127.0.0.1:1".parse());
-        self.fence.acquire_lease(host.expect("a name"), address.expect("an address"), || {}).await
+        self.fence
+            .acquire_lease(
+                host.expect("a name"),
+                address.expect("an address"),
+                DEFAULT_RIDE_OUT,
+                || {},
+            )
+            .await
     }
 
-    /// Watches `peer` until its lease has ended.
+    /// Observes `peer` until its lease has ended.
     async fn outlast(&self, own: &Lease, peer: &Lease) {
-        let mut watch = Watch::new(self.fence.clone(), own.clone(), peer.incarnation().id);
-        while watch.step().await != Verdict::Ended {}
+        self.outlast_listed(own, peer, None).await;
+    }
+
+    async fn outlast_listed(&self, own: &Lease, peer: &Lease, listed: Option<ListedVersion>) {
+        let watches = Watches::new(&self.env, self.fence.clone(), own.clone(), drop);
+        while watches.observe(peer.incarnation().id, listed.clone(), 1) != Some(Verdict::Ended) {
+            sleep(Duration::from_millis(10)).await;
+        }
     }
 }
 

@@ -1,14 +1,14 @@
-//! The background task that raises suspicions for the failure detector to check.
+//! The background task that has leases observed although no request is waiting for their holders.
 
 use std::sync::Arc;
 
 use crate::local::LocalIncarnation;
 use crate::tuning::reconcile::{MEETING_TIMEOUT, POLL_INTERVAL};
 
-/// Suspects the hosts that do not answer gossip, and those that hold a lease and that gossip has
-/// never heard of.
+/// Observes this host's share of the hosts that do not answer gossip, and of those that hold a lease
+/// and that gossip has never heard of.
 pub async fn watch_the_missing(local: Arc<LocalIncarnation>) {
-    // This wait does not delay a takeover, since the lease's term counts from the listing.
+    // This wait does not delay a takeover, since the lease's ride-out counts from the listing.
     let grace = MEETING_TIMEOUT + POLL_INTERVAL;
     loop {
         local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
@@ -16,9 +16,7 @@ pub async fn watch_the_missing(local: Arc<LocalIncarnation>) {
         let overdue = listing.iter().filter(|(_, seen)| local.env.now() - seen.since > grace);
         let unmet = gossip.unknown_among(overdue.map(|(&peer, _)| peer));
         for peer in gossip.missing().into_iter().chain(unmet) {
-            if local.membership.is_watcher_of(peer) {
-                local.detector.suspect(peer);
-            }
+            local.detector.observe_if_appointed(peer);
         }
     }
 }

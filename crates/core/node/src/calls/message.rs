@@ -31,8 +31,6 @@ pub(crate) enum Call {
     Console { name: Name, life: Life },
     /// Asks an incarnation whether it has a slot to give.
     Vacancy,
-    /// Tells one of a lease's watchers that its holder does not answer.
-    Watch(IncarnationId),
 }
 
 /// Tells one attempt at a client's call from the others.
@@ -118,7 +116,7 @@ pub(crate) struct Response(pub Result<Answer, RouteError>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 impl Format for Response {

@@ -1,51 +1,45 @@
-//! Decides whether a peer that does not answer is dead, slow or cut off.
+//! Finds out whether a peer that does not answer is dead, or only slow or cut off.
 //!
-//! A suspicion takes nothing from the peer: it only starts a watch on the peer's lease. The watch
-//! ends a lease that has been silent for a term, and a failover begins there. A lease that is still
-//! renewed means that the peer is cut off, so calls go through a relay. No host takes a lease that is
-//! being renewed: its holder resigns if it should (see `standing`).
+//! A suspicion takes nothing from the peer, and a failover does not wait for one: the peer's
+//! witnesses end its lease when its heartbeats stop. A suspicion covers the rest. The peer may have
+//! died with all its witnesses, or may have ended its own lease beyond a partition.
 //!
-//! In a large fleet every host misses the same peer at the same moment. So only a few hosts watch
-//! each lease, and the others ask them to and hear of its end by gossip.
+//! In a large fleet every host misses the same peer at the same moment. So a host does not read the
+//! lease itself. It asks the same few observers as everyone else, and they report what they know.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_fence::Fence;
-use roost_fence::lease::Lease;
-use roost_fence::watch::{Verdict, Watch};
+use roost_fence::watch::Verdict;
 use roost_gossip::{Gossip, Status};
-use roost_types::tuning::LEASE_TERM;
 use roost_types::{Env, Incarnation, IncarnationId, Instant};
 use tokio::sync::Notify;
 
+use super::heartbeats::{Duty, Heartbeats};
 use super::membership::Membership;
 use crate::calls::{Answer, Call, Peers, Route, RouteError};
 use crate::rate_limit::RateLimit;
 use crate::tuning::liveness::*;
-use crate::tuning::routing::PING_TIMEOUT;
 
 pub(crate) struct FailureDetector {
     env: Env,
-    fence: Fence,
-    lease: Lease,
     gossip: Gossip,
     membership: Arc<Membership>,
+    heartbeats: Arc<Heartbeats>,
     peers: Peers,
     suspicions: Mutex<BTreeMap<IncarnationId, Suspicion>>,
-    /// How many leases this host is watching.
-    watches: AtomicUsize,
     new_verdict: Notify,
     crash_checks: RateLimit,
-    watch_requests: RateLimit,
+    questions: RateLimit,
 }
 
 struct Suspicion {
     verdict: Verdict,
     watch_until: Instant,
+    /// Whether the observers have been asked, and none has reported since.
+    is_unanswered: bool,
     /// Since when no call has got through to the peer.
     unreachable_since: Option<Instant>,
 }
@@ -54,46 +48,47 @@ struct Suspicion {
 impl FailureDetector {
     pub fn new(
         env: Env,
-        fence: Fence,
-        lease: Lease,
         gossip: Gossip,
         membership: Arc<Membership>,
+        heartbeats: Arc<Heartbeats>,
         peers: Peers,
     ) -> Arc<Self> {
         Arc::new(Self {
             env,
-            fence,
-            lease,
             gossip,
             membership,
+            heartbeats,
             peers,
             suspicions: Mutex::default(),
-            watches: AtomicUsize::new(0),
             new_verdict: Notify::new(),
             crash_checks: CRASH_CHECKS.into(),
-            watch_requests: WATCH_REQUESTS.into(),
+            questions: QUESTIONS.into(),
         })
     }
 
     fn me(&self) -> IncarnationId {
-        self.lease.incarnation().id
+        self.heartbeats.me().id
     }
 
-    /// Starts or prolongs a watch on the lease of `peer`.
+    /// Has the lease of `peer` observed, or observed for longer.
     pub fn suspect(self: &Arc<Self>, peer: IncarnationId) {
         if peer == self.me() || self.gossip.has_ended(peer) {
             return;
         }
-        let watch_until = self.env.now() + WATCH_FOR;
+        let watch_until = self.env.now() + SUSPECT_FOR;
         let mut suspicions = self.suspicions.lock();
         if let Some(suspicion) = suspicions.get_mut(&peer) {
             suspicion.watch_until = suspicion.watch_until.max(watch_until);
         } else if suspicions.len() < MAX_SUSPICIONS {
-            let suspicion =
-                Suspicion { verdict: Verdict::Unknown, watch_until, unreachable_since: None };
+            let suspicion = Suspicion {
+                verdict: Verdict::Unknown,
+                watch_until,
+                is_unanswered: false,
+                unreachable_since: None,
+            };
             suspicions.insert(peer, suspicion);
             drop(suspicions);
-            self.env.spawn(self.clone().watch(peer));
+            self.env.spawn(self.clone().follow_suspicion(peer));
         }
     }
 
@@ -115,17 +110,17 @@ impl FailureDetector {
         }
     }
 
-    /// What the watch on the lease of `peer` has seen, if there is one.
+    /// What the observers of `peer` have reported, if it is suspected.
     pub fn verdict(&self, peer: IncarnationId) -> Verdict {
         self.suspicions.lock().get(&peer).map_or(Verdict::Unknown, |suspicion| suspicion.verdict)
     }
 
-    /// Whether `peer` has missed a renewal. What is sent to it now would probably go unanswered.
+    /// Whether `peer` has fallen silent. What is sent to it now would probably go unanswered.
     pub fn is_silent(&self, peer: IncarnationId) -> bool {
         self.verdict(peer) == Verdict::Silent
     }
 
-    /// Waits a moment, or until some watch has a new verdict.
+    /// Waits a moment, or until there is a new verdict on some peer.
     pub async fn await_verdict(&self) {
         let _ = self.env.timeout(GOSSIP_POLL, self.new_verdict.notified()).await;
     }
@@ -156,7 +151,7 @@ impl FailureDetector {
                 } else {
                     self.env.sleep(SUSPECT_AFTER).await;
                 }
-                // Most hosts of a large fleet watch no lease, and have only gossip to go by.
+                // Reports are rationed, so after a mass failure gossip may be first with the news.
                 gossip_suspects = status() != Some(Status::Alive);
                 match status() {
                     _ if self.gossip.has_ended(peer) => break,
@@ -178,11 +173,11 @@ impl FailureDetector {
     }
 }
 
-/// Watching leases.
+/// Asking the observers.
 impl FailureDetector {
     /// Reads the lease of `peer` a few times in quick succession. If the peer has only crashed, its
-    /// crash monitor is ending the lease just now, and a watch reads too seldom to see that at
-    /// once.
+    /// crash monitor is ending the lease just now, and observers read too seldom to see that
+    /// at once.
     async fn check_for_crash(self: Arc<Self>, peer: IncarnationId) {
         for pause_ms in CRASH_CHECK_PAUSES_MS {
             self.env.sleep(Duration::from_millis(pause_ms)).await;
@@ -197,85 +192,75 @@ impl FailureDetector {
         }
     }
 
-    /// Watches the lease of `peer` until it has ended or the suspicion has passed.
-    async fn watch(self: Arc<Self>, peer: IncarnationId) {
-        if !self.await_watch_permit(peer).await {
-            return;
-        }
-        let listed = self.membership.listing().get(&peer).cloned();
-        let mut watch = Watch::new(self.fence.clone(), self.lease.clone(), peer).after(listed);
-        loop {
-            let verdict = watch.step().await;
-            if verdict == Verdict::Ended {
-                self.gossip.announce_ended(peer);
+    /// Asks the observers of `peer` again and again, until the suspicion has passed.
+    async fn follow_suspicion(self: Arc<Self>, peer: IncarnationId) {
+        while let Some(is_unanswered) = self.keep_suspicion(peer) {
+            let mut observers = self.membership.observers_of(peer);
+            if observers.extract_if(.., |observer| observer.id == self.me()).count() > 0 {
+                self.observe(peer, Duty::Appointed);
+            } else if is_unanswered {
+                // They may have died with the peer, and gossip would take seconds to say so.
+                self.observe(peer, Duty::Backup);
             }
-            if !self.record_verdict(peer, verdict) {
-                break;
+            if self.questions.spend(self.env.now()) {
+                self.suspicions.lock().entry(peer).and_modify(|it| it.is_unanswered = true);
+                observers.iter().for_each(|observer| self.heartbeats.ask(observer.address, peer));
             }
-            self.new_verdict.notify_waiters();
+            self.env.sleep(self.env.jitter(ASK_OBSERVERS_EVERY)).await;
         }
-        let watches = self.watches.fetch_sub(1, Relaxed);
-        assert!(watches > 0, "a watch ended that was never counted");
         self.new_verdict.notify_waiters();
     }
 
-    /// Waits until this host may watch one more lease, and counts the watch. Returns false if the
-    /// suspicion passes first.
-    async fn await_watch_permit(&self, peer: IncarnationId) -> bool {
-        let back_up_at = self.env.now() + BACKUP_WATCH_AFTER;
-        let (least, most) = HOST_WATCHES.into_inner();
-        let mut has_asked_watchers = false;
-        loop {
-            // The limit is worked out afresh, since a host that has just started knows few others.
-            let hosts = self.membership.fleet_size();
-            let is_sampled = (self.me().0 ^ peer.0) % (hosts as u64) < SMALL_FLEET as u64;
-            let limit = if is_sampled || self.membership.is_watcher_of(peer) {
-                (FLEET_WATCHES / hosts).clamp(least, most)
-            } else if self.env.now() >= back_up_at {
-                least / 2
-            } else {
-                0
-            };
-            let one_more = |watches| (watches < limit).then_some(watches + 1);
-            if self.watches.fetch_update(Relaxed, Relaxed, one_more).is_ok() {
-                return true;
-            }
-            has_asked_watchers = has_asked_watchers || self.ask_watchers(peer);
-            self.env.sleep(WATCH_QUEUE_POLL).await;
-            if !self.record_verdict(peer, Verdict::Unknown) {
-                return false;
-            }
-        }
-    }
-
-    /// Asks the watchers of `peer` to begin, since gossip would take seconds to tell them. Returns
-    /// whether they were asked.
-    fn ask_watchers(&self, peer: IncarnationId) -> bool {
-        // The watchers of a peer that gossip has not met have seen the same listing as this host.
-        if self.membership.is_unmet(peer) || !self.watch_requests.spend(self.env.now()) {
-            return false;
-        }
-        for watcher in self.membership.watchers_of(peer).filter(|it| it.id != self.me()) {
-            let (peers, deadline) = (self.peers.clone(), self.env.now() + PING_TIMEOUT);
-            self.env.spawn(async move {
-                drop(peers.call(Route::to(&watcher), Call::Watch(peer), deadline).await);
-            });
-        }
-        true
-    }
-
-    /// Returns whether `peer` is still suspected.
-    fn record_verdict(&self, peer: IncarnationId, verdict: Verdict) -> bool {
-        let now = self.env.now();
+    /// Drops the suspicion of `peer` if it has passed. Otherwise gives [`Suspicion::is_unanswered`].
+    fn keep_suspicion(&self, peer: IncarnationId) -> Option<bool> {
         let has_ended = self.gossip.has_ended(peer);
         let mut suspicions = self.suspicions.lock();
-        let Some(suspicion) = suspicions.get_mut(&peer) else { return false };
-        suspicion.verdict = verdict;
-        let grace = if verdict == Verdict::Renewing { Duration::ZERO } else { 2 * LEASE_TERM };
-        if has_ended || verdict == Verdict::Ended || now > suspicion.watch_until + grace {
+        let suspicion = suspicions.get(&peer)?;
+        let grace = if suspicion.verdict == Verdict::Renewing { Duration::ZERO } else { DOUBT_FOR };
+        if has_ended || self.env.now() > suspicion.watch_until + grace {
             suspicions.remove(&peer);
-            return false;
+            return None;
         }
-        true
+        Some(suspicion.is_unanswered)
+    }
+
+    /// Observes the lease of `peer` if this host is one of its observers, and asks nobody else.
+    pub fn observe_if_appointed(self: &Arc<Self>, peer: IncarnationId) {
+        if self.membership.observers_of(peer).iter().any(|observer| observer.id == self.me()) {
+            self.observe(peer, Duty::Appointed);
+        }
+    }
+
+    fn observe(self: &Arc<Self>, peer: IncarnationId, duty: Duty) {
+        let (this, liveness) = (self.clone(), self.env.liveness());
+        liveness.spawn(async move {
+            if let Some(verdict) = this.heartbeats.observe(peer, duty) {
+                this.env.clone().spawn(async move { this.record_verdict(peer, verdict) });
+            }
+        });
+    }
+
+    /// Takes a datagram, on the liveness thread. Only reports are passed to the other threads.
+    pub fn on_datagram(self: &Arc<Self>, datagram: &[u8]) {
+        if let Some((peer, verdict)) = self.heartbeats.on_datagram(datagram) {
+            let this = self.clone();
+            self.env.spawn(async move {
+                this.suspicions.lock().entry(peer).and_modify(|it| it.is_unanswered = false);
+                this.record_verdict(peer, verdict);
+            });
+        }
+    }
+
+    fn record_verdict(&self, peer: IncarnationId, verdict: Verdict) {
+        if verdict == Verdict::Ended && !self.gossip.has_ended(peer) {
+            self.gossip.announce_ended(peer);
+        }
+        // One observer that knows nothing yet does not outweigh another that does.
+        if let Some(suspicion) = self.suspicions.lock().get_mut(&peer)
+            && verdict != Verdict::Unknown
+            && std::mem::replace(&mut suspicion.verdict, verdict) != verdict
+        {
+            self.new_verdict.notify_waiters();
+        }
     }
 }

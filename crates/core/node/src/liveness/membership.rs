@@ -1,16 +1,17 @@
 //! Who is in the fleet. Gossip answers quickly but may lag; the leases in the bucket are the truth.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_fence::lease::{LeaseListing, LeaseState};
 use roost_fence::{Fence, FenceError};
-use roost_gossip::{Gossip, Status};
+use roost_gossip::{Gossip, Member, Status};
 use roost_store::Class;
 use roost_types::{Incarnation, IncarnationId};
 
-use crate::tuning::liveness::{ASSUMED_FLEET, WATCHERS};
+use crate::tuning::liveness::{ASSUMED_FLEET, CANDIDATES, OBSERVERS, RANKED_FOR_A_LEASE};
 
 pub(crate) struct Membership {
     me: IncarnationId,
@@ -55,16 +56,35 @@ impl Membership {
         self.gossip.member(peer).is_none() && self.listing.lock().contains_key(&peer)
     }
 
-    /// The live hosts that are first in the ranking of `peer`, and so watch its lease.
-    pub(super) fn watchers_of(&self, peer: IncarnationId) -> impl Iterator<Item = Incarnation> {
-        let ranking = self.gossip.rank_top(&peer.to_string(), 8 * WATCHERS).into_iter();
-        let able =
-            ranking.filter(move |it| it.status == Status::Alive && it.incarnation.id != peer);
-        able.take(WATCHERS).map(|member| member.incarnation)
+    /// The peers that should witness this host's lease, best first.
+    pub(super) fn candidates_to_witness(&self) -> Vec<(IncarnationId, SocketAddr)> {
+        let ranking = self.ranking_of(self.me).into_iter().take(CANDIDATES);
+        ranking.map(|member| (member.incarnation.id, member.incarnation.address)).collect()
     }
 
-    pub fn is_watcher_of(&self, peer: IncarnationId) -> bool {
-        peer != self.me && self.gossip.is_among_first(&peer.to_string(), WATCHERS, peer)
+    /// The hosts that are to watch the lease of `peer` when it is missed. They are its witnesses if
+    /// this host can reach those. So each side of a partition has observers of its own.
+    pub(super) fn observers_of(&self, peer: IncarnationId) -> Vec<Incarnation> {
+        let reachable = self.ranking_of(peer).into_iter().filter(|it| it.status == Status::Alive);
+        reachable.take(OBSERVERS).map(|member| member.incarnation).collect()
+    }
+
+    /// The first of the other hosts in the ranking of `holder`. Hosts on one computer are often
+    /// lost together, so each computer comes once before any comes twice, and the holder's is last.
+    fn ranking_of(&self, holder: IncarnationId) -> Vec<Member> {
+        let mut ranking = self.gossip.rank_top(&holder.to_string(), RANKED_FOR_A_LEASE);
+        ranking.retain(|member| member.incarnation.id != holder);
+        let own = self.gossip.member(holder).map(|member| member.incarnation.address.ip());
+        let mut taken = BTreeMap::<IpAddr, usize>::new();
+        let mut placed: Vec<_> = (ranking.into_iter())
+            .map(|member| {
+                let computer = member.incarnation.address.ip();
+                let nth = *taken.entry(computer).and_modify(|count| *count += 1).or_default();
+                ((Some(computer) == own, nth), member)
+            })
+            .collect();
+        placed.sort_by_key(|(place, _)| *place);
+        placed.into_iter().map(|(_, member)| member).collect()
     }
 
     /// Whether the bucket shows that the lease of `peer` has ended. If so, the fleet is told.

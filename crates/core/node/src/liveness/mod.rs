@@ -3,13 +3,17 @@
 //! | module | is |
 //! | --- | --- |
 //! | `membership` | who is in the fleet, by gossip and by the leases in the bucket |
-//! | `failure_detector` | which peers are suspected, and the watches that end their leases |
+//! | `heartbeats`, `message` | the heartbeats and grants that keep this host's lease, and its peers' |
+//! | `failure_detector` | which peers are suspected, and what their observers say of them |
 //! | `backlog` | the calls that wait for a dead host, and the rate at which they are released |
 
 mod backlog;
 mod failure_detector;
+mod heartbeats;
 mod membership;
+mod message;
 
 pub(crate) use backlog::{Backlog, BacklogEntry};
 pub(crate) use failure_detector::FailureDetector;
+pub(crate) use heartbeats::Heartbeats;
 pub(crate) use membership::Membership;

@@ -3,25 +3,26 @@
 
 use std::time::Duration;
 
-use roost_types::tuning::{LEASE_TERM, REQUEST_DEADLINE, fraction, is_shorter};
+use roost_fence::tuning::WITNESSES;
+use roost_types::tuning::{LEASE_TERM, fraction};
 
 use crate::rate_limit::Rate;
 
 // The size of the fleet.
 
-/// About this many of the hosts that miss a peer watch its lease. So in a fleet no larger, all do.
-pub const SMALL_FLEET: usize = 16;
 /// The size that a host assumes until it has listed the leases.
 pub const ASSUMED_FLEET: usize = 1000;
 
 // Suspicion.
 
-/// How long a call may go unanswered before the lease of its host is watched.
+/// How long a call may go unanswered before its host is suspected.
 pub const SUSPECT_AFTER: Duration = fraction(LEASE_TERM, 1, 5);
-/// How often the watch is renewed while the call stays unanswered and gossip finds nothing wrong.
+/// How often the suspicion is renewed while the call stays unanswered and gossip finds nothing wrong.
 pub const SUSPECT_AGAIN_EVERY: Duration = fraction(LEASE_TERM, 4, 1);
-/// How long a lease that is being renewed is watched after the last suspicion.
-pub const WATCH_FOR: Duration = fraction(LEASE_TERM, 4, 5);
+/// How long a suspicion lasts once the peer is known to be alive.
+pub const SUSPECT_FOR: Duration = fraction(LEASE_TERM, 4, 5);
+/// How much longer it lasts otherwise.
+pub const DOUBT_FOR: Duration = fraction(LEASE_TERM, 2, 1);
 /// How many peers a host suspects at most.
 pub const MAX_SUSPICIONS: usize = 2048;
 /// How soon a waiting call notices that gossip has brought the end of a lease.
@@ -29,20 +30,26 @@ pub const GOSSIP_POLL: Duration = Duration::from_millis(50);
 /// A host that ends its own lease still answers what it was asked, within this time.
 pub const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
-// Watching leases.
+// Witnesses and observers.
 
-/// So many hosts, the first in a peer's ranking, watch its lease whoever it is that misses it.
-pub const WATCHERS: usize = 3;
-/// How many leases the hosts of a fleet may watch at once between them, within each host's bounds.
-/// After a mass failure, a host hears of most endings by gossip.
-pub const FLEET_WATCHES: usize = 6400;
-pub const HOST_WATCHES: std::ops::RangeInclusive<usize> = 8..=64;
-/// A host that is not chosen to watch a lease does so after this long, in case the chosen are dead.
-pub const BACKUP_WATCH_AFTER: Duration = fraction(LEASE_TERM, 8, 5);
-/// How often a host that waits to watch a lease looks whether it may.
-pub const WATCH_QUEUE_POLL: Duration = Duration::from_millis(200);
-/// Limits how often a host asks its peers to watch a lease, which costs [`WATCHERS`] calls.
-pub const WATCH_REQUESTS: Rate = Rate { per_s: 10, burst: 50 };
+/// How many hosts at the head of a lease's ranking are sorted by computer.
+pub const RANKED_FOR_A_LEASE: usize = 32;
+/// To how many of those a holder sends heartbeats at most, in its search for witnesses.
+pub const CANDIDATES: usize = 3 * WITNESSES;
+/// How often it takes them from gossip afresh.
+pub const CHOOSE_WITNESSES_EVERY: Duration = fraction(LEASE_TERM, 4, 25);
+/// So many hosts observe a lease, whoever it is that misses its holder.
+pub const OBSERVERS: usize = 3;
+/// How many leases the hosts of a fleet may observe at once between them, within each host's
+/// bounds. Each costs two reads a second. This binds only while hosts disagree about the ranking.
+pub const FLEET_OBSERVATIONS: usize = 6400;
+pub const HOST_OBSERVATIONS: std::ops::RangeInclusive<usize> = 8..=64;
+/// How often a host asks the observers of a peer that it suspects.
+pub const ASK_OBSERVERS_EVERY: Duration = fraction(LEASE_TERM, 3, 25);
+/// How many questions an observer keeps, so as to tell their askers first of a lease's end.
+pub const QUESTIONS_KEPT: usize = 32;
+/// Limits a host's questions about all peers together. Each question is a datagram to and from each observer.
+pub const QUESTIONS: Rate = Rate { per_s: 20, burst: 50 };
 /// The pauses between reads of the lease of a peer that has just stopped answering. If it has
 /// crashed, its crash monitor needs one read and one write to end the lease.
 pub const CRASH_CHECK_PAUSES_MS: [u64; 6] = [60, 10, 20, 40, 80, 160];
@@ -55,6 +62,3 @@ pub const CRASH_CHECKS: Rate = Rate { per_s: 1, burst: 2 * CRASH_CHECK_PAUSES_MS
 pub const RELEASE_GAP: Duration = Duration::from_millis(4);
 /// Calls that have already waited a term are released this many times closer together.
 pub const RELEASE_SPEEDUP: u32 = 10;
-
-// A call must be able to wait out a dead host's lease even if only a backup watches it.
-const _: () = assert!(is_shorter(BACKUP_WATCH_AFTER.saturating_add(LEASE_TERM), REQUEST_DEADLINE));

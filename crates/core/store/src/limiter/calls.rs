@@ -1,5 +1,5 @@
 //! Decides which call goes next. Each priority class has its own queue and its own bound on calls
-//! in flight, and all classes but that of leases share one [`RateLimit`].
+//! in flight, and all share one [`RateLimit`]. Lease calls do not come this way.
 
 use std::time::Duration;
 
@@ -34,20 +34,15 @@ impl CallScheduler {
         self.queues[class as usize].admitted().count < max_in_flight
     }
 
-    /// Queues a call, unless its queue is full. A lease call starts at once or not at all.
+    /// Queues a call, unless its queue is full.
     pub fn push(&mut self, priority: Priority) -> Option<oneshot::Receiver<()>> {
         let waiting = self.queues[priority.class as usize].waiting().count;
         let fits = match priority.class {
-            Class::Lease => self.has_room(Class::Lease),
-            Class::Waiting => waiting < 32 * MAX_CALLS_IN_FLIGHT,
+            Class::Lease | Class::Waiting => waiting < 32 * MAX_CALLS_IN_FLIGHT,
             Class::Suspend | Class::Background => waiting < 8 * MAX_CALLS_IN_FLIGHT,
         };
         let queue = &mut self.queues[priority.class as usize];
-        let admitted = fits.then(|| queue.push(priority, 0))?;
-        if priority.class == Class::Lease {
-            queue.admit_first();
-        }
-        Some(admitted)
+        fits.then(|| queue.push(priority, 0))
     }
 
     /// Forgets a call that has ended, or has given up waiting.

@@ -12,8 +12,8 @@
 //!   some of it ends in time rather than all of it late.
 //!
 //! Both wait in the same kind of `queue`, and both give a [`Permit`]. [`Speculative`] work never
-//! waits, and runs only while there is headroom. Lease calls never wait either, and no other class
-//! can use up their room. `journal/decisions/limiter.md` says why one law is not enough.
+//! waits, and runs only while there is headroom. Lease calls pass the limiter by.
+//! `journal/decisions/limiter.md` says why one law is not enough.
 
 mod calls;
 mod concurrency;
@@ -177,9 +177,7 @@ impl Limiter {
         let admitted = {
             let (mut state, now) = self.lock();
             let admitted = state.calls.push(priority).ok_or(Overloaded)?;
-            if priority.class != Class::Lease {
-                self.start_calls(state, now);
-            }
+            self.start_calls(state, now);
             admitted
         };
         let permit = Permit { limiter: self.clone(), weight: 0, purpose: Purpose::Call(priority) };

@@ -27,7 +27,12 @@ pub struct Fleet {
 
 impl Fleet {
     /// Starts a bucket and then a host on each of `addresses`, and returns once all are healthy.
-    pub async fn start(home: &Home, addresses: &[SocketAddr], token: &str) -> anyhow::Result<Self> {
+    pub async fn start(
+        home: &Home,
+        addresses: &[SocketAddr],
+        token: &str,
+        ride_out_s: Option<u64>,
+    ) -> anyhow::Result<Self> {
         let cluster_key = home.secret("cluster-key", "")?;
         let keys = ("roost".to_owned(), home.secret("bucket-secret", "")?);
         let bucket_keys = [("AWS_ACCESS_KEY_ID", &keys.0), ("AWS_SECRET_ACCESS_KEY", &keys.1)];
@@ -48,6 +53,7 @@ impl Fleet {
                 .envs([("ROOST_CLUSTER_KEY", &*cluster_key), ("ROOST_TOKEN", token)])
                 .args(["--name", &name, "--bucket", &url, "--bucket-endpoint", &bucket.url])
                 .arg(format!("--peer-listen={}", own_address(2 + index)))
+                .args(ride_out_s.map(|seconds| format!("--ride-out-s={seconds}")))
                 .arg("--cache")
                 .arg(home.path.join(format!("cache/{index}")));
             hosts.push(Process::spawn(name, command, listen, &logs)?);

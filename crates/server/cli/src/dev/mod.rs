@@ -31,6 +31,9 @@ pub struct Args {
     #[arg(long, env = "ROOST_PORT", default_value_t = 7070)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
+    /// For how many seconds a host keeps answering while the bucket is away [default: a host's]
+    #[arg(long, env = "ROOST_RIDE_OUT_S", value_name = "N", value_parser = roost_host::ride_out_s())]
+    ride_out_s: Option<u64>,
 }
 
 /// Runs a fleet until Ctrl-C.
@@ -46,7 +49,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let token = given_token.clone().map_or_else(|| home.secret("token", "e2b_"), Ok)?;
     let addresses = addresses(&args)?;
     let mut fleet = tokio::select! {
-        fleet = Fleet::start(&home, &addresses, &token) => fleet?,
+        fleet = Fleet::start(&home, &addresses, &token, args.ride_out_s) => fleet?,
         () = stop.next() => return Ok(()),
     };
 

@@ -45,3 +45,4 @@ mod tokens;
 mod upgrade;
 mod volumes;
 mod watching;
+mod witnesses;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use roost_peer::Keys;
+use roost_types::tuning::{DEFAULT_RIDE_OUT, MAX_RIDE_OUT};
 use roost_types::{FleetFormat, HostName, Name};
 
 use crate::auth::Tokens;
@@ -60,6 +61,11 @@ pub struct Args {
     /// How many machines this host may own, awake or asleep
     #[arg(long, env = "ROOST_SLOTS", value_name = "N", default_value_t = 1000)]
     pub(crate) slots: u32,
+    /// For how many seconds this host keeps answering while the bucket is away, at most 55. If it
+    /// dies together with all the peers that watch it, its machines wait about as long
+    #[arg(long, env = "ROOST_RIDE_OUT_S", value_name = "N")]
+    #[arg(default_value_t = DEFAULT_RIDE_OUT.as_secs(), value_parser = ride_out_s())]
+    pub(crate) ride_out_s: u64,
     /// The newest format to read or write. While one host has this, the fleet's format stays at or
     /// below it, so that an upgrade can still be rolled back
     #[arg(long, env = "ROOST_MAX_FORMAT", value_name = "N", default_value_t = FleetFormat::NEWEST)]
@@ -94,6 +100,11 @@ pub fn resolve(text: &str) -> anyhow::Result<SocketAddr> {
         Ok(found) => found.min_by_key(SocketAddr::is_ipv6).context("the name has no address"),
         Err(error) => bail!("{error}; expected IP:PORT or NAME:PORT"),
     }
+}
+
+/// Parses `--ride-out-s`.
+pub fn ride_out_s() -> clap::builder::RangedU64ValueParser {
+    clap::value_parser!(u64).range(..=MAX_RIDE_OUT.as_secs())
 }
 
 fn domain(text: &str) -> anyhow::Result<String> {

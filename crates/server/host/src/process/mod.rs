@@ -9,6 +9,7 @@ mod liveness_thread;
 
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -117,8 +118,8 @@ async fn serve(
     let network = port.peer_client();
     let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };
     let starts_at_once = (2 * cores()).min(MAX_STARTS_AT_ONCE);
-    let config =
-        Config { host: args.name, address: port.address(), slots: args.slots, starts_at_once };
+    let (address, ride_out) = (port.address(), Duration::from_secs(args.ride_out_s));
+    let config = Config { host: args.name, address, slots: args.slots, starts_at_once, ride_out };
     let node = tokio::select! {
         node = Node::start(config, parts) => node,
         refusal = fleet.refusal() => return Err(refusal).with_context(unusable),

@@ -1,0 +1,209 @@
+//! The holder's role: until when it may answer, when it must write, and whom it names. No I/O.
+//!
+//! The names in brackets are those of the rules in `testing/model/src/witnesses`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use roost_types::{IncarnationId, Instant};
+use serde::{Deserialize, Serialize};
+
+use super::TERM;
+use crate::tuning::{
+    GRANT_OVERDUE, MAX_UNANSWERED_HEARTBEATS, WITNESSES, held_for, renewal_interval,
+};
+
+/// Asks a witness for a [`Grant`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The holder of the lease.
+    pub holder: IncarnationId,
+    /// Only this incarnation may grant, and not a later one at its address.
+    pub witness: IncarnationId,
+    /// The last version that the bucket has acknowledged (`OnlyAcknowledgedVersions`).
+    pub number: u64,
+    /// The ride-out for which the holder relies on that version.
+    pub ride_out: Duration,
+    /// The holder's clock just before it sent this.
+    pub sent: Instant,
+}
+
+/// A witness's promise not to end a lease for a term, unless its ride-out is over first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// To whom it is made.
+    pub holder: IncarnationId,
+    /// Who makes it.
+    pub witness: IncarnationId,
+    /// When the heartbeat that it answers was sent (`CountGrantFromSend`).
+    pub sent: Instant,
+}
+
+/// What the holder is about to write.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Write {
+    pub number: u64,
+    pub witnesses: Vec<IncarnationId>,
+    pub ride_out: Duration,
+    pub sent: Instant,
+}
+
+/// A peer to which heartbeats go, because it is a witness or might become one.
+struct Peer {
+    address: SocketAddr,
+    /// When the last heartbeat that it granted was sent.
+    granted: Option<Instant>,
+    unanswered: u32,
+}
+
+pub(super) struct Holder {
+    me: IncarnationId,
+    /// What a version records if it names any witness.
+    full_ride_out: Duration,
+    /// The last write that the bucket acknowledged.
+    written: Write,
+    /// The last write that was sent, which is in doubt unless it is also `written`.
+    latest: Write,
+    /// The witnesses of `written` and of every write since (`WitnessesInDoubt`).
+    needed: BTreeSet<IncarnationId>,
+    /// The shortest ride-out that any of those writes records (`ShortestRideOut`).
+    ride_out: Duration,
+    /// The peers that should be witnesses, best first.
+    candidates: Vec<(IncarnationId, SocketAddr)>,
+    peers: BTreeMap<IncarnationId, Peer>,
+    has_stopped: bool,
+}
+
+impl Holder {
+    /// The holder of a lease whose first version, which names no witness, was `sent` then.
+    pub fn new(me: IncarnationId, sent: Instant, full_ride_out: Duration) -> Self {
+        let first = Write { number: 0, witnesses: Vec::new(), ride_out: TERM, sent };
+        let (needed, candidates, peers, has_stopped) = Default::default();
+        let (written, latest, ride_out) = (first.clone(), first, TERM);
+        Self {
+            me,
+            full_ride_out,
+            written,
+            latest,
+            needed,
+            ride_out,
+            candidates,
+            peers,
+            has_stopped,
+        }
+    }
+
+    /// The holder may answer before this time, and not from then on.
+    pub fn live_until(&self) -> Instant {
+        if self.has_stopped {
+            return Instant::default();
+        }
+        let on_write = self.written.sent + held_for(TERM);
+        let on_grants = self.oldest_grant().map_or(on_write, |granted| granted + held_for(TERM));
+        on_write.max(on_grants.min(self.written.sent + held_for(self.ride_out)))
+    }
+
+    /// None unless there are needed witnesses, and all have granted (`AllWitnesses`).
+    fn oldest_grant(&self) -> Option<Instant> {
+        self.needed.iter().map(|witness| self.peers[witness].granted).min()?
+    }
+
+    /// When the next write is due, unless grants come first (`WriteBeforeGrantExpires`).
+    pub fn write_due(&self) -> Instant {
+        let earliest = self.written.sent + GRANT_OVERDUE;
+        let regular = self.written.sent + renewal_interval(self.ride_out);
+        match self.oldest_grant() {
+            Some(granted) if self.choose_witnesses() == self.written.witnesses => {
+                (granted + GRANT_OVERDUE).clamp(earliest, regular)
+            }
+            _ => earliest,
+        }
+    }
+
+    /// Decides on a write. From now on the bucket may hold it, so this can shorten
+    /// [`Holder::live_until`].
+    pub fn begin_write(&mut self, now: Instant) -> Write {
+        // In an outage, each further witness would be one more whose silence stops the answers.
+        let is_in_doubt = self.latest != self.written;
+        let witnesses =
+            if is_in_doubt { self.latest.witnesses.clone() } else { self.choose_witnesses() };
+        let ride_out = if witnesses.is_empty() { TERM } else { self.full_ride_out };
+        self.needed.extend(&witnesses);
+        self.ride_out = self.ride_out.min(ride_out);
+        self.latest = Write { number: self.latest.number + 1, witnesses, ride_out, sent: now };
+        self.latest.clone()
+    }
+
+    /// The latest write was acknowledged, so no earlier one can land. Nothing else settles a doubt,
+    /// not even reading the lease back (`OnlyAWriteClearsDoubt`).
+    pub fn on_acknowledged(&mut self) {
+        self.written = self.latest.clone();
+        self.needed = self.written.witnesses.iter().copied().collect();
+        self.ride_out = self.written.ride_out;
+    }
+
+    /// The holder will never answer again, whatever grants it has (`StopBeforeResigning`).
+    pub fn stop(&mut self) {
+        self.has_stopped = true;
+    }
+
+    /// The first candidates that grant. If those are too few, the present witnesses make up the
+    /// number, since gossip may give up a peer that still grants.
+    fn choose_witnesses(&self) -> Vec<IncarnationId> {
+        let candidates = self.candidates.iter().map(|(id, _)| id);
+        let mut chosen = Vec::with_capacity(WITNESSES);
+        for &id in candidates.chain(&self.written.witnesses) {
+            if chosen.len() < WITNESSES && self.is_granting(id) && !chosen.contains(&id) {
+                chosen.push(id);
+            }
+        }
+        chosen
+    }
+
+    /// This counts heartbeats and not time, so that a holder that was paused blames nobody.
+    fn is_granting(&self, id: IncarnationId) -> bool {
+        let peer = self.peers.get(&id);
+        peer.is_some_and(|it| it.granted.is_some() && it.unanswered <= MAX_UNANSWERED_HEARTBEATS)
+    }
+
+    pub fn set_candidates(&mut self, candidates: Vec<(IncarnationId, SocketAddr)>) {
+        self.candidates = candidates;
+    }
+
+    /// One round of heartbeats: to the needed witnesses, and down the candidates until enough of
+    /// those grant.
+    pub fn heartbeats(&mut self, now: Instant) -> Vec<(SocketAddr, Heartbeat)> {
+        if self.has_stopped {
+            return Vec::new();
+        }
+        let (mut addressed, mut granting) = (self.needed.clone(), 0);
+        for &(id, address) in &self.candidates {
+            if granting == WITNESSES {
+                break;
+            }
+            granting += usize::from(self.is_granting(id));
+            addressed.insert(id);
+            self.peers.entry(id).or_insert(Peer { address, granted: None, unanswered: 0 });
+        }
+        self.peers.retain(|id, _| addressed.contains(id));
+        let (holder, number, ride_out) = (self.me, self.written.number, self.ride_out);
+        let send = |(&witness, peer): (_, &mut Peer)| {
+            peer.unanswered = peer.unanswered.saturating_add(1);
+            (peer.address, Heartbeat { holder, witness, number, ride_out, sent: now })
+        };
+        self.peers.iter_mut().map(send).collect()
+    }
+
+    pub fn on_grant(&mut self, grant: Grant) {
+        if let Some(peer) = self.peers.get_mut(&grant.witness)
+            && grant.holder == self.me
+            && Some(grant.sent) > peer.granted
+        {
+            (peer.granted, peer.unanswered) = (Some(grant.sent), 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

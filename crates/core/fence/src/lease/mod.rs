@@ -1,0 +1,286 @@
+//! The lease: one object for each incarnation of a host, rewritten with `If-Match`.
+//!
+//! The fence stops a stale owner's writes; the lease stops its answers. Its holder counts every
+//! span from *before* it sent a write or a heartbeat, and a [watcher](crate::watch) from *after* it
+//! saw one, so the holder always stops first. That assumes only that their clocks run at nearly the
+//! same rate. `journal/decisions/witnesses.md` has the design on a page.
+//!
+//! | module | is |
+//! | --- | --- |
+//! | here | the stored record, and the calls to the bucket |
+//! | `holder` | when the holder may answer, and when it must write, with no I/O |
+//! | `probes` | since when the bucket has taken the holder's writes, with no I/O |
+//! | `own` | [`Lease`], which runs those two on the liveness thread |
+
+mod holder;
+mod own;
+mod probes;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
+use roost_types::codec::DecodeError;
+use roost_types::{FleetFormat, HostName, Incarnation, IncarnationId, Instant};
+use serde::{Deserialize, Serialize};
+
+use crate::tuning::CLAIM_ATTEMPTS;
+use crate::{Fence, FenceError};
+
+pub use self::holder::{Grant, Heartbeat};
+pub use self::own::Lease;
+pub use roost_types::tuning::LEASE_TERM as TERM;
+
+pub(crate) const PREFIX: &str = "leases/";
+const VERSION: u8 = 3;
+
+/// A lease as stored. It is JSON, for an operator who wants to see who is there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRecord {
+    version: u8,
+    /// Its holder.
+    pub incarnation: Incarnation,
+    /// Rises with each of its holder's writes, so that no ETag ever comes back.
+    pub number: u64,
+    /// Where it stands.
+    pub state: LeaseState,
+    /// The newest format that its holder reads. The fleet's does not rise above it.
+    pub max_format: FleetFormat,
+    /// Any of these may end this version once it has heard no heartbeat for a term.
+    pub witnesses: Vec<IncarnationId>,
+    /// Anyone may end this version once it has stood for so long. With no witnesses it is a term.
+    ride_out_ms: u32,
+    /// The hosts that its holder reaches, if it calls the roll and some do not answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<Group>,
+}
+
+/// The hosts that answered one roll call. A host that they cannot reach reads this, to learn
+/// whether it is outnumbered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// How many there are, with the caller.
+    pub size: u32,
+    /// Which of its calls that was.
+    pub call: u32,
+}
+
+impl LeaseRecord {
+    /// The first version of a lease, which has no witnesses.
+    pub(crate) fn first(incarnation: Incarnation, max_format: FleetFormat) -> Self {
+        let (state, witnesses, group) = (LeaseState::Held, Vec::new(), None);
+        let (version, ride_out_ms) = (VERSION, TERM.as_millis() as u32);
+        Self { version, incarnation, number: 0, state, max_format, witnesses, ride_out_ms, group }
+    }
+
+    pub(crate) fn with_witnesses(self, witnesses: Vec<IncarnationId>, ride_out: Duration) -> Self {
+        Self { witnesses, ride_out_ms: ride_out.as_millis() as u32, ..self }
+    }
+
+    /// For how long this version must stand before a host that is no witness may end it.
+    pub fn ride_out(&self) -> Duration {
+        Duration::from_millis(self.ride_out_ms.into())
+    }
+}
+
+/// Where a lease stands. It only ever moves down this list, and is then deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LeaseState {
+    /// Its holder may renew it.
+    Held,
+    /// It can no longer be renewed, but its holder may be answering for up to its ride-out.
+    Revoked,
+    /// Its holder will never answer again: its machines are free to take.
+    Ended,
+}
+
+/// One version of a lease.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeaseVersion {
+    /// What it says.
+    pub record: LeaseRecord,
+    pub(crate) etag: ETag,
+}
+
+/// A version of a lease that listings have shown.
+#[derive(Clone, Debug)]
+pub struct ListedVersion {
+    pub(crate) etag: Option<ETag>,
+    /// When the first of them had come back.
+    pub since: Instant,
+}
+
+/// The leases in one listing.
+pub type LeaseListing = BTreeMap<IncarnationId, ListedVersion>;
+
+impl Fence {
+    /// The incarnations that a listing shows to have a lease, whatever its state. That an
+    /// incarnation is not among them proves nothing: only [`Fence::lease_end`] does.
+    pub async fn leases(&self, class: Class) -> Result<Vec<IncarnationId>, FenceError> {
+        Ok(self.list_leases(&LeaseListing::new(), class).await?.into_keys().collect())
+    }
+
+    /// The same, with how long each has been unchanged, going by this listing and the one `before`.
+    pub async fn list_leases(
+        &self,
+        before: &LeaseListing,
+        class: Class,
+    ) -> Result<LeaseListing, FenceError> {
+        let listed = self.bucket.list_all(PREFIX, class).await?;
+        let now = self.env.now();
+        let versions = listed.into_iter().filter_map(|Listed { key, etag, .. }| {
+            let incarnation = key.strip_prefix(PREFIX)?.parse().ok()?;
+            let unchanged = before.get(&incarnation).filter(|before| before.etag == etag);
+            Some((
+                incarnation,
+                ListedVersion { etag, since: unchanged.map_or(now, |before| before.since) },
+            ))
+        });
+        Ok(versions.collect())
+    }
+
+    /// The lease of `incarnation`. None means that it ended and was removed: no incarnation is
+    /// heard of before its lease exists.
+    pub async fn read_lease(
+        &self,
+        incarnation: IncarnationId,
+        class: Class,
+    ) -> Result<Option<LeaseVersion>, FenceError> {
+        let key = format!("{PREFIX}{incarnation}");
+        let object = match self.bucket.get(&key, Part::Whole, class).await {
+            Err(StoreError::NotFound) => {
+                self.seen_ends.insert(incarnation);
+                return Ok(None);
+            }
+            object => object?,
+        };
+        match parse(&object.bytes) {
+            Ok(record) => Ok(Some(self.note_version(record, object.etag))),
+            Err(cause) => Err(self.unreadable(key, cause)),
+        }
+    }
+
+    /// Every version that this host reads or writes passes through here.
+    fn note_version(&self, record: LeaseRecord, etag: ETag) -> LeaseVersion {
+        if record.state == LeaseState::Ended {
+            self.seen_ends.insert(record.incarnation.id);
+        }
+        LeaseVersion { record, etag }
+    }
+
+    /// Changes a lease's state, if it is still as it was `seen`.
+    pub(crate) async fn swap_lease(
+        &self,
+        seen: &LeaseVersion,
+        to: LeaseState,
+        class: Class,
+    ) -> Result<(), StoreError> {
+        let record = LeaseRecord { state: to, ..seen.record.clone() };
+        self.write_lease(record, Condition::Matches(seen.etag.clone()), class).await.map(drop)
+    }
+
+    async fn write_lease(
+        &self,
+        record: LeaseRecord,
+        condition: Condition,
+        class: Class,
+    ) -> Result<LeaseVersion, StoreError> {
+        let key = format!("{PREFIX}{}", record.incarnation.id);
+        let body = serde_json::to_vec(&record).expect("a lease is plain data");
+        let etag = self.bucket.put(&key, vec![body.into()], condition, class).await?;
+        Ok(self.note_version(record, etag))
+    }
+
+    /// Begins a new incarnation of `host`, trying until the bucket answers.
+    ///
+    /// While it has witnesses, the lease stays live through an outage of up to `ride_out`, less one
+    /// renewal interval. `check_progress` is called regularly where requests are served. It should
+    /// touch what they need, because the lease is kept only for as long as it keeps returning.
+    pub async fn acquire_lease(
+        &self,
+        host: HostName,
+        address: std::net::SocketAddr,
+        ride_out: Duration,
+        check_progress: impl Fn() + Send + 'static,
+    ) -> Lease {
+        let mut failures = 0;
+        loop {
+            // Each attempt is a new incarnation. Were one creation sent twice, the slower copy
+            // could bring the lease back after it had ended and been removed.
+            let incarnation =
+                Incarnation { id: IncarnationId(self.env.random()), host: host.clone(), address };
+            let sent = self.env.now();
+            let fence = self.clone();
+            // A connection to the bucket is driven by the thread that opened it.
+            let create = async move { fence.create_lease(incarnation).await };
+            match self.env.liveness().run(create).await {
+                Ok(first) => {
+                    return Lease::hold(self.clone(), first, sent, ride_out, check_progress);
+                }
+                Err(error) => tracing::debug!(%error, "cannot take a lease yet"),
+            }
+            self.back_off(failures).await;
+            failures += 1;
+        }
+    }
+
+    /// A write with no clear answer is read back, however long that takes. Otherwise a bucket that
+    /// loses its answers would be left with a lease for every attempt.
+    async fn create_lease(&self, incarnation: Incarnation) -> Result<LeaseVersion, StoreError> {
+        let id = incarnation.id;
+        let record = LeaseRecord::first(incarnation, self.env.formats().max());
+        let doubt = match self.write_lease(record, Condition::Absent, Class::Lease).await {
+            Err(doubt @ StoreError::Unknown(_)) => doubt,
+            outcome => return outcome,
+        };
+        let mut failures = 0;
+        loop {
+            match self.read_lease(id, Class::Lease).await {
+                Ok(Some(found)) if found.record.state == LeaseState::Held => return Ok(found),
+                Err(FenceError::Store(_)) => self.back_off(failures).await,
+                _ => return Err(doubt),
+            }
+            failures += 1;
+        }
+    }
+
+    /// Forbids the renewal of a lease, when the fleet's key has been replaced. Its holder resigns
+    /// when it finds out, and otherwise it can be ended once it has stood for its ride-out.
+    pub async fn revoke(&self, incarnation: IncarnationId) -> Result<(), FenceError> {
+        self.demote(incarnation, LeaseState::Revoked).await
+    }
+
+    /// Ends a lease without waiting for its term. The caller must *know* that its holder has
+    /// exited.
+    pub async fn end_lease_of_dead(&self, incarnation: IncarnationId) -> Result<(), FenceError> {
+        self.demote(incarnation, LeaseState::Ended).await
+    }
+
+    /// Moves a lease down to `to`, whatever its version, unless it is there or lower already.
+    async fn demote(&self, incarnation: IncarnationId, to: LeaseState) -> Result<(), FenceError> {
+        for _ in 0..CLAIM_ATTEMPTS {
+            let seen = self.read_lease(incarnation, Class::Waiting).await?;
+            let Some(seen) = seen.filter(|seen| seen.record.state < to) else { return Ok(()) };
+            match self.swap_lease(&seen, to, Class::Waiting).await {
+                Err(StoreError::Refused) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+        Err(StoreError::Busy.into())
+    }
+}
+
+fn parse(bytes: &[u8]) -> Result<LeaseRecord, DecodeError> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u8,
+    }
+    let what = "a lease";
+    match serde_json::from_slice(bytes) {
+        Ok(Versioned { version: found }) if found != VERSION => {
+            Err(DecodeError::Version { what, found, known: VERSION })
+        }
+        _ => serde_json::from_slice(bytes).map_err(|_| DecodeError::Malformed(what)),
+    }
+}

@@ -1,0 +1,97 @@
+//! Since when the bucket has taken this host's writes of its lease. No I/O.
+//!
+//! An outage makes every lease look silent. So a watcher ends one only after a whole term in which
+//! it could write its own (`ProbeWithWrites` in the model), and the holder therefore could too.
+
+use std::time::Duration;
+
+use roost_types::Instant;
+
+use super::TERM;
+use crate::tuning::{MAX_PROBE_GAP, MAX_PROBE_TIME};
+
+pub(super) struct Probes {
+    /// The start of the present run of timely writes. Just after an outage it lies in the future.
+    well_since: Instant,
+    last_acknowledged: Instant,
+    /// When the first write was sent that has failed since then.
+    failing_since: Option<Instant>,
+}
+
+impl Probes {
+    /// For a host whose first write has been acknowledged just `now`.
+    pub fn new(now: Instant) -> Self {
+        Self { well_since: now, last_acknowledged: now, failing_since: None }
+    }
+
+    pub fn on_acknowledged(&mut self, sent: Instant, now: Instant) {
+        if now - sent > MAX_PROBE_TIME {
+            return self.on_failed(sent);
+        }
+        if let Some(since) = self.failing_since.take() {
+            // A bucket that has been away comes back to a crowd, and to some hosts later than to
+            // others. So the holders are given as long again, up to one more term.
+            self.well_since = self.well_since.max(now + TERM.min(now - since));
+        } else if sent - self.last_acknowledged > MAX_PROBE_GAP {
+            // A probe vouches for so long a gap before it, whether it is the first or not.
+            self.well_since = self.well_since.max(sent - MAX_PROBE_GAP);
+        }
+        self.last_acknowledged = now;
+    }
+
+    pub fn on_failed(&mut self, sent: Instant) {
+        self.failing_since.get_or_insert(sent);
+    }
+
+    /// For how long the bucket has been there without a break. None if the last write failed.
+    pub fn well_for(&self, now: Instant) -> Option<Duration> {
+        let is_current = now - self.last_acknowledged <= MAX_PROBE_GAP;
+        let well_for = if is_current { now - self.well_since } else { Duration::ZERO };
+        self.failing_since.is_none().then_some(well_for)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant::default() + Duration::from_millis(ms)
+    }
+
+    fn well_ms(probes: &Probes, ms: u64) -> Option<u128> {
+        probes.well_for(at(ms)).map(|well_for| well_for.as_millis())
+    }
+
+    fn probe_from(probes: &mut Probes, from_ms: u64, to_ms: u64) {
+        (from_ms..=to_ms).step_by(500).for_each(|ms| probes.on_acknowledged(at(ms), at(ms + 50)));
+    }
+
+    #[test]
+    fn a_time_without_probes_does_not_count() {
+        let mut probes = Probes::new(at(0));
+        probe_from(&mut probes, 500, 3000);
+        assert_eq!((well_ms(&probes, 3500), well_ms(&probes, 3900)), (Some(3500), Some(0)));
+        probe_from(&mut probes, 9000, 10_000);
+        assert_eq!(well_ms(&probes, 10_100), Some(1850));
+    }
+
+    #[test]
+    fn a_probe_that_fails_or_is_late_begins_the_count_again() {
+        let mut probes = Probes::new(at(0));
+        probes.on_failed(at(500));
+        assert_eq!(well_ms(&probes, 550), None);
+        probe_from(&mut probes, 550, 2050);
+        assert_eq!(well_ms(&probes, 2100), Some(1400));
+        probes.on_acknowledged(at(2550), at(3600));
+        assert_eq!(well_ms(&probes, 3600), None);
+    }
+
+    #[test]
+    fn after_a_long_outage_the_count_begins_a_term_late() {
+        let mut probes = Probes::new(at(0));
+        probes.on_failed(at(500));
+        probe_from(&mut probes, 60_000, 63_000);
+        assert_eq!(well_ms(&probes, 63_050), Some(500));
+    }
+}
