@@ -13,7 +13,7 @@ use crate::liveness::{Backlog, FailureDetector, Heartbeats, Membership};
 use crate::machine::Machines;
 use crate::ranking::{Ranking, Survey};
 use crate::replica::Replica;
-use crate::routing::Prober;
+use crate::routing::Searches;
 
 /// Holds the parts of one incarnation. Each part owns its state. The fence, the replica and the
 /// machines are the host's, and pass to the next incarnation. The rest ends with the lease.
@@ -28,7 +28,7 @@ pub(crate) struct LocalIncarnation {
     pub membership: Arc<Membership>,
     pub detector: Arc<FailureDetector>,
     pub backlog: Backlog,
-    pub prober: Prober,
+    pub searches: Searches,
     pub attempts: LatestAttempts,
     /// Kept here so that a new incarnation never waits behind a survey of the last one.
     pub last_survey: tokio::sync::Mutex<Option<Arc<Survey>>>,
@@ -78,7 +78,7 @@ impl LocalIncarnation {
             membership,
             detector,
             backlog,
-            prober: Prober::default(),
+            searches: Searches::default(),
             attempts,
             machines,
         })

@@ -184,7 +184,7 @@ impl Protocol {
         }
     }
 
-    /// Gives the questions for what `peer` has and this host lacks, and has it copied if it is much.
+    /// Gives the questions for what `peer` has and this host lacks, or has much of that copied.
     fn fetch(&mut self, peer: SocketAddr, theirs: BTreeMap<IncarnationId, Seq>) -> Vec<Message> {
         for (&author, &version) in &theirs {
             if self.replica.version(author) < version && self.wanted.len() < MAX_WANTED_AUTHORS {
@@ -192,8 +192,12 @@ impl Protocol {
                 *last = version.max(*last);
             }
         }
+        // A copy begins at each author's first gap, so it is wasted on a few gaps among many entries.
+        let beyond =
+            |(&author, &last): (_, &Seq)| last.saturating_sub(self.replica.version(author));
+        let copied = theirs.iter().map(beyond).fold(0, u64::saturating_add);
         let (wants, lacking) = self.wants(theirs);
-        if lacking > MAX_WANTED_ENTRIES {
+        if lacking > MAX_WANTED_ENTRIES.max(copied / 2) {
             self.effects.copy_from = Some(peer);
         }
         // The entries are asked for by datagram as well, in case calls do not get through.

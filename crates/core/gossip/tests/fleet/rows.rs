@@ -52,6 +52,19 @@ async fn a_mass_failover_sends_each_row_to_each_host_about_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn gaps_that_loss_has_left_among_many_rows_are_filled_without_a_copy() {
+    let world = World::settled(2, 16).await;
+    world.env.sleep(secs(5)).await;
+    world.take_traffic();
+    world.set_loss(10);
+    for (number, host) in world.hosts().iter().enumerate() {
+        host.take(number * 1500..(number + 1) * 1500, 1);
+    }
+    world.until(secs(10), "agreement", || world.agree_on(16 * 1500)).await;
+    assert_eq!(world.take_traffic().calls, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn anti_entropy_makes_up_for_heavy_loss() {
     let world = World::settled(3, 50).await;
     world.set_loss(25);

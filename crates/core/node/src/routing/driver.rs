@@ -6,7 +6,7 @@ use roost_types::{Instant, LogName, Name, Result};
 
 use super::router::{Action, Event, Hop, Router};
 use super::view::HostView;
-use super::{RoutedCall, prober};
+use super::{RoutedCall, search};
 use crate::calls::RouteError;
 use crate::local::LocalIncarnation;
 
@@ -39,7 +39,7 @@ pub(crate) async fn route<C: RoutedCall>(
             Action::AwaitDetector => {
                 tokio::select! {
                     biased;
-                    () = local.prober.found.notified() => {}
+                    () = local.searches.found.notified() => {}
                     () = local.detector.await_verdict() => {}
                 }
                 Event::Ready
@@ -65,6 +65,6 @@ async fn attempt<C: RoutedCall>(
 ) -> Result<C::Output, RouteError> {
     let Some(route) = hop.route() else { return call.here().await };
     let outcome = local.detector.unless_ended(route.incarnation, call.there(route)).await;
-    prober::note(local, route, &outcome);
+    search::note(local, route, &outcome);
     outcome
 }

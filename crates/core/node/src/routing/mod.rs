@@ -5,19 +5,19 @@
 //! | `router` | the state machine that decides what one routed call does next, with no I/O |
 //! | `view` | all that the router may ask of the replica and the failure detector, or tell them |
 //! | `reachability` | which peers can be reached, and whether a call for another is worth holding |
-//! | `prober` | the pings that look for missing peers, directly and through relays |
+//! | `search` | the pings that look for missing peers, directly and through relays |
 //! | `driver` | the loop that carries out the router's actions |
 
 mod driver;
-mod prober;
 mod reachability;
 mod router;
+mod search;
 #[cfg(test)]
 mod tests;
 mod view;
 
 pub(crate) use self::driver::route;
-pub(crate) use self::prober::Prober;
+pub(crate) use self::search::Searches;
 use crate::calls::{Route, RouteError};
 
 /// Work to be done at a machine's owner: a request for its address, or a call on it.

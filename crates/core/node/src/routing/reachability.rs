@@ -6,11 +6,11 @@
 //! that. The peers that one partition hides share its age, so that a peer which has not been tried
 //! since it began does not make its calls wait all over again.
 //!
-//! Calls do not try a missing peer themselves. One probe does that for all of them, within a rate
+//! Calls do not try a missing peer themselves. One search does that for all of them, within a rate
 //! limit, which also paces the connections that are made again when a partition heals. This module
-//! does no I/O: it says when a probe is due, and is told the outcome.
+//! does no I/O: it says when a search is due, and is told the outcome.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use roost_gossip::Status;
@@ -18,8 +18,8 @@ use roost_types::{IncarnationId, Instant};
 
 use crate::rate_limit::RateLimit;
 use crate::tuning::routing::{
-    FAILOVER_TAKES, FORGET_PEER_AFTER, HANDOVER_TAKES, LARGEST_MINORITY_PERCENT, LONG_SHOT_PROBES,
-    PROBE_INTERVAL, PROBE_WAIT, PROBES, REVIEW_INTERVAL, TRUST_WAY_FOR,
+    FAILOVER_TAKES, FORGET_PEER_AFTER, HANDOVER_TAKES, LARGEST_MINORITY_PERCENT,
+    LONG_SHOT_SEARCHES, REVIEW_INTERVAL, SEARCH_INTERVAL, SEARCH_WAIT, SEARCHES, TRUST_WAY_FOR,
 };
 
 /// What a call should do about a peer.
@@ -27,7 +27,7 @@ use crate::tuning::routing::{
 pub(crate) enum Reach {
     /// Go there, through this relay if one is given.
     Open(Option<SocketAddr>),
-    /// Wait. It may have died just now, or a probe may be about to find it.
+    /// Wait. It may have died just now, or a search may be about to find it.
     Missing,
     /// Wait. It is probably alive, and about to hand its machines over.
     Overdue,
@@ -48,9 +48,9 @@ struct Peer {
     way: Way,
     /// When a call last wanted it.
     wanted: Instant,
-    /// When the last probe began.
-    probed: Option<Instant>,
-    is_probing: bool,
+    /// When the last search began.
+    searched: Option<Instant>,
+    is_searching: bool,
 }
 
 /// The peers that have lately been in doubt. Any other is reached directly.
@@ -59,7 +59,7 @@ pub(crate) struct Reachability {
     /// When the first peer was missed, if too many are missing to be a minority that hands over.
     partitioned_since: Option<Instant>,
     next_review: Instant,
-    probes: RateLimit,
+    searches: RateLimit,
     long_shots: RateLimit,
 }
 
@@ -69,15 +69,15 @@ impl Default for Reachability {
             peers: BTreeMap::new(),
             partitioned_since: None,
             next_review: Instant::default(),
-            probes: PROBES.into(),
-            long_shots: LONG_SHOT_PROBES.into(),
+            searches: SEARCHES.into(),
+            long_shots: LONG_SHOT_SEARCHES.into(),
         }
     }
 }
 
 impl Peer {
     fn lost(now: Instant) -> Self {
-        Self { way: Way::Lost { since: now }, wanted: now, probed: None, is_probing: false }
+        Self { way: Way::Lost { since: now }, wanted: now, searched: None, is_searching: false }
     }
 
     fn lost_since(&self) -> Option<Instant> {
@@ -100,21 +100,20 @@ impl Reachability {
 
     /// Takes in the `members` whose leases are not known to have ended, this host among them.
     pub fn review(&mut self, members: &[(IncarnationId, Status)], now: Instant) {
-        let ids: BTreeSet<_> = members.iter().map(|(id, _)| id).collect();
-        self.peers
-            .retain(|id, peer| peer.is_probing || ids.contains(id) && !peer.is_forgotten(now));
+        self.peers.retain(|_, peer| peer.is_searching || !peer.is_forgotten(now));
         let is_missing = |(id, status): &&(IncarnationId, Status)| {
             self.peers.get(id).map_or(*status != Status::Alive, |it| it.lost_since().is_some())
         };
         let missing = members.iter().filter(is_missing).count();
-        let first_missed = self.peers.values().filter_map(Peer::lost_since).min();
+        let first_missed =
+            members.iter().filter_map(|(id, _)| self.peers.get(id)?.lost_since()).min();
         self.partitioned_since =
             first_missed.filter(|_| 100 * missing > LARGEST_MINORITY_PERCENT * members.len());
         self.next_review = now + REVIEW_INTERVAL;
     }
 
-    /// Says what a call for `peer` should do, and whether a probe of it must begin now. A peer
-    /// whose `status` gossip doubts is probed before it is sent any call, because a call that is
+    /// Says what a call for `peer` should do, and whether a search for it must begin now. A peer
+    /// whose `status` gossip doubts is looked for before it is sent any call, because a call that is
     /// sent into silence may have to be reported as perhaps done.
     pub fn ask(&mut self, peer: IncarnationId, status: Status, now: Instant) -> (Reach, bool) {
         if status == Status::Alive && !self.peers.contains_key(&peer) {
@@ -128,23 +127,24 @@ impl Reachability {
         };
         let is_cut_off = now - since >= HANDOVER_TAKES
             || self.partitioned_since.is_some_and(|began| now - began >= FAILOVER_TAKES);
-        // Gossip usually finds a peer again first, so one that it still misses is seldom probed.
+        // Gossip usually finds a peer again first, so one that it still misses is seldom looked for.
         let is_long_shot = is_cut_off && status != Status::Alive;
-        let limit = if is_long_shot { &self.long_shots } else { &self.probes };
-        let must_probe = !peer.is_probing
-            && peer.probed.is_none_or(|began| now - began >= PROBE_INTERVAL)
+        let limit = if is_long_shot { &self.long_shots } else { &self.searches };
+        let must_search = !peer.is_searching
+            && peer.searched.is_none_or(|began| now - began >= SEARCH_INTERVAL)
             && limit.spend(now);
-        if must_probe {
-            (peer.probed, peer.is_probing) = (Some(now), true);
+        if must_search {
+            (peer.searched, peer.is_searching) = (Some(now), true);
         }
-        let may_be_found = peer.is_probing && peer.probed.is_some_and(|at| now - at < PROBE_WAIT);
+        let may_be_found =
+            peer.is_searching && peer.searched.is_some_and(|at| now - at < SEARCH_WAIT);
         let reach = match is_cut_off {
             true if may_be_found => Reach::Missing,
             true => Reach::CutOff,
             false if now - since >= FAILOVER_TAKES => Reach::Overdue,
             false => Reach::Missing,
         };
-        (reach, must_probe)
+        (reach, must_search)
     }
 
     /// Whether `peer` has been missed, and not found since.
@@ -160,7 +160,7 @@ impl Reachability {
         }
     }
 
-    /// Notes that `peer` has answered a call or a probe, through the relay `via` if that is given.
+    /// Notes that `peer` has answered a call or a search, through the relay `via` if that is given.
     pub fn found(&mut self, peer: IncarnationId, via: Option<SocketAddr>, now: Instant) {
         // The use of a relay does not prolong it, or the direct way would never be tried again.
         if let Some(peer) = self.peers.get_mut(&peer)
@@ -170,9 +170,9 @@ impl Reachability {
         }
     }
 
-    /// Notes that the probe of `peer` is over, whatever it found.
-    pub fn end_probe(&mut self, peer: IncarnationId) {
-        self.peers.entry(peer).and_modify(|peer| peer.is_probing = false);
+    /// Notes that the search for `peer` is over, whatever it found.
+    pub fn end_search(&mut self, peer: IncarnationId) {
+        self.peers.entry(peer).and_modify(|peer| peer.is_searching = false);
     }
 }
 
@@ -195,8 +195,8 @@ mod tests {
         let mut host = Reachability::default();
         host.missed(IncarnationId(0), ms(0));
         host.review(&members, now);
-        // Every probe that is allowed has been made.
-        while host.probes.spend(now) || host.long_shots.spend(now) {}
+        // Every search that is allowed has been made.
+        while host.searches.spend(now) || host.long_shots.spend(now) {}
         host
     }
 
@@ -216,27 +216,27 @@ mod tests {
     }
 
     #[test]
-    fn probes_are_few_in_a_partition_and_paced_when_it_heals() {
+    fn searches_are_few_in_a_partition_and_paced_when_it_heals() {
         let mut host = after(ms(5000), 200);
-        let mut probes_in = |second: u64, status| {
-            let mut is_probed = |call: u64| {
+        let mut searches_in = |second: u64, status| {
+            let mut is_searched = |call: u64| {
                 let peer = IncarnationId(call % 200);
                 host.missed(peer, ms(1000 * second + call));
-                let must_probe = host.ask(peer, status, ms(1000 * second + call)).1;
-                host.end_probe(peer);
-                must_probe
+                let must_search = host.ask(peer, status, ms(1000 * second + call)).1;
+                host.end_search(peer);
+                must_search
             };
-            (0..1000).filter(|call| is_probed(*call)).count()
+            (0..1000).filter(|call| is_searched(*call)).count()
         };
-        assert!((1..=5).contains(&probes_in(5, Status::Dead)));
-        assert!((40..=100).contains(&probes_in(6, Status::Alive)));
+        assert!((1..=5).contains(&searches_in(5, Status::Dead)));
+        assert!((40..=100).contains(&searches_in(6, Status::Alive)));
     }
 
     #[test]
-    fn a_call_waits_a_moment_for_a_probe_that_may_find_the_partition_healed() {
+    fn a_call_waits_a_moment_for_a_search_that_may_find_the_partition_healed() {
         let (mut host, peer) = (after(ms(5000), 200), IncarnationId(0));
         assert_eq!(host.ask(peer, Status::Dead, ms(6000)), (Reach::Missing, true));
-        assert_eq!(host.ask(peer, Status::Dead, ms(6000) + PROBE_WAIT), (Reach::CutOff, false));
+        assert_eq!(host.ask(peer, Status::Dead, ms(6000) + SEARCH_WAIT), (Reach::CutOff, false));
         let relay = Some(([10, 0, 0, 3], 7).into());
         host.found(peer, relay, ms(6600));
         assert_eq!(host.ask(peer, Status::Dead, ms(6600)), (Reach::Open(relay), false));

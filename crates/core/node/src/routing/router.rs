@@ -39,7 +39,7 @@ pub(super) enum State {
     AwaitingRow,
     /// The outcome of an attempt.
     Attempting(Hop),
-    /// The end of the lease of an owner that is missing, or a probe that finds it. A call that is
+    /// The end of the lease of an owner that is missing, or a search that finds it. A call that is
     /// sent to a dead host may have to be refused as perhaps done, while one that waits can still
     /// be served.
     AwaitingVerdict,
@@ -89,7 +89,7 @@ pub(super) enum Action {
     Attempt(Hop),
     /// Wait until this time.
     Sleep(Instant),
-    /// Wait a moment, or until the failure detector or a probe has news.
+    /// Wait a moment, or until the failure detector or a search has news.
     AwaitDetector,
     /// Wait until this host's lease is live, or else until this time.
     AwaitOwnLease(Instant),

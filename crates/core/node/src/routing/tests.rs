@@ -221,7 +221,7 @@ fn an_owner_that_gossip_has_not_met_is_called_at_the_address_in_the_bucket() {
 }
 
 #[test]
-fn a_call_for_a_missing_owner_makes_no_attempt_until_a_probe_has_found_a_way() {
+fn a_call_for_a_missing_owner_makes_no_attempt_until_a_search_has_found_a_way() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
     router.next(&fleet, failed(RouteError::Unreachable));

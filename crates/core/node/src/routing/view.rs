@@ -6,8 +6,8 @@ use std::time::Duration;
 use roost_gossip::{Member, Status};
 use roost_types::{Incarnation, IncarnationId, Instant, LogName, Name, Result, Row};
 
-use super::prober;
 use super::reachability::Reach;
+use super::search;
 use crate::calls::Route;
 use crate::liveness::BacklogEntry;
 use crate::local::LocalIncarnation;
@@ -149,7 +149,7 @@ impl Liveness for HostView<'_> {
     }
 
     fn reach(&self, direct: Route, status: Status) -> Reach {
-        prober::reach(self.0, direct, status)
+        search::reach(self.0, direct, status)
     }
 
     fn suspect(&self, peer: IncarnationId) {

@@ -40,17 +40,17 @@ pub const HANDOVER_TAKES: Duration = REQUEST_DEADLINE;
 /// If more of the fleet than this is missing, no handover is expected. It is under a half, because
 /// a host does not yet know all that it is missing when a partition is young.
 pub const LARGEST_MINORITY_PERCENT: usize = 40;
-/// The least time between the beginnings of two probes of one peer.
-pub const PROBE_INTERVAL: Duration = fraction(PING_TIMEOUT, 1, 4);
-/// How long a probe waits for a direct answer before it tries a relay too.
+/// The least time between the beginnings of two searches for one peer.
+pub const SEARCH_INTERVAL: Duration = fraction(PING_TIMEOUT, 1, 4);
+/// How long a search waits for a direct answer before it tries a relay too.
 pub const RELAY_AFTER: Duration = Duration::from_millis(100);
-/// How long a call that would be refused waits for a probe, which may have to make a connection.
-pub const PROBE_WAIT: Duration = RELAY_AFTER.saturating_add(NETWORK_DELAY);
-/// Limits a host's probes, and so the rate at which it connects again when a partition heals.
-pub const PROBES: Rate = Rate { per_s: 50, burst: 50 };
-/// Limits its probes of peers that have long been missing, and that gossip does not hear either.
-pub const LONG_SHOT_PROBES: Rate = Rate { per_s: 4, burst: 8 };
-/// How long a probe's finding holds. A relay is used for this long before the direct way is tried.
+/// How long a call that would be refused waits for a search, which may have to make a connection.
+pub const SEARCH_WAIT: Duration = RELAY_AFTER.saturating_add(NETWORK_DELAY);
+/// Limits a host's searches, and so the rate at which it connects again when a partition heals.
+pub const SEARCHES: Rate = Rate { per_s: 50, burst: 50 };
+/// Limits its searches for peers that have long been missing, and that gossip does not hear either.
+pub const LONG_SHOT_SEARCHES: Rate = Rate { per_s: 4, burst: 8 };
+/// How long a search's finding holds. A relay is used for this long before the direct way is tried.
 pub const TRUST_WAY_FOR: Duration = fraction(LEASE_TERM, 2, 1);
 /// How long a missing peer that no call has wanted is remembered. It may be back by now.
 pub const FORGET_PEER_AFTER: Duration = HANDOVER_TAKES.saturating_add(PING_TIMEOUT);

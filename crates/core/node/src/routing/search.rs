@@ -1,4 +1,4 @@
-//! Keeps this host's [`Reachability`] up to date, and makes the probes that it asks for.
+//! Keeps this host's [`Reachability`] up to date, and makes the searches that it asks for.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,23 +15,23 @@ use crate::tuning::routing::{PING_TIMEOUT, RELAY_AFTER};
 
 /// What the routed calls of one incarnation share.
 #[derive(Default)]
-pub(crate) struct Prober {
+pub(crate) struct Searches {
     reachability: Mutex<Reachability>,
-    /// Notified when a probe has found its peer.
+    /// Notified when a search has found its peer.
     pub(super) found: Notify,
 }
 
-/// Says what a call for the peer at the end of `direct` should do, and probes it if that is due.
+/// Says what a call for the peer at the end of `direct` should do, and searches for it if that is due.
 pub(super) fn reach(local: &Arc<LocalIncarnation>, direct: Route, status: Status) -> Reach {
     let now = local.env.now();
-    let (reach, must_probe) = reviewed(local, now).ask(direct.incarnation, status, now);
-    if must_probe {
-        local.env.spawn(probe(local.clone(), direct));
+    let (reach, must_search) = reviewed(local, now).ask(direct.incarnation, status, now);
+    if must_search {
+        local.env.spawn(search(local.clone(), direct));
     }
     match reach {
         // A relay that has left the fleet is about to exit, with whatever it is passing on.
         Reach::Open(Some(relay)) if !relays(local, direct).contains(&relay) => {
-            local.prober.reachability.lock().missed(direct.incarnation, now);
+            local.searches.reachability.lock().missed(direct.incarnation, now);
             Reach::Missing
         }
         reach => reach,
@@ -39,7 +39,7 @@ pub(super) fn reach(local: &Arc<LocalIncarnation>, direct: Route, status: Status
 }
 
 fn reviewed(local: &LocalIncarnation, now: Instant) -> MutexGuard<'_, Reachability> {
-    let mut reachability = local.prober.reachability.lock();
+    let mut reachability = local.searches.reachability.lock();
     if reachability.is_review_due(now) {
         reachability.review(&local.gossip().statuses(), now);
     }
@@ -50,10 +50,10 @@ fn reviewed(local: &LocalIncarnation, now: Instant) -> MutexGuard<'_, Reachabili
 pub(super) fn note<T>(local: &LocalIncarnation, route: Route, outcome: &Result<T, RouteError>) {
     let (peer, now) = (route.incarnation, local.env.now());
     if is_answer(outcome) {
-        local.prober.reachability.lock().found(peer, route.via, now);
+        local.searches.reachability.lock().found(peer, route.via, now);
         local.detector.reached(peer);
     } else {
-        local.prober.reachability.lock().missed(peer, now);
+        local.searches.reachability.lock().missed(peer, now);
         local.detector.failed_to_reach(peer);
     }
 }
@@ -63,8 +63,8 @@ fn is_answer<T>(outcome: &Result<T, RouteError>) -> bool {
 }
 
 /// Pings a peer directly, and through a relay too if it does not answer that at once.
-async fn probe(local: Arc<LocalIncarnation>, direct: Route) {
-    metrics::counter!("roost_peer_probes_total").increment(1);
+async fn search(local: Arc<LocalIncarnation>, direct: Route) {
+    metrics::counter!("roost_peer_searches_total").increment(1);
     let deadline = local.env.now() + PING_TIMEOUT;
     let ping = async |route| {
         let outcome = local.peers.call(route, Call::Ping, deadline).await;
@@ -84,17 +84,17 @@ async fn probe(local: Arc<LocalIncarnation>, direct: Route) {
     };
     if let Some((route, outcome)) = answered {
         note(&local, route, &outcome);
-        local.prober.found.notify_waiters();
+        local.searches.found.notify_waiters();
     } else {
         local.detector.failed_to_reach(direct.incarnation);
     }
-    local.prober.reachability.lock().end_probe(direct.incarnation);
+    local.searches.reachability.lock().end_search(direct.incarnation);
 }
 
 /// The hosts that could pass a call on to the end of `direct`.
 fn relays(local: &LocalIncarnation, direct: Route) -> Vec<SocketAddr> {
     let (members, ends) = (local.gossip().members(), [direct.incarnation, local.id()]);
-    let reachability = local.prober.reachability.lock();
+    let reachability = local.searches.reachability.lock();
     let alive =
         members.into_iter().filter(|it| it.status == Status::Alive).map(|it| it.incarnation);
     let able = alive.filter(|it| !ends.contains(&it.id) && !reachability.is_lost(it.id));
