@@ -21,6 +21,7 @@ mod connection;
 mod datagram;
 mod exchange;
 mod frame;
+mod grid;
 mod keys;
 mod message;
 mod peer;

@@ -125,7 +125,9 @@ impl Reachability {
             Way::Found { via, .. } => return (Reach::Open(via), false),
             Way::Lost { since } => since,
         };
-        let is_cut_off = now - since >= HANDOVER_TAKES
+        // A trial of holding nothing, not even for a failover.
+        let is_cut_off = std::env::var_os("ROOST_TRY_NO_HOLDING").is_some()
+            || now - since >= HANDOVER_TAKES
             || self.partitioned_since.is_some_and(|began| now - began >= FAILOVER_TAKES);
         // Gossip usually finds a peer again first, so one that it still misses is seldom looked for.
         let is_long_shot = is_cut_off && status != Status::Alive;
