@@ -28,8 +28,6 @@ pub struct PeerClient {
     liveness_cipher: Mutex<DatagramCipher>,
     peers: Mutex<HashMap<SocketAddr, Arc<Peer>>>,
     datagram_bytes: Counter,
-    address: SocketAddr,
-    relays: Mutex<HashMap<SocketAddr, SocketAddr>>,
 }
 
 impl PeerClient {
@@ -42,8 +40,6 @@ impl PeerClient {
             gossip_cipher: cipher(Channel::Gossip).into(),
             liveness_cipher: cipher(Channel::Liveness).into(),
             peers: Mutex::default(),
-            address,
-            relays: Mutex::default(),
             datagram_bytes: metrics::counter!("roost_peer_datagram_sent_bytes_total"),
         }
     }
@@ -60,7 +56,6 @@ impl PeerClient {
         body: &RequestBody,
         deadline: Instant,
     ) -> Result<Message, CallError> {
-        let via = via.or_else(|| self.relays.lock().get(&to).copied());
         let envelope = Envelope { purpose: Purpose::Forward, deadline, onward: via.map(|_| to) };
         self.exchange(via.unwrap_or(to), envelope, head, body).await
     }
@@ -83,9 +78,7 @@ impl PeerClient {
     pub fn maintain(&self, live: &[SocketAddr]) {
         // The set's order is random, so peers that cannot be reached do not use up every round's
         // dials.
-        let relays = crate::grid::relays(self.address, live);
-        let live: HashSet<_> = live.iter().copied().filter(|it| !relays.contains_key(it)).collect();
-        *self.relays.lock() = relays;
+        let live: HashSet<SocketAddr> = live.iter().copied().collect();
         let most = (FLEET_DIALS_PER_ROUND / live.len().max(1)).clamp(1, MAX_DIALS_PER_ROUND);
         let mut dials = 0;
         for address in &live {

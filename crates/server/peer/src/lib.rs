@@ -21,7 +21,6 @@ mod connection;
 mod datagram;
 mod exchange;
 mod frame;
-mod grid;
 mod keys;
 mod message;
 mod peer;

@@ -113,8 +113,8 @@ impl Reachability {
     }
 
     /// Says what a call for `peer` should do, and whether a search for it must begin now. A peer
-    /// whose `status` gossip doubts is looked for before it is sent any call, because a call that is
-    /// sent into silence may have to be reported as perhaps done.
+    /// whose `status` gossip doubts must be found before it is sent any call, because a call that
+    /// is sent into silence may have to be reported as perhaps done.
     pub fn ask(&mut self, peer: IncarnationId, status: Status, now: Instant) -> (Reach, bool) {
         if status == Status::Alive && !self.peers.contains_key(&peer) {
             return (Reach::Open(None), false);
@@ -125,11 +125,9 @@ impl Reachability {
             Way::Found { via, .. } => return (Reach::Open(via), false),
             Way::Lost { since } => since,
         };
-        // A trial of holding nothing, not even for a failover.
-        let is_cut_off = std::env::var_os("ROOST_TRY_NO_HOLDING").is_some()
-            || now - since >= HANDOVER_TAKES
+        let is_cut_off = now - since >= HANDOVER_TAKES
             || self.partitioned_since.is_some_and(|began| now - began >= FAILOVER_TAKES);
-        // Gossip usually finds a peer again first, so one that it still misses is seldom looked for.
+        // Gossip usually finds a peer again first, so searches for one that it misses are few.
         let is_long_shot = is_cut_off && status != Status::Alive;
         let limit = if is_long_shot { &self.long_shots } else { &self.searches };
         let must_search = !peer.is_searching

@@ -21,7 +21,7 @@ pub(crate) struct Searches {
     pub(super) found: Notify,
 }
 
-/// Says what a call for the peer at the end of `direct` should do, and searches for it if that is due.
+/// Says what a call for the peer at the end of `direct` should do, and begins a search if due.
 pub(super) fn reach(local: &Arc<LocalIncarnation>, direct: Route, status: Status) -> Reach {
     let now = local.env.now();
     let (reach, must_search) = reviewed(local, now).ask(direct.incarnation, status, now);
