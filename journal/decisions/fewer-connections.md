@@ -15,7 +15,7 @@ When a split of 400 hosts heals, 80,000 TLS connections have to be made again. W
 | relays over about 2√n neighbours | Built, as the only option that makes the connections fewer. |
 | **a connection to every peer, made again at a limited rate** | Kept. |
 
-The relays are `45d8394` with `ROOST_TRY_GRID=1`, which the next commit removed. The hosts stand in a square. Each keeps
+The relays are `bba7315` with `ROOST_TRY_GRID=1`, which the next commit removed. The hosts stand in a square. Each keeps
 connections to its row and its column, and reaches any other host through one of those.
 
 ## What was measured

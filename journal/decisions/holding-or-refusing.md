@@ -28,7 +28,7 @@ given a peer up, and gossip misses it too, that is 4 a second.
 
 ## The three policies
 
-Always holding is `18303d2`. Never holding is `45d8394` with `ROOST_TRY_NO_HOLDING=1`, which the next commit removed.
+Always holding is `18303d2`. Never holding is `bba7315` with `ROOST_TRY_NO_HOLDING=1`, which the next commit removed.
 
 An even split of 25 s, with 48 real hosts and 200 machines each, in two network namespaces. These are one run each, one after the
 other, on a shared 32-core machine with a load average of 60 to 80. Clients paused for 1 s after a 503.
@@ -39,7 +39,7 @@ other, on a shared 32-core machine with a load average of 60 to 80. Clients paus
 | of those, 502s | 9 | 0 |
 | a request that wakes nothing, through its retries: p99 | 21 s | 5.9 s |
 | a host's CPU, against its own steady figure | 3.5 times | 1.7 times |
-| requests that a host was holding | 74 | 2 |
+| requests that a host was holding at the end | 241 | 2 |
 | calls that a host relayed, each second | 294 | 0 |
 | a host's CPU in the 5 s after the healing | 2.4 times | 1.5 times |
 
@@ -65,6 +65,7 @@ A refusal's p99 was 389 ms, and 15 s after the healing a wake's p99 was the calm
 - The 0.44 s is that of the few requests which wait for a search, in case the partition has healed. In later runs of 36 hosts, with a
   load average of 150 to 210, the p99 was 1.1 s.
 - If over two fifths of the fleet die and their leases take more than 4 s to end, requests are refused that could have been held.
+- A host whose own lease has lapsed, in a long outage of the bucket, still holds each request for 9 s.
 - None of this has run on 400 real hosts.
 
 ## A run that failed
