@@ -126,8 +126,9 @@ These rows are of 4363c0f, where hosts resign, claim their machines again and re
 | two-cores, seed 1 | 0, 0; 18 | 0 | 0 | 10598 (478) | 2.6 s, 9.0 s | 8.6 s | 7.0 s | 119 ms | 100 | 2244 | 66 |
 | two-cores, seed 2 | 0, 0; 17 | 0 | 0 | 10507 (424) | 3.2 s, 9.0 s | 9.4 s | 6.1 s | 110 ms | 100 | 2445 | 65 |
 | two-cores, seed 3 | 0, 0; 18 | 0 | 0 | 10545 (438) | 3.3 s, 9.0 s | 9.9 s | 7.0 s | 103 ms | 100 | 2194 | 65 |
+| tenth-lost, 400 hosts of 60 machines | 0, 0; 0 | 0 | 0 | 218 (218) | -, 3.2 s | 4.5 s | 8 ms | 8 ms | 29 | 17674 | 31 |
 
-The split and the cut meet their targets, and 2 cores no longer collapse. The misses:
+The split, the cut and the losses meet their targets for waits, and 2 cores no longer collapse. The freezes were not run, since it is witnesses that ride them out. The misses:
 
 - **A starved computer** still loses leases, since its renewals wait behind its requests.
 - **A slow host resigned too late.** With 27 hosts, of which 9 were starved, tasks waited 200 to 400 ms, just under the `SLOW_DELAY` of 400. But a wake waits

@@ -30,6 +30,13 @@ fn run(scenario: &Scenario) -> Report {
 }
 
 #[test]
+fn warm_wakes_do_not_notice_a_bucket_that_is_frozen_for_five_seconds() {
+    let report = run(&at_peak(Fault::Freeze, 0, 5));
+    assert!(report.others_p99 < 2 * report.calm_p99);
+    assert_eq!(report.unserved, 0);
+}
+
+#[test]
 fn an_even_split_refuses_at_once_and_so_serves_every_request_within_its_retries() {
     let report = run(&at_peak(Fault::Cut, 5, 35));
     assert!(report.refusal_p99 < seconds(1));
@@ -40,6 +47,14 @@ fn an_even_split_refuses_at_once_and_so_serves_every_request_within_its_retries(
 fn hosts_that_are_cut_off_hand_their_machines_over_with_their_memory() {
     let report = run(&at_peak(Fault::Cut, 2, 20));
     assert!(report.victims_p99 < seconds(10));
+    assert_eq!(report.unserved, 0);
+}
+
+#[test]
+fn hosts_on_a_starved_computer_hand_their_machines_over_in_time() {
+    let hardware = Some(Hardware { computers: 4, cores: 2, bucket_servers: 1 });
+    let setup = Setup { hardware, ..fleet(12) };
+    let report = run(&Scenario { setup, ..at_peak(Fault::Starve, 0, 40) });
     assert_eq!(report.unserved, 0);
 }
 
