@@ -193,6 +193,18 @@ more host whose death during an outage pauses the holder. These odds are calcula
 **What it costs.** 64 simulated hosts that are all killed and restarted end the old leases after
 7.8 s, where it used to take under 3 s. With `--ride-out-s 0` it still does.
 
+**At the peak load,** with 40 simulated hosts and one seed, no lease of a living host was ended and
+no memory was lost. `cargo run -p roost-sim --example faults_at_peak -- --hosts 40` repeats this.
+
+| fault | p99 of wakes, which is 8 ms when calm | never served |
+| --- | --- | ---: |
+| the bucket frozen for 5 s | 8 ms | 0 |
+| for 10 s | 3.7 s | 0 |
+| for 45 s, with `--ride-out-s 55` | 23.6 s, which misses the target; we have not found why | 3,691 |
+| one host lost | 2.5 s for its machines | 0 |
+| a tenth lost | 3.4 s for theirs | 0 |
+| all lost and wiped | 29.4 s | 748 |
+
 **What we guessed wrong.** We first counted a witness's term from when the next heartbeat was due. A
 request for a killed host's machine then took 3.11 s in the simulator, against a test's limit of 3 s.
 Counting from the first failed call gave 3.03 s, and having observers tell their askers of the end,
