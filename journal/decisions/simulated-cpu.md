@@ -110,7 +110,7 @@ The starved computer's 13 hosts were not yet counted as victims here, so their w
 Both misses are leases that were lost *after* a fault, in a rush of reconnections. We suspect what is not modelled: lost packets, full listen queues, TCP's
 backing off, and the cores that the real computers spent on their tunnels. A simulated bucket thaws for all hosts at once, and in order. We did not test that guess.
 
-## The new design
+## The new design, before witnesses
 
 These rows are of 4363c0f, where hosts resign, claim their machines again and refuse at once, but **leases are not yet backed by witnesses.** All but the split and the wipe had
 `SLOW_DELAY` at 100 ms.
@@ -136,7 +136,31 @@ The split, the cut and the losses meet their targets for waits, and 2 cores no l
 - **A wipe** asks for 750 MB/s from servers that have 500, and is no better than before. Gossip averages 43 kB/s, with one second of 934.
 - **Wakes 15 s after a cut** have a p99 ten times the calm one. The column does not tell warm wakes from cold, and machines are moving back then.
 
-The tests in `testing/sim/tests/sim/peak.rs` are small versions of these rows. Each fails on the old design.
+## The new design, with witnesses
+
+These are of c640c73, one seed each. The wipe was not run again.
+
+| fault | leases taken: victims', others'; resigned | memories lost | never served | refusals (502s) | refusal p99, slowest | p99: victims | other wakes | wakes after | CPU % | bucket calls/s | gossip kB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| freeze-5 | 0, 0; 0 | 0 | 0 | 0 (0) | -, - | - | 8 ms | 8 ms | 23 | 4819 | 9 |
+| freeze-10 | 0, 0; 0 | 0 | 0 | 537 (537) | -, 9.0 s | - | 3.6 s | 8 ms | 52 | 5163 | 10 |
+| freeze-45 | 0, 0; 0 | 0 | 12430 | 53545 (53412) | 9.1 s, 9.6 s | - | 23.6 s | 8 ms | 44 | 8987 | 11 |
+| even-split | 0, 0; 0 | 0 | 0 | 447324 (3249) | 400 ms, 9.0 s | 4.4 s | 4.5 s | 8 ms | 40 | 18658 | 65 |
+| tenth-cut | 0, 0; 10 | 0 | 0 | 50644 (1219) | 2.0 s, 9.0 s | 4.0 s | 1.4 s | 72 ms | 36 | 5540 | 60 |
+| one-lost | 0, 0; 0 | 0 | 0 | 0 (0) | -, - | 2.8 s | 8 ms | 8 ms | 17 | 1650 | 7 |
+| tenth-lost | 0, 0; 0 | 0 | 0 | 32 (32) | -, 990 ms | 3.8 s | 8 ms | 9 ms | 29 | 3209 | 18 |
+| starved | 11, 0; 4 | 168 | 6111 | 145153 (8570) | 21.3 s, 30.0 s | never | 17.2 s | 76 ms | 51 | 7537 | 23 |
+| two-cores | 0, 0; 21 | 0 | 9956 | 45419 (4370) | 14.2 s, 19.8 s | never | never | never | 100 | 2685 | 37 |
+
+The freeze of 5 s, the split, the cut and the losses meet their targets for waits. **Three rows miss, and their causes have not been established:**
+
+- **A starved computer still loses leases and memory,** and leaves requests unserved. Its hosts get about 3% of a core each. We suspect that their request paths stall for so long that
+  they stop renewing, as a deadlocked host is meant to, before they have saved their machines.
+- **2 cores collapse again,** although nothing is lost. The calm fleet now takes 77% of them where it took 68%, presumably for heartbeats, and the load was not lowered to match.
+- **A freeze of 45 s** loses nothing, but some 53,000 attempts get a 502 and wakes wait.
+
+The tests in `testing/sim/tests/sim/peak.rs` are small versions of five rows. Each fails on the old design and passes here, so the two for a starved computer and
+for too few cores are milder than their rows.
 
 ## What we got wrong
 
