@@ -138,13 +138,14 @@ The split, the cut and the losses meet their targets for waits, and 2 cores no l
 
 ## The new design, with witnesses
 
-These are of c640c73, one seed each. The wipe was not run again.
+These are of the build just after c640c73, one seed each. The wipe was not run again.
 
 | fault | leases taken: victims', others'; resigned | memories lost | never served | refusals (502s) | refusal p99, slowest | p99: victims | other wakes | wakes after | CPU % | bucket calls/s | gossip kB/s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | freeze-5 | 0, 0; 0 | 0 | 0 | 0 (0) | -, - | - | 8 ms | 8 ms | 23 | 4819 | 9 |
 | freeze-10 | 0, 0; 0 | 0 | 0 | 537 (537) | -, 9.0 s | - | 3.6 s | 8 ms | 52 | 5163 | 10 |
 | freeze-45 | 0, 0; 0 | 0 | 12430 | 53545 (53412) | 9.1 s, 9.6 s | - | 23.6 s | 8 ms | 44 | 8987 | 11 |
+| freeze-90 | 0, 0; 0 | 0 | 416719 | 98710 (2610) | 9.0 s, 9.0 s | - | never | 8 ms | 82 | 6346 | 10 |
 | even-split | 0, 0; 0 | 0 | 0 | 447324 (3249) | 400 ms, 9.0 s | 4.4 s | 4.5 s | 8 ms | 40 | 18658 | 65 |
 | tenth-cut | 0, 0; 10 | 0 | 0 | 50644 (1219) | 2.0 s, 9.0 s | 4.0 s | 1.4 s | 72 ms | 36 | 5540 | 60 |
 | one-lost | 0, 0; 0 | 0 | 0 | 0 (0) | -, - | 2.8 s | 8 ms | 8 ms | 17 | 1650 | 7 |
