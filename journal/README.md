@@ -66,7 +66,8 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | understudy, spare, nursery | warm pool |
 | line, link | peer connection, guest connection |
 | ticket, parcel, receipt | request head, body, response head |
-| census, hearing, detour, glance, stand-in | quorum check, confirming pings, relay, crash check, backup watcher |
+| detour, glance | relay, crash check |
+| census or quorum check, hearing or confirming pings, stand-in or backup watcher, probation, revocation by peers | nothing: [witnesses](decisions/witnesses.md) and [resigning](decisions/resigning.md) have replaced them |
 | fate, fact | departure |
 | tenure | ownership |
 | go back | roll back |

@@ -1,5 +1,6 @@
 # Example alerts for Prometheus. They expect every host to be scraped at /metrics, by a job named
-# `roost`. operations.md says what to do about each. The thresholds suit an object store like S3.
+# `roost`. docs/guide/running-a-fleet.md says what to do when things fail. The thresholds suit an
+# object store like S3.
 groups:
   - name: roost-fleet
     rules:
@@ -94,7 +95,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps stalling, or renewing its lease late."
-          description: Its requests are held each time. A longer pause would cost it its machines.
+          description: Its requests are held each time. A longer pause would cost it its lease.
 
       - alert: RoostHostIsOverloaded
         expr: rate(roost_wakes_refused_total[5m]) > 0 or rate(roost_connections_evicted_total[5m]) > 0
@@ -105,7 +106,7 @@ groups:
           description: Add hosts, or raise idle timeouts.
 
       - alert: RoostGuestsAreBeingLost
-        expr: sum without (why) (increase(roost_guests_lost_total[15m])) > 10
+        expr: sum without (why) (increase(roost_guests_lost_total{why!="taken"}[15m])) > 10
         labels: { severity: ticket }
         annotations:
           summary: "Guests on {{ $labels.instance }} keep crashing or hanging."

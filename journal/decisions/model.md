@@ -12,7 +12,7 @@ from it. A step is one call to the bucket, and a host can stop between any two.
 
     cargo test -p roost-model -- --nocapture     # counts, and every counterexample
 
-The crate also holds a separate, small model of [witnesses](witnesses.md), which are not built yet.
+The crate also holds a separate, small model of [witnesses](witnesses.md).
 
 ## Keeping it finite
 

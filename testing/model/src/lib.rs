@@ -7,16 +7,17 @@
 //!
 //! | here | models |
 //! | --- | --- |
-//! | `record`, `bucket` | `roost_fence::{record, log, collect}` |
+//! | `record`, `bucket` | `roost_fence::{record, log, gc}` |
 //! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::process::crash_monitor` |
-//! | `host::arrival` | `roost_node::{machine::arrival, volumes}`, `roost_fence::{index, fork}` |
+//! | `host::arrival` | `roost_node::machine::{create, takeover, volume_claim}`, `roost_fence::{index, fork}` |
 //! | `host::owner` | `roost_node::machine::{owner, log_writer, disks}` |
-//! | `host::collect` | `roost_node::background::{shares, audit}` |
+//! | `host::collect` | `roost_node::{gc, background::shares, reconcile::garbage}` |
 //!
 //! The model shares no code with those. Whoever changes the order of their calls to the bucket
 //! changes it here too. The simulator is what runs the code itself.
 //!
-//! [`witnesses`] stands apart. It is a small model of a design for the lease that is not built yet.
+//! [`witnesses`] stands apart. It models one lease with its witnesses and its ride-out, which the
+//! leases above leave out.
 
 mod bucket;
 mod host;

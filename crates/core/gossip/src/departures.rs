@@ -16,7 +16,7 @@ const MAX_DEPARTURES: usize = 8192;
 /// How far an incarnation has got in leaving the fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
-    /// Its lease was revoked and has run out. Its rows stay until others have taken them over.
+    /// Its lease has ended. Its rows stay until others have taken them over.
     Ended,
     /// Its lease is deleted, and its rows are dropped.
     Retired,

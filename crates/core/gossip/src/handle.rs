@@ -184,8 +184,8 @@ impl Gossip {
         self.0.read().is_awake(owner, name)
     }
 
-    /// Tells the fleet that the bucket showed this incarnation's lease revoked and run out. For
-    /// this host's own incarnation, that and all its rows have been sent by the time this returns.
+    /// Tells the fleet that the bucket showed the end of this incarnation's lease. For this host's
+    /// own incarnation, that and all its rows have been sent by the time this returns.
     pub fn announce_ended(&self, incarnation: IncarnationId) {
         self.0.step(|protocol, now| protocol.announce(incarnation, Stage::Ended, now));
     }

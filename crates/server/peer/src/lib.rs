@@ -1,7 +1,8 @@
 //! The network between hosts. Whatever it delivers came from a holder of the cluster key.
 //!
-//! Gossip travels in encrypted datagrams. Calls and forwarded requests are multiplexed on one
-//! persistent TLS connection to each peer, and each has a deadline on the receiver's own clock.
+//! Gossip, heartbeats and roll calls travel in encrypted datagrams. Calls and forwarded requests
+//! are multiplexed on one persistent TLS connection to each peer, and each has a deadline on the
+//! receiver's own clock.
 //! `journal/decisions/peer-transport.md` and `journal/decisions/deadlines.md` say why.
 //!
 //! | module | holds |
@@ -11,7 +12,7 @@
 //! | `exchange` | one request and its response, whole or streamed |
 //! | `connection` | one peer connection, and the state of the exchanges on it |
 //! | `frame`, `message` | what is written on a connection |
-//! | `datagram` | encryption of gossip, and protection against its replay |
+//! | `datagram` | encryption of datagrams, and protection against their replay |
 //! | `clock` | the translation of a deadline to a peer's clock |
 //! | `keys`, `socket` | TLS identities and TCP options |
 

@@ -152,7 +152,7 @@ impl Rig {
         Ok(())
     }
 
-    /// A host that wakes just as it is being revoked meets races that a long pause never does.
+    /// A host that wakes just as its lease is ended meets races that a long pause never does.
     pub(super) async fn stutter(
         &self,
         host: usize,

@@ -68,7 +68,7 @@ async fn a_restarted_host_replaces_its_old_self_whose_rows_stay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_revoked_host_carries_on_as_a_new_incarnation() {
+async fn a_host_whose_lease_was_ended_carries_on_as_a_new_incarnation() {
     let world = World::settled(5, 5).await;
     let old = world.host(0);
     old.take(0..10, 1);

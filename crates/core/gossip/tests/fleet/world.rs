@@ -100,7 +100,7 @@ impl World {
         host
     }
 
-    /// Has host `number` carry on as a new incarnation, as it does when its lease is revoked.
+    /// Has host `number` carry on as a new incarnation, as it does when its lease is ended.
     pub fn begin_incarnation(&self, number: usize) -> Host {
         let mut host = self.host(number);
         host.incarnation.id = IncarnationId(self.env.random());

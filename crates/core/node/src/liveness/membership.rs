@@ -109,7 +109,7 @@ impl Membership {
             return Ok(Some(member.incarnation));
         }
         let lease = match self.fence.read_lease(peer, Class::Waiting).await {
-            // A damaged lease names nobody to call, so it has no vote. That does not end it.
+            // A damaged lease names nobody to call. That does not end it.
             Err(error) if error.is_damage() => None,
             lease => lease?.map(|lease| lease.record),
         };
