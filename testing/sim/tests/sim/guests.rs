@@ -205,6 +205,28 @@ fn a_running_machine_whose_owner_cannot_be_asked_is_not_said_to_be_asleep() {
 }
 
 #[test]
+fn a_running_machine_is_not_said_to_be_asleep_while_its_new_host_claims_its_volume() {
+    scenario(Setup { bucket_ms: 50, ..hosts(2) }, async |world| {
+        let (name, volume) = (&name("m"), name("v"));
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        // Only a machine that never sleeps by itself is started again after a move.
+        let settings = Settings { volume: Some(volume), idle_timeout_ms: 0, ..Settings::default() };
+        world.call(Ask::Create { settings, is_named: true }.of(name)).await.expect("it is free");
+        count(world, name).await.expect("all is well");
+        let (owner, others) = owner_and_others(world, name);
+        let heir = &others[0];
+        world.drain(&owner, true).await;
+        assert!(world.until(seconds(10), || is_on(world, name, heir)).await);
+        for _ in 0..100 {
+            let listed = world.list_at(heir).expect("it is up").remove(0);
+            let is_here = listed.host.as_ref() == Some(&heir.name);
+            assert!(!is_here || listed.state == MachineState::Running, "{listed:?}");
+            world.pass_ms(10).await;
+        }
+    });
+}
+
+#[test]
 fn a_flood_of_checkpoints_is_captured_a_few_times_and_a_delete_goes_first() {
     scenario(Setup { bucket_ms: 100, ..hosts(1) }, async |world| {
         let name = &populate(world, "m", 1, 0).await[0];

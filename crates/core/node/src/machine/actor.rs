@@ -1,5 +1,7 @@
 //! The task of one name. It acquires the machine, serves it, and ends when it has nothing to do.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_types::LogName;
 
@@ -30,6 +32,9 @@ impl ActorContext {
         self.lease = self.machines.lease();
         match (Box::pin(self.acquire(&message)).await, *message) {
             (Ok(Acquired::Claimed { machine, volume, wakes }), message) => {
+                // A machine that is to go on running must not be shown as asleep before its wake.
+                let status = self.status.clone();
+                status.is_starting.store(wakes, SeqCst);
                 let mut owner = Owner::new(self, machine, volume.map(|volume| *volume));
                 // If this fails, the first wake tries again.
                 let _ = Box::pin(owner.claim_volume(class)).await;
@@ -37,6 +42,7 @@ impl ActorContext {
                 // suspend.
                 if wakes {
                     let _ = Box::pin(owner.wake()).await;
+                    status.is_starting.store(false, SeqCst);
                 }
                 owner.serve(Box::new(message)).await;
             }

@@ -21,7 +21,8 @@ pub(super) struct MachineStatus {
     pub commits: CommitQueue,
     /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
     pub is_epoch_ending: AtomicBool,
-    /// Whether a guest is being started. Its process may exist, though it has no gate yet.
+    /// Whether a guest is being started, or is about to be after a move. Its process may exist,
+    /// though it has no gate yet.
     pub is_starting: AtomicBool,
     /// Whether a large commit is being uploaded.
     pub is_uploading: AtomicBool,
