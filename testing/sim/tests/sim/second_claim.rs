@@ -142,6 +142,28 @@ fn a_host_that_is_told_to_leave_as_it_finds_its_lease_ended_saves_its_guests() {
     });
 }
 
+/// The host can read its own second claim in the bucket before the claim is acknowledged. It once
+/// took that for another host's, and resigned without saving the guest.
+#[test]
+fn a_host_that_resigns_while_it_claims_its_machines_again_saves_every_guest() {
+    scenario_times(16, hosts(3), async |world| {
+        let names = populate(world, "m", 60, 0).await;
+        let (host, others) = owner_and_others(world, &names[0]);
+        stop_past_its_lease(world, &host).await;
+        let _cut = split(world, std::slice::from_ref(&host), &others);
+        let slow = slow_commits(world, &host, 9000);
+        world.executor.sleep(seconds(12)).await;
+        drop(slow);
+        let has_resigned = || world.oracle().counted("leases resigned") == 1;
+        assert!(world.until(seconds(20), has_resigned).await);
+        world.pass_ms(2000).await;
+        for name in &names {
+            count_at(world, &others[0], name).await.expect("it is on the larger side");
+        }
+        assert_eq!(world.oracle().counted("boots"), 60);
+    });
+}
+
 /// Asks for `names` at 75 requests a second, with Zipf 1.0, for `length_s` seconds.
 async fn skewed_traffic(world: &World, entries: &[Arc<Host>], names: &[Name], length_s: u64) {
     let ask = async |_| {

@@ -81,7 +81,7 @@ async fn save_all(local: &Arc<LocalIncarnation>) {
         local.env.sleep(SHORT_PAUSE).await;
     }
     let save = async |(name, ..): (Name, _, _)| {
-        while local.machines.owns(&name) && !give(local, &name, Command::Suspend).await {
+        while local.machines.has_state_of(&name) && !give(local, &name, Command::Suspend).await {
             local.env.sleep(RETRY_INTERVAL).await;
         }
     };

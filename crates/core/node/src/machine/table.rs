@@ -162,6 +162,12 @@ impl Machines {
         self.status(name)?.record.lock().clone()
     }
 
+    /// Whether this host still has the machine's state. Unlike [`Machines::owns`] this takes no
+    /// hint from the replica, which can show this host's second claim before that is acknowledged.
+    pub fn has_state_of(&self, name: &Name) -> bool {
+        self.record(name).is_some()
+    }
+
     /// Whether this host owns the machine, or did under an earlier lease and may yet keep it.
     pub fn owns(&self, name: &Name) -> bool {
         self.record(name).is_some_and(|it| self.is_claimed(&it) || !self.is_superseded(name, &it))
