@@ -47,7 +47,7 @@ the queue filled to four times its bound. Those wakes were refused after 8 s. In
 | the first large wake ends after | 10.4 s | 3.1 s |
 | the longest wait, once the overload has lasted 20 s | 9.6 s | 5.0 s |
 
-We had guessed 3 s and 5 s as that test's bounds before running it. They now lie between the two columns.
+We had guessed 3 s and 5 s as that test's bounds before running it. The first was missed by 0.08 s, and both were then raised to 5 s and 7 s. A [review](../reviews.md) brought them back to 3.2 s and 5 s.
 
 **A takeover is shed if its wake would be.** It used to spend its calls on the bucket and a row of gossip first, and then refuse.
 

@@ -20,6 +20,8 @@ pub struct Seen {
     pub record: LeaseRecord,
     /// Whether another host ended it.
     pub was_taken: bool,
+    /// Whether that host was no witness, and so had to wait for the whole ride-out.
+    was_outlasted: bool,
     pub is_removed: bool,
     pub began_at: Duration,
     pub changed_at: Duration,
@@ -45,6 +47,7 @@ impl Oracle {
                 state,
                 record: lease,
                 was_taken,
+                was_outlasted: false,
                 is_removed,
                 began_at: now,
                 changed_at: now,
@@ -57,6 +60,7 @@ impl Oracle {
             || before.state == LeaseState::Revoked && state == LeaseState::Ended;
         demand!(self, goes_down, "one-host", "the lease of {host} came back as {state:?}");
         let (holder, is_taken) = (before.holder, writer != before.holder);
+        let is_witness = self.witnesses_of(before).any(|it| it.holder == writer);
         if is_taken {
             tracing::info!(%host, %incarnation, ?state, by = writer.0, "a lease is taken away");
             let since = before.changed_at.saturating_sub(AFTERMATH);
@@ -71,7 +75,6 @@ impl Oracle {
             let is_end = state == LeaseState::Ended;
             demand!(self, is_end, "no-false-takeover", "a peer made {host}'s lease {state:?}");
             // The fastest clock gains 2%.
-            let is_witness = self.witnesses_of(before).any(|it| it.holder == writer);
             let least = if is_witness { TERM } else { before.record.ride_out() };
             let waited = now - before.changed_at >= least * 98 / 100;
             demand!(self, waited, "one-host", "the lease of {host} was ended within {least:?}");
@@ -85,6 +88,7 @@ impl Oracle {
         let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");
         (seen.state, seen.record, seen.changed_at) = (state, lease, now);
         seen.was_taken |= is_taken;
+        seen.was_outlasted |= is_taken && !is_witness;
     }
 
     fn witnesses_of<'a>(&'a self, lease: &'a Seen) -> impl Iterator<Item = &'a Seen> {
@@ -104,11 +108,18 @@ impl Oracle {
         self.ride_out.saturating_sub(interval)
     }
 
-    /// How much longer than by default the machines of a killed host may have to wait.
+    /// How much longer than by default the machines of a killed host may have to wait. That is
+    /// nothing unless some such host has lost all its witnesses too.
     pub(crate) fn extra_wait_for_the_dead(&self) -> Duration {
-        let has_killed =
-            self.troubles.any_since(Duration::ZERO, |it| matches!(it, Trouble::Killed(_)));
-        self.ride_out.saturating_sub(DEFAULT_RIDE_OUT) * u32::from(has_killed) * 11 / 10
+        let is_killed = |seen: &Seen| self.troubles.was_killed(seen.holder);
+        let is_gone = |seen: &Seen| is_killed(seen) || seen.state != LeaseState::Held;
+        let had_no_witness_left = |seen: &Seen| {
+            (seen.state == LeaseState::Held || seen.was_outlasted)
+                && !seen.record.witnesses.is_empty()
+                && self.witnesses_of(seen).all(is_gone)
+        };
+        let must_wait = self.leases.values().any(|it| is_killed(it) && had_no_witness_left(it));
+        self.ride_out.saturating_sub(DEFAULT_RIDE_OUT) * u32::from(must_wait) * 11 / 10
     }
 
     pub(crate) fn host_ended(&mut self, process: ProcessId) {

@@ -155,13 +155,13 @@ fn idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps() {
         let fault = world
             .break_bucket(BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) });
         for name in &names {
-            // A few sleeps of this size are all that a host will hold back.
+            // Small sleeps would be deferred. With these, the host is full as soon as it notices.
             let write = world.call(Ask::Request(Work::Bulk).of(name));
             write.await.expect("a warm wake needs no bucket");
             world.pass_ms(100).await;
         }
         world.pass_ms(2000).await;
-        assert!(world.guests().len() >= 40, "only {} are running", world.guests().len());
+        assert!(world.guests().len() >= 54, "only {} are running", world.guests().len());
         drop(fault);
         assert!(world.until(seconds(20), || world.guests().is_empty()).await);
         world.settle(false).await;

@@ -55,16 +55,16 @@ fn one_request_at_any_host_starts_the_term_of_a_lost_one() {
 /// renewed.
 #[test]
 fn a_fleet_that_restarts_under_load_ends_the_old_leases_in_a_term_with_few_calls() {
-    restart_under_load(Duration::ZERO, TERM);
+    restart_under_load(Duration::ZERO, TERM, 150);
 }
 
 /// No witness is left, so this is the price of riding out an outage.
 #[test]
 fn with_a_ride_out_it_ends_them_once_that_is_over() {
-    restart_under_load(DEFAULT_RIDE_OUT, recorded_ride_out(DEFAULT_RIDE_OUT));
+    restart_under_load(DEFAULT_RIDE_OUT, recorded_ride_out(DEFAULT_RIDE_OUT), 250);
 }
 
-fn restart_under_load(ride_out: Duration, leases_last: Duration) {
+fn restart_under_load(ride_out: Duration, leases_last: Duration, max_calls: u64) {
     const HOSTS: u64 = 64;
     scenario_times(1, Setup { ride_out, ..steady(HOSTS as usize) }, async |world| {
         let names = create_many(world, 256).await;
@@ -86,8 +86,7 @@ fn restart_under_load(ride_out: Duration, leases_last: Duration) {
         let (outcomes, (took, calls)) =
             futures::join!(join_all(hosts.iter().enumerate().map(ask)), watch);
         println!("all had ended after {took:?}, and {} calls by each host", calls / HOSTS);
-        let limit = leases_last + seconds(1) / 2;
-        assert!(took < limit && calls / HOSTS < 50 * limit.as_secs());
+        assert!(took < leases_last + seconds(1) / 2 && calls / HOSTS < max_calls);
         assert!(outcomes.iter().flatten().all(Result::is_ok));
     });
 }

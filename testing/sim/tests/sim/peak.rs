@@ -56,6 +56,7 @@ fn hosts_on_a_starved_computer_hand_their_machines_over_in_time() {
     let setup = Setup { hardware, ..fleet(12) };
     let report = run(&Scenario { setup, ..at_peak(Fault::Starve, 0, 40) });
     assert_eq!(report.unserved, 0);
+    assert!(report.resignations > 0);
 }
 
 #[test]

@@ -62,13 +62,15 @@ fn a_busy_guest_neither_holds_up_the_other_machines_nor_loses_its_state() {
         let theirs = owned_by(world, &names, &owner);
         guest.keep_busy(seconds(40));
         let _cut = split(world, std::slice::from_ref(&owner), &others);
-        // While the lease lives, a request that was sent into the cut may wait out its deadline. So
-        // it is later requests that show when the machines answer.
+        let at_once = async {
+            let took = time_to_answer(world, &others[1], &theirs).await;
+            assert!(took < seconds(10), "{took:?}");
+        };
         let later = async {
             world.pass_ms(8000).await;
             assert!(time_to_answer(world, &others[0], &theirs).await < seconds(2));
         };
-        futures::join!(later, traffic(world, &others[..1], &theirs, seconds(6)));
+        futures::join!(at_once, later, traffic(world, &others[..1], &theirs, seconds(6)));
         world.pass_ms(15_000).await;
         assert!(guest.is_alive() && leases_given_up(world) == 0);
         assert!(time_to_answer(world, &others[0], &busy).await < seconds(30));

@@ -250,11 +250,12 @@ fn after_a_wipe_wakes_are_served_from_the_start_and_the_lasting_excess_is_refuse
         let first_large = outcomes.iter().filter(|it| it.0 && it.1 == 380).map(|it| it.2 + it.3);
         let first_large = first_large.min().unwrap();
         let late = outcomes.iter().filter(|it| it.2 > Duration::from_secs(20));
-        let longest_wait = late.map(|it| it.3).max().unwrap();
+        let longest_wait = late.clone().map(|it| it.3).max().unwrap();
+        assert_eq!(late.filter(|it| !it.0).map(|it| it.3).max(), Some(Duration::ZERO));
         let used: u64 = outcomes.iter().map(|it| it.4).sum();
         let share = used as f64 / store.carried_bytes.load(Relaxed) as f64;
         println!("first {first_large:?}, longest at the end {longest_wait:?}, used {share:.2}");
-        assert!(first_large < Duration::from_secs(5) && longest_wait < Duration::from_secs(7));
+        assert!(first_large < Duration::from_millis(3200) && longest_wait < Duration::from_secs(5));
         assert!((0.9..1.0).contains(&share));
     });
 }
