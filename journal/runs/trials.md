@@ -485,3 +485,28 @@ guests and outages of the bucket. It found eight faults, which are in [bugs.md](
 The client was changed four times between these runs. A review found two of its excuses too wide, one
 of them for slow requests whose answers were lost. The client was not kept, so the failed seeds were never run again with those excuses narrowed.
 The passes therefore count for less than a trial's.
+
+## After witnesses, resigning and the second claim
+
+This is the first run of `scripts/trials` after those changes were merged, on `3092f7a`, with fresh
+seeds. The computer of 32 cores was shared with the other tests and with builds, at a load average of
+100 to 155.
+
+| trial | seed | requests | verdict |
+| --- | --- | --- | --- |
+| `rolling-restart` | 2763497779 | 23,889 | **suspend-sleeps** |
+| `mixed` | 692181858 | 115,296 | held |
+| `two-rescuers` | 989848588 | 34,614 | held |
+| `unflushed` | 296089766 | 32,481 | held |
+| `partition` | 414398591 | 43,359 | held |
+| `late-writes` | 2446591586 | 21,153 | held |
+| `stale-owner` | 2779397755 | 12,352 | held |
+| `crash-after-ack` | 2815249708 | 14,500 | held |
+| `late-writes`, without the fence | 488642604 | 22,726 | broken, as it must be |
+| `stale-owner`, without the lease check | 3991188077 | 12,924 | broken, as it must be |
+| `crash-after-ack`, without durable acknowledgements | 816365896 | 17,652 | broken, as it must be |
+
+In the failed trial a status said `asleep`, and the next request found the guest running. The machine
+had a volume and no idle timeout, and was being moved. Its new host showed it as asleep while it
+claimed the volume, and then started it. That was none of the new changes' doing, and `9898966` mends
+it. A simulator test fails without that commit.
