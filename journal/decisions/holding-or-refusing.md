@@ -65,7 +65,7 @@ A refusal's p99 was 389 ms, and 15 s after the healing a wake's p99 was the calm
 - The 0.44 s is that of the few requests which wait for a search, in case the partition has healed. In later runs of 36 hosts, with a
   load average of 150 to 210, the p99 was 1.1 s.
 - If over two fifths of the fleet die and their leases take more than 4 s to end, requests are refused that could have been held.
-- A host whose own lease has lapsed, in a long outage of the bucket, still holds each request for 9 s.
+- A host whose own lease has lapsed, in a long outage of the bucket, still held each request for 9 s. It [now refuses](riding-out.md#together-with-witnesses).
 - None of this has run on 400 real hosts.
 
 ## A run that failed

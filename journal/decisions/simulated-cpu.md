@@ -158,7 +158,7 @@ The freeze of 5 s, the split, the cut and the losses meet their targets for wait
 - **A starved computer still loses leases and memory,** and leaves requests unserved. Its hosts get about 3% of a core each. We suspect that their request paths stall for so long that
   they stop renewing, as a deadlocked host is meant to, before they have saved their machines.
 - **2 cores collapse again,** although nothing is lost. The calm fleet now takes 77% of them where it took 68%, presumably for heartbeats, and the load was not lowered to match.
-- **A freeze of 45 s** loses nothing, but some 53,000 attempts get a 502 and wakes wait.
+- **A freeze of 45 s** loses nothing, but some 53,000 attempts get a 502 and wakes wait. That has since been [traced to the simulated guest](riding-out.md#together-with-witnesses).
 
 The tests in `testing/sim/tests/sim/peak.rs` are small versions of five rows. Each fails on the old design and passes here, so the two for a starved computer and
 for too few cores are milder than their rows.

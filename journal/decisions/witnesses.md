@@ -200,7 +200,7 @@ no memory was lost. `cargo run -p roost-sim --example faults_at_peak -- --hosts 
 | --- | --- | ---: |
 | the bucket frozen for 5 s | 8 ms | 0 |
 | for 10 s | 3.7 s | 0 |
-| for 45 s, with `--ride-out-s 55` | 23.6 s, which misses the target; we have not found why | 3,691 |
+| for 45 s, with `--ride-out-s 55` | 23.6 s, which was [the simulated guest's doing](riding-out.md#together-with-witnesses) | 3,691 |
 | one host lost | 2.5 s for its machines | 0 |
 | a tenth lost | 3.4 s for theirs | 0 |
 | all lost and wiped | 29.4 s | 748 |

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use roost_chunks::PageRun;
 use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, Launch, Stream};
 use roost_types::{Env, PAGE_BYTES};
-use tokio::sync::{OwnedMutexGuard, oneshot};
+use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
 
 use crate::costs;
 use crate::cpu::spend;
@@ -106,7 +106,7 @@ impl Driver for SimDriver {
         }
         let early_work = world.next_start_lingers.lock().take();
         if let Some(work) = early_work {
-            let _ = guest.io.work(id, &mut *guest.state.lock().await, work).await;
+            let _ = guest.io.serve(id, guest.state.lock().await, work).await;
             let (io, (has_started, started)) = (guest.io.clone(), oneshot::channel());
             // A real driver ends an abandoned guest in the background, so its last write is late.
             self.env.spawn(async move {
@@ -282,10 +282,34 @@ impl GuestIo {
             state.dirty.insert(page, self.world.oracle().versions.word(memory, page));
         }
         self.world.oracle().guest_changed(id, state.moment);
+        Ok(done)
+    }
+
+    /// Waits until the volume is as durable as the answer `done` claims.
+    async fn sync(&self, done: Done) -> Result<Done, DiskError> {
         if let (Some(volume), Some(_)) = (&self.launch.volume, done.synced) {
             volume.sync().await?;
         }
         Ok(done)
+    }
+
+    /// Whether it serves other requests while an answer waits for the volume, as the probe does.
+    /// Otherwise it blocks, as a guest with one thread would, and so all its requests need the
+    /// bucket.
+    fn is_like_the_probe(&self) -> bool {
+        self.world.setup.is_measured
+    }
+
+    /// Does one request. `state` is held until the guest is ready for the next.
+    async fn serve(
+        &self,
+        id: GuestId,
+        mut state: MutexGuard<'_, GuestState>,
+        work: Work,
+    ) -> Result<Done, DiskError> {
+        let done = self.work(id, &mut state, work).await?;
+        let _blocked = (!self.is_like_the_probe()).then_some(state);
+        self.sync(done).await
     }
 }
 
@@ -302,9 +326,9 @@ impl SimGuest {
             (self.id, self.io.clone(), self.state.clone(), self.scope.clone());
         let (sender, done) = oneshot::channel();
         self.scope.spawn(async move {
-            let mut state = state.lock().await;
+            let state = state.lock().await;
             io.take_time(0..4, costs::GUEST_REQUEST).await;
-            match io.work(id, &mut state, work).await {
+            match io.serve(id, state, work).await {
                 Ok(done) => drop(sender.send(done)),
                 Err(error) => {
                     io.world.oracle().guest_lost_a_disk(id, &error);
@@ -370,6 +394,10 @@ impl Guest for SimGuest {
         }
         let paused = async {
             let state = self.state.clone().lock_owned().await;
+            if let Some(volume) = launch.volume.as_ref().filter(|_| self.io.is_like_the_probe()) {
+                // If the volume is lost, the request that wrote to it ends the guest.
+                let _ = volume.sync().await;
+            }
             self.io.take_time(0..5, costs::GUEST_REQUEST).await;
             spend(costs::CAPTURE).await;
             state

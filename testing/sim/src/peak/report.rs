@@ -43,6 +43,8 @@ pub struct Report {
     pub others_p99: Duration,
     /// The p99 of wakes after that.
     pub recovered_p99: Duration,
+    /// The longest wait of a request that was due during the fault, and wrote to no volume.
+    pub slowest_without_volume: Duration,
     /// Each second, from five before the fault.
     pub seconds: Vec<Second>,
 }
@@ -91,6 +93,8 @@ impl Report {
         let troubled = fault.start..fault.end + RECOVERY;
         let is_noticed =
             |it: &&Refusal| (fault.start + NOTICED_AFTER..fault.end).contains(&it.sent);
+        let without_volume =
+            requests.iter().filter(|it| fault.contains(&it.due) && !it.needs_bucket);
         let oracle = world.oracle();
         let robbed = |are_victims| {
             let taken = oracle.leases_lost().filter(|(_, was_taken)| *was_taken);
@@ -111,6 +115,7 @@ impl Report {
             victims_p99: waits(troubled.clone(), &|it| theirs[it.machine]),
             others_p99: waits(troubled.clone(), &|it| it.is_wake && !theirs[it.machine]),
             recovered_p99: waits(troubled.end..Duration::MAX, &|it| it.is_wake),
+            slowest_without_volume: without_volume.map(|it| it.wait).max().unwrap_or_default(),
             seconds,
         }
     }

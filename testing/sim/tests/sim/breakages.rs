@@ -56,8 +56,14 @@ fn a_bucket_outage_of_a_minute_only_pauses_the_fleet() {
             drop(outage);
 
             let back = world.now();
-            let outcomes = join_all(names.iter().map(|name| count(world, name))).await;
-            assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+            // Until its next write succeeds, a host cannot know that the bucket is back.
+            let count_with_retries = async |name| {
+                while let Err(failure) = count(world, name).await {
+                    assert!(failure.is_refusal() && world.now() - back < seconds(3), "{failure:?}");
+                    world.pass_ms(100).await;
+                }
+            };
+            join_all(names.iter().map(count_with_retries)).await;
             assert!(world.now() - back <= seconds(3), "{:?}", world.now() - back);
             world.settle(false).await;
             // The oracle has seen that within an epoch nothing was lost.

@@ -1,9 +1,10 @@
 //! What a host does while the bucket takes no commit, and how it catches up afterwards.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_sim::{Ask, BucketFault, Fault, Symptom, Work, World};
+use roost_sim::{Ask, BucketFault, Fault, Host, Symptom, Work, World};
 use roost_types::{LogName, Name, Position};
 
 use crate::script::*;
@@ -124,5 +125,33 @@ fn ninety_seconds_without_the_bucket_are_a_pause_and_lose_nothing() {
         assert!(outcomes.iter().all(is_served_or_retryable));
         world.demand_answers().await;
         assert_eq!(epochs(world, &names), before);
+    });
+}
+
+#[test]
+fn a_request_is_held_through_a_short_lapse_and_refused_at_once_in_a_long_one() {
+    scenario(hosts(3), async |world| {
+        let names = populate(world, "m", 6, 0).await;
+        let hosts = world.hosts();
+        let is_lapsed = |host: &Arc<Host>| !host.node().is_some_and(|node| node.is_ready());
+        let ask = async |host, name| world.call_at(host, Ask::Request(Work::Count).of(name)).await;
+
+        let outage = world.break_bucket(bucket(None, Symptom::Refused));
+        assert!(world.until(seconds(10), || hosts.iter().any(is_lapsed)).await);
+        let lapsed = hosts.iter().find(|host| is_lapsed(host)).expect("one has lapsed");
+        let its_own = names.iter().find(|name| is_on(world, name, lapsed)).expect("it has some");
+        let (outcome, ()) = futures::join!(ask(lapsed, its_own), async {
+            world.pass_ms(100).await;
+            drop(outage);
+        });
+        outcome.expect("the lapse was short");
+
+        let _outage = world.break_bucket(bucket(None, Symptom::Swallowed));
+        world.executor.sleep(seconds(12)).await;
+        for (host, name) in hosts.iter().flat_map(|host| names.iter().map(move |it| (host, it))) {
+            let began = world.now();
+            assert!(ask(host, name).await.is_err_and(|failure| failure.is_refusal()));
+            assert!(world.now() - began < Duration::from_millis(100), "{name} was held");
+        }
     });
 }

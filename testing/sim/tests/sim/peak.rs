@@ -3,6 +3,7 @@
 
 use roost_sim::peak::{Fault, Report, Scenario, fleet};
 use roost_sim::{Hardware, Setup};
+use roost_types::tuning::MAX_RIDE_OUT;
 
 use crate::script::seconds;
 
@@ -34,6 +35,16 @@ fn warm_wakes_do_not_notice_a_bucket_that_is_frozen_for_five_seconds() {
     let report = run(&at_peak(Fault::Freeze, 0, 5));
     assert!(report.others_p99 < 2 * report.calm_p99);
     assert_eq!(report.unserved, 0);
+}
+
+#[test]
+fn with_the_longest_ride_out_only_writes_to_volumes_notice_a_freeze_of_45_seconds() {
+    let mut scenario = at_peak(Fault::Freeze, 0, 45);
+    scenario.setup.ride_out = MAX_RIDE_OUT;
+    let report = run(&scenario);
+    assert!(report.others_p99 < 2 * report.calm_p99);
+    assert!(report.slowest_without_volume < seconds(1));
+    assert!(report.recovered_p99 < 2 * report.calm_p99);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ struct Shared {
     live_until_nanos: AtomicU64,
     /// When the threads that serve requests last showed that they are not stuck.
     progress_at_nanos: AtomicU64,
+    /// Whether the last write failed without the bucket's saying anything of the lease.
+    is_bucket_away: AtomicBool,
     /// Says that a write may be due sooner than was thought.
     write_is_wanted: Notify,
     was_written: Notify,
@@ -71,6 +73,7 @@ impl Lease {
             incarnation,
             live_until_nanos: live_until.as_nanos().into(),
             progress_at_nanos: now.as_nanos().into(),
+            is_bucket_away: AtomicBool::new(false),
             state: state.into(),
             write_is_wanted: Notify::new(),
             was_written: Notify::new(),
@@ -93,6 +96,16 @@ impl Lease {
     pub fn is_live(&self) -> bool {
         self.0.env.now().as_nanos() < self.0.live_until_nanos.load(SeqCst)
             || !self.0.env.upholds(Safeguard::LeaseCheck)
+    }
+
+    /// For how long the lease has been lapsed because the bucket is away. It is zero for a holder
+    /// that has stopped answering by itself, and for one that was paused and has yet to try a write.
+    pub fn lapsed_in_outage_for(&self) -> Duration {
+        let live_until = Instant::from_nanos(self.0.live_until_nanos.load(SeqCst));
+        if live_until == Instant::default() || !self.0.is_bucket_away.load(SeqCst) {
+            return Duration::ZERO;
+        }
+        self.0.env.now().max(live_until) - live_until
     }
 
     /// Waits out a lapse. False if the lease is over instead.
@@ -286,6 +299,7 @@ impl Lease {
         let witnesses = record.witnesses.len() as f64;
         let condition = Condition::Matches(current.etag.clone());
         let outcome = fence.write_lease(record, condition, Class::Lease).await;
+        self.0.is_bucket_away.store(!matches!(outcome, Ok(_) | Err(StoreError::Refused)), SeqCst);
         self.update(|state| match &outcome {
             Ok(_) => {
                 state.holder.on_acknowledged();

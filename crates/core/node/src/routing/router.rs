@@ -24,7 +24,8 @@ use super::view::View;
 use crate::calls::{Route, RouteError};
 use crate::liveness::BacklogEntry;
 use crate::tuning::routing::{
-    ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, FAILOVER_TAKES, FIRST_BACKOFF, LONGEST_BACKOFF,
+    ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, FAILOVER_TAKES, FIRST_BACKOFF, HOLD_THROUGH_LAPSE,
+    LONGEST_BACKOFF,
 };
 
 /// What the router is waiting for.
@@ -52,7 +53,8 @@ pub(super) enum State {
     /// incarnation reads the bucket each time it is asked, so it is not asked again before `until`.
     AwaitingReplacedOwner { owner: IncarnationId, until: Instant },
     /// This host's own lease, after a host has said to try later. If the lease has lapsed too, the
-    /// bucket is probably away for all, and calls must not keep asking.
+    /// bucket is probably away for all, and calls must not keep asking. Once that lapse is more
+    /// than a moment old they are refused instead, since nothing says when it will end.
     AwaitingOwnLease,
     /// The end of a pause, after an attempt that showed no better place to try.
     BackingOff,
@@ -378,6 +380,9 @@ impl Router {
         self.setbacks.may_have_acted |= error == RouteError::Unanswered;
         match (error, hop) {
             (RouteError::Failed(error), _) => return self.fail(error),
+            (RouteError::Later(error), _) if view.lapse() > HOLD_THROUGH_LAPSE => {
+                return self.fail(error);
+            }
             (RouteError::Later(error), _) => {
                 self.setbacks.last_error = Some(error);
                 hop.route().inspect(|route| view.suspect(route.incarnation));

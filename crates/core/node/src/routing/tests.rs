@@ -15,7 +15,7 @@ use super::router::{Action, Event, Hop, Router, State};
 use super::view::{Liveness, View};
 use crate::calls::{Route, RouteError};
 use crate::liveness::{Backlog, BacklogEntry};
-use crate::tuning::routing::{ASK_BUCKET_EVERY, AWAIT_SLOT_FOR};
+use crate::tuning::routing::{ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, HOLD_THROUGH_LAPSE};
 
 const ME: u64 = 1;
 const OWNER: u64 = 2;
@@ -42,6 +42,7 @@ fn row(epoch: u64, owner: u64) -> Row {
 struct Fleet {
     me: Incarnation,
     now: Instant,
+    lapse: Duration,
     row: RefCell<Option<Row>>,
     members: Vec<(Incarnation, Status)>,
     ended: Vec<IncarnationId>,
@@ -59,6 +60,7 @@ fn fleet() -> (Fleet, Router) {
     let fleet = Fleet {
         me: incarnation(ME),
         now: Instant::default(),
+        lapse: Duration::ZERO,
         row: Some(row(1, OWNER)).into(),
         members: [ME, OWNER, THIRD].map(|id| (incarnation(id), Status::Alive)).into(),
         ended: Vec::new(),
@@ -82,6 +84,9 @@ impl View for Fleet {
     }
     fn me(&self) -> &Incarnation {
         &self.me
+    }
+    fn lapse(&self) -> Duration {
+        self.lapse
     }
     fn owns(&self, _: &Name) -> bool {
         false
@@ -305,6 +310,16 @@ fn a_call_that_is_put_off_waits_for_this_hosts_lease_and_ends_with_the_reason_it
     assert_eq!(*router.state(), State::BackingOff);
     fleet.now = fleet.now + REQUEST_DEADLINE;
     assert_eq!(failure(router.next(&fleet, Event::Ready)), (Code::Unavailable, "no bucket".into()));
+}
+
+#[test]
+fn a_call_that_is_put_off_is_refused_at_once_if_this_hosts_lease_has_long_been_lapsed() {
+    let (mut fleet, mut router) = fleet();
+    fleet.lapse = 2 * HOLD_THROUGH_LAPSE;
+    // The bucket may be away for this host alone, so the owner is still asked.
+    assert!(matches!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Owner(_))));
+    let later = failed(RouteError::Later(Code::Unavailable.because("no bucket")));
+    assert_eq!(failure(router.next(&fleet, later)), (Code::Unavailable, "no bucket".into()));
 }
 
 #[test]

@@ -22,6 +22,9 @@ pub(super) trait View: Liveness {
     /// This host's own incarnation.
     fn me(&self) -> &Incarnation;
 
+    /// For how long this host's lease has been lapsed because the bucket is away.
+    fn lapse(&self) -> Duration;
+
     /// Whether this host owns the machine. That is certain, unlike what the replica says.
     fn owns(&self, name: &Name) -> bool;
 
@@ -88,6 +91,10 @@ impl View for HostView<'_> {
 
     fn me(&self) -> &Incarnation {
         self.0.lease.incarnation()
+    }
+
+    fn lapse(&self) -> Duration {
+        self.0.lease.lapsed_in_outage_for()
     }
 
     fn owns(&self, name: &Name) -> bool {

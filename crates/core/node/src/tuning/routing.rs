@@ -27,6 +27,9 @@ const _: () = assert!(is_shorter(REQUEST_DEADLINE, REMEMBER_ATTEMPTS_FOR));
 pub const ASK_BUCKET_EVERY: Duration = Duration::from_secs(1);
 /// How long a call for a machine with no owner waits for a slot to come free.
 pub const AWAIT_SLOT_FOR: Duration = Duration::from_secs(2);
+/// Calls that are put off are held only until this host's lease has been lapsed for this long. A
+/// longer outage may last for any time, and holding every retry through it would fill the host.
+pub const HOLD_THROUGH_LAPSE: Duration = fraction(LEASE_TERM, 2, 5);
 /// The pause after a call's first setback. It doubles with each further one, up to the longest.
 pub const FIRST_BACKOFF: Duration = Duration::from_millis(2);
 pub const LONGEST_BACKOFF: Duration = Duration::from_millis(128);
