@@ -55,11 +55,38 @@ We had assumed that a probe holds every request behind a blocked volume write. I
 - A guest is given 128 requests at once. With clients that retry for 30 s, a machine with about 40 requests a second would fill that with stuck writes.
   The host cannot tell which requests will write, and a higher limit would only move the cliff. So while the volume is stalled, a newcomer evicts the oldest, which gets 502.
 
+## Together with witnesses
+
+The runs above were made before a lease could outlast an outage. Measured together, the two seemed to miss in two ways.
+
+### The freeze of 45 s
+
+The simulator gave a wake p99 of 24 s with `--ride-out-s 55`. The cause was its guest, which did nothing else while it waited for its volume. So every request for a machine
+with a stuck write needed the bucket, and was still counted as a wake. The probe holds only that write's answer, and at the peak the simulated guest now does the same. Elsewhere it
+still blocks, since a real guest may. Nothing in the host was changed for this.
+
+| `faults_at_peak freeze-45 --hosts 20`, one seed | the guest blocks | like the probe |
+| --- | --- | --- |
+| p99 of wakes, which is 8 ms when calm | 23.4 s | 9 ms |
+| answers of 502 | 11,328 | 1,177 |
+| never served | 2,551 | 255 |
+
+Real processes never had the fault. With 10 hosts and 4,500 machines, a tenth with a volume, all 3,233 warm wakes in the freeze were served, the slowest in 0.35 s, and only volume writes
+got 502. A host took at most 94 MB. The p99 of wakes was 4.1 times the steady one, so that run **does not show the target of twice**. The computer was shared, at a load average over 100,
+and the slow wakes fell in the 6 s in which the generator also sent late.
+
+### A freeze that outlasts the ride-out
+
+Once a host's lease had lapsed, it held every request for 9 s. Now a call that is put off is refused at once if the lease has been lapsed for a second and its last write has failed.
+
+- The last condition spares a host that was only paused. Its lapse looks old, but it ends with the next write.
+- The request is still offered to its owner first, because the bucket may be away for the entry host alone. A lapsed owner has always declined at once, and it holds nothing.
+  In the simulator the refusals' p99 falls from 9.0 s to 3 ms. They are some 55 times as many, and the hosts' CPU is 22% during the freeze, against 20% before and 12% when calm.
+- The price is that a request which comes just after the bucket is back is refused too, until the lease has been written. `a_bucket_outage_of_a_minute_only_pauses_the_fleet` failed on
+  that, since it sent requests in that very instant and did not retry. No host that refuses at once can pass it. It now retries refusals, within the same 3 s.
+
 ## What is left
 
-- All these runs were made before a lease could outlast an outage, so the two have not been measured together.
-- Once the lease has lapsed, every request is held for 9 s. In the 90 s freeze that took a host of either build from 75 to 130 MB. With deferred sleeps and a large fleet's
-  replica as well, it would probably pass the 150 MB. Those requests should be refused at once.
 - A volume write is answered with 502 after 9 s, as often as it is retried. It has reached the guest, so 503 would not be true.
 - A Linux guest syncs its disks as it goes to sleep. If it has unsynced writes to a volume just then, it stays paused until the bucket is back. We found this by reading, and have run no Linux guest through an outage.
 - Past the 24 MiB, the guests that were kept go to sleep together at the end. With Linux guests that is nearly all of them, and only the limit on large uploads paces them.
