@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World};
-use roost_types::{Epoch, Name};
+use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World, name};
+use roost_types::{Epoch, LogName, Name};
 
 use crate::script::*;
 
@@ -51,6 +51,8 @@ fn only_the_machine_that_was_asked_for_elsewhere_is_lost() {
         }
         assert_eq!(world.oracle().counted("guests kept"), running.len() as u64 + 1);
         assert_eq!(world.oracle().counted("guests taken from a living host"), 1);
+        let volume = world.oracle().tail(&LogName::volume(&name("v"))).map(|tail| tail.epoch);
+        assert_eq!(volume, Some(Epoch(2)), "the volume is claimed again too");
         world.call(Ask::Request(Work::Volume).of(&with_volume)).await.expect("it has its volume");
         world.settle(true).await;
     });
