@@ -14,6 +14,16 @@ impl Node {
         self.command_and_describe(target, Command::Wake).await
     }
 
+    /// Has an orphan taken over now, and not in the background some time later. It is not woken. A
+    /// machine that has been released is left to the host that it is moving to.
+    pub async fn rescue(&self, target: Target<'_>) -> Result<()> {
+        let row = self.host.gossip.get(&LogName::machine(target.name));
+        if row.is_some_and(|row| row.machine().is_some_and(|machine| machine.owner.is_some())) {
+            self.command(target, Command::Take { from: None, even_if_awake: false }).await?;
+        }
+        Ok(())
+    }
+
     /// Returns once memory and disks are durable and the guest is gone.
     pub async fn suspend(&self, target: Target<'_>) -> Result<MachineInfo> {
         self.command_and_describe(target, Command::Suspend).await

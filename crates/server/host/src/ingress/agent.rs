@@ -154,6 +154,7 @@ pub async fn health(
 ) -> Result<Response<Body>> {
     let name = target.name;
     let settled = async {
+        let mut may_rescue = true;
         loop {
             let machine = node.machine(target).await.map_err(|error| match error.code {
                 Code::Interrupted => Code::Unavailable.because(error.message),
@@ -165,6 +166,11 @@ pub async fn health(
             }
             if machine.state == MachineState::Asleep {
                 return Err(Code::NotFound.because(format!("machine {name} is asleep")));
+            }
+            // Only an owner can say that it is asleep, and an orphan that nobody asks for gets none
+            // in time.
+            if machine.state == MachineState::Orphaned && may_rescue {
+                may_rescue = node.rescue(target).await.is_ok();
             }
             env.sleep(HEALTH_POLL_INTERVAL).await;
         }
