@@ -510,3 +510,12 @@ In the failed trial a status said `asleep`, and the next request found the guest
 had a volume and no idle timeout, and was being moved. Its new host showed it as asleep while it
 claimed the volume, and then started it. That was none of the new changes' doing, and `9898966` mends
 it. A simulator test fails without that commit.
+
+The other stages of `scripts/test` ran on the same code, at a load average of up to 225. All passed
+but `linux`, in which E2B's `is_running` got 503 for a paused sandbox whose host had died. The delay
+of the background rescue had caused that, and `d760803` mends it. The times below add up to 28
+minutes. They include builds, and leave out `simulator` and `overloaded`.
+
+| format, licences, alerts | lint | docs | tests | fuzz | openapi | linux | seaweedfs | trials | fleet |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 2 s | 37 s | 82 s | 327 s | 44 s | 29 s | 355 s | 131 s | 398 s | 265 s |
