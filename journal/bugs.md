@@ -162,3 +162,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A running machine with a volume was shown as `asleep` in the middle of a move,** and was then running though nobody had asked for it. Its new host claims the volume before it starts the guest, and counted as starting only after that. Found by the trial `rolling-restart`, seed 2763497779. `a_running_machine_is_not_said_to_be_asleep_while_its_new_host_claims_its_volume`, in the simulator.
 - **A host that resigned while it was claiming its machines again could lose a running guest's memory.** It had read its own second claim in the bucket before that was acknowledged, took the machine for another host's, and left it out of the saving. Resigning now saves whatever the host has, and takes no hint from the replica. Found by a review that was made separately. `a_host_that_resigns_while_it_claims_its_machines_again_saves_every_guest`, in the simulator.
 - **E2B's `is_running` failed with 503 for a paused sandbox whose host had died.** It waited for the background rescue, which had begun to leave orphans alone for 20 s. It now asks for the takeover itself. Nobody had run the tests of Linux machines after that change. e2e `linux::e2b::python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`.
+- **Once its lease had lapsed, a host held every request for 9 s,** so that a long outage of the bucket took it past 150 MB; see [riding-out.md](decisions/riding-out.md#together-with-witnesses). `a_request_is_held_through_a_short_lapse_and_refused_at_once_in_a_long_one`, in the simulator.
+- **The simulator blamed the hosts for wakes of 24 s in a freeze that they rode out.** Its guest served nothing while it waited for its volume, unlike the probe. `with_the_longest_ride_out_only_writes_to_volumes_notice_a_freeze_of_45_seconds`.

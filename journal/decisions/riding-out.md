@@ -85,6 +85,26 @@ Once a host's lease had lapsed, it held every request for 9 s. Now a call that i
 - The price is that a request which comes just after the bucket is back is refused too, until the lease has been written. `a_bucket_outage_of_a_minute_only_pauses_the_fleet` failed on
   that, since it sent requests in that very instant and did not retry. No host that refuses at once can pass it. It now retries refusals, within the same 3 s.
 
+| 10 real hosts, frozen for 90 s with `--ride-out-s 55` | holding | refusing |
+| --- | --- | --- |
+| requests held by the whole fleet, 20 to 35 s into the lapse | 12,000 to 14,000 | under 200 |
+| the longest that a host held a request and then refused it | 11.0 s | 2.4 s, or 9.2 s if its machine had a volume |
+| the largest host's memory | 150 MB | 134 MB |
+| p99 of warm wakes from 15 s after the end | 2.75 s, 47 times the steady one | 31 ms, 2.14 times |
+
+These are one run each, of debug builds, on a computer that others kept 90 to 100% busy, and the first had been through a freeze of 45 s before. **2.14 misses the target of 2.** The simulator
+gives 8 ms against 8 either way. Memory still rose by 39 MB during the lapse. We take that to be the retrying clients' connections, about 1,600 a host, but did not measure it.
+
+    scripts/scale box --hosts 10 --computers 5 --machines-per-host 450 --host-arg=--ride-out-s=55 \
+        --phases steady:s=15,freeze:s=90:rest=35
+
+### The wait after a wipe
+
+With `--phases steady:s=10,wipe:rest=40` and the default ride-out, the new hosts had leases 1.7 to 2.1 s after the loss, the old leases ended at 9.3 to 9.4 s, and the first answer left its host
+at 9.5 s. The report, which goes by what clients saw, says 10.0 s. So observers do count from their first listing, and **the 10 s hold only if hosts are back within about 2 s.** Only the first
+answers come by then: cold wakes that were due in the first second were served after up to 12.9 s, with a retry. Counting from the bucket's own timestamps would save the 2 s. We did not build
+that, since it would rest a lease's safety on the bucket's clocks. The burst of gossip after a wipe is [as it was](gossip-floods.md).
+
 ## What is left
 
 - A volume write is answered with 502 after 9 s, as often as it is retried. It has reached the guest, so 503 would not be true.
