@@ -201,6 +201,32 @@ fn a_benchmark_takes_no_refusal_but_a_retryable_one() {
     }
 }
 
+/// A request is given up after 30 s, and another is sent a second after it and gets 502 at once.
+/// Each reaches the guest: the second at once, and the first `after_s` seconds.
+fn one_slow_and_one_interrupted(after_s: u64) -> Report {
+    let (mut s, _) = suspended();
+    s.failed_work(&[], 502, false);
+    let slow = s.history.exchanges.last_mut().expect("one has been sent");
+    (slow.outcome, slow.done_us) = (Outcome::Lost("timed out".into()), slow.sent_us + 30_000_000);
+    s.failed_work(&[], 502, true);
+    s.work(&[]);
+    s.wait(after_s);
+    s.work(&[]);
+    s.guest.counter += 1;
+    s.work(&[]);
+    check_online(&s.history)
+}
+
+#[test]
+fn a_request_that_is_long_on_its_way_is_not_spent_on_a_step_that_a_quicker_one_explains() {
+    assert_eq!(one_slow_and_one_interrupted(20).examples(), Vec::<String>::new());
+
+    let late = one_slow_and_one_interrupted(41);
+    assert_eq!((late.broken(), late.violations()), (vec![Promise::Delivery], 1));
+    let evidence = late.examples().concat();
+    assert!(evidence.contains("too late") && evidence.contains("timed out"), "{evidence}");
+}
+
 #[test]
 fn a_benchmarks_fork_begins_as_its_parent_was() {
     let bugs: [(&[Promise], Bug); 5] = [

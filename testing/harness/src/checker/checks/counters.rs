@@ -6,13 +6,16 @@
 //! counter must be the doing of one request, and no request may take two steps. This holds for any
 //! guest that answers with a boot id and a counter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::contents::Contents;
 use crate::checker::call::{Call, Effect, Op, Reply, Work};
 use crate::checker::faults::LATE_RESTORE_US;
 use crate::checker::report::{Evidence, Rollback};
 use crate::checker::{Promise, Report, Violation};
+
+/// How many failed requests of each kind a violation names. A busy machine may have thousands.
+const MAX_SUSPECTS: usize = 16;
 
 /// An answer in which the guest told its counter.
 #[derive(Clone)]
@@ -67,8 +70,8 @@ pub(crate) struct Counters {
     pushed: u64,
     /// In the order sent. One is dropped once it is too late for it to reach the guest.
     failed: Vec<Failed>,
-    /// The last request of unknown fate that was dropped unspent.
-    expired: Option<Evidence>,
+    /// The last few requests of unknown fate that were dropped unspent.
+    expired: VecDeque<Evidence>,
     /// The spans of time in which a restore may have happened.
     restores: Vec<(u64, u64)>,
     /// The last answer that was checked. A fork's is at first its parent's.
@@ -191,7 +194,8 @@ impl Counters {
             if failed.was_refused {
                 report.held(Promise::RefusalNoEffect);
             } else if !failed.is_spent {
-                self.expired = Some(failed.request.evidence);
+                self.expired.push_back(failed.request.evidence);
+                self.expired.drain(..self.expired.len().saturating_sub(MAX_SUSPECTS));
             }
         }
     }
@@ -260,12 +264,15 @@ impl Counters {
     }
 
     /// Finds the requests that raised the counter by `gap` between `previous` and `step`. Taking
-    /// the oldest that fit leaves the most for later gaps.
+    /// those whose deadlines come first leaves the most for later gaps. They need not be the
+    /// oldest, since a request may be long on its way to a host.
     fn explain(&mut self, previous: Option<&Step>, step: &Step, gap: u64, report: &mut Report) {
         let mut missing = gap;
-        let mut unknown = self.failed.iter_mut().filter(|it| !it.was_refused && !it.is_spent);
         while missing > 0
-            && let Some(failed) = unknown.next().filter(|it| it.was_sent_before(step))
+            && let Some(failed) = (self.failed.iter_mut())
+                .take_while(|it| it.was_sent_before(step))
+                .filter(|it| !it.was_refused && !it.is_spent)
+                .min_by_key(|it| it.request.deadline_us)
         {
             failed.is_spent = true;
             missing -= 1;
@@ -273,16 +280,37 @@ impl Counters {
         if missing == 0 {
             return report.held(Promise::AtMostOnce);
         }
-        let refused = self.failed.iter().rfind(|it| it.was_refused && it.was_sent_before(step));
-        let (promise, suspect) = match (refused, &self.expired) {
-            (Some(refused), _) => (Promise::RefusalNoEffect, Some(&refused.request.evidence)),
-            (None, Some(late)) => (Promise::Delivery, Some(late)),
-            (None, None) => (Promise::AtMostOnce, None),
+        let (promise, violation) = self.accuse(previous, step, missing);
+        report.violated(promise, violation);
+    }
+
+    /// Names the failed requests that may have taken the `missing` steps, and the promise that the
+    /// likeliest of them would have broken.
+    fn accuse(&self, previous: Option<&Step>, step: &Step, missing: u64) -> (Promise, Violation) {
+        let latest = |was_refused| {
+            let sent = self.failed.iter().rev().filter(|it| it.was_sent_before(step));
+            let alike = sent.filter(|it| it.was_refused == was_refused);
+            Vec::from_iter(alike.take(MAX_SUSPECTS).map(|it| &it.request.evidence))
+        };
+        let (refused, late, spent) = (latest(true), Vec::from_iter(&self.expired), latest(false));
+        let promise = match (refused.is_empty(), late.is_empty()) {
+            (false, _) => Promise::RefusalNoEffect,
+            (true, false) => Promise::Delivery,
+            (true, true) => Promise::AtMostOnce,
         };
         let what = format!("the counter rose by {missing} more than lawful deliveries explain");
-        let evidence = [previous.map(|it| &it.request.evidence), suspect];
-        let evidence = evidence.into_iter().flatten().chain([&step.request.evidence]);
-        report.violated(promise, Violation::citing(what, evidence));
+        let mut violation = step.violation(what, previous);
+        for (heading, suspects) in [
+            ("these were refused:", refused),
+            ("these were too late to explain it:", late),
+            ("these were in time, but each explains another step:", spent),
+        ] {
+            if !suspects.is_empty() {
+                let cited = Violation::citing(heading, suspects).evidence;
+                violation.evidence = format!("{}\n{cited}", violation.evidence).into();
+            }
+        }
+        (promise, violation)
     }
 }
 
