@@ -16,7 +16,7 @@ use crate::datagram::{Channel, DatagramCipher, Received};
 use crate::frame::{Envelope, Purpose};
 use crate::peer::Peer;
 use crate::tuning::{FLEET_DIALS_PER_ROUND, MAX_CALL_BYTES, MAX_DIALS_PER_ROUND};
-use crate::{Keys, Message, RequestBody, count_dropped};
+use crate::{Keys, Message, Receipt, RequestBody, count_dropped};
 
 /// Sends datagrams, calls and forwarded requests to other hosts. [`PeerPort`](crate::PeerPort)
 /// makes it.
@@ -46,8 +46,8 @@ impl PeerClient {
 
     /// Hands a client's request to the host at `to`, at most once and only before `deadline`.
     ///
-    /// The guest may take as long as it likes over the response, so the wait outlasts the deadline
-    /// for as long as the peer answers pings.
+    /// The guest may take as long as it likes over the response, so once the peer has sent a
+    /// [`Receipt`], the wait outlasts the deadline for as long as the peer answers pings.
     pub async fn forward(
         &self,
         to: SocketAddr,
@@ -57,7 +57,7 @@ impl PeerClient {
         deadline: Instant,
     ) -> Result<Message, CallError> {
         let envelope = Envelope { purpose: Purpose::Forward, deadline, onward: via.map(|_| to) };
-        self.exchange(via.unwrap_or(to), envelope, head, body).await
+        self.exchange(via.unwrap_or(to), envelope, head, body, None).await
     }
 
     pub(crate) async fn exchange(
@@ -66,8 +66,9 @@ impl PeerClient {
         envelope: Envelope,
         head: &Bytes,
         body: &RequestBody,
+        relayed: Option<Receipt<'_>>,
     ) -> Result<Message, CallError> {
-        self.peer(to).exchange(envelope, head, body).await.inspect_err(|error| {
+        self.peer(to).exchange(envelope, head, body, relayed).await.inspect_err(|error| {
             let kind = if *error == NotDelivered { "not_delivered" } else { "unanswered" };
             metrics::counter!("roost_peer_failures_total", "kind" => kind).increment(1);
         })
@@ -143,7 +144,7 @@ impl Network for PeerClient {
         }
         let envelope = Envelope { purpose: Purpose::Call(service), deadline, onward: None };
         let body = RequestBody::Buffered(request);
-        let response = self.exchange(to, envelope, &Bytes::new(), &body).await?;
+        let response = self.exchange(to, envelope, &Bytes::new(), &body, None).await?;
         match self.env.timeout_at(deadline, response.content.collect(MAX_CALL_BYTES)).await {
             Ok(Ok(response)) => Ok(response),
             _ => Err(Unanswered),

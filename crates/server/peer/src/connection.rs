@@ -73,13 +73,15 @@ pub struct ExchangeState {
     pub wanted_until: Option<Instant>,
     /// When [`Frame::StillWanted`] was sent, if it has not been answered.
     pub queried_at: Option<Instant>,
+    /// Whether the request is known to have reached its guest. Only the requester's end sets this.
+    pub has_receipt: bool,
     /// The other end has given up, or the connection has ended.
     pub is_broken: bool,
     /// The waiting tasks, one for each [`Role`].
     pub wakers: [Option<Waker>; 3],
 }
 
-/// What a task waits for: input, room in the window, or only for the exchange to break.
+/// What a task waits for: input, room in the window, or only for a receipt or the exchange's end.
 #[derive(Clone, Copy)]
 pub enum Role {
     Reader,
@@ -162,7 +164,13 @@ impl State {
                 exchange.credit = exchange.credit.saturating_add(bytes.into());
             }),
             Frame::Reset(id) => tell(id, Role::Watcher, &mut ExchangeState::break_off),
+            Frame::Receipt(id) => {
+                tell(id, Role::Watcher, &mut |exchange| exchange.has_receipt = true)
+            }
+            // Only a guest reads a body, so this is a receipt too. Were it not, the requester might
+            // give up just after it had confirmed.
             Frame::StillWanted(id) => {
+                tell(id, Role::Watcher, &mut |exchange| exchange.has_receipt = true);
                 if self.exchanges.get(&id).is_some_and(|exchange| !exchange.is_broken) {
                     self.send(&Frame::Wanted(id));
                 }

@@ -32,6 +32,18 @@ pub struct Exchange {
     upload: Option<Task>,
 }
 
+/// Lets a request's receiver tell the requester that the request has reached its guest. Without a
+/// receipt, the requester gives up at the deadline.
+#[derive(Clone, Copy)]
+pub struct Receipt<'a>(&'a Handle);
+
+impl Receipt<'_> {
+    /// Tells the requester.
+    pub fn send(self) {
+        self.0.connection.state.lock().send(&Frame::Receipt(self.0.id));
+    }
+}
+
 impl Handle {
     /// Polls until `look` finds something in the exchange's state, or the exchange is broken.
     fn poll<T>(
@@ -162,6 +174,18 @@ impl Exchange {
         Ok(Message { head, content })
     }
 
+    /// Completes when the receiver has sent a [`Receipt`].
+    pub fn receipted(&self) -> impl Future<Output = ()> + use<> {
+        let handle = self.handle.clone();
+        poll_fn(move |context| {
+            match handle.poll(Role::Watcher, context, |it| it.has_receipt.then_some(())) {
+                Poll::Ready(Ok(())) => Poll::Ready(()),
+                // The wait for the response reports a broken exchange.
+                Poll::Ready(Err(Broken)) | Poll::Pending => Poll::Pending,
+            }
+        })
+    }
+
     /// Begins the receiving end of request `id`, whose first frame held `opening`.
     pub fn accept(connection: Arc<Connection>, id: Id, opening: Opening) -> (Self, Message) {
         let exchange = Self::new(connection, id, 0);
@@ -172,6 +196,11 @@ impl Exchange {
             Content::Stream(body.boxed())
         });
         (exchange, Message { head: opening.head, content })
+    }
+
+    /// The receipt for the request that this end has accepted.
+    pub fn receipt(&self) -> Receipt<'_> {
+        Receipt(&self.handle)
     }
 
     /// Completes if the requester gives up, or the connection ends.

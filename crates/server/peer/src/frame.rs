@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{MAX_WHOLE_BYTES, Piece};
 
 /// The first byte that a host sends on a connection that it has accepted. Its clock follows.
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 /// A head, a whole body, and room for the rest.
 pub const MAX_FRAME_BYTES: usize = 2 * MAX_WHOLE_BYTES + 1024;
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -67,6 +67,8 @@ pub enum Frame {
     StillWanted(Id),
     /// Confirms that the requester is still waiting.
     Wanted(Id),
+    /// The request has reached its guest, so the response is worth waiting for past the deadline.
+    Receipt(Id),
 }
 
 /// Bytes that are not a frame, or a frame that the protocol forbids here. The connection must end.
@@ -106,7 +108,7 @@ pub mod tests {
 
     /// Any frame about the first few exchanges.
     pub fn frame() -> impl Strategy<Value = Frame> {
-        (0..12, 0..4u64, any::<u64>(), vec(any::<u8>(), 0..20), any::<bool>()).prop_map(
+        (0..13, 0..4u64, any::<u64>(), vec(any::<u8>(), 0..20), any::<bool>()).prop_map(
             |(kind, id, number, bytes, flag)| {
                 let (bytes, time) = (Bytes::from(bytes), Instant::from_nanos(number));
                 let opening = Opening { head: bytes.clone(), whole: flag.then(|| bytes.clone()) };
@@ -124,6 +126,7 @@ pub mod tests {
                     8 => Frame::Ping,
                     9 => Frame::StillWanted(id),
                     10 => Frame::Wanted(id),
+                    11 => Frame::Receipt(id),
                     _ => Frame::Pong(time),
                 }
             },

@@ -30,10 +30,11 @@ pub mod socket;
 mod tuning;
 
 pub use client::PeerClient;
+pub use exchange::Receipt;
 pub use keys::{KeyError, Keys};
 pub use message::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece, RequestBody};
 pub use server::{Handler, PeerPort, PeerSockets};
-pub use tuning::WINDOW_BYTES;
+pub use tuning::{RECEIPT_AHEAD, WINDOW_BYTES};
 
 /// Counts something that arrived on the peer port and was thrown away.
 fn count_dropped(kind: &'static str) {

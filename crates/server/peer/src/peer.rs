@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use roost_types::CallError::{self, NotDelivered, Unanswered};
@@ -21,9 +22,9 @@ use crate::frame::{Envelope, PROTOCOL_VERSION, Purpose};
 use crate::socket::OutboundSocket;
 use crate::tuning::{
     CONNECT_TIMEOUT, FAIL_FAST_PERIOD, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_IDLE_DRIFT,
-    MAX_SEND_ATTEMPTS, MIN_PING_TIMEOUT, OVERDUE_PING_INTERVAL, PING_TIMEOUT, REDIAL_AFTER,
+    MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_TIMEOUT, RECEIPT_GRACE, REDIAL_AFTER,
 };
-use crate::{Message, RequestBody};
+use crate::{Message, Receipt, RequestBody};
 
 #[derive(Default)]
 struct State {
@@ -47,21 +48,25 @@ impl Peer {
         Arc::new(Self { env, tls, address, state: Mutex::default(), dialled: Notify::new() })
     }
 
-    /// Delivers a request at most once, and waits for the beginning of the response.
+    /// Delivers a request at most once, and waits for the beginning of the response. A relay
+    /// gives the receipt of the request that it has `relayed`, to be sent when the peer sends its own.
     pub async fn exchange(
         self: &Arc<Self>,
         envelope: Envelope,
         head: &Bytes,
         body: &RequestBody,
+        relayed: Option<Receipt<'_>>,
     ) -> Result<Message, CallError> {
         for _ in 0..MAX_SEND_ATTEMPTS {
             let connection = self.connection(envelope).await.ok_or(NotDelivered)?;
             let request = Message { head: head.clone(), content: body.offer() };
             let Ok(exchange) = Exchange::start(&connection, envelope, request) else { continue };
+            let receipted =
+                exchange.receipted().map(|()| relayed.into_iter().for_each(Receipt::send));
             let outcome = tokio::select! {
                 biased;
                 outcome = exchange.response() => outcome,
-                () = response_timeout(&connection, envelope) => Err(Unanswered),
+                () = response_timeout(&connection, envelope, receipted) => Err(Unanswered),
             };
             // The connection had closed, or the peer's clock is further on than was known. A relay
             // has made its own attempts.
@@ -220,25 +225,29 @@ impl Drop for Peer {
     }
 }
 
-/// Completes when a response is no longer worth waiting for. A call ends at its deadline. A
-/// forwarded request outlasts its deadline while the peer answers pings.
-async fn response_timeout(connection: &Connection, Envelope { purpose, deadline, .. }: Envelope) {
+/// Completes when a response is no longer worth waiting for. A call ends at its deadline. So does a
+/// forwarded request, unless it has been `receipted`: then it lasts while the peer answers pings.
+async fn response_timeout(
+    connection: &Connection,
+    Envelope { purpose, deadline, .. }: Envelope,
+    receipted: impl Future<Output = ()>,
+) {
     let env = &connection.env;
-    if purpose == Purpose::Forward {
-        let sent = env.now();
-        env.sleep_until(deadline - PING_TIMEOUT).await;
-        let lately = || sent.max(env.now() - PING_TIMEOUT);
-        let mut limit = (deadline - env.now()).max(MIN_PING_TIMEOUT);
-        while Box::pin(connection.is_responsive(lately(), limit)).await {
-            env.sleep(OVERDUE_PING_INTERVAL).await;
-            limit = PING_TIMEOUT;
-        }
+    if purpose != Purpose::Forward {
+        return env.sleep_until(deadline).await;
     }
-    env.sleep_until(deadline).await;
+    if env.timeout_at(deadline + RECEIPT_GRACE, receipted).await.is_err() {
+        return;
+    }
+    env.sleep_until(deadline - PING_TIMEOUT).await;
+    while Box::pin(connection.is_responsive(env.now() - PING_TIMEOUT, PING_TIMEOUT)).await {
+        env.sleep(OVERDUE_PING_INTERVAL).await;
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
     use std::time::Duration;
 
     use roost_types::TokioTimeRuntime;
@@ -262,7 +271,7 @@ mod tests {
             let (connection, left) = (dialled(&env), Duration::from_millis(left_ms));
             env.sleep(Duration::from_secs(1)).await;
             let deadline = env.now() + left;
-            response_timeout(&connection, forward(deadline)).await;
+            response_timeout(&connection, forward(deadline), pending()).await;
             let (now, latest) = (env.now(), deadline + Duration::from_millis(250));
             assert!(deadline <= now && now <= latest, "{:?} late", now - deadline);
         }
@@ -291,7 +300,7 @@ mod tests {
             () = requester.run(near, None, drop) => panic!("the connection ended"),
             () = owner.run(far, None, drop) => panic!("the connection ended"),
             _ = async { tokio::join!(a_megabyte_a_second, tokio::io::copy(&mut from_far, &mut to_near)) } => {}
-            () = response_timeout(&requester, envelope) => panic!("it was given up"),
+            () = response_timeout(&requester, envelope, ready(())) => panic!("it was given up"),
             () = env.sleep(Duration::from_secs(15)) => {}
         }
     }

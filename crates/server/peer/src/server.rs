@@ -23,7 +23,7 @@ use crate::tuning::{
     MAX_CONCURRENT_CALLS, MAX_CONNECTIONS, MAX_HANDSHAKES, MAX_WAITING_DATAGRAMS,
     RECEIVE_BUFFER_BYTES,
 };
-use crate::{Content, Keys, Message, PeerClient, count_dropped, socket};
+use crate::{Content, Keys, Message, PeerClient, Receipt, count_dropped, socket};
 
 /// What a host does with whatever its peers send. Deadlines are on its own clock, and not yet past.
 pub trait Handler: Send + Sync + 'static {
@@ -41,11 +41,13 @@ pub trait Handler: Send + Sync + 'static {
         deadline: Instant,
     ) -> impl Future<Output = Bytes> + Send;
 
-    /// Responses a client's request. The future is dropped if the client goes away.
+    /// Responses a client's request. The future is dropped if the client goes away, or if the
+    /// deadline passes before the `receipt` has been sent.
     fn on_forward(
         &self,
         request: Message,
         deadline: Instant,
+        receipt: Receipt<'_>,
     ) -> impl Future<Output = Message> + Send;
 }
 
@@ -256,7 +258,7 @@ impl<H: Handler> Server<H> {
             () = exchange.broken() => return,
             response = async {
                 self.check(deadline)?;
-                Ok(self.handler.on_forward(request, deadline).await)
+                Ok(self.handler.on_forward(request, deadline, exchange.receipt()).await)
             } => response,
         };
         exchange.respond(response).await;
@@ -287,10 +289,11 @@ impl<H: Handler> Server<H> {
             return exchange.respond(Err(NotDelivered)).await;
         };
         let (envelope, body) = (Envelope { onward: None, ..envelope }, request.content.into());
+        let receipt = Some(exchange.receipt());
         let response = tokio::select! {
             biased;
             () = exchange.broken() => return,
-            response = self.peer_client.exchange(to, envelope, &request.head, &body) => response,
+            response = self.peer_client.exchange(to, envelope, &request.head, &body, receipt) => response,
         };
         exchange.respond(response).await;
     }

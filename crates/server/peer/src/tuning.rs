@@ -12,8 +12,11 @@ pub const PING_AFTER_SILENCE: Duration = Duration::from_millis(20);
 /// How long a peer has to answer a ping. A requester gives up on a forwarded request only after
 /// this long in silence, so its word that it is still waiting holds for this long too.
 pub const PING_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time to answer a ping, for a request that was sent just before its deadline.
-pub const MIN_PING_TIMEOUT: Duration = fraction(PING_TIMEOUT, 1, 4);
+/// A forwarded request that is unanswered this long before its deadline gets a receipt, as soon as
+/// it has reached its guest. Few requests take so long, and a lost packet can still be sent again.
+pub const RECEIPT_AHEAD: Duration = fraction(REQUEST_DEADLINE, 1, 2);
+/// How long after its deadline a forwarded request waits for a receipt or a refusal.
+pub const RECEIPT_GRACE: Duration = fraction(PING_TIMEOUT, 1, 4);
 /// How often a peer is pinged while a forwarded request waits for its guest past the deadline.
 pub const OVERDUE_PING_INTERVAL: Duration = fraction(PING_TIMEOUT, 2, 1);
 /// A connection that carries a stream ends after this many ping timeouts in a row. They are counted
@@ -22,8 +25,8 @@ pub const MAX_MISSED_PINGS: u32 = 5;
 
 // A pause that a host's lease survives must not break that host's streams.
 const _: () = assert!(is_shorter(LEASE_TERM, fraction(PING_TIMEOUT, MAX_MISSED_PINGS as u64, 1)));
-// A request that is sent into silence at its deadline still fails within the promised wait.
-const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(MIN_PING_TIMEOUT), PROMISED_WAIT));
+// A request that has not reached its guest fails within the promised wait.
+const _: () = assert!(is_shorter(REQUEST_DEADLINE.saturating_add(RECEIPT_GRACE), PROMISED_WAIT));
 
 // Peers' clocks.
 

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use roost_peer::{Content, Handler, Keys, Message, PeerClient, PeerPort, Piece, RequestBody};
+use roost_peer::{
+    Content, Handler, Keys, Message, PeerClient, PeerPort, Piece, Receipt, RequestBody,
+};
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Env, Instant, Network, Runtime, Service, SystemRuntime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,6 +22,7 @@ use tokio::sync::{RwLock, mpsc};
 const KEY: &str = "the key of this fleet, long enough";
 const NEW_KEY: &str = "the key that replaces it, as long";
 const AMPLE: Duration = Duration::from_secs(60);
+const BRIEF: Duration = Duration::from_secs(2);
 
 /// The real world, on a host that was switched on earlier.
 struct Older(SystemRuntime, Duration);
@@ -71,12 +74,22 @@ impl Handler for Echo {
         request
     }
 
-    async fn on_forward(&self, request: Message, deadline: Instant) -> Message {
+    async fn on_forward(
+        &self,
+        request: Message,
+        deadline: Instant,
+        receipt: Receipt<'_>,
+    ) -> Message {
         self.calls.lock().push((Bytes::new(), deadline));
         let poured = self.poured.clone();
         match &request.head[..] {
             b"decline" => Message::bare("declined"),
             b"hang" => std::future::pending().await,
+            b"think" => {
+                receipt.send();
+                tokio::time::sleep(2 * BRIEF).await;
+                request
+            }
             b"pour" => {
                 let endless = stream::repeat_with(move || {
                     poured.fetch_add(4096, SeqCst);
@@ -343,6 +356,20 @@ async fn a_request_that_is_given_up_is_given_up_at_its_owner_too() {
         () = until(is_in_hand) => {}
     }
     until(|| !is_in_hand()).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_answers_pings_is_waited_for_past_the_deadline_only_if_it_has_sent_a_receipt() {
+    let [a, relay, b] = [0; 3].map(|days| Host::start(&[KEY], days));
+    let forward = async |head: &'static str, via| {
+        let (head, body) = (head.into(), RequestBody::Buffered(Bytes::new()));
+        let answer = a.peer_client.forward(b.address, via, &head, &body, a.env.now() + BRIEF);
+        tokio::time::timeout(AMPLE / 4, answer).await.expect("it has no deadline").map(|it| it.head)
+    };
+    for via in [None, Some(relay.address)] {
+        let outcomes = tokio::join!(forward("hang", via), forward("think", via));
+        assert_eq!(outcomes, (Err(Unanswered), Ok("think".into())), "via {via:?}");
+    }
 }
 
 #[tokio::test]

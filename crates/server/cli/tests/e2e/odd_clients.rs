@@ -230,3 +230,18 @@ async fn an_upload_through_two_hosts_may_take_longer_than_a_request_is_held() {
     assert!(read_head(&mut stream).await.starts_with("HTTP/1.1 204"));
     entry.check("vole", Disk, 0..128, Some(1)).await;
 }
+
+/// Nothing but the owner's receipt keeps the entry host from giving up at the deadline.
+#[tokio::test]
+async fn a_request_that_its_guest_has_begun_to_read_may_be_quiet_past_its_deadline() {
+    let lab = Lab::start(2).await;
+    lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
+    let entry = lab.besides(lab.owner("vole").await);
+    let length = format!("content-length: {}", 128 * PAGE_BYTES);
+    let head = format!("PUT /disk/0 HTTP/1.1\r\nhost: vole.localhost\r\n{length}\r\n\r\n");
+    let mut stream = write(&entry, &(head + &"x".repeat(127 * PAGE_BYTES))).await;
+    sleep(Duration::from_secs(11)).await;
+    stream.write_all(&[1; PAGE_BYTES]).await.unwrap();
+    let answer = read_head(&mut stream).await;
+    assert!(answer.starts_with("HTTP/1.1 204"), "{answer}");
+}

@@ -25,7 +25,7 @@ use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 use roost_node::{Credential, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target};
-use roost_peer::{Broken, Content, ContentStream, Message, PeerClient, RequestBody};
+use roost_peer::{Broken, Content, ContentStream, Message, PeerClient, Receipt, RequestBody};
 use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 use tokio::sync::Semaphore;
@@ -158,12 +158,17 @@ impl Ingress {
     }
 
     /// Serves a request that a peer has forwarded because it takes this host for the owner.
-    pub async fn serve_peer(&self, message: Message, deadline: Instant) -> Message {
+    pub async fn serve_peer(
+        &self,
+        message: Message,
+        deadline: Instant,
+        receipt: Receipt<'_>,
+    ) -> Message {
         let Ok(head) = RequestHead::decode(&message.head) else {
             let error = Code::Unavailable.because("the hosts run versions that do not fit");
             return forward::pack(Err(RouteError::Failed(error)));
         };
-        let outcome = self.call_guest_for_peer(&head, message.content, deadline).await;
+        let outcome = self.call_guest_for_peer(&head, message.content, deadline, receipt).await;
         forward::pack(outcome.inspect_err(|route_error| {
             tracing::debug!(request = %head.id, machine = %head.machine, ?route_error, "routing failed");
         }))
@@ -174,6 +179,7 @@ impl Ingress {
         head: &RequestHead,
         content: Content,
         deadline: Instant,
+        receipt: Receipt<'_>,
     ) -> Result<GuestResponse, RouteError> {
         let guard = self.in_flight.acquire(&head.machine).map_err(RouteError::Failed)?;
         let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
@@ -183,7 +189,8 @@ impl Ingress {
             )
         })?;
         let mut response =
-            call_guest(&self.env, &self.node, head, &content.into(), deadline).await?;
+            call_guest(&self.env, &self.node, head, &content.into(), deadline, Some(receipt))
+                .await?;
         if let Content::Stream(pieces) = response.content {
             response.content = Content::Stream(guard.attach_to(pieces));
         }
@@ -238,7 +245,7 @@ impl RoutedCall for RoutedRequest<'_> {
 
     async fn here(&mut self) -> Result<GuestResponse, RouteError> {
         let Ingress { env, node, .. } = self.ingress;
-        let outcome = call_guest(env, node, &self.head, &self.body, self.deadline).await;
+        let outcome = call_guest(env, node, &self.head, &self.body, self.deadline, None).await;
         let outcome = outcome.map(|response| self.within_lease(response, node.incarnation_id()));
         outcome.map_err(|route_error| self.classify(route_error))
     }

@@ -4,11 +4,14 @@
 //! The lease is checked after the guest has produced each part of a response and before that part
 //! leaves. So a host that has lost its lease, or the machine, sends nothing more for it.
 
+use std::convert::Infallible;
 use std::fmt::Display;
+use std::future::pending;
 
 use futures::{StreamExt, stream};
 use roost_node::{Access, Node, Permit, RouteError, Wake};
-use roost_peer::{Broken, Content, Piece, RequestBody};
+use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, RequestBody};
+use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
 
 use super::agent;
@@ -18,20 +21,22 @@ use super::http1::Head;
 use super::pool::GuestPool;
 use crate::tuning::{MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF};
 
-/// Gets the guest's response to a request, if this host owns the machine.
+/// Gets the guest's response to a request, if this host owns the machine. A request that a peer has
+/// forwarded comes with a `receipt`.
 pub async fn call_guest(
     env: &Env,
     node: &Node,
     request: &RequestHead,
     body: &RequestBody,
     deadline: Instant,
+    receipt: Option<Receipt<'_>>,
 ) -> Result<GuestResponse, RouteError> {
     let access = Access { deadline, port: request.port, credential: request.credential };
     let mut permit = node.admit(&request.machine, access).await?;
     let (mut admitted, mut wake_time, mut first_wake) = (env.now(), permit.wake_time(), None);
     let mut pause = MIN_CONNECT_BACKOFF;
     let (mut connection, head) = loop {
-        let why = match send_request(env, &permit, request, body, deadline).await? {
+        let why = match send_request(env, &permit, request, body, deadline, receipt).await? {
             Ok(sent) => break sent,
             Err(NotListening(why)) => why,
         };
@@ -92,6 +97,7 @@ async fn send_request(
     request: &RequestHead,
     body: &RequestBody,
     deadline: Instant,
+    receipt: Option<Receipt<'_>>,
 ) -> Result<Result<(GuestConnection, Head), NotListening>, RouteError> {
     let pool = permit.attachment::<GuestPool>();
     let _concurrency = env.timeout_at(deadline, pool.admit(env, permit)).await.map_err(|_| {
@@ -125,8 +131,9 @@ async fn send_request(
             outcome = answered => outcome,
             () = permit.closed() => Err(Failure::Unanswered),
             // This host is well, so these must not look like its own failure to answer.
-            () = permit.expired(is_unread) => return Err(interrupted("the guest did not answer in time, and may be waiting for the bucket")),
+            () = permit.expired(&is_unread) => return Err(interrupted("the guest did not answer in time, and may be waiting for the bucket")),
             () = pool.evicted(permit) => return Err(interrupted("the guest's volume is waiting for the bucket")),
+            never = send_receipt(env, receipt, deadline, &is_unread) => match never {},
         };
         match outcome {
             Ok(head) => return Ok(Ok((connection, head))),
@@ -136,6 +143,23 @@ async fn send_request(
             Err(Failure::InvalidResponse(why)) => return Err(interrupted(why)),
         }
     }
+}
+
+/// Sends the `receipt` for a request that is slow to be answered, once the guest has read it.
+async fn send_receipt(
+    env: &Env,
+    receipt: Option<Receipt<'_>>,
+    deadline: Instant,
+    is_unread: impl Fn() -> bool,
+) -> Infallible {
+    if let Some(receipt) = receipt {
+        env.sleep_until(deadline - RECEIPT_AHEAD).await;
+        while is_unread() {
+            env.sleep(RETRY_INTERVAL).await;
+        }
+        receipt.send();
+    }
+    pending().await
 }
 
 fn too_late() -> RouteError {

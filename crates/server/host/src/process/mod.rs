@@ -16,7 +16,7 @@ use bytes::Bytes;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
 use roost_node::{Config, Node, Parts};
-use roost_peer::{Handler, Message, PeerClient, PeerSockets};
+use roost_peer::{Handler, Message, PeerClient, PeerSockets, Receipt};
 use roost_qemu::Policy;
 use roost_store::Bucket;
 use roost_types::{Env, Instant, Service, SystemRuntime};
@@ -233,7 +233,12 @@ impl Handler for Peers {
         self.node.on_call(service, request, deadline).await
     }
 
-    async fn on_forward(&self, request: Message, deadline: Instant) -> Message {
-        self.ingress.serve_peer(request, deadline).await
+    async fn on_forward(
+        &self,
+        request: Message,
+        deadline: Instant,
+        receipt: Receipt<'_>,
+    ) -> Message {
+        self.ingress.serve_peer(request, deadline, receipt).await
     }
 }
