@@ -33,6 +33,7 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         }
         let mut rows = rows_of_dead_authors(&local);
         interval = POLL_INTERVAL + RESCUE_INTERVAL_PER_ROW * rows.len() as u32;
+        let in_fleet = rows.len();
         rows.retain(|row| local.gossip().is_first(row.name().as_str()));
         let (orphans, unwanted) = orphans_in_own_rows(&local);
         rows.extend(orphans);
@@ -43,7 +44,7 @@ pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Ar
         let (mut delayed, rows): (Vec<_>, _) =
             rows.into_iter().partition(|row| delays.holds_back(row, local.env.now()));
         delayed.retain(|row| delays.is_unchecked(row));
-        let limit = rate_limit(&local, rows.len() + delayed.len());
+        let limit = rate_limit(&local, rows.len() + delayed.len(), in_fleet);
         let rescue = |row| rescue(&node, &local, &reconciler, row);
         limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, rescue).await;
         limit.for_each(&local.env, delayed, LOOKUPS_AT_ONCE / 2, |row| check(&local, row)).await;
@@ -98,11 +99,13 @@ async fn check(local: &LocalIncarnation, row: Row) {
     }
 }
 
-fn rate_limit(local: &LocalIncarnation, rows: usize) -> RateLimit {
+/// This host's rate, when it has `rows` to rescue out of about `in_fleet`. Hosts that come back
+/// rank first for all that they had, so the fleet's rate is shared out by work and not by head.
+fn rate_limit(local: &LocalIncarnation, rows: usize, in_fleet: usize) -> RateLimit {
     let (hosts, (least, most)) = (local.membership.live_hosts(), FLEET_RESCUES_PER_S.into_inner());
-    let usual_per_s = HOST_RESCUES_PER_S.min(most / hosts);
+    let share_per_s = HOST_RESCUES_PER_S.min(most * rows / in_fleet.max(rows).max(1));
     let needed_per_s = rows.div_ceil(RESCUE_DEADLINE.as_secs() as usize);
-    RateLimit::share(least, hosts, usual_per_s.max(needed_per_s))
+    RateLimit::share(least, hosts, share_per_s.max(needed_per_s))
 }
 
 /// The rows whose authors' leases have ended. Those that perhaps only this host has are published

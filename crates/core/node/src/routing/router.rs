@@ -331,6 +331,7 @@ impl Router {
             Reach::Open(via) if !view.is_silent(owner) => {
                 attempt(Hop::Owner(Route { via, ..direct }))
             }
+            _ if view.is_cut_off() => self.fail_out_of_reach(),
             // It may have handed the machine on without this host's hearing.
             Reach::Overdue | Reach::CutOff
                 if self.location.may_look_up(view.now()) && view.spend_recheck() =>
@@ -339,16 +340,22 @@ impl Router {
                 (State::LookingUp { known: view.row(&self.log) }, Action::LookUp)
             }
             Reach::Open(_) | Reach::Missing | Reach::Overdue => self.await_verdict(view, owner),
-            Reach::CutOff => self.fail(Code::Unavailable.because(format!(
-                "this host cannot reach the host of machine {}; another may be able to",
-                self.log.name
-            ))),
+            Reach::CutOff => self.fail_out_of_reach(),
         }
+    }
+
+    fn fail_out_of_reach(&self) -> Transition {
+        self.fail(Code::Unavailable.because(format!(
+            "this host cannot reach the host of machine {}; another may be able to",
+            self.log.name
+        )))
     }
 
     fn go_to_taker(&mut self, view: &impl View) -> Transition {
         let (name, search, me) = (&self.log.name, &mut self.takeover, view.me().id);
-        match view.taker(name, &search.declined) {
+        // A host that is cut off gives up on the other side once it has missed one taker there.
+        let is_hopeless = view.is_cut_off() && search.missed_one;
+        match view.taker(name, &search.declined).filter(|_| !is_hopeless) {
             Some(taker) if taker.id != me => return attempt(Hop::Taker(Route::to(&taker))),
             Some(_) => return attempt(Hop::Here),
             None if !search.needs_slot && !search.declined.contains(&me) => {
@@ -359,7 +366,7 @@ impl Router {
         let why = view.why_no_taker(name, std::mem::take(&mut search.missed_one));
         let error = Code::Unavailable.because(format!("machine {name} is safe, but {why}"));
         let now = view.now();
-        if now - *search.fruitless_since.get_or_insert(now) > AWAIT_SLOT_FOR {
+        if view.is_cut_off() || now - *search.fruitless_since.get_or_insert(now) > AWAIT_SLOT_FOR {
             return self.fail(error);
         }
         self.setbacks.last_error = Some(error);

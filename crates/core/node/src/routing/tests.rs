@@ -43,6 +43,7 @@ struct Fleet {
     me: Incarnation,
     now: Instant,
     lapse: Duration,
+    is_cut_off: bool,
     row: RefCell<Option<Row>>,
     members: Vec<(Incarnation, Status)>,
     ended: Vec<IncarnationId>,
@@ -61,6 +62,7 @@ fn fleet() -> (Fleet, Router) {
         me: incarnation(ME),
         now: Instant::default(),
         lapse: Duration::ZERO,
+        is_cut_off: false,
         row: Some(row(1, OWNER)).into(),
         members: [ME, OWNER, THIRD].map(|id| (incarnation(id), Status::Alive)).into(),
         ended: Vec::new(),
@@ -87,6 +89,9 @@ impl View for Fleet {
     }
     fn lapse(&self) -> Duration {
         self.lapse
+    }
+    fn is_cut_off(&self) -> bool {
+        self.is_cut_off
     }
     fn owns(&self, _: &Name) -> bool {
         false
@@ -263,6 +268,21 @@ fn a_call_for_an_owner_that_is_cut_off_is_refused_without_effect_unless_the_mach
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
     let moved = Event::LookedUp(Ok((row(2, ME), None)));
     assert_eq!(router.next(&fleet, moved), Action::Attempt(Hop::Here));
+}
+
+#[test]
+fn a_host_that_is_cut_off_holds_no_call_for_a_missing_owner() {
+    let (mut fleet, mut router) = fleet();
+    (fleet.is_cut_off, fleet.reach) = (true, Reach::Missing);
+    assert_eq!(failure(router.next(&fleet, Event::Ready)).0, Code::Unavailable);
+}
+
+#[test]
+fn a_host_that_is_cut_off_refuses_a_call_for_an_orphan_once_it_has_missed_a_taker() {
+    let (mut fleet, mut router) = fleet();
+    (fleet.is_cut_off, fleet.ended) = (true, vec![IncarnationId(OWNER)]);
+    assert_eq!(router.next(&fleet, Event::Ready), to_taker(THIRD));
+    assert_eq!(failure(router.next(&fleet, failed(RouteError::Unreachable))).0, Code::Unavailable);
 }
 
 #[test]

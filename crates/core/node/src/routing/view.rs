@@ -11,6 +11,7 @@ use super::search;
 use crate::calls::Route;
 use crate::liveness::BacklogEntry;
 use crate::local::LocalIncarnation;
+use crate::standing::Standing;
 
 /// This host, its replica and its budgets for lookups.
 pub(super) trait View: Liveness {
@@ -24,6 +25,10 @@ pub(super) trait View: Liveness {
 
     /// For how long this host's lease has been lapsed because the bucket is away.
     fn lapse(&self) -> Duration;
+
+    /// Whether this host is in a minority that a larger group cannot reach. Nobody on its side
+    /// takes a machine, and nobody on the other hands one over, so no wait for a peer can help.
+    fn is_cut_off(&self) -> bool;
 
     /// Whether this host owns the machine. That is certain, unlike what the replica says.
     fn owns(&self, name: &Name) -> bool;
@@ -95,6 +100,10 @@ impl View for HostView<'_> {
 
     fn lapse(&self) -> Duration {
         self.0.lease.lapsed_in_outage_for()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.0.host.roll_caller.standing() == Standing::CutOff
     }
 
     fn owns(&self, name: &Name) -> bool {

@@ -59,8 +59,8 @@ pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
 /// How long after a lease has ended its machines are left for their host to claim again, unless
 /// they are asked for.
 pub const RESCUE_DELAY: Duration = fraction(PROMISED_WAIT, 2, 1);
-/// How many orphans each host takes over in a second, within [`FLEET_RESCUES_PER_S`].
-pub const HOST_RESCUES_PER_S: usize = 5;
+/// How many orphans one host may take over in a second, within [`FLEET_RESCUES_PER_S`].
+pub const HOST_RESCUES_PER_S: usize = 20;
 /// The least and the most that the fleet as a whole takes over in a second.
 pub const FLEET_RESCUES_PER_S: RangeInclusive<usize> = 100..=720;
 /// A host that has far more than its share of orphans goes faster, so as to finish in this time.
