@@ -164,3 +164,6 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **E2B's `is_running` failed with 503 for a paused sandbox whose host had died.** It waited for the background rescue, which had begun to leave orphans alone for 20 s. It now asks for the takeover itself. Nobody had run the tests of Linux machines after that change. e2e `linux::e2b::python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`.
 - **Once its lease had lapsed, a host held every request for 9 s,** so that a long outage of the bucket took it past 150 MB; see [riding-out.md](decisions/riding-out.md#together-with-witnesses). `a_request_is_held_through_a_short_lapse_and_refused_at_once_in_a_long_one`, in the simulator.
 - **The simulator blamed the hosts for wakes of 24 s in a freeze that they rode out.** Its guest served nothing while it waited for its volume, unlike the probe. `with_the_longest_ride_out_only_writes_to_volumes_notice_a_freeze_of_45_seconds`.
+- **A starved host lost its lease and its guests' memory.** Its peers' handshakes made its queue of tasks seconds long, and the watchdog took that for a deadlock; see [starved-hosts.md](decisions/starved-hosts.md). `a_host_whose_tasks_wait_for_seconds_keeps_its_lease_and_its_guests_and_refuses_new_requests` and `a_peer_that_is_slow_to_read_is_not_burdened_with_a_new_connection`.
+- **A host that was leaving could kill a guest that it had not saved,** if its lease had lapsed while that guest was starting, or if it was starved for 45 s. Found by the simulator's seeds 12192 and 2607. Neither has a scripted test.
+- **A request that entered a host just as it found its lease ended could wait out its deadline.** It kept waiting for a search by the incarnation that had ended. `a_host_whose_loop_hangs_stops_renewing_and_answers_nothing_stale`, in the simulator.

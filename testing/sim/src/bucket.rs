@@ -101,7 +101,10 @@ impl Remote {
             fault.process.is_none_or(|process| process == self.process)
                 && !(fault.spares_leases && key.starts_with("leases/"))
         });
-        let fault = applying.find(|fault| world.chance.percent(fault.percent))?;
+        // An outage is for all, even for a host that had a milder fault before it began.
+        let outage = applying.clone().find(|fault| fault.is_outage());
+        let drawn = applying.find(|fault| world.chance.percent(fault.percent));
+        let fault = drawn.filter(|fault| fault.is_outage()).or(outage).or(drawn)?;
         if !fault.is_outage() {
             excuse_lease();
         }

@@ -21,7 +21,9 @@ use crate::world::Host;
 
 // These are the figures of `roost-peer`'s tuning.
 const PING_AFTER_SILENCE: Duration = Duration::from_millis(20);
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
+const REDIAL_AFTER: Duration = Duration::from_millis(50);
+const ACK_DELAY: Duration = Duration::from_millis(50);
+const BEAR_WITH_SLOW_PEER_FOR: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const FAIL_FAST_PERIOD: Duration = Duration::from_secs(1);
@@ -164,8 +166,19 @@ impl Port {
 
     async fn dial(self, to: SocketAddr) {
         let (world, began) = (&self.world, self.world.now());
-        world.oracle().count("dials");
-        spend(costs::DIAL).await;
+        // The peer's kernel acknowledges a ping however busy the peer is.
+        let is_only_slow = self.is_open(to)
+            && self.peer(to, |peer| {
+                let is_recent = |pinged| began - pinged < BEAR_WITH_SLOW_PEER_FOR;
+                peer.connected_to.is_some() && peer.pinged_at.is_some_and(is_recent)
+            });
+        if !is_only_slow {
+            if self.peer(to, |peer| peer.connected_to.is_some()) && !self.is_open(to) {
+                world.executor.sleep(ACK_DELAY).await;
+            }
+            world.oracle().count("dials");
+            spend(costs::DIAL).await;
+        }
         let is_listening = |host: Arc<Host>| host.node().is_some();
         let handshake = async {
             spend(costs::HANDSHAKE / 2).await;
@@ -173,7 +186,12 @@ impl Port {
             spend(costs::HANDSHAKE / 2).await;
             self.round_trip(to, Duration::ZERO).await
         };
-        let (connected_to, has_timed_out) = if !self.is_open(to) {
+        let (connected_to, has_timed_out) = if is_only_slow {
+            let changed = self.peer(to, |peer| peer.changed.clone());
+            self.process.spawn(Box::pin(self.clone().ping(to)));
+            let outcome = world.executor.within(HANDSHAKE_TIMEOUT, changed.notified()).await;
+            (outcome.and_then(|()| self.peer(to, |peer| peer.connected_to)), outcome.is_none())
+        } else if !self.is_open(to) {
             world.executor.sleep(CONNECT_TIMEOUT).await;
             (None, true)
         } else if world.listener(to).is_some_and(is_listening) {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::costs;
-use crate::executor::{Executor, Task};
+use crate::executor::{Executor, Task, holding_a_core};
 
 /// How long a thread keeps a core that another is waiting for.
 pub const TIME_SLICE: Duration = Duration::from_millis(3);
@@ -109,7 +109,7 @@ impl Thread {
             scheduler.waiting.insert(place, grant);
         }
         self.rest();
-        let _ = granted.await;
+        let _ = holding_a_core(granted).await;
         *self.slice_left.insert(TIME_SLICE)
     }
 
@@ -131,7 +131,7 @@ impl Thread {
         while !cost.is_zero() {
             let slice_left = self.take_core().await;
             let step = cost.min(slice_left);
-            self.computer.executor.sleep(step).await;
+            holding_a_core(self.computer.executor.sleep(step)).await;
             self.computer.scheduler.lock().used += step;
             (self.slice_left, cost) = (Some(slice_left - step), cost - step);
             self.has_run += step;

@@ -29,6 +29,20 @@ pub(crate) const START_UNIX_MS: u64 = 1 << 40;
 
 thread_local! {
     static RUNNING: Cell<(Duration, ProcessId)> = const { Cell::new((Duration::ZERO, ProcessId(0))) };
+    /// Whether the task that is being polled has stopped in [`holding_a_core`].
+    static HOLDS_A_CORE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Waits for `event` on behalf of a thread that has a core by then. No hiccup follows such a wait,
+/// since it would keep the core idle while other threads are waiting for it.
+pub(crate) async fn holding_a_core<F: Future>(event: F) -> F::Output {
+    let mut event = pin!(event);
+    std::future::poll_fn(|context| {
+        let progress = event.as_mut().poll(context);
+        HOLDS_A_CORE.set(progress.is_pending());
+        progress
+    })
+    .await
 }
 
 /// The true time and the process of the task that this thread is running, to label logs with.
@@ -74,6 +88,7 @@ pub(crate) struct Task {
     process: Process,
     future: Mutex<Option<BoxFuture<'static, ()>>>,
     is_queued: AtomicBool,
+    holds_a_core: AtomicBool,
 }
 
 impl Wake for Task {
@@ -188,7 +203,7 @@ impl Executor {
         let task = queues.ready.swap_remove(chosen as usize);
         let now_nanos = core.now_nanos.load(Relaxed);
         RUNNING.set((self.now(), ProcessId(0)));
-        if core.chance.percent(core.hiccup_percent) {
+        if !task.holds_a_core.load(Relaxed) && core.chance.percent(core.hiccup_percent) {
             let timer = (now_nanos + core.chance.within(1..MAX_HICCUP_NANOS), queues.number());
             queues.timers.insert(timer, Waker::from(Arc::new(Release(task))));
             return;
@@ -235,6 +250,7 @@ impl Task {
         self.is_queued.store(false, Relaxed);
         let Some(mut future) = self.future.lock().take() else { return };
         if future.as_mut().poll(&mut Context::from_waker(&self.clone().into())).is_pending() {
+            self.holds_a_core.store(HOLDS_A_CORE.take(), Relaxed);
             *self.future.lock() = Some(future);
         } else {
             self.process.inner.tasks.lock().all.remove(&self.number);
@@ -428,7 +444,8 @@ impl Runtime for Process {
         }
         let number = self.executor().0.queues.lock().number();
         let (future, is_queued) = (Mutex::new(Some(future)), AtomicBool::new(false));
-        let task = Arc::new(Task { number, process: self.clone(), future, is_queued });
+        let (process, holds_a_core) = (self.clone(), AtomicBool::new(false));
+        let task = Arc::new(Task { number, process, future, is_queued, holds_a_core });
         self.inner.tasks.lock().all.insert(number, task.clone());
         task.wake();
     }

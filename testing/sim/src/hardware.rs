@@ -1,16 +1,24 @@
 //! The computers that hosts run on and the servers that hold the bucket, if they have limits.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_types::tuning::SHORT_PAUSE;
 
 use crate::costs;
-use crate::cpu::{Computer, TIME_SLICE};
+use crate::cpu::{Computer, TIME_SLICE, spend};
 use crate::executor::{Executor, Process};
 use crate::oracle::Trouble;
-use crate::world::{Host, World};
+use crate::world::{Host, SERVING_THREADS, World};
+
+/// A write of a lease waits for a core up to four times, and the lease is promised only to a host
+/// whose writes take less than 0.9 s. So one whose threads wait this long counts as stopped.
+const AS_GOOD_AS_STOPPED: Duration = Duration::from_millis(225);
 
 /// How much a fleet has to run on. Without this, work takes no time.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +100,6 @@ impl World {
     pub async fn starve(&self, host: &Host, threads: usize, length: Duration) {
         let Some(computer) = self.computer_at(host.address()) else { return };
         tracing::info!(name = %host.name, threads, "starving a computer");
-        let trouble = self.trouble(Trouble::Starved);
         let end = self.now() + length;
         let spinners = (0..threads).map(|_| {
             let (mut thread, clock) = (computer.thread(), self.executor.clone());
@@ -102,8 +109,42 @@ impl World {
                 }
             })
         });
-        futures::future::join_all(spinners).await;
-        drop(trouble);
+        let cores = self.setup.hardware.map_or(1, |hardware| hardware.cores);
+        let wait = TIME_SLICE * threads as u32 / cores as u32;
+        tokio::select! {
+            biased;
+            _ = futures::future::join_all(spinners) => {}
+            never = self.excuse_hosts_on(computer, wait) => match never {},
+        }
+    }
+
+    /// Tells the oracle which hosts are on `computer`, where a thread now has to `wait` for a core.
+    async fn excuse_hosts_on(&self, computer: &Computer, wait: Duration) -> Infallible {
+        let trouble = if wait < AS_GOOD_AS_STOPPED { Trouble::Starved } else { Trouble::Paused };
+        let is_on_it = |host: &Arc<Host>| {
+            self.computer_at(host.address()).is_some_and(|it| std::ptr::eq(it, computer))
+        };
+        let mut troubles = BTreeMap::new();
+        loop {
+            for id in self.hosts().into_iter().filter(is_on_it).map(|host| host.process.id()) {
+                troubles.entry(id).or_insert_with(|| self.trouble(trouble(id)));
+            }
+            self.executor.sleep(SHORT_PAUSE).await;
+        }
+    }
+
+    /// Keeps so many of its own tasks ready at `host`, for `length`, that any other waits `delay`
+    /// for each turn. They are polled all the while, as requests and wakes would be.
+    pub async fn swamp(&self, host: &Host, delay: Duration, length: Duration) {
+        let _trouble = self.trouble(Trouble::Starved(host.process.id()));
+        let count = delay.div_duration_f64(TIME_SLICE) as usize * SERVING_THREADS;
+        let work = || async {
+            loop {
+                spend(TIME_SLICE).await;
+            }
+        };
+        let _tasks: Vec<_> = (0..count).map(|_| host.env.spawn_owned(work())).collect();
+        self.executor.sleep(length).await;
     }
 
     /// As SIGSTOP of every server of the bucket for `length`: calls wait, and are then served.

@@ -40,6 +40,7 @@ pub async fn enter(
     if host.env.now() >= deadline {
         return Err(Code::Unavailable.because("the request waited too long for this host"));
     }
+    node.check_pace()?;
     node.dispatch(&name, deadline, &mut RoutedRequest { host, node, request, deadline }).await
 }
 

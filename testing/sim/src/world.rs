@@ -28,7 +28,7 @@ use crate::oracle::{Oracle, Trouble, Violation};
 /// How long a real host answers its peers after it has left the fleet.
 const LINGER_AFTER_LEAVING: Duration = Duration::from_millis(500);
 /// The threads that a real host has by default, for requests and for commits.
-const SERVING_THREADS: usize = 2;
+pub(crate) const SERVING_THREADS: usize = 2;
 const COMMIT_THREADS: usize = 1;
 const TRUE_RATE_PPM: u64 = 1_000_000;
 

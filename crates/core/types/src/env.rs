@@ -3,6 +3,7 @@
 use std::future::Future;
 use std::ops::{Add, Sub};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{AbortHandle, BoxFuture, FutureExt};
@@ -109,6 +110,7 @@ pub struct Env {
     formats: Arc<Formats>,
     /// Whether [`Env::spawn`] starts its tasks on the liveness thread.
     is_liveness: bool,
+    polls: Arc<AtomicU64>,
 }
 
 /// A deadline passed first.
@@ -122,7 +124,7 @@ impl Env {
         let first_tick = runtime.now();
         let formats = Arc::new(Formats::up_to(FleetFormat::NEWEST));
         let (runtime, scope) = (Arc::new(runtime), CancellationToken::new());
-        Self { runtime, scope, first_tick, formats, is_liveness: false }
+        Self { runtime, scope, first_tick, formats, is_liveness: false, polls: Arc::default() }
     }
 
     /// The same, for a process that neither reads nor writes any format above `max`.
@@ -203,8 +205,21 @@ impl Env {
 
     /// Runs `task` until it is done or this scope is cancelled.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.within_scope(task);
-        if self.is_liveness { self.runtime.spawn_liveness(task) } else { self.runtime.spawn(task) }
+        let mut task = self.within_scope(task);
+        if self.is_liveness {
+            return self.runtime.spawn_liveness(task);
+        }
+        let polls = self.polls.clone();
+        self.runtime.spawn(Box::pin(std::future::poll_fn(move |context| {
+            polls.fetch_add(1, Relaxed);
+            task.as_mut().poll(context)
+        })));
+    }
+
+    /// How often the threads that serve requests have polled the tasks of any scope. It grows for
+    /// as long as they get anything done, however long their queue is.
+    pub fn polls(&self) -> u64 {
+        self.polls.load(Relaxed)
     }
 
     fn within_scope(

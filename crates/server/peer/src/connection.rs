@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use crate::Piece;
 use crate::clock::PeerClock;
 use crate::frame::{Envelope, Frame, Id, MAX_FRAME_BYTES, Malformed, Opening};
-use crate::socket::UserTimeout;
+use crate::socket::SocketHandle;
 use crate::tuning::{
     BUSY_EXCHANGES, IDLE_BUFFER_BYTES, MAX_MISSED_PINGS, MAX_PIECE_BYTES, PIECE_OVERHEAD_BYTES,
     PING_AFTER_SILENCE, PING_TIMEOUT, WINDOW_BYTES,
@@ -223,7 +223,7 @@ impl Connection {
     pub async fn run(
         &self,
         stream: impl AsyncRead + AsyncWrite,
-        user_timeout: Option<UserTimeout>,
+        socket: Option<SocketHandle>,
         on_request: impl FnMut(IncomingRequest),
     ) {
         let _end_guard = EndGuard(self);
@@ -232,7 +232,7 @@ impl Connection {
         let outcome = tokio::select! {
             biased;
             outcome = self.read(reader, on_request) => outcome,
-            outcome = self.write(writer, user_timeout) => outcome,
+            outcome = self.write(writer, socket) => outcome,
             () = self.keepalive_failure() => Err(io::Error::other("the peer does not answer pings")),
         };
         if let Err(error) = outcome {
@@ -313,7 +313,7 @@ impl Connection {
     async fn write(
         &self,
         mut writer: impl AsyncWrite + Unpin,
-        user_timeout: Option<UserTimeout>,
+        socket: Option<SocketHandle>,
     ) -> io::Result<()> {
         let mut batch = Vec::new();
         loop {
@@ -328,7 +328,7 @@ impl Connection {
                 state.batches += 1;
                 state.streams > 0
             };
-            user_timeout.iter().for_each(|user_timeout| user_timeout.expect_stream(has_streams));
+            socket.iter().for_each(|socket| socket.expect_stream(has_streams));
             writer.write_all(&batch).await?;
             writer.flush().await?;
             batch.clear();
@@ -377,6 +377,11 @@ impl Connection {
         let pinged = *state.pinged.get_or_insert_with(|| self.env.now());
         state.silent_since.get_or_insert(pinged);
         pinged
+    }
+
+    /// When the oldest ping that has had no answer was sent.
+    pub fn pinged(&self) -> Option<Instant> {
+        self.state.lock().pinged
     }
 
     /// Whether the peer has been heard from since `since`, or answers a ping within `limit`.

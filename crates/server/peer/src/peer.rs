@@ -18,17 +18,20 @@ use tokio_rustls::TlsConnector;
 use crate::clock::PeerClock;
 use crate::connection::Connection;
 use crate::exchange::Exchange;
-use crate::frame::{Envelope, PROTOCOL_VERSION, Purpose};
-use crate::socket::OutboundSocket;
+use crate::frame::{Envelope, Frame, PROTOCOL_VERSION, Purpose};
+use crate::socket::{OutboundSocket, SocketHandle};
 use crate::tuning::{
-    CONNECT_TIMEOUT, FAIL_FAST_PERIOD, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_IDLE_DRIFT,
-    MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_TIMEOUT, RECEIPT_GRACE, REDIAL_AFTER,
+    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, HANDSHAKE_TIMEOUT,
+    IDLE_TIMEOUT, MAX_IDLE_DRIFT, MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_TIMEOUT,
+    RECEIPT_GRACE, REDIAL_AFTER,
 };
 use crate::{Message, Receipt, RequestBody};
 
 #[derive(Default)]
 struct State {
     connection: Option<Arc<Connection>>,
+    /// The socket of the last connection that was made.
+    socket: Option<SocketHandle>,
     is_dialling: bool,
     /// When the last dial that failed had begun.
     failed_dial: Option<Instant>,
@@ -146,20 +149,51 @@ impl Peer {
         let is_new = !std::mem::replace(&mut self.state.lock().is_dialling, true);
         if is_new {
             let peer = self.clone();
-            tokio::spawn(async move { peer.finish_dial(peer.env.now(), peer.dial().await) });
+            tokio::spawn(async move { peer.finish_dial(peer.env.now(), peer.reconnect().await) });
         }
         is_new
     }
 
-    fn finish_dial(&self, began: Instant, outcome: io::Result<Arc<Connection>>) {
-        let label = if outcome.is_ok() { "made" } else { "failed" };
-        metrics::counter!("roost_peer_dials_total", "outcome" => label).increment(1);
+    /// Makes a new connection, unless the old one works and only the peer is slow. A handshake
+    /// would then wait in the same queue as the ping, and with one from every host of the fleet
+    /// that queue would never shrink. So the ping is given the time that a handshake would have.
+    async fn reconnect(&self) -> io::Result<Option<Arc<Connection>>> {
+        let now = self.env.now();
+        let Some(old) = self.working_connection().await else {
+            let outcome = self.dial().await;
+            let label = if outcome.is_ok() { "made" } else { "failed" };
+            metrics::counter!("roost_peer_dials_total", "outcome" => label).increment(1);
+            return outcome.map(Some);
+        };
+        // If the network has failed since the last ping, this one stays unacknowledged.
+        old.state.lock().send(&Frame::Ping);
+        if old.is_responsive(now, HANDSHAKE_TIMEOUT).await || old.is_retired() {
+            return Ok(None);
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// The old connection, if the peer has answered after all, or its kernel has taken the ping.
+    async fn working_connection(&self) -> Option<Arc<Connection>> {
+        let (old, socket) = (self.current()?, self.state.lock().socket.clone()?);
+        let is_recent = |pinged| self.env.now() - pinged < BEAR_WITH_SLOW_PEER_FOR;
+        if !socket.is_acknowledged() {
+            self.env.sleep(ACK_DELAY).await;
+        }
+        let works = old.pinged().is_none_or(|it| is_recent(it) && socket.is_acknowledged());
+        works.then_some(old)
+    }
+
+    /// Takes the outcome of [`Peer::reconnect`], which is None if nothing new was made.
+    fn finish_dial(&self, began: Instant, outcome: io::Result<Option<Arc<Connection>>>) {
         let mut state = self.state.lock();
         state.is_dialling = false;
         match outcome {
             Ok(connection) => {
                 state.fail_fast_until = Instant::default();
-                state.connection.replace(connection).inspect(|old| old.retire());
+                connection
+                    .and_then(|new| state.connection.replace(new))
+                    .inspect(|old| old.retire());
             }
             Err(error) => {
                 tracing::debug!(peer = %self.address, %error, "cannot connect");
@@ -173,7 +207,7 @@ impl Peer {
     }
 
     async fn dial(&self) -> io::Result<Arc<Connection>> {
-        let (stream, user_timeout) =
+        let (stream, socket) =
             timeout(CONNECT_TIMEOUT, OutboundSocket::connect(self.address)).await??;
         let began = self.env.now();
         let handshake = async {
@@ -195,7 +229,8 @@ impl Peer {
         let clock = PeerClock::new(Instant::from_nanos(reading), now);
         let connection = Connection::new(self.env.clone(), Some(clock));
         let running = connection.clone();
-        tokio::spawn(async move { running.run(stream, Some(user_timeout), drop).await });
+        self.state.lock().socket = Some(socket.clone());
+        tokio::spawn(async move { running.run(stream, Some(socket), drop).await });
         Ok(connection)
     }
 

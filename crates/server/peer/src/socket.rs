@@ -4,10 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
+use linux_raw_sys::ioctl::TIOCOUTQ;
+use parking_lot::{Mutex, MutexGuard};
+use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -57,50 +60,69 @@ fn tune(socket: &impl AsFd, timeout_ms: u32) -> io::Result<()> {
     Ok(sockopt::set_tcp_user_timeout(socket, timeout_ms)?)
 }
 
-/// Sets `TCP_USER_TIMEOUT` on an [`OutboundSocket`] that TLS has wrapped and put out of reach.
+/// A handle on an [`OutboundSocket`] that TLS has wrapped and put out of reach.
 #[derive(Clone)]
-pub(crate) struct UserTimeout(Arc<AtomicU32>);
+pub(crate) struct SocketHandle {
+    stream: Weak<Mutex<TcpStream>>,
+    user_timeout_ms: Arc<AtomicU32>,
+}
 
-impl UserTimeout {
+impl SocketHandle {
     /// Chooses the timeout for streams or for requests. It takes effect with the next write.
     pub fn expect_stream(&self, is_stream: bool) {
-        self.0
-            .store(if is_stream { STREAM_ACK_TIMEOUT_MS } else { REQUEST_ACK_TIMEOUT_MS }, Relaxed);
+        let timeout_ms = if is_stream { STREAM_ACK_TIMEOUT_MS } else { REQUEST_ACK_TIMEOUT_MS };
+        self.user_timeout_ms.store(timeout_ms, Relaxed);
+    }
+
+    /// Whether the other end's kernel has acknowledged all that was written. It does that however
+    /// busy the process is that should read it.
+    #[allow(unsafe_code)]
+    pub fn is_acknowledged(&self) -> bool {
+        self.stream.upgrade().is_some_and(|stream| {
+            // SAFETY: on a socket, this request writes one integer and does nothing else.
+            let unacknowledged =
+                unsafe { ioctl(&*stream.lock(), Getter::<{ TIOCOUTQ as Opcode }, i32>::new()) };
+            unacknowledged == Ok(0)
+        })
     }
 }
 
 /// The TCP socket of a connection that this host has dialled.
 pub(crate) struct OutboundSocket {
-    stream: TcpStream,
-    wanted: UserTimeout,
+    stream: Arc<Mutex<TcpStream>>,
+    wanted_ms: Arc<AtomicU32>,
     timeout_ms: u32,
 }
 
 impl OutboundSocket {
-    pub async fn connect(address: SocketAddr) -> io::Result<(Self, UserTimeout)> {
-        let stream = TcpStream::connect(address).await?;
-        tune(&stream, REQUEST_ACK_TIMEOUT_MS)?;
-        let wanted = UserTimeout(Arc::new(REQUEST_ACK_TIMEOUT_MS.into()));
-        Ok((Self { stream, wanted: wanted.clone(), timeout_ms: REQUEST_ACK_TIMEOUT_MS }, wanted))
+    pub async fn connect(address: SocketAddr) -> io::Result<(Self, SocketHandle)> {
+        let (stream, timeout_ms) = (TcpStream::connect(address).await?, REQUEST_ACK_TIMEOUT_MS);
+        tune(&stream, timeout_ms)?;
+        let (stream, wanted_ms) = (Arc::new(Mutex::new(stream)), Arc::new(timeout_ms.into()));
+        let handle = SocketHandle {
+            stream: Arc::downgrade(&stream),
+            user_timeout_ms: Arc::clone(&wanted_ms),
+        };
+        Ok((Self { stream, wanted_ms, timeout_ms }, handle))
     }
 
-    fn for_writing(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        let wanted_ms = self.wanted.0.load(Relaxed);
+    fn for_writing(&mut self) -> io::Result<Pin<MutexGuard<'_, TcpStream>>> {
+        let (stream, wanted_ms) = (self.stream.lock(), self.wanted_ms.load(Relaxed));
         if wanted_ms != self.timeout_ms {
-            sockopt::set_tcp_user_timeout(&self.stream, wanted_ms)?;
+            sockopt::set_tcp_user_timeout(&*stream, wanted_ms)?;
             self.timeout_ms = wanted_ms;
         }
-        Ok(Pin::new(&mut self.stream))
+        Ok(Pin::new(stream))
     }
 }
 
 impl AsyncRead for OutboundSocket {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        Pin::new(&mut *self.stream.lock()).poll_read(cx, buffer)
     }
 }
 
@@ -110,7 +132,7 @@ impl AsyncWrite for OutboundSocket {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.for_writing()?.poll_write(cx, bytes)
+        self.for_writing()?.as_mut().poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -118,18 +140,18 @@ impl AsyncWrite for OutboundSocket {
         cx: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.for_writing()?.poll_write_vectored(cx, slices)
+        self.for_writing()?.as_mut().poll_write_vectored(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_flush(cx)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_shutdown(cx)
     }
 }

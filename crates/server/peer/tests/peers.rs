@@ -390,6 +390,28 @@ async fn a_silent_peer_is_sent_nothing_more_and_its_requests_end_together() {
 }
 
 #[tokio::test]
+async fn a_peer_that_is_slow_to_read_is_not_burdened_with_a_new_connection() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, to) = (listener.local_addr().unwrap(), b.address);
+    let accept = async {
+        let mut near = listener.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(to).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    };
+    tokio::join!(a.call(address, "in time"), accept).0.unwrap();
+    let (release, held) = std::sync::mpsc::channel::<()>();
+    let (has_begun, begun) = tokio::sync::oneshot::channel();
+    b.runtime.as_ref().unwrap().spawn(async move { (has_begun.send(()), held.recv()) });
+    begun.await.unwrap();
+    assert!(a.forward(address, "unread", Duration::from_millis(100)).await.is_err());
+    assert_eq!(a.call(address, "free to go elsewhere").await, Err(NotDelivered));
+    drop(release);
+    a.call(address, "in time again").await.unwrap();
+    assert!(listener.accept().now_or_never().is_none());
+}
+
+#[tokio::test]
 async fn a_call_does_not_fail_for_an_attempt_that_began_before_it() {
     let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
     // The first connection is swallowed, as in a partition. Later ones get through.

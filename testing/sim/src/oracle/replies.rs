@@ -23,7 +23,7 @@ impl Oracle {
         let attempt = &self.ledger.attempts[id.0];
         let waited = self.now() - attempt.began;
         let was_stopped = self.troubles.any_since(attempt.began, |it| {
-            it == Trouble::Paused(attempt.entry) || it == Trouble::Starved
+            it == Trouble::Paused(attempt.entry) || it == Trouble::Starved(attempt.entry)
         });
         // A guest may think for as long as it likes.
         let is_in_time = waited <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;

@@ -12,8 +12,8 @@ pub enum Trouble {
     Killed(ProcessId),
     /// A host is stopped.
     Paused(ProcessId),
-    /// Some computer has far more to run than it has cores for.
-    Starved,
+    /// A host's computer has far more to run than it has cores for.
+    Starved(ProcessId),
     /// The bucket is unwell for one host, or for all.
     Bucket(Option<ProcessId>),
     /// The network is unwell.
@@ -29,8 +29,8 @@ impl Trouble {
     pub fn hinders(self, process: ProcessId) -> bool {
         match self {
             Self::Killed(it) | Self::Paused(it) | Self::Bucket(Some(it)) => it == process,
-            Self::Bucket(None) | Self::Starved => true,
-            Self::Network | Self::Guest | Self::Shortage => false,
+            Self::Bucket(None) => true,
+            Self::Starved(_) | Self::Network | Self::Guest | Self::Shortage => false,
         }
     }
 }

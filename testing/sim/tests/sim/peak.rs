@@ -3,9 +3,10 @@
 
 use roost_sim::peak::{Fault, Report, Scenario, fleet};
 use roost_sim::{Hardware, Setup};
+use roost_types::Code;
 use roost_types::tuning::MAX_RIDE_OUT;
 
-use crate::script::seconds;
+use crate::script::*;
 
 /// Ten hosts on two computers.
 fn at_peak(fault: Fault, victims: usize, length_s: u64) -> Scenario {
@@ -23,8 +24,10 @@ fn at_peak(fault: Fault, victims: usize, length_s: u64) -> Scenario {
 
 /// Runs it, and demands that no running host is robbed of its lease or of a guest's memory.
 fn run(scenario: &Scenario) -> Report {
-    let report = Report { seconds: Vec::new(), ..scenario.run(0) };
+    let mut report = scenario.run(0);
+    let seconds = std::mem::take(&mut report.seconds);
     println!("{report:#?}");
+    report.seconds = seconds;
     assert_eq!(report.violation, None);
     assert_eq!((report.victims_robbed, report.others_robbed, report.memories_lost), (0, 0, 0));
     report
@@ -68,6 +71,28 @@ fn hosts_on_a_starved_computer_hand_their_machines_over_in_time() {
     let report = run(&Scenario { setup, ..at_peak(Fault::Starve, 0, 40) });
     assert_eq!(report.unserved, 0);
     assert!(report.resignations > 0);
+    // With a hundred peers, handshakes would take all the CPU that those hosts have.
+    assert!(report.seconds.iter().map(|second| second.dials).sum::<u64>() < 50);
+}
+
+#[test]
+fn a_host_whose_tasks_wait_for_seconds_keeps_its_lease_and_its_guests_and_refuses_new_requests() {
+    let hardware = Some(Hardware { computers: 3, cores: 4, bucket_servers: 1 });
+    scenario_times(4, Setup { hardware, ..hosts(3) }, async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, others) = owner_and_others(world, name);
+        let ask = async {
+            world.pass_ms(5000).await;
+            let refusal = count_at(world, &owner, name).await;
+            assert_eq!(code(&refusal), Some(Code::Overloaded));
+            traffic(world, &others, std::slice::from_ref(name), seconds(15)).await;
+        };
+        futures::join!(world.swamp(&owner, seconds(8), seconds(30)), ask);
+        world.pass_ms(15_000).await;
+        count_at(world, &others[0], name).await.expect("it is served again");
+        assert_eq!(world.oracle().counted("leases ended"), 0);
+        assert_eq!(world.oracle().counted("memories lost on living hosts"), 0);
+    });
 }
 
 #[test]

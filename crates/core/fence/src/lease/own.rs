@@ -31,10 +31,12 @@ struct Shared {
     /// Only the liveness thread takes this lock. The others read `live_until_nanos`.
     state: Mutex<State>,
     live_until_nanos: AtomicU64,
-    /// When the threads that serve requests last showed that they are not stuck.
-    progress_at_nanos: AtomicU64,
     /// Whether the last write failed without the bucket's saying anything of the lease.
     is_bucket_away: AtomicBool,
+    /// When the check of progress that is under way began, or else the end of time.
+    checking_since_nanos: AtomicU64,
+    /// The last [`Env::polls`] that the liveness thread saw, and when it first saw that number.
+    polls_seen: Mutex<(u64, Instant)>,
     /// Says that a write may be due sooner than was thought.
     write_is_wanted: Notify,
     was_written: Notify,
@@ -72,8 +74,9 @@ impl Lease {
             env: env.clone(),
             incarnation,
             live_until_nanos: live_until.as_nanos().into(),
-            progress_at_nanos: now.as_nanos().into(),
             is_bucket_away: AtomicBool::new(false),
+            checking_since_nanos: u64::MAX.into(),
+            polls_seen: Mutex::new((env.polls(), now)),
             state: state.into(),
             write_is_wanted: Notify::new(),
             was_written: Notify::new(),
@@ -82,7 +85,7 @@ impl Lease {
             over: CancellationToken::new(),
         }));
         metrics::gauge!("roost_lease_witnesses").set(0);
-        env.spawn(lease.clone().show_progress(check_progress));
+        env.spawn(lease.clone().keep_checking(check_progress));
         env.liveness().spawn(lease.clone().write_until_over(fence, first, sent));
         lease
     }
@@ -143,19 +146,29 @@ impl Lease {
         self.0.env.liveness().spawn(set);
     }
 
-    /// Runs among the requests, so it stops when they do.
-    async fn show_progress(self, check_progress: impl Fn()) {
+    /// Runs among the requests, so that even an idle host has a task to poll.
+    async fn keep_checking(self, check_progress: impl Fn()) {
         while !self.0.over.is_cancelled() {
+            self.0.checking_since_nanos.store(self.0.env.now().as_nanos(), SeqCst);
             check_progress();
-            self.0.progress_at_nanos.store(self.0.env.now().as_nanos(), SeqCst);
+            self.0.checking_since_nanos.store(u64::MAX, SeqCst);
             self.0.env.sleep_coarsely(GRANT_OVERDUE).await;
         }
     }
 
     /// Whether the host has deadlocked, for all that this thread can tell. It then falls silent, so
     /// that it is replaced.
+    ///
+    /// That is so if the check of progress does not return, or if no task is polled at all. How
+    /// long a task waits for its turn does not count, since a slow host still has guests to save.
     fn is_stalled(&self) -> bool {
-        self.0.env.now() - Instant::from_nanos(self.0.progress_at_nanos.load(SeqCst)) > MAX_STALL
+        let (now, polls) = (self.0.env.now(), self.0.env.polls());
+        let mut seen = self.0.polls_seen.lock();
+        if seen.0 != polls {
+            *seen = (polls, now);
+        }
+        let checking_since = Instant::from_nanos(self.0.checking_since_nanos.load(SeqCst));
+        now - checking_since.min(seen.1) > MAX_STALL
     }
 }
 

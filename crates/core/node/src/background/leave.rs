@@ -109,7 +109,15 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
             () = &mut stop_waiting => return Break(()),
             () = round => {}
         }
-        unsaved = awake(local);
+        // A round does nothing while the lease has lapsed, so a guest may still be starting.
+        unsaved.retain(|name| local.machines.is_starting(name));
+        unsaved.extend(awake(local));
+        unsaved.sort();
+        unsaved.dedup();
+        // The limit is for a bucket that is away, and not for a host that is short of CPU.
+        if local.host.roll_caller.must_shed() {
+            give_up_at = env.now() + SAVE_FOR;
+        }
         if local.lease.is_live() && local.machines.summary().running > 0 {
             give_up_at = env.now() + SAVE_FOR;
             if env.now() >= warn_at {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
@@ -290,6 +291,11 @@ impl Machines {
 
     pub(super) fn status(&self, name: &Name) -> Option<Arc<MachineStatus>> {
         self.inner.lock().actors.get(name).map(|handle| handle.status.clone())
+    }
+
+    /// Whether a guest of the machine is being started.
+    pub fn is_starting(&self, name: &Name) -> bool {
+        self.status(name).is_some_and(|status| status.is_starting.load(SeqCst))
     }
 
     /// The machine, if this host owns it.

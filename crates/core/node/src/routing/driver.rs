@@ -42,6 +42,8 @@ pub(crate) async fn route<C: RoutedCall>(
                     () = local.searches.found.notified() => {}
                     () = local.detector.await_verdict() => {}
                 }
+                // An incarnation that has ended makes no more searches, and hears no verdict.
+                local = current();
                 Event::Ready
             }
             Action::AwaitOwnLease(until) => {

@@ -5,6 +5,7 @@
 //! takes to run is also the measure of the host's pace.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use roost_fence::lease::{Lease, LeaseState};
 use roost_gossip::{Gossip, Summary};
 use roost_store::Class;
 use roost_types::codec::Format;
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, IncarnationId, Instant, Network};
 use tokio::sync::watch;
 
@@ -31,6 +33,7 @@ pub(crate) struct RollCaller {
     gossip: Gossip,
     state: Mutex<State>,
     standing: watch::Sender<Standing>,
+    must_shed: AtomicBool,
 }
 
 /// What the roll call needs to know of the host's present incarnation.
@@ -72,11 +75,17 @@ impl RollCaller {
             gossip,
             state: Mutex::new(state),
             standing: watch::Sender::default(),
+            must_shed: AtomicBool::new(false),
         })
     }
 
     pub fn standing(&self) -> Standing {
         *self.standing.borrow()
+    }
+
+    /// Whether this host is so slow that it should refuse new requests.
+    pub fn must_shed(&self) -> bool {
+        self.must_shed.load(Relaxed)
     }
 
     /// Tells of each change in this host's standing.
@@ -106,7 +115,10 @@ impl RollCaller {
                 this.round(now);
                 if *this.state.lock().observing_since.get_or_insert(now) == now {
                     let (observer, observe) = (this.clone(), observe.clone());
-                    this.env.spawn(async move { observer.take_in(now, observe()) });
+                    this.env.spawn(async move {
+                        let delay = observer.measure_delay(now).await;
+                        observer.take_in(delay, observe());
+                    });
                 }
             }
         });
@@ -116,6 +128,7 @@ impl RollCaller {
         let mut guard = self.state.lock();
         let state = &mut *guard;
         state.slowness.record(state.observing_since.map_or(state.delay, |since| now - since));
+        self.must_shed.store(state.slowness.must_shed(), Relaxed);
         // A host without a live lease could show no group, so it leaves the calling to another.
         if !state.lease.is_live() {
             return;
@@ -148,8 +161,15 @@ impl RollCaller {
         }
     }
 
-    fn take_in(&self, started: Instant, Observation { lease, summary }: Observation) {
-        let delay = self.env.now() - started;
+    /// The longer of this task's wait since it was `started`, and its wait after a timer. The first
+    /// is often nothing even on a starved computer, since the liveness thread has just left a core.
+    async fn measure_delay(&self, started: Instant) -> Duration {
+        let began = self.env.now();
+        self.env.sleep(SHORT_PAUSE).await;
+        (began - started).max(self.env.now() - (began + SHORT_PAUSE))
+    }
+
+    fn take_in(&self, delay: Duration, Observation { lease, summary }: Observation) {
         metrics::histogram!("roost_scheduling_delay_seconds").record(delay);
         let mut members = self.gossip.members();
         members.retain(|member| !self.gossip.has_ended(member.incarnation.id));

@@ -10,7 +10,7 @@ use roost_types::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::standing::{
-    NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SLOW_DELAY, STAY_ASIDE_FOR,
+    NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SHED_DELAY, SHED_ROUNDS, SLOW_DELAY, STAY_ASIDE_FOR,
 };
 
 /// What a host says of itself when it answers the roll.
@@ -99,8 +99,13 @@ impl Slowness {
         self.rounds_over(SLOW_DELAY) * 4 >= PACE_ROUNDS * 3
     }
 
+    /// Whether a request that enters here would probably be late, and only delay the others.
+    pub fn must_shed(&self) -> bool {
+        self.delays.iter().rev().take_while(|&&delay| delay > SHED_DELAY).count() >= SHED_ROUNDS
+    }
+
     fn is_prompt(&self) -> bool {
-        self.rounds_over(PROMPT_DELAY) * 2 <= PACE_ROUNDS
+        self.rounds_over(PROMPT_DELAY) * 4 <= PACE_ROUNDS
     }
 
     pub fn pace(&self, load: Load) -> Pace {

@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
+use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
 
 // The roll call.
 
@@ -38,8 +38,12 @@ pub const PACE_ROUNDS: usize = 10;
 /// It is slow if they waited this long in three rounds of every four. A wake waits some fifteen
 /// times, so it then takes seconds.
 pub const SLOW_DELAY: Duration = Duration::from_millis(100);
-/// It is prompt if they waited no longer than this in half of the rounds.
+/// It is prompt if they waited no longer than this in three rounds of every four.
 pub const PROMPT_DELAY: Duration = fraction(SLOW_DELAY, 1, 5);
+/// A host refuses new requests while its tasks have waited this long in so many rounds in a row. A
+/// refusal at the deadline waits up to three times, and would come later than was promised.
+pub const SHED_DELAY: Duration = fraction(PROMISED_WAIT.saturating_sub(REQUEST_DEADLINE), 1, 3);
+pub const SHED_ROUNDS: usize = 3;
 /// How long a host that resigned for being slow claims nothing. An empty host looks prompt even on
 /// a starved computer, so the time doubles if it is soon slow again.
 pub const STAY_ASIDE_FOR: RangeInclusive<Duration> =

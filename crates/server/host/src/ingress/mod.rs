@@ -87,6 +87,7 @@ impl Ingress {
         let credential = self.authorize(machine, port, &request, deadline).await?;
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
+        self.node.check_pace()?;
         let guard = self.in_flight.acquire(machine)?;
         if port == agent::PORT && request.uri.path() == "/health" {
             let Self { env, node, interruptions, .. } = self;

@@ -46,14 +46,10 @@ impl Owner<'_> {
             Guest::Gone(resume) => resume.clone(),
         };
         let machines = self.context.machines.clone();
-        if machines.is_closing() {
-            return Err(RouteError::Later(Code::Unavailable.because("its host is shutting down")));
-        }
-        if machines.is_resigning() {
-            let why = "its host is cut off or too slow, and is giving it up";
-            return Err(RouteError::Later(Code::Unavailable.because(why)));
-        }
+        self.check_may_wake()?;
         self.claim_volume(Class::Waiting).await?;
+        // The machine counts as asleep during that claim, so its host may have gone on to leave.
+        self.check_may_wake()?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {
             let fresh = Spaces::open(&machines, &self.settings, &Default::default());
@@ -104,6 +100,17 @@ impl Owner<'_> {
             (self.timer.next_tick(gate.opened, first_tick), resume.is_none());
         self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory };
         Ok(gate)
+    }
+
+    fn check_may_wake(&self) -> Result<(), RouteError> {
+        let why = match &self.context.machines {
+            machines if machines.is_closing() => "its host is shutting down",
+            machines if machines.is_resigning() => {
+                "its host is cut off or too slow, and is giving it up"
+            }
+            _ => return Ok(()),
+        };
+        Err(RouteError::Later(Code::Unavailable.because(why)))
     }
 
     /// Starts the guest once admission control allows. A start that has to wait for the bucket

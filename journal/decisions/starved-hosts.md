@@ -1,0 +1,81 @@
+# Starved hosts
+
+## The problem
+
+With witnesses and resigning in place, a starved computer still cost its hosts their leases and their
+guests' memory, and a fleet on too few cores collapsed for good after a cut.
+
+    cargo run --release -p roost-sim --example faults_at_peak -- starved --timeline
+    cargo run --release -p roost-sim --example faults_at_peak -- two-cores --timeline
+
+## The causes
+
+We added up the simulated CPU of one starved host by kind of task, and logged how long its tasks waited.
+
+1. **Its peers buried it in handshakes.** A peer whose ping had gone unanswered for 100 ms made a new
+   connection, in case TCP was backing off after a partition. The handshake waited in the same queue
+   as the ping, timed out after a second, and was tried again. With 87 such peers, handshakes and
+   pings took 105 of the 173 ms of CPU that the host got in five seconds, and its guests' actors 2 ms.
+   Its queue grew from 0.6 s to 7.7 s in half a minute, and its calls on the bucket timed out.
+2. **The watchdog took that queue for a deadlock.** It looked at when one task had last run. At 6 s
+   renewals stopped, with 26 machines still on the host. This is what we had suspected, but it is
+   only the last step. We had not suspected the handshakes at all.
+3. **A starved host often did not notice.** We found this only once the handshakes were gone, because
+   they had been making hosts slow enough to resign. The liveness thread started the task that measures
+   the delay and went to sleep, and that task's thread then got the core that it had left. About half
+   of the measurements were nothing, and hosts took 20 to 40 s to decide. The task now also measures
+   its wait after a timer.
+
+## What we changed
+
+- **No new connection is made while the peer's kernel acknowledges the pings** (`SIOCOUTQ`). The ping
+  is given the second that the handshake would have had, so requests fail as soon as before. After
+  5 s of silence a connection is tried anyway, since a proxy acknowledges too. We considered a pause
+  between dials that doubles, but that would also slow the end of a partition. We did not build it.
+- **The watchdog counts polls.** A host is stalled if no task has been polled for 6 s, or if the task
+  that takes the central locks has been inside them for that long.
+- **A host refuses entering requests while its tasks wait over a third of a second.** At 100 ms,
+  `two-cores` had 39,546 refusals and 498 requests never served, against 14,823 and 253.
+- **A peer counts as prompt in 8 rounds of 10,** and no longer in 5. Otherwise hosts resign to peers
+  that are as overloaded as they are.
+
+Each row is one seed. The first two changes were measured together, with 60 machines a host.
+
+| `starved`, 100 hosts | leases taken; resigned | memories lost | never served | slowest refusal | victims' p99 |
+| --- | --- | ---: | ---: | ---: | ---: |
+| before | 11; 4 | 168 | 6,111 | 30.0 s | never |
+| no needless dials, and the watchdog | 0; 20 | 0 | 295 | 9.6 s | 15.5 s |
+| and refusing | 0; 16 | 0 | 0 | 10.2 s | 15.2 s |
+| and the better measure of slowness | 0; 13 | 0 | 0 | 9.2 s | 6.1 s |
+
+| `two-cores`, where 17 must resign | resigned | never served | slowest refusal | wakes 15 s after |
+| --- | ---: | ---: | ---: | ---: |
+| before | 21 | 9,956 | 19.8 s | never |
+| no needless dials, and the watchdog | 26 | 262 | 10.2 s | 4.2 s |
+| and refusing | 21 | 253 | 10.4 s | 1.9 s |
+| and the better measure of slowness | 17 | 328 | 10.0 s | 565 ms |
+
+**`two-cores` now recovers, but still misses:** it had no request unserved before witnesses. A calm
+fleet takes 77% of the cores where it took 68%, so there is a third less to spare for the cut. That
+is the heartbeats, and mostly the waking of a thread for each. During the cut, questions to observers
+run at their limit of 20 a second on every host, and with their answers take over a tenth of the CPU.
+We changed neither.
+
+No small fleet lost a lease under the old code: we tried ten, of 12 to 60 hosts, at up to four times
+the load. The storm needs many peers. So the tests take the causes one at a time. One counts the dials
+of 12 hosts (634 before, 30 after), one gives a host a queue of 8 s, and one stops a real peer's thread.
+
+## What the seeds showed
+
+Eight of the first 17,000 or so seeds failed, and one more with the changes above.
+
+| seeds | cause | what changed |
+| --- | --- | --- |
+| 548, 8497, 16467 | 30 to 38 hosts on one core never got out of a storm of handshakes. The simulator's hiccups also held that core idle, so that only 38% of it was used. | Both. Removing needless dials alone did not mend 548 or 8497. A thread now has its hiccup before it takes a core. |
+| 7188, 10046, 15941, 17150 | In the simulator, one host's slow bucket hid from it an outage that began later. It could write and nobody else could, so it rightly ended a lease. | An outage is now for all hosts. |
+| 12192 | A host that was told to leave while its lease had lapsed did not wait for a wake that was under way, and killed the new guest. | It waits, and a wake looks again after claiming its volume. |
+| 2607 | A starved host that was leaving gave up saving after 45 s, a limit that is meant for a bucket that is away. | That time does not run while it is short of CPU. |
+
+The oracle had excused a lost lease or a late answer on any host while any computer was starved. It now
+excuses a late answer only at a host on that computer, and a lost lease only if its threads wait 225 ms
+for a core, so that a write takes longer than the 0.9 s that [the lease allows](witnesses.md).
