@@ -123,14 +123,14 @@ simulator's oracle, and the code was read only afterwards. Several tests had bee
 
 | Change | Verdict |
 | --- | --- |
-| The oracle's new `Starved` excused a lost lease and lost state, on any host. | **Wrong,** since a starved host is a living one. It hid a real fault: without it, 51 of seeds 0 to 2999 took a living host's lease. |
+| The oracle's new `Starved` excused a lost lease and lost state, on any host. | **Wrong,** since a starved host is a living one. It hid a real fault: without it, 51 of seeds 0 to 2999 took a living host's lease. `766662f` mends the system and narrows the excuse, but not to nothing: see below. |
 | With a long ride-out, any kill excused refusals for that much longer. | Too wide. The interface allows that only when a host dies with all its witnesses, and now so does the oracle. |
 | `after_a_wipe_…` missed a guessed bound of 3 s by 0.08 s, and its bounds of 3 s and 5 s became 5 s and 7 s. | The guess was no promise, but the second bound had not failed. They are now 3.2 s and 5 s. The test also checks the "refused at once" of its name, which it did not. |
 | The test of a fleet's restart runs with no ride-out, and has a twin with the default. The twin failed at 150 calls a host, and was allowed 400. | The first is as strict as it was. The twin's 7.8 s is a real price, within the promised 10 s. It makes 217 calls, and is now allowed 250. |
 | `idle_guests_are_left_running_…` writes 4 MiB at each wake, and not one page. | The old load was wrong once small sleeps were deferred, and `outages::` covers those. But it let 40 guests sleep, where 25 do. It now allows 26. |
 | Two tests give a takeover that nobody asked for 30 s, and not 10 s. | Right. The promise is of answers, and a stopped host should keep what nobody wants. The lease must still end in 10 s, and `second_claim::` has a request take over at once. |
 | `a_busy_guest_…` failed, and was changed to time only requests that are sent 8 s after the cut. | Weaker, and the old test was not wrong. A client that begins at the cut is timed again. It waited up to 9.7 s of its 10 s, so there is little to spare. |
-| `a_starved_host_resigns_unless_all_are_starved` failed, and was dropped. | It should have been replaced. `peak::` now demands the first half. **The second half does not hold:** see below. |
+| `a_starved_host_resigns_unless_all_are_starved` failed, and was dropped. | It should have been replaced. `peak::` now demands both halves. The second failed at first: 6 of 12 starved hosts resigned. It passes since `766662f`. |
 | A test of slow hosts after a split became two, and with the old fault 28 of 64 hosts resign. | Weaker in what it says of availability, but a host that hears no datagram cannot tell that from a cut. No lease is taken and no state is lost. Accepted. |
 | `a_bucket_outage_of_a_minute_…` failed once requests were refused in a long lapse, and now retries. | Looser, but the interface allows a refusal, and the limit is still 3 s. It retries every 0.1 s, so a client that obeys `Retry-After` can wait longer. Accepted. |
 | At the peak load, the simulated guest no longer blocks behind a write to its volume. That turned a missed target into a met one. | Accepted, since the reference load is the probe, and the real one behaves so. The figures do not hold for a guest with one thread. |
@@ -138,11 +138,14 @@ simulator's oracle, and the code was read only afterwards. Several tests had bee
 | The `fleet` stage runs on new scripts. | All twelve of its old rules are kept, and two are stricter. But it is now skipped where there are no network namespaces, and it no longer drains hosts. |
 | Two tests of the router were replaced, and one set-up cuts more hosts apart. | Right: they held behaviour that has been removed. |
 | The checker accepts `Roost-Wake: hot`. | Right: the interface names it. |
+| In the simulator, a hiccup no longer holds a core idle, and an outage overrides one host's milder fault. Seven seeds had failed. | Both were errors of the simulator, and are accepted. But each makes some runs gentler, and all schedules shift, so those seeds' passing proves little. |
+| The checker explains a counter's step by the failed request whose deadline comes first, and not the oldest. | Right. It accused lawful histories, and a new test shows that a late delivery is still caught. |
+| `a_host_lists_what_it_created_…` failed on a new schedule, and runs with no ride-out where guests can be paused. | Right. It assumed that a lease ends in 3 s, and is now the test that it was. |
 | A partition excuses no lost state, nor does an ended lease by itself, and an outage excuses no ended lease. | Stricter. |
 
-**Hosts resign although all are starved.** With 12 simulated hosts on one computer of 8 cores, and 512 threads spinning for 40 s,
-six hosts resigned as slow. No state was lost, but 828 requests were never served. Probably the hosts with least to do still look prompt. To
-repeat it, give `hosts_on_a_starved_computer_…` one such computer.
+**The oracle still excuses the worst starvation.** A host whose threads wait 225 ms or more for a core counts as stopped, which is half of
+the starvations that seeds draw. That follows from the model's bound on a write of the lease. But it is less than the promise to a host that
+is never stopped for a whole term, so the simulator does not show that promise for such hosts.
 
 The same review read the leases, the watches, resigning, the second claim, deferred sleeps and the liveness datagrams, against the rules of
 [the model](decisions/witnesses.md). It found no way to a stale answer, to two owners, or to a grant that counts wrongly. It found one way for a

@@ -96,6 +96,13 @@ fn a_host_whose_tasks_wait_for_seconds_keeps_its_lease_and_its_guests_and_refuse
 }
 
 #[test]
+fn nobody_resigns_when_all_are_starved() {
+    let hardware = Some(Hardware { computers: 1, cores: 8, bucket_servers: 1 });
+    let setup = Setup { hardware, ..fleet(12) };
+    assert_eq!(run(&Scenario { setup, ..at_peak(Fault::Starve, 0, 40) }).resignations, 0);
+}
+
+#[test]
 fn a_fleet_on_too_few_cores_loses_no_memory_when_a_third_is_cut_off() {
     let hardware = Some(Hardware { computers: 1, cores: 1, bucket_servers: 1 });
     let setup = Setup { hardware, ..fleet(24) };
