@@ -28,6 +28,8 @@ const HOT_PAGES: u64 = 12;
 pub const PAGES: u64 = 2048;
 /// Enough pages for a commit to need side packs.
 const BULK_PAGES: u64 = 1100;
+/// The memory that every frozen guest keeps.
+pub const FROZEN_BYTES: u64 = 32 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// What a request has the guest do. All but the reads also change its memory.
@@ -398,6 +400,10 @@ impl Guest for SimGuest {
     async fn resume(&self) -> Result<(), GuestError> {
         drop(self.pause.lock().take());
         if self.is_alive() { Ok(()) } else { Err(GuestError::Gone) }
+    }
+
+    fn frozen_bytes(&self) -> u64 {
+        FROZEN_BYTES
     }
 
     async fn kill(&self) {

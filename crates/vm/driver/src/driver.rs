@@ -101,7 +101,7 @@ impl Io for tokio::net::UnixStream {}
 /// A connection to a port of a guest.
 pub type Stream = Box<dyn Io>;
 
-/// One machine, from one wake to the next sleep. Dropping it kills it.
+/// One machine's process, which may be frozen and thawed many times. Dropping it kills it.
 #[async_trait]
 pub trait Guest: Any + Send + Sync {
     /// Connects to a port, or to the image's default one. Many connections may be kept open.
@@ -123,7 +123,7 @@ pub trait Guest: Any + Send + Sync {
     }
 
     /// The guest is about to sleep: closes its connections, if it would otherwise wake with them.
-    /// Returns whether it has.
+    /// Returns whether it has. It takes new ones again after a resume or a thaw.
     fn hang_up(&self) -> bool {
         false
     }
@@ -140,6 +140,27 @@ pub trait Guest: Any + Send + Sync {
 
     /// Lets the guest run on after a capture. It does nothing to one that is not paused.
     async fn resume(&self) -> Result<(), GuestError>;
+
+    /// Keeps a guest that has just been captured, as a cache of that capture. Until it is thawed it
+    /// uses no CPU, makes no [`Disk`] call, writes nothing to its memory and sends nothing.
+    ///
+    /// The machine's requests wait for this, so slow work, such as giving memory back, belongs in
+    /// the background. After an error the caller kills the guest, which has lost nothing.
+    async fn freeze(&self) -> Result<(), GuestError> {
+        Ok(())
+    }
+
+    /// How much of the computer's memory a frozen guest keeps. This may fall while it is frozen,
+    /// and is asked often, so it must not block.
+    fn frozen_bytes(&self) -> u64;
+
+    /// Lets a frozen guest run on, with its clock set, and returns once it takes connections.
+    ///
+    /// After an error the caller kills the guest, and resumes the capture in a new one. That costs
+    /// an epoch only if this guest has written to its disks meanwhile.
+    async fn thaw(&self) -> Result<(), GuestError> {
+        self.resume().await
+    }
 
     /// Returns once the guest is gone and will make no more [`Disk`] calls, whatever its state.
     async fn kill(&self);

@@ -79,3 +79,6 @@ pub const SCAN_GAP_PAGES: u64 = 64;
 
 // A whole number of pieces is read into one buffer.
 const _: () = assert!(BATCH_PAGES.is_multiple_of(PIECE_PAGES));
+
+/// About what a probe takes besides its machine's pages: its heap, page tables and sockets.
+pub const PROCESS_BYTES: u64 = 512 << 10;

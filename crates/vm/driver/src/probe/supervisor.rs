@@ -2,6 +2,8 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,7 +23,7 @@ use super::failure::{Failure, is_shortage};
 use super::memory::{Captured, Pager};
 use super::process::Process;
 use super::zygote::Spawner;
-use crate::tuning::QUEUE_DEPTH;
+use crate::tuning::{PROCESS_BYTES, QUEUE_DEPTH};
 use crate::{Console, Guest, GuestError, Stream};
 
 /// A guest that has been launched.
@@ -46,6 +48,8 @@ pub struct ProbeGuest {
     first_connection: Mutex<Option<Connection>>,
     outbox: mpsc::Sender<Outgoing>,
     commands: mpsc::Sender<Command>,
+    /// The memory that the guest had at its last capture.
+    captured_bytes: Arc<AtomicU64>,
     stop: CancellationToken,
     gone: CancellationToken,
 }
@@ -59,12 +63,14 @@ pub fn start(parts: Parts, first_connection: Connection, spawner: Arc<Spawner>) 
         first_connection: Mutex::new(Some(first_connection)),
         outbox: control.outbox(),
         commands,
+        captured_bytes: Arc::default(),
         stop: CancellationToken::new(),
         gone: CancellationToken::new(),
     };
     let (stop, gone) = (guest.stop.clone(), guest.gone.clone().drop_guard());
+    let captured_bytes = guest.captured_bytes.clone();
     tokio::spawn(async move {
-        let supervisor = Supervisor { process, control, pager };
+        let supervisor = Supervisor { process, control, pager, captured_bytes };
         let failure = tokio::select! {
             biased;
             () = stop.cancelled() => None,
@@ -88,6 +94,7 @@ struct Supervisor {
     process: Process,
     control: Control,
     pager: Pager,
+    captured_bytes: Arc<AtomicU64>,
 }
 
 impl Supervisor {
@@ -145,6 +152,7 @@ impl Supervisor {
         if !self.process.is_alive() {
             return Err(Failure::Exited);
         }
+        self.captured_bytes.store(PROCESS_BYTES + self.pager.given_bytes(), Relaxed);
         match captured {
             Some(Ok(captured)) => match reply.send(Ok(device_state(&captured))) {
                 Ok(()) => return Ok(Some(captured)),
@@ -191,6 +199,10 @@ impl Guest for ProbeGuest {
 
     async fn resume(&self) -> Result<(), GuestError> {
         self.commands.send(Command::Resume).await.map_err(|_| GuestError::Gone)
+    }
+
+    fn frozen_bytes(&self) -> u64 {
+        self.captured_bytes.load(Relaxed)
     }
 
     async fn kill(&self) {

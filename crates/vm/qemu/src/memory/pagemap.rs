@@ -19,6 +19,7 @@ const FROM_FILE: u64 = 1 << 61;
 pub struct Mapping {
     page_table: File,
     contents: File,
+    totals: File,
     address: u64,
     pages: u64,
     /// Where translated code goes; nowhere under KVM.
@@ -34,7 +35,8 @@ impl Mapping {
             .ok_or_else(|| io::Error::other("QEMU has not mapped the guest's memory"))?;
         let page_table = File::open(format!("/proc/{pid}/pagemap"))?;
         let contents = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
-        Ok(Self { page_table, contents, address, pages, translations: translations(&maps) })
+        let totals = File::open(format!("/proc/{pid}/smaps_rollup"))?;
+        Ok(Self { page_table, contents, totals, address, pages, translations: translations(&maps) })
     }
 
     /// Has the kernel provide the memory that a wake's translated code will fill, by writing back
@@ -47,6 +49,17 @@ impl Mapping {
             self.contents.write_all_at(&bytes, at)?;
         }
         Ok(())
+    }
+
+    /// QEMU's share of the pages that it has mapped, and its swap. This blocks.
+    pub fn own_bytes(&self) -> io::Result<u64> {
+        let mut text = [0; 2048];
+        let length = self.totals.read_at(&mut text, 0)?;
+        let kib = |line: &str| {
+            let value = line.strip_prefix("Pss:").or_else(|| line.strip_prefix("SwapPss:"))?;
+            value.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        Ok(String::from_utf8_lossy(&text[..length]).lines().filter_map(kib).sum::<u64>() << 10)
     }
 
     /// Reads the first eight bytes of a page. This blocks.

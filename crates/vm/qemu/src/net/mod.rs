@@ -161,6 +161,11 @@ impl Network {
         self.0.shared.change(Stack::hang_up);
     }
 
+    /// Takes new connections again, after [`Network::hang_up`].
+    pub fn reopen(&self) {
+        self.0.shared.change(Stack::reopen);
+    }
+
     /// What a copy of the guest, made now, would believe about the network.
     pub fn state(&self) -> NetworkState {
         self.0.shared.stack.lock().state()

@@ -39,6 +39,7 @@ pub struct Stack {
     last_port: u16,
     /// Whether connections have been ended from this side, for a sleep or for good.
     pub is_closed: bool,
+    is_gone: bool,
     began: std::time::Instant,
 }
 
@@ -70,6 +71,7 @@ impl Default for Stack {
             entries: Vec::new(),
             last_port: 0,
             is_closed: false,
+            is_gone: false,
             began,
         }
     }
@@ -262,9 +264,13 @@ impl Stack {
         }
     }
 
+    pub fn reopen(&mut self) {
+        self.is_closed = self.is_gone;
+    }
+
     /// The guest is gone: wakes all who wait for it.
     pub fn close(&mut self) {
-        self.is_closed = true;
+        (self.is_closed, self.is_gone) = (true, true);
         for Entry { handle, .. } in &self.entries {
             let socket = self.sockets.get_mut::<Socket>(*handle);
             socket.abort();

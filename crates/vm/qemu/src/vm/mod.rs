@@ -5,6 +5,8 @@ mod parking;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
@@ -41,6 +43,7 @@ pub struct Vm {
     mailbox: Mutex<Option<Mailbox>>,
     /// Locked while pages are being copied, which goes on even if the capture is dropped.
     copying: Arc<tokio::sync::Mutex<()>>,
+    frozen_bytes: AtomicU64,
 }
 
 impl Vm {
@@ -56,6 +59,7 @@ impl Vm {
             working_set: None,
             mailbox: Mutex::default(),
             copying: Arc::default(),
+            frozen_bytes: AtomicU64::new(0),
         }
     }
 
@@ -289,11 +293,24 @@ impl Guest for Vm {
 
     async fn resume(&self) -> Result<(), GuestError> {
         drop(self.copying.lock().await);
+        self.qemu.network.reopen();
         let mailbox = self.mailbox.lock().take();
         let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
         // The guest's clock stood still while it was paused.
         let _ = timeout(INIT_CALL_TIMEOUT, self.refreshed(mailbox, began)).await;
         Ok(())
+    }
+
+    async fn freeze(&self) -> Result<(), GuestError> {
+        let mapping = self.qemu.mapping.clone();
+        let measured = tokio::task::spawn_blocking(move || mapping.own_bytes()).await;
+        let bytes = measured.map_err(GuestError::unavailable)?.map_err(GuestError::unavailable)?;
+        self.frozen_bytes.store(bytes, Relaxed);
+        Ok(())
+    }
+
+    fn frozen_bytes(&self) -> u64 {
+        self.frozen_bytes.load(Relaxed)
     }
 
     async fn kill(&self) {

@@ -156,6 +156,12 @@ impl Pager {
         Ok(Captured { written: usage.written, history })
     }
 
+    /// The size of the pages that the guest has been given.
+    pub fn given_bytes(&self) -> u64 {
+        let runs = self.state.lock().given.runs();
+        runs.iter().map(|run| (run.end - run.start) * PAGE_BYTES as u64).sum()
+    }
+
     /// Makes saved pages count as unchanged. Only a guest that is to run on needs this.
     pub fn mark_clean(&self, captured: &Captured) -> io::Result<()> {
         captured.written.runs().iter().try_for_each(|run| self.memory.protect(run))
