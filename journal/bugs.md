@@ -159,3 +159,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A deleted machine stayed listed as an orphan of a full fleet.** A host that had itself published the row never read it again while no slot was free. It now does so once. A new schedule of `a_deleted_machine_is_not_listed_as_an_orphan_of_a_full_fleet` showed it.
 - **In a partition, a request for the other side was held for 9 s, and kept trying its owner meanwhile.** That more than tripled the hosts' CPU; see [holding-or-refusing.md](decisions/holding-or-refusing.md). `in_an_even_split_a_request_for_the_other_side_is_refused_at_once_and_without_effect`, in the simulator.
 - **In a mass failover, anti-entropy fetched and copied rows that had arrived or were on their way;** see [gossip-floods.md](decisions/gossip-floods.md). `a_mass_failover_sends_each_row_to_each_host_about_once` and `gaps_that_loss_has_left_among_many_rows_are_filled_without_a_copy`.
+- **A Linux guest whose sleep was abandoned took no more connections.** The host had hung up before the capture, and nothing opened its network again. Found by reading, while adding thaws, which take the same path. e2e `linux::state::a_paused_server_thaws_with_its_clock_set_and_loses_nothing_with_its_process` covers that path, but not the abandoned sleep itself.

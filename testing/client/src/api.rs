@@ -59,6 +59,8 @@ pub struct NewMachine {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idle_timeout_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub pause: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub volume: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub public: Option<bool>,
@@ -83,7 +85,7 @@ pub struct Machine {
     pub volume: Option<String>,
     pub public: bool,
     pub address: String,
-    /// `running`, `asleep`, `orphaned` or `unknown`.
+    /// `running`, `paused`, `asleep`, `orphaned` or `unknown`.
     pub state: String,
     pub host: Option<String>,
     pub epoch: u64,

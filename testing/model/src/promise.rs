@@ -18,6 +18,8 @@ pub struct Ledger {
     pub cleared_holder: Option<Birth>,
     pub told_of_the_volumes_tombstone: bool,
     pub resumed_with_other_disks: bool,
+    pub has_thawed: bool,
+    pub thawed_another_state: bool,
     pub refused_a_birth_that_landed: bool,
     pub refused_the_owners_volume: bool,
     pub killed_needlessly: bool,
@@ -49,6 +51,8 @@ pub enum Promise {
     NoNeedlessKill,
     /// Memory is resumed only with the root disk and the volume that it was saved with.
     MemoryOnlyWithItsDisks,
+    /// A thaw gives what a resume of the owner's last commit would.
+    ThawIsAResume,
     /// A creator that is told that it lost the name has not created the machine.
     RefusedCreateHadNoEffect,
     /// One call makes one machine, however many hosts it went to. So what was deleted stays so.
@@ -63,13 +67,14 @@ pub enum Promise {
 
 impl Promise {
     pub(crate) const ON_ANSWERS: [Self; 2] = [Self::OneAnsweringOwner, Self::NoStaleAnswer];
-    pub(crate) const ON_STORED_DATA: [Self; 10] = [
+    pub(crate) const ON_STORED_DATA: [Self; 11] = [
         Self::NothingAcknowledgedIsLost,
         Self::NoNeededPackIsDeleted,
         Self::OneMachinePerVolume,
         Self::OwnerKeepsItsVolume,
         Self::NoNeedlessKill,
         Self::MemoryOnlyWithItsDisks,
+        Self::ThawIsAResume,
         Self::RefusedCreateHadNoEffect,
         Self::OneBirthPerCall,
         Self::DeletedVolumeIsFound,
@@ -112,6 +117,9 @@ impl Promise {
                     !fleet.ledger.resumed_with_other_disks
                 })
             }
+            Self::ThawIsAResume => Property::always("a thaw is a resume", |_, fleet: &Fleet| {
+                !fleet.ledger.thawed_another_state
+            }),
             Self::RefusedCreateHadNoEffect => {
                 Property::always("a refused create had no effect", |_, fleet: &Fleet| {
                     !fleet.ledger.refused_a_birth_that_landed
@@ -199,6 +207,8 @@ pub enum Sight {
     Rescue,
     /// A guest answers after its machine and its volume have been claimed again.
     KeptGuest,
+    /// A guest has been thawed.
+    Thawed,
     /// Two hosts answer for one machine, as they can with wrong clocks.
     TwoOwners,
     /// A host answers from memory that another host saved.
@@ -236,6 +246,7 @@ impl Sight {
                 })
             }),
             Self::KeptGuest => ("a guest that is kept", has_kept_guest),
+            Self::Thawed => ("a thaw", |_, fleet| fleet.ledger.has_thawed),
             Self::TwoOwners => ("two owners", |world, fleet| !one_answering_owner(world, fleet)),
             Self::ResumeElsewhere => ("a resume elsewhere", |world, fleet| {
                 answering(world, fleet).any(|(record, volume)| {

@@ -79,6 +79,8 @@ pub enum Safeguard {
     CompareVolumeWrites,
     /// A flush that changes the root disk withdraws it.
     FlushWithdrawsMemory,
+    /// A frozen guest is killed when its host ends the epoch, or loses the machine.
+    FrozenGuestEnds,
 
     /// A pack is deleted only after the commit that drops it has landed.
     CommitThenDelete,

@@ -28,6 +28,12 @@ pub enum Op {
     WriteVolume,
     /// Commit its memory. The guest goes on, as one does that is woken during the upload.
     Sleep,
+    /// Commit its memory, and keep its guest frozen.
+    Pause,
+    /// Let the frozen guest run on, with no call to the bucket.
+    Thaw,
+    /// Lose the frozen guest, and wake it from its saved state in the same epoch.
+    Evict,
     /// Commit a changed root disk.
     Flush,
     /// Keep its saved state.

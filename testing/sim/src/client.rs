@@ -65,7 +65,7 @@ pub struct Reply {
     pub made: Option<(Name, Epoch)>,
     /// The checkpoint that it made.
     pub checkpoint: Option<String>,
-    /// Whether it is a status that says `asleep`.
+    /// Whether it is a status that says `asleep` or `paused`.
     pub is_asleep: bool,
 }
 
@@ -154,7 +154,7 @@ async fn serve(
         }
         Ask::Status => {
             let machine = node.machine(target).await?;
-            reply.is_asleep = machine.state == MachineState::Asleep;
+            reply.is_asleep = matches!(machine.state, MachineState::Asleep | MachineState::Paused);
             machine.epoch
         }
         Ask::Wake => node.wake(target).await?.epoch,

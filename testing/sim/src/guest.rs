@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::PageRun;
-use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, Launch, Stream};
+use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream};
 use roost_types::{Env, PAGE_BYTES};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
@@ -76,6 +76,10 @@ pub struct SimDriver {
 
 #[async_trait]
 impl Driver for SimDriver {
+    fn memory(&self) -> Option<HostMemory> {
+        self.world.memory.lock().get(&self.address).copied()
+    }
+
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
         let world = &self.world;
         launch.memory.prefetch().await?;
@@ -400,6 +404,20 @@ impl Guest for SimGuest {
     async fn resume(&self) -> Result<(), GuestError> {
         drop(self.pause.lock().take());
         if self.is_alive() { Ok(()) } else { Err(GuestError::Gone) }
+    }
+
+    async fn freeze(&self) -> Result<(), GuestError> {
+        self.is_alive()
+            .then(|| self.io.world.oracle().guest_frozen(self.id))
+            .ok_or(GuestError::Gone)
+    }
+
+    async fn thaw(&self) -> Result<(), GuestError> {
+        self.io.take_time(0..2, costs::GUEST_REQUEST).await;
+        let moment = self.pause.lock().as_ref().map(|state| state.moment);
+        let moment = moment.filter(|_| self.is_alive()).ok_or(GuestError::Gone)?;
+        self.io.world.oracle().guest_thawed(self.id, moment);
+        self.resume().await
     }
 
     fn frozen_bytes(&self) -> u64 {

@@ -136,6 +136,9 @@ impl World {
         self.demand_volumes_listed().await;
         self.demand_answers().await;
         self.oracle().check_bucket();
+        for host in self.hosts() {
+            self.oracle().check_frozen_guests(host.process.id());
+        }
         for (kind, ask) in [(Kind::Machine, Ask::Delete), (Kind::Volume, Ask::DeleteVolume)] {
             for name in self.living(kind).into_iter().filter(|_| clear_out) {
                 let outcome = self.call(ask.clone().of(&name)).await;

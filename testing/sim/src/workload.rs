@@ -122,6 +122,7 @@ impl Workload {
                     // No two creates ask for the same, so the oracle can tell which made what.
                     disk_mib: 8 + number,
                     idle_timeout_ms: chance.one_of([0, 50, 500, 2000, 10_000]),
+                    pause: number.is_multiple_of(2),
                     volume: chance.percent(50).then(any_volume),
                     ..Settings::default()
                 };

@@ -61,6 +61,8 @@ pub struct Setup {
     pub timeout_s: Option<u32>,
     /// The `--ride-out-s` of every host.
     pub ride_out: Duration,
+    /// How many paused guests each host has room for.
+    pub paused_guests: u64,
     /// A planted bug.
     pub removed: Option<Safeguard>,
 }
@@ -80,6 +82,7 @@ impl Default for Setup {
             hiccup_percent: 1,
             timeout_s: None,
             ride_out: roost_types::tuning::DEFAULT_RIDE_OUT,
+            paused_guests: 1000,
             removed: None,
         }
     }
@@ -152,6 +155,8 @@ pub struct Shared {
     /// Has the next guest do this work, and then take two seconds to finish starting.
     pub next_start_lingers: Mutex<Option<crate::guest::Work>>,
     pub(crate) guests: Mutex<Guests>,
+    /// The memory that each host finds, by its address. The others have no limit.
+    pub memory: Mutex<BTreeMap<SocketAddr, roost_driver::HostMemory>>,
     pub(crate) equipment: Equipment,
     oracle: Mutex<Oracle>,
     /// Runs clients, faults, and whatever is between hosts.
@@ -206,6 +211,7 @@ impl World {
             next_start_fails: Mutex::default(),
             next_start_lingers: Mutex::default(),
             guests: Mutex::default(),
+            memory: Mutex::default(),
             oracle: Mutex::new(oracle),
             hosts: Mutex::default(),
         }));
@@ -280,7 +286,7 @@ impl World {
         self.hosts.lock().get(&address).cloned().flatten()
     }
 
-    /// The guests that are running.
+    /// The guests that are running or frozen.
     pub fn guests(&self) -> Vec<Arc<SimGuest>> {
         let mut guests = self.guests.lock();
         guests.retain(|_, guest| guest.strong_count() > 0);
@@ -319,7 +325,15 @@ impl World {
         let driver = Arc::new(SimDriver { world, env: env.clone(), process: id, address });
         let starts_at_once = if self.setup.hardware.is_some() { 2 * SERVING_THREADS } else { 8 };
         let Setup { slots, ride_out, .. } = self.setup;
-        let config = Config { host: name.clone(), address, slots, starts_at_once, ride_out };
+        let config = Config {
+            host: name.clone(),
+            address,
+            slots,
+            starts_at_once,
+            linux_starts_at_once: 1,
+            paused_bytes: self.setup.paused_guests * crate::guest::FROZEN_BYTES,
+            ride_out,
+        };
         let (leaving, node) = Default::default();
         let host = Arc::new(Host { name, process, medium, env, port, leaving, node });
         let started = host.clone();

@@ -51,7 +51,7 @@ pub struct Base {
 
 impl Format for Record {
     const NAME: &'static str = "a log entry";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 /// What a log holds as of one entry.

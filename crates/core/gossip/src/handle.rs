@@ -184,6 +184,17 @@ impl Gossip {
         self.0.read().is_awake(owner, name)
     }
 
+    /// Says which of this host's machines are paused. It spreads as [`Gossip::set_awake`] does.
+    pub fn set_paused(&self, names: &[Name]) {
+        let names = names.iter().cloned().collect();
+        self.0.step(|protocol, _| protocol.set_paused(names));
+    }
+
+    /// Whether `owner` last said that its machine was paused.
+    pub fn is_paused(&self, owner: IncarnationId, name: &Name) -> bool {
+        self.0.read().is_paused(owner, name)
+    }
+
     /// Tells the fleet that the bucket showed this incarnation's lease revoked and run out. For
     /// this host's own incarnation, that and all its rows have been sent by the time this returns.
     pub fn announce_ended(&self, incarnation: IncarnationId) {

@@ -29,6 +29,8 @@ pub struct Summary {
     pub running: u32,
     /// Whether it is giving its machines away.
     pub draining: bool,
+    /// Whether its running guests leave so little memory that other hosts should be tried first.
+    pub is_short_of_memory: bool,
     /// Its guest drivers, one bit each.
     pub drivers: roost_types::Drivers,
 }
@@ -36,7 +38,8 @@ pub struct Summary {
 impl Summary {
     /// The parts that others place machines by, and so must hear of soon.
     pub(crate) fn urgent(&self) -> impl PartialEq + use<> {
-        (self.slots, self.machines >= self.slots, self.draining, self.drivers)
+        let is_full = self.machines >= self.slots;
+        (self.slots, is_full, self.draining, self.is_short_of_memory, self.drivers)
     }
 }
 

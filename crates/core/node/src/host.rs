@@ -25,8 +25,12 @@ pub struct Config {
     pub address: SocketAddr,
     /// How many machines it may own.
     pub slots: u32,
-    /// How many guests may be starting at once, apart from those that wait for the bucket.
+    /// How many probes may be starting at once, apart from those that wait for the bucket.
     pub starts_at_once: usize,
+    /// How many Linux guests may be starting instead.
+    pub linux_starts_at_once: usize,
+    /// The most memory that its paused guests may keep.
+    pub paused_bytes: u64,
     /// For how long it goes on answering while the bucket is away.
     pub ride_out: Duration,
 }

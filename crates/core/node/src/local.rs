@@ -59,7 +59,12 @@ impl LocalIncarnation {
             peers.clone(),
         );
         let machines = match previous {
-            None => Arc::new(Machines::new(host.clone(), lease.clone(), detector.clone())),
+            None => {
+                let machines =
+                    Arc::new(Machines::new(host.clone(), lease.clone(), detector.clone()));
+                machines.watch_memory();
+                machines
+            }
             Some(previous) => {
                 previous.machines.rejoin(lease.clone(), detector.clone());
                 previous.machines.clone()

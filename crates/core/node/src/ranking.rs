@@ -20,9 +20,14 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// The hosts that seem able to take the machine `name`, best first.
+    /// The hosts that seem able to take the machine `name`, best first. Those that are short of
+    /// memory come last.
     pub fn takers(self, name: &Name) -> impl Iterator<Item = Member> {
-        self.eligible(name).filter(|member| has_room(&member.summary))
+        [false, true].into_iter().flat_map(move |is_short| {
+            self.eligible(name).filter(move |Member { summary, .. }| {
+                has_room(summary) && summary.is_short_of_memory == is_short
+            })
+        })
     }
 
     /// The hosts that could run the machine `name` if they had room, best first.

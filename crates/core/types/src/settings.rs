@@ -19,6 +19,8 @@ pub struct Settings {
     pub disk_mib: u32,
     /// How long it stays awake with nothing to do; 0 for ever.
     pub idle_timeout_ms: u64,
+    /// Whether its process is kept, frozen, once it is idle, if its host has room.
+    pub pause: bool,
     /// The volume attached to it.
     pub volume: Option<Name>,
     /// Whether its default port, and its `public_ports`, answer without a token.
@@ -88,6 +90,12 @@ impl Settings {
         if self.image.as_str() == Self::PROBE_IMAGE { Drivers::NONE } else { Drivers::LINUX }
     }
 
+    /// Whether machines of an image pause unless they ask not to. A probe resumes as fast as it
+    /// would thaw.
+    pub fn pauses_by_default(image: &Name) -> bool {
+        image.as_str() != Self::PROBE_IMAGE
+    }
+
     /// How long the machine stays awake with nothing to do, unless that is for ever.
     pub fn idle_timeout(&self) -> Option<Duration> {
         (self.idle_timeout_ms > 0).then(|| Duration::from_millis(self.idle_timeout_ms))
@@ -148,6 +156,7 @@ impl Default for Settings {
             memory_mib: 64,
             disk_mib: 64,
             idle_timeout_ms: 30_000,
+            pause: false,
             volume: None,
             public: false,
             public_ports: Ports::default(),

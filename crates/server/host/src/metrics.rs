@@ -8,7 +8,7 @@ use roost_node::Wake;
 use roost_types::Code;
 
 const WAIT: &str = "roost_request_wait_seconds";
-const WAKES: [Wake; 4] = [Wake::None, Wake::Warm, Wake::Cold, Wake::Boot];
+const WAKES: [Wake; 5] = [Wake::None, Wake::Hot, Wake::Warm, Wake::Cold, Wake::Boot];
 const RARE_EVENTS: [&str; 9] = [
     "roost_captures_abandoned_total",
     "roost_connections_evicted_total",

@@ -12,6 +12,8 @@ use roost_types::tuning::{
 pub const DEFAULT_THREADS: usize = 2;
 /// More guests starting at once would only take turns on those threads, and delay requests.
 pub const MAX_STARTS_AT_ONCE: usize = 2 * DEFAULT_THREADS;
+/// A Linux guest's start keeps a core busy, so too many at once would all be late.
+pub const LINUX_STARTS_PER_CORE: usize = 2;
 /// The descriptors that a thousand running guests and their clients need. A table of this size
 /// costs the kernel 128 KiB.
 pub const EXPECTED_DESCRIPTORS: u64 = 16_384;

@@ -71,12 +71,26 @@ pub struct Launch {
     pub console: Console,
 }
 
+/// The memory of a host's computer, or of its control group if that has less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostMemory {
+    /// All of it.
+    pub total_bytes: u64,
+    /// How much more can be used before the kernel has to swap or kill.
+    pub available_bytes: u64,
+}
+
 /// Starts guests of one kind.
 #[async_trait]
 pub trait Driver: Send + Sync + 'static {
     /// What it can run besides probes.
     fn drivers(&self) -> Drivers {
         Drivers::NONE
+    }
+
+    /// The memory that guests run in, if that is known. This takes some microseconds.
+    fn memory(&self) -> Option<HostMemory> {
+        None
     }
 
     /// Fetches and installs the working set, and starts the guest. If this fails or is dropped, no

@@ -9,5 +9,7 @@ mod probe;
 mod tuning;
 
 pub use console::Console;
-pub use driver::{Disk, DiskError, Driver, Gate, Guest, GuestError, Io, Launch, Stream};
+pub use driver::{
+    Disk, DiskError, Driver, Gate, Guest, GuestError, HostMemory, Io, Launch, Stream,
+};
 pub use probe::ProbeDriver;

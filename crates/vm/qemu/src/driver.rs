@@ -14,7 +14,7 @@ use roost_chunks::Space;
 use roost_driver::{Driver, Guest, GuestError, Launch};
 use roost_types::{Drivers, PAGES_PER_MIB};
 use tokio::runtime::Runtime;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::boot::{self, Boot};
@@ -22,9 +22,7 @@ use crate::jail;
 use crate::net::Policy;
 use crate::platform::{Accel, Installed, cores};
 use crate::process::{Qemu, VmConfig};
-use crate::tuning::{
-    KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT, STARTS_PER_CORE,
-};
+use crate::tuning::{KVM_TRIAL_TIMEOUT, MAX_WARM_GUESTS, MAX_WARM_PROCESSES, RESUME_TIMEOUT};
 use crate::vm::{DeviceState, ImageId, Vm};
 use crate::warm_pool::WarmPool;
 use crate::warm_up::run_a_command;
@@ -50,8 +48,6 @@ struct Shared {
     accel: Accel,
     kvm_boots: OnceCell<bool>,
     policy: Arc<Policy>,
-    /// Limits how many guests start at once.
-    starts: Semaphore,
     warm_processes: WarmPool<VmConfig, Qemu>,
     warm_guests: WarmPool<ImageId, Vm>,
 }
@@ -66,7 +62,6 @@ impl QemuDriver {
             accel,
             kvm_boots: OnceCell::new(),
             policy,
-            starts: Semaphore::new(STARTS_PER_CORE * cores()),
             warm_processes: WarmPool::new(MAX_WARM_PROCESSES),
             warm_guests: WarmPool::new(MAX_WARM_GUESTS),
         })))
@@ -85,7 +80,6 @@ impl Driver for QemuDriver {
         }
         let shared = self.0.clone();
         let started = AbortOnDropHandle::new(RUNTIME.spawn(async move {
-            let _permit = shared.starts.acquire().await;
             match &launch.resume {
                 Some(state) => shared.resume(DeviceState::read(state)?, launch).await,
                 None => shared.boot(launch).await,
@@ -160,9 +154,7 @@ impl Shared {
         memory: Space,
     ) -> Option<Vm> {
         let warm_up = async {
-            let permit = self.starts.acquire().await;
             let vm = self.wake(config, saved, memory, None).await.ok()?;
-            drop(permit);
             run_a_command(&vm).await.ok()?;
             vm.pause_parked().await.then_some(vm)
         };

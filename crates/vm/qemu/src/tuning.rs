@@ -13,8 +13,6 @@ pub const BOOT_TIMEOUT: Duration = Duration::from_secs(28);
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(25);
 /// A kernel that KVM really runs is through its start in a fraction of this time.
 pub const KVM_TRIAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Limits concurrent starts. Each keeps a core busy, so too many at once would all be late.
-pub const STARTS_PER_CORE: usize = 2;
 /// How many kinds of virtual hardware have a QEMU started ahead for them.
 pub const MAX_WARM_PROCESSES: usize = 4;
 /// How many images have a warm guest. Each takes some 60 MiB.

@@ -27,8 +27,11 @@ impl Turn<'_> {
         let (last, mut machine) = self.owned()?;
         let (entry, saved) = (last.next(), machine.saved);
         match op {
-            Op::Sleep if self.host.is_open => {
+            Op::Sleep | Op::Pause if self.host.is_open => {
                 let resume = self.terms(saved.disk);
+                if op == Op::Pause {
+                    (self.host.is_open, self.host.frozen) = (false, Some((entry, resume)));
+                }
                 (machine.saved.memory, machine.saved.resume) = (Some(entry), Some(resume));
                 let waits = self.world.upholds(Safeguard::VolumeBeforeMemory);
                 let writes = if waits { resume.volume_writes } else { 0 };
@@ -38,6 +41,14 @@ impl Turn<'_> {
                     AfterWrite::Committed,
                 ));
             }
+            Op::Thaw => {
+                let (memory, resume) = self.host.frozen.take()?;
+                self.ledger.thawed_another_state |=
+                    saved.memory != Some(memory) || resume != self.terms(saved.disk);
+                (self.ledger.has_thawed, self.host.is_open) = (true, true);
+                return Some(Task::Idle);
+            }
+            Op::Evict => return self.host.frozen.take().map(|_| self.wake()),
             Op::Flush if self.host.is_open => {
                 machine.saved.disk = Some(entry);
                 machine
@@ -101,6 +112,7 @@ impl Turn<'_> {
 
     fn stop_answering(&mut self) {
         self.host.is_open &= !self.world.upholds(Safeguard::StopBeforeSending);
+        self.host.frozen.take_if(|_| self.world.upholds(Safeguard::FrozenGuestEnds));
     }
 
     fn go_back(&mut self, machine: Machine) -> Option<Task> {
@@ -146,6 +158,7 @@ impl Turn<'_> {
 
     pub(super) fn let_go(&mut self) {
         (self.host.owned, self.host.is_open) = (None, false);
+        self.host.frozen.take_if(|_| self.world.upholds(Safeguard::FrozenGuestEnds));
         if let Some(commit) = self.host.volume.take().and_then(|volume| volume.commit) {
             commit.abandon(self.bucket);
         }
@@ -206,7 +219,7 @@ impl Turn<'_> {
         let tail = self.bucket.last(self.name);
         let is_rightful = tail.is_some_and(|tail| tail.has_writer() && tail.author == self.id);
         self.ledger.refused_the_owners_volume |= is_rightful;
-        (self.host.volume, self.host.is_open) = (None, false);
+        (self.host.volume, self.host.is_open, self.host.frozen) = (None, false, None);
         match self.host.task {
             Task::AwaitingVolume(_, entry, then @ AfterWrite::WentBack) => {
                 self.host.task = Task::Writing(Write::append(entry), then);

@@ -23,6 +23,8 @@ every_promise_holds! {
     failover,
     second_claim,
     second_claims_and_collection,
+    paused_guests,
+    paused_guests_and_epochs,
     rival_takers,
     stale_volume_owners,
     rival_creators,
@@ -103,6 +105,8 @@ without! {
     the_volume_before_memory: VolumeBeforeMemory in stale_volume_owners breaks MemoryOnlyWithItsDisks;
     comparing_volume_writes: CompareVolumeWrites in checkpoints breaks MemoryOnlyWithItsDisks;
     withdrawing_memory: FlushWithdrawsMemory in checkpoints breaks MemoryOnlyWithItsDisks;
+    ending_a_frozen_guest: FrozenGuestEnds in paused_guests_and_epochs breaks ThawIsAResume;
+    the_lease_check_after_a_thaw: LeaseCheck in paused_guests breaks NoStaleAnswer;
 
     committing_before_deleting: CommitThenDelete in rival_takers breaks NoNeededPackIsDeleted;
     deleting_only_own_packs: DeleteOnlyOwnPacks in a_fork_grows_up breaks NoNeededPackIsDeleted;

@@ -71,6 +71,26 @@ pub fn second_claims_and_collection() -> World {
     world(&hosts, &[KeptGuest, DoomedClaim, LateWrite])
 }
 
+/// An owner pauses and thaws a guest while its lease ends, and claims the machine again or loses it.
+pub fn paused_guests() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume, Pause], 3, &[Pause, Thaw, Evict, WriteVolume, Reclaim]),
+        host(A, &[], 2, &[TakeOver, WriteVolume]),
+    ];
+    let clocks = Clocks::Good { term: 1, mortal_hosts: 1 };
+    World { clocks, timeouts: 0, ..world(&hosts, &[Thawed, KeptGuest, Rescue]) }
+}
+
+/// A paused machine is restored, or leaves its host and comes back.
+pub fn paused_guests_and_epochs() -> World {
+    let ops = &[Pause, Thaw, Evict, WriteVolume, Restore, Release, TakeOver, Reclaim];
+    let hosts = [
+        host(A, &[CreateWithVolume, Sleep, Checkpoint, Pause], 4, ops),
+        host(A, &[], 2, &[TakeOver, WriteVolume, Sleep]),
+    ];
+    World { timeouts: 0, ..world(&hosts, &[Thawed, ResumeElsewhere]) }
+}
+
 /// An owner commits and collects under two takers, who go on to commit if they win.
 pub fn rival_takers() -> World {
     let taker = host(A, &[], 2, &[TakeOver, Flush]);

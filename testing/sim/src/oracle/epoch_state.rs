@@ -22,7 +22,7 @@ const LEAVING_TAKES: Duration = Duration::from_secs(90);
 
 /// Names a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct GuestId(usize);
+pub struct GuestId(pub(super) usize);
 
 /// All of a guest's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,9 +68,12 @@ impl EpochState {
 
 /// Where a guest belongs. It has no epoch if its host had already lost the machine.
 pub struct Birthplace {
-    name: Name,
+    pub(super) name: Name,
+    pub(super) process: ProcessId,
     epoch: Option<Epoch>,
     volume: Option<Name>,
+    /// Whether it has been frozen and not thawed, even if it has ended since.
+    pub(super) is_frozen: bool,
 }
 
 impl Oracle {
@@ -97,7 +100,7 @@ impl Oracle {
     }
 
     /// The epoch of a guest, unless that is over.
-    fn epoch_state_of(&mut self, guest: GuestId) -> Option<&mut EpochState> {
+    pub(super) fn epoch_state_of(&mut self, guest: GuestId) -> Option<&mut EpochState> {
         let Birthplace { name, epoch, .. } = &self.guests[guest.0];
         let epoch = epoch.filter(|_| *epoch == self.owned_epoch(name))?;
         self.epoch_states.get_mut(&(name.clone(), epoch))
@@ -203,6 +206,8 @@ impl Oracle {
         let old = &self.epoch_states[&(name.clone(), epoch)];
         let (durable, live, has_failed) = (old.durable(), old.live, old.has_failed);
         if before.owner == after.owner {
+            let holder = before.owner.as_ref().map(|owner| self.leases[&owner.id].holder);
+            holder.inspect(|&holder| self.demand_none_frozen(name, holder, "its epoch ended"));
             let has_every_write = saved.root == live.map_or(durable.root, |live| live.disks.root);
             let memory = durable.memory.filter(|_| saved.root == durable.root);
             let is_recovery = has_every_write && saved.memory == memory
@@ -262,7 +267,14 @@ impl Oracle {
         let epoch = self.owned_epoch(name).filter(|_| is_owner);
         let volume = launch.settings.volume.clone();
         let durable_volume = volume.as_ref().map(|it| self.volume_version(it)).unwrap_or_default();
-        self.guests.push(Birthplace { name: name.clone(), epoch, volume });
+        self.demand_none_frozen(name, process, "it got another guest");
+        self.guests.push(Birthplace {
+            name: name.clone(),
+            process,
+            epoch,
+            volume,
+            is_frozen: false,
+        });
         tracing::info!(%name, ?id, ?epoch, ?found, "a guest starts");
         self.count(if launch.resume.is_some() { "resumes" } else { "boots" });
 
@@ -332,6 +344,11 @@ impl Oracle {
 
     pub(crate) fn guest_failed(&mut self, guest: GuestId) {
         tracing::info!(?guest, name = %self.guests[guest.0].name, "a guest crashes");
+        // The death of a frozen guest excuses nothing.
+        if self.guests[guest.0].is_frozen {
+            self.frozen.remove(&guest);
+            return self.count("deaths of a frozen guest");
+        }
         self.epoch_state_of(guest)
             .into_iter()
             .for_each(|epoch_state| epoch_state.has_failed = true);
@@ -357,6 +374,10 @@ impl Oracle {
     /// for as long as no other host has claimed the machine.
     pub(crate) fn guest_ended(&mut self, guest: GuestId, process: ProcessId, was_captured: bool) {
         tracing::debug!(?guest, "a guest is killed");
+        if self.guests[guest.0].is_frozen {
+            self.frozen.remove(&guest);
+            return;
+        }
         let Some(epoch_state) = self.epoch_state_of(guest) else {
             return self.count("guests taken from a living host");
         };
@@ -388,7 +409,7 @@ impl Oracle {
     pub(crate) fn answer_released(&mut self, done: Done, epoch: Epoch) {
         let now = self.now();
         let oldest = self.epoch_state_of(done.guest).map(|it| it.unflushed.front().map(|it| it.1));
-        let Birthplace { name, epoch: own, volume } = &self.guests[done.guest.0];
+        let Birthplace { name, epoch: own, volume, .. } = &self.guests[done.guest.0];
         let Some(oldest) = oldest.filter(|_| *own == Some(epoch)) else {
             return self.report("epoch-order", format!("an outdated copy of {name} answered"));
         };

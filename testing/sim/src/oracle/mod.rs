@@ -6,12 +6,14 @@
 //! | `leases` | that no living host loses its lease, whatever its peers or an outage do |
 //! | `logs` | that each log is one chain, and that nothing needed is deleted |
 //! | `epoch_state` | that what is committed, resumed and answered is a lawful state of the machine |
+//! | `paused` | that a frozen guest is only a cache, and ends with its epoch |
 //! | `calls`, `replies` | that what clients are told is what happened |
 
 mod calls;
 mod epoch_state;
 mod leases;
 mod logs;
+mod paused;
 mod reader;
 mod replies;
 mod troubles;
@@ -92,6 +94,8 @@ pub struct Oracle {
     chunks_read: BTreeSet<LogName>,
     epoch_states: BTreeMap<(Name, Epoch), epoch_state::EpochState>,
     guests: Vec<epoch_state::Birthplace>,
+    /// The guests that are frozen, and have not been killed.
+    frozen: BTreeSet<GuestId>,
     ledger: calls::Ledger,
 }
 
@@ -118,6 +122,7 @@ impl Oracle {
             chunks_read: BTreeSet::new(),
             epoch_states: BTreeMap::new(),
             guests: Vec::new(),
+            frozen: BTreeSet::new(),
             ledger: calls::Ledger::default(),
         }
     }

@@ -9,6 +9,7 @@ mod itself;
 mod large_fleets;
 mod lease_hints;
 mod outages;
+mod paused;
 mod peak;
 mod placement;
 mod refusals;

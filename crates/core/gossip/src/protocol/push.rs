@@ -30,6 +30,7 @@ const MAX_AWAKE_BYTES: usize = PAYLOAD_BYTES - 80;
 pub struct Outbox {
     pub summary: Summary,
     awake: BTreeSet<Name>,
+    paused: BTreeSet<Name>,
     /// Whether the load report may have changed, and whether others must hear of that soon.
     report_stale: bool,
     report_urgent: bool,
@@ -50,6 +51,7 @@ impl Outbox {
         Self {
             summary: Summary::default(),
             awake: BTreeSet::new(),
+            paused: BTreeSet::new(),
             report_stale: false,
             report_urgent: false,
             next_report: now,
@@ -71,6 +73,7 @@ impl Outbox {
     pub fn begin_incarnation(&mut self) {
         self.summary = Summary { machines: 0, running: 0, ..self.summary };
         self.awake.clear();
+        self.paused.clear();
         self.report_soon();
     }
 }
@@ -112,8 +115,17 @@ impl Protocol {
         if owner == self.me.id {
             self.outbox.awake.contains(name)
         } else {
-            self.replica.is_awake(owner, name)
+            self.replica.is_reported(owner, name, |report| &report.awake)
         }
+    }
+
+    pub fn set_paused(&mut self, names: BTreeSet<Name>) {
+        self.outbox.report_stale |= names != self.outbox.paused;
+        self.outbox.paused = names;
+    }
+
+    pub fn is_paused(&self, owner: IncarnationId, name: &Name) -> bool {
+        self.replica.is_reported(owner, name, |report| &report.paused)
     }
 
     pub(super) fn on_relay(&mut self, groups: u16, deltas: Vec<Delta>, now: Instant) {
@@ -183,7 +195,8 @@ impl Protocol {
         let pushed = self.replica.version(self.me.id);
         let rows = self.replica.release(self.me.id, row_limit, now);
         // The load report names machines by their rows' numbers, which may just have changed.
-        self.outbox.report_stale |= rows > 0 && !self.outbox.awake.is_empty();
+        self.outbox.report_stale |=
+            rows > 0 && !(self.outbox.awake.is_empty() && self.outbox.paused.is_empty());
         if self.outbox.report_urgent || (self.outbox.report_stale && self.outbox.next_report <= now)
         {
             self.write_report(now);
@@ -199,13 +212,18 @@ impl Protocol {
 
     fn write_report(&mut self, now: Instant) {
         let seq_of = |name| self.replica.seq_of(self.me.id, name);
-        let seqs: BTreeSet<_> = self.outbox.awake.iter().filter_map(seq_of).collect();
-        let gaps = seqs.into_iter().scan((0, 0), |(previous, bytes), seq| {
-            let gap = seq - std::mem::replace(previous, seq);
-            *bytes += size_of(&gap);
-            (*bytes <= MAX_AWAKE_BYTES).then_some(gap)
+        // The two lists share one limit, and the awake machines come first.
+        let mut bytes = 0;
+        let [awake, paused] = [&self.outbox.awake, &self.outbox.paused].map(|names| {
+            let seqs: BTreeSet<_> = names.iter().filter_map(seq_of).collect();
+            let gaps = seqs.into_iter().scan(0, |previous, seq| {
+                let gap = seq - std::mem::replace(previous, seq);
+                bytes += size_of(&gap);
+                (bytes <= MAX_AWAKE_BYTES).then_some(gap)
+            });
+            gaps.collect()
         });
-        let report = LoadReport { summary: self.outbox.summary, awake: gaps.collect() };
+        let report = LoadReport { summary: self.outbox.summary, awake, paused };
         if self.outbox.report_urgent || self.replica.report(self.me.id) != Some(&report) {
             self.replica.write_report(self.me.id, report);
         }

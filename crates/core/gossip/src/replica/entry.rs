@@ -43,6 +43,8 @@ pub struct LoadReport {
     pub summary: Summary,
     /// The gaps between the numbers of its awake machines' rows: about a byte a machine.
     pub awake: Vec<u64>,
+    /// The same for its paused machines.
+    pub paused: Vec<u64>,
 }
 
 /// An entry that has been read.
@@ -54,6 +56,7 @@ pub enum Entry {
 fn fits_short_form(settings: &Settings) -> bool {
     settings.port == Settings::DEFAULT_PORT
         && !settings.outbound
+        && settings.pause == Settings::pauses_by_default(&settings.image)
         && settings.public_ports == Ports::default()
         && settings.sketch == Sketch::default()
 }
@@ -106,6 +109,7 @@ impl Entry {
             } => {
                 let image = image.or_else(|| Settings::PROBE_IMAGE.parse().ok())?;
                 let settings = Settings {
+                    pause: Settings::pauses_by_default(&image),
                     image,
                     memory_mib,
                     disk_mib,

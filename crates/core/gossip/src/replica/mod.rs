@@ -140,9 +140,15 @@ impl Replica {
         (stored.author() == author).then_some(stored.seq())
     }
 
-    pub fn is_awake(&self, owner: IncarnationId, name: &Name) -> bool {
+    /// Whether a machine is in one `list` of its owner's load report.
+    pub fn is_reported(
+        &self,
+        owner: IncarnationId,
+        name: &Name,
+        list: fn(&LoadReport) -> &[u64],
+    ) -> bool {
         self.report(owner).zip(self.seq_of(owner, name)).is_some_and(|(report, seq)| {
-            follow_gaps(0, report.awake.iter().copied()).find(|&awake| awake >= seq) == Some(seq)
+            follow_gaps(0, list(report).iter().copied()).find(|&listed| listed >= seq) == Some(seq)
         })
     }
 

@@ -4,14 +4,19 @@
 //! | --- | --- | --- |
 //! | `request` | whether a request's token lets it reach a machine | |
 //! | `wake_queue` | when a guest may start, and which requests an overloaded host sheds | CPU |
+//! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
 //! | `commit_queue` | when a machine may queue another save, and when a sleep is uploaded | memory |
 //!
 //! Takeovers use up only the bucket, so the bucket's own limiter admits them.
 
 mod commit_queue;
+mod guest_memory;
 mod request;
+mod wake_history;
 mod wake_queue;
 
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
+pub(crate) use guest_memory::{GuestMemory, PausedGuest};
 pub use request::{Access, Credential};
+pub(crate) use wake_history::WakeHistory;
 pub(crate) use wake_queue::WakeQueue;

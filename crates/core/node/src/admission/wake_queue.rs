@@ -4,12 +4,16 @@
 //! first. A queue that does not shrink means that there is more load than the host can serve. The
 //! host then refuses at once any wake that would wait long. It also refuses the same share of the
 //! requests to busy machines, which would otherwise leave no time for any wake.
+//!
+//! All kinds of guest share the queue. A probe's start keeps one of the host's own few threads busy
+//! and a microVM's one of the computer's cores, so each takes its own share of the capacity. A thaw
+//! costs about as much as a request, and does not queue.
 //! `journal/decisions/overload.md` gives the reasons.
 
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
-use roost_types::{Code, Env, Instant, Result};
+use roost_types::{Code, Drivers, Env, Instant, Result};
 use tokio::sync::oneshot;
 
 use crate::rate_limit::RateLimit;
@@ -21,17 +25,25 @@ use crate::tuning::admission::{
 pub(crate) struct WakeQueue {
     state: Mutex<State>,
     exempt_requests: RateLimit,
+    probe_share: usize,
+    linux_share: usize,
 }
 
 struct State {
-    free_permits: usize,
-    /// Who is waiting and since when, oldest first.
-    queue: VecDeque<(oneshot::Sender<()>, Instant)>,
+    free_capacity: usize,
+    /// Oldest first.
+    queue: VecDeque<Waiter>,
     trend: Trend,
     last_refusal: Option<Instant>,
     admitted_share: f32,
     /// How many more requests that share allows just now.
     requests_due: f32,
+}
+
+struct Waiter {
+    admitted: oneshot::Sender<()>,
+    since: Instant,
+    share: usize,
 }
 
 /// Which way the queue has gone since it was last empty.
@@ -46,13 +58,15 @@ struct Trend {
 pub(crate) struct StartPermit<'a> {
     wake_queue: &'a WakeQueue,
     env: &'a Env,
+    share: usize,
     awaited: Option<oneshot::Receiver<()>>,
 }
 
 impl WakeQueue {
-    pub fn new(starts_at_once: usize) -> Self {
+    /// A queue that lets so many probes start at once, or so many Linux guests, or a mix.
+    pub fn new(starts_at_once: usize, linux_starts_at_once: usize) -> Self {
         let state = State {
-            free_permits: starts_at_once,
+            free_capacity: starts_at_once * linux_starts_at_once,
             queue: VecDeque::new(),
             trend: Trend::default(),
             last_refusal: None,
@@ -63,11 +77,14 @@ impl WakeQueue {
         Self {
             state: Mutex::new(state),
             exempt_requests: RateLimit::new(exempt_per_s, SHEDDING_WINDOW),
+            probe_share: linux_starts_at_once,
+            linux_share: starts_at_once,
         }
     }
 
     /// Waits for a permit to start a guest, unless the host is overloaded.
-    pub async fn admit<'a>(&'a self, env: &'a Env) -> Result<StartPermit<'a>> {
+    pub async fn admit<'a>(&'a self, env: &'a Env, needs: Drivers) -> Result<StartPermit<'a>> {
+        let share = if needs == Drivers::NONE { self.probe_share } else { self.linux_share };
         let refused = || {
             metrics::counter!("roost_wakes_refused_total").increment(1);
             Code::Overloaded.because("this host has too many machines to wake")
@@ -77,15 +94,15 @@ impl WakeQueue {
             let (mut state, now) = (self.state.lock(), env.now());
             if state.refuses(now) {
                 return Err(refused());
-            } else if state.free_permits > 0 {
-                state.free_permits -= 1;
+            } else if state.queue.is_empty() && state.free_capacity >= share {
+                state.free_capacity -= share;
             } else {
-                let (waiter, permit) = oneshot::channel();
-                state.queue.push_back((waiter, now));
+                let (admitted, permit) = oneshot::channel();
+                state.queue.push_back(Waiter { admitted, since: now, share });
                 awaited = Some(permit);
             }
         }
-        let mut permit = StartPermit { wake_queue: self, env, awaited };
+        let mut permit = StartPermit { wake_queue: self, env, share, awaited };
         if let Some(awaited) = &mut permit.awaited {
             awaited.await.map_err(|_| refused())?;
             permit.awaited = None;
@@ -114,8 +131,8 @@ impl WakeQueue {
 impl State {
     /// Whether a wake that comes now is to be refused.
     fn refuses(&mut self, now: Instant) -> bool {
-        let is_overdue = |(_, since): &mut (_, Instant)| now - *since > TARGET_WAIT;
-        while self.queue.pop_front_if(|(waiter, _)| waiter.is_closed()).is_some() {}
+        let is_overdue = |waiter: &mut Waiter| now - waiter.since > TARGET_WAIT;
+        while self.queue.pop_front_if(|waiter| waiter.admitted.is_closed()).is_some() {}
         let is_standing = self.trend.is_standing(self.queue.len(), now);
         let is_refused = (is_standing || self.is_overloaded(now))
             && self.queue.front_mut().is_some_and(is_overdue);
@@ -130,13 +147,20 @@ impl State {
         is_refused
     }
 
-    fn release_permit(&mut self, now: Instant) {
+    /// Admits waiters until the next one does not fit. None overtakes that one, or it could starve.
+    fn admit_waiters(&mut self, now: Instant) {
         loop {
+            let free = self.free_capacity;
+            let may_go = |waiter: &mut Waiter| waiter.share <= free || waiter.admitted.is_closed();
             let is_burst = self.queue.len() > BURST_QUEUE_LENGTH && !self.is_overloaded(now);
-            let next = if is_burst { self.queue.pop_back() } else { self.queue.pop_front() };
-            let Some((waiter, _)) = next else { return self.free_permits += 1 };
-            if waiter.send(()).is_ok() {
-                return;
+            let next = if is_burst {
+                self.queue.pop_back_if(may_go)
+            } else {
+                self.queue.pop_front_if(may_go)
+            };
+            let Some(waiter) = next else { return };
+            if waiter.admitted.send(()).is_ok() {
+                self.free_capacity -= waiter.share;
             }
         }
     }
@@ -166,8 +190,9 @@ impl Drop for StartPermit<'_> {
         let mut state = self.wake_queue.state.lock();
         // While the lock is held, no permit can be on its way to this waiter.
         if self.awaited.take().is_none_or(|mut awaited| awaited.try_recv().is_ok()) {
-            state.release_permit(self.env.now());
+            state.free_capacity += self.share;
         }
+        state.admit_waiters(self.env.now());
     }
 }
 
@@ -186,7 +211,7 @@ mod tests {
 
     impl Host {
         fn new() -> Self {
-            Self(Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(8))
+            Self(Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(8, 1))
         }
 
         /// Gives each wait, or None for a refusal.
@@ -195,7 +220,7 @@ mod tests {
             let wake = async |after_ms| {
                 env.sleep(Duration::from_millis(after_ms)).await;
                 let arrived = env.now();
-                let _permit = wake_queue.admit(env).await.ok()?;
+                let _permit = wake_queue.admit(env, Drivers::NONE).await.ok()?;
                 let waited = env.now() - arrived;
                 env.sleep(Duration::from_millis(8)).await;
                 Some(waited)
@@ -254,13 +279,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn probes_and_linux_guests_share_one_capacity_in_the_order_that_they_came() {
+        let (env, wake_queue) = (Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(2, 4));
+        let admit = |needs| Box::pin(wake_queue.admit(&env, needs));
+        let mut linux = Vec::from([(); 3].map(|()| admit(Drivers::LINUX).now_or_never().unwrap()));
+        let (mut probe, mut later) = (admit(Drivers::NONE), admit(Drivers::LINUX));
+        assert!((&mut probe).now_or_never().is_none() && (&mut later).now_or_never().is_none());
+        linux.pop();
+        let probe = probe.now_or_never().expect("half the capacity is free");
+        assert!((&mut later).now_or_never().is_none());
+        drop(probe);
+        assert!(later.now_or_never().is_some());
+    }
+
+    #[tokio::test]
     async fn a_waiter_that_gives_up_loses_no_permit() {
-        let (env, wake_queue) = (Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(1));
-        let first = wake_queue.admit(&env).await.unwrap();
-        let [mut gone, mut chosen] = [(); 2].map(|()| Box::pin(wake_queue.admit(&env)));
+        let (env, wake_queue) = (Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(1, 1));
+        let first = wake_queue.admit(&env, Drivers::NONE).await.unwrap();
+        let [mut gone, mut chosen] =
+            [(); 2].map(|()| Box::pin(wake_queue.admit(&env, Drivers::NONE)));
         assert!((&mut gone).now_or_never().is_none() && (&mut chosen).now_or_never().is_none());
         drop((gone, first, chosen));
-        let next = wake_queue.admit(&env).now_or_never();
-        assert!(next.is_some() && wake_queue.admit(&env).now_or_never().is_none());
+        let next = wake_queue.admit(&env, Drivers::NONE).now_or_never();
+        assert!(next.is_some() && wake_queue.admit(&env, Drivers::NONE).now_or_never().is_none());
     }
 }

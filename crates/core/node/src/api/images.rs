@@ -50,7 +50,7 @@ impl Node {
         }
         let Image { memory_mib, disk_mib, .. } =
             self.ready_image(image, self.env().now() + REQUEST_DEADLINE).await?;
-        Ok(Settings { memory_mib, disk_mib, ..settings })
+        Ok(Settings { memory_mib, disk_mib, pause: Settings::pauses_by_default(image), ..settings })
     }
 
     /// An image, as the bucket has it.

@@ -84,8 +84,9 @@ impl Node {
         command: Command,
     ) -> Result<MachineInfo> {
         let report = self.command(target, command).await?;
-        self.state.awake_hints.insert(target.name.clone(), report.is_awake, self.env().now());
-        from_report(report).ok_or_else(strange_answer)
+        let machine = from_report(report).ok_or_else(strange_answer)?;
+        self.state.state_hints.insert(target.name.clone(), machine.state, self.env().now());
+        Ok(machine)
     }
 
     async fn command_checkpoints(

@@ -57,7 +57,7 @@ pub(crate) struct NodeState {
     pub has_left: AtomicBool,
     /// What the calls that this host answered did to machines and to hosts. Listings show these
     /// until gossip has had time to bring the news.
-    awake_hints: Recent<Name, bool>,
+    state_hints: Recent<Name, MachineState>,
     draining_hints: Recent<IncarnationId, bool>,
     token_lookups: TokenLookups,
     images: KnownImages,
@@ -86,7 +86,7 @@ impl Node {
         let state = NodeState {
             current: RwLock::new(first),
             has_left: AtomicBool::new(false),
-            awake_hints: Recent::new(HINTS_LAST),
+            state_hints: Recent::new(HINTS_LAST),
             draining_hints: Recent::new(HINTS_LAST),
             token_lookups: TokenLookups::default(),
             images: KnownImages::default(),

@@ -77,6 +77,7 @@ impl Placement<'_> {
             .ranking()
             .eligible_with(self.name, needs)
             .partition(|member| has_room(&member.summary));
+        likely.sort_by_key(|member| member.summary.is_short_of_memory);
         // A slot may have come free, and even a full host can say whether the name is taken.
         likely.extend(full.into_iter().take(FULL_HOSTS_ASKED));
         match self.offer(local, likely.into_iter().map(|member| member.incarnation).collect()).await

@@ -45,6 +45,8 @@ pub struct MachineInfo {
 pub enum MachineState {
     /// It has a guest, or its last one's state is still being uploaded.
     Running,
+    /// Its state is in the bucket, and its guest is kept, frozen.
+    Paused,
     /// Its guest is gone and its state is in the bucket.
     Asleep,
     /// It has no live owner.
@@ -162,12 +164,15 @@ impl Node {
         let state = match &owner {
             _ if machine.owner.is_none_or(is_lost) => MachineState::Orphaned,
             Some(owner) if owner.status == Status::Alive => {
-                match self.state.awake_hints.get(name, local.env.now()) {
-                    Some(true) => MachineState::Running,
+                match self.state.state_hints.get(name, local.env.now()) {
+                    Some(state) => state,
                     None if local.gossip().is_awake(owner.incarnation.id, name) => {
                         MachineState::Running
                     }
-                    _ => MachineState::Asleep,
+                    None if local.gossip().is_paused(owner.incarnation.id, name) => {
+                        MachineState::Paused
+                    }
+                    None => MachineState::Asleep,
                 }
             }
             _ => MachineState::Unknown,
@@ -232,7 +237,11 @@ pub(super) fn from_report(report: Report) -> Option<MachineInfo> {
     Some(MachineInfo {
         name: report.row.name().clone(),
         settings: report.row.machine()?.settings.clone(),
-        state: if report.is_awake { MachineState::Running } else { MachineState::Asleep },
+        state: match (report.is_awake, report.is_frozen) {
+            (true, _) => MachineState::Running,
+            (false, true) => MachineState::Paused,
+            (false, false) => MachineState::Asleep,
+        },
         was_suspended: report.was_suspended,
         host: report.host,
         epoch: report.epoch,

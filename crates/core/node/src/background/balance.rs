@@ -81,6 +81,7 @@ impl Balancer {
         let share = |m: &Member| fleet_fullness * f64::from(m.summary.slots);
         let is_short = |m: &&Member| f64::from(m.summary.machines + 2) < 0.9 * share(m);
         let short = members.iter().filter(|m| m.incarnation.id != local.id()).filter(is_short);
+        let short = short.filter(|m| !m.summary.is_short_of_memory);
         let other_newcomers = short.clone().filter(|m| age(m) <= SETTLE_FOR.end).count().max(1) - 1;
         let settled =
             (SETTLE_FOR.start + SETTLE_PER_NEWCOMER * other_newcomers as u32).min(SETTLE_FOR.end);

@@ -28,15 +28,20 @@ pub(crate) fn start(local: &Arc<LocalIncarnation>) {
     local.env.spawn(report_awake(local.clone()));
 }
 
-/// Gossips which machines are awake, for listings only. It costs no row.
+/// Gossips which machines are awake or paused, for listings only. It costs no row.
 async fn report_awake(local: Arc<LocalIncarnation>) {
-    let mut awake = Vec::new();
+    let (mut awake, mut paused) = (Vec::new(), Vec::new());
     loop {
         local.env.sleep_coarsely(AWAKE_REPORT_EVERY).await;
         if local.machines.summary().running > 0 || !awake.is_empty() {
             let owned = local.machines.owned().into_iter();
             awake = owned.filter_map(|(name, _, is_awake)| is_awake.then_some(name)).collect();
             local.gossip().set_awake(&awake);
+        }
+        let frozen = local.machines.frozen();
+        if frozen != paused {
+            paused = frozen;
+            local.gossip().set_paused(&paused);
         }
     }
 }

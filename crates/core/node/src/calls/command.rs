@@ -126,8 +126,9 @@ pub(crate) struct Report {
     /// None once the machine has been deleted.
     pub life: Option<Life>,
     pub host: Option<HostName>,
-    /// False only if the guest is gone and its state is in the bucket.
+    /// False only if the guest is gone or frozen, and its state is in the bucket.
     pub is_awake: bool,
+    pub is_frozen: bool,
     pub was_suspended: bool,
     pub detail: Detail,
 }

@@ -116,12 +116,12 @@ pub(crate) struct Response(pub Result<Answer, RouteError>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 impl Format for Response {
     const NAME: &'static str = "an answer between hosts";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 #[cfg(test)]
@@ -150,6 +150,7 @@ mod tests {
             life,
             host: "host".parse().ok(),
             is_awake: true,
+            is_frozen: false,
             was_suspended: false,
             detail,
         };

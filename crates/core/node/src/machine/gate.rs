@@ -29,6 +29,8 @@ use crate::tuning::machine::{
 pub enum Wake {
     /// Nothing: the guest was there.
     None,
+    /// A paused guest was thawed.
+    Hot,
     /// A new guest resumed from this host's cache alone.
     Warm,
     /// A new guest resumed, with chunks from elsewhere.
@@ -42,6 +44,7 @@ impl Wake {
     pub const fn as_str(self) -> &'static str {
         match self {
             Self::None => "none",
+            Self::Hot => "hot",
             Self::Warm => "warm",
             Self::Cold => "cold",
             Self::Boot => "boot",
@@ -49,7 +52,18 @@ impl Wake {
     }
 }
 
-/// One guest, from its wake to its end.
+/// How a guest came to run.
+#[derive(Clone, Copy)]
+pub(super) enum Start {
+    Booted,
+    /// With how many bucket reads its spaces had made before.
+    Resumed {
+        fetches: u64,
+    },
+    Thawed,
+}
+
+/// One guest, from its wake until it ends or is frozen.
 pub(super) struct RequestGate {
     pub guest: Arc<dyn Guest>,
     pub opened: Instant,
@@ -57,8 +71,7 @@ pub(super) struct RequestGate {
     pub pauses: Arc<tokio::sync::Mutex<()>>,
     ownership: Arc<Ownership>,
     spaces: Spaces,
-    /// How many bucket reads the spaces had made before the wake; none for a boot.
-    fetches_before: Option<u64>,
+    start: Start,
     has_answered: AtomicBool,
     activity: Mutex<Activity>,
     drained: Notify,
@@ -79,7 +92,7 @@ impl RequestGate {
         guest: Arc<dyn Guest>,
         ownership: Arc<Ownership>,
         spaces: Spaces,
-        fetches_before: Option<u64>,
+        start: Start,
     ) -> Arc<Self> {
         let opened = ownership.env.now();
         Arc::new(Self {
@@ -88,7 +101,7 @@ impl RequestGate {
             pauses: Arc::default(),
             ownership,
             spaces,
-            fetches_before,
+            start,
             has_answered: AtomicBool::new(false),
             activity: Mutex::new(Activity {
                 is_open: true,
@@ -222,7 +235,8 @@ impl Permit {
         &self.gate.guest
     }
 
-    /// A value that lives as long as this guest, such as connections to it. Always the same type.
+    /// A value that lives until this guest ends or is frozen, such as connections to it. Always the
+    /// same type.
     pub fn attachment<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
         let attachment = self.gate.attachment.get_or_init(|| Arc::new(T::default()));
         attachment.clone().downcast().expect("a guest has one type of attachment")
@@ -245,11 +259,12 @@ impl Permit {
 
     /// What the request waited for. Ask once the guest has answered: pages are fetched lazily.
     pub fn wake(&self) -> Wake {
-        match (self.waited, self.gate.fetches_before) {
+        match (self.waited, self.gate.start) {
             (None, _) => Wake::None,
-            (_, None) => Wake::Boot,
-            (_, Some(before)) if self.gate.spaces.fetches() == before => Wake::Warm,
-            _ => Wake::Cold,
+            (_, Start::Booted) => Wake::Boot,
+            (_, Start::Thawed) => Wake::Hot,
+            (_, Start::Resumed { fetches }) if self.gate.spaces.fetches() == fetches => Wake::Warm,
+            (_, Start::Resumed { .. }) => Wake::Cold,
         }
     }
 

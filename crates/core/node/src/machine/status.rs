@@ -23,6 +23,8 @@ pub(super) struct MachineStatus {
     pub is_epoch_ending: AtomicBool,
     /// Whether a guest is being started. Its process may exist, though it has no gate yet.
     pub is_starting: AtomicBool,
+    /// Whether a frozen guest is kept. The machine is paused once that guest's state is saved.
+    pub is_frozen: AtomicBool,
     /// Whether a large commit is being uploaded.
     pub is_uploading: AtomicBool,
     /// The last epoch in which a client asked for a suspend.
@@ -38,6 +40,7 @@ impl MachineStatus {
             commits,
             is_epoch_ending: AtomicBool::new(false),
             is_starting: AtomicBool::new(false),
+            is_frozen: AtomicBool::new(false),
             is_uploading: AtomicBool::new(false),
             suspended_in: Mutex::default(),
             console: Console::default(),
@@ -52,17 +55,21 @@ impl MachineStatus {
         has_guest || self.commits.has_sleeps() || self.is_epoch_ending.load(SeqCst)
     }
 
+    /// Whether the machine is asleep or paused.
     pub fn is_asleep(&self) -> bool {
         !self.is_starting.load(SeqCst) && !self.is_awake()
     }
 
     pub fn report(&self, name: &Name, record: &Record, detail: Detail) -> Report {
+        // A guest may freeze or thaw meanwhile, and must not then be shown as gone.
+        let was_frozen = self.is_frozen.load(SeqCst);
         Report {
             row: record.row(&LogName::machine(name)),
             epoch: record.epoch,
             life: record.machine().map(Machine::life),
             host: record.machine().and_then(|m| m.owner.as_ref()).map(|owner| owner.host.clone()),
             is_awake: !self.is_asleep(),
+            is_frozen: was_frozen || self.is_frozen.load(SeqCst),
             was_suspended: *self.suspended_in.lock() == Some(record.epoch),
             detail,
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
@@ -14,13 +15,13 @@ use super::gate::RequestGate;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
 use super::status::MachineStatus;
-use crate::admission::{CommitQueue, HostCommits, WakeQueue};
+use crate::admission::{CommitQueue, GuestMemory, HostCommits, WakeQueue};
 use crate::calls::{Detail, Report, RouteError};
 use crate::host::Host;
 use crate::liveness::FailureDetector;
 use crate::replica::Replica;
 use crate::standing::Standing;
-use crate::tuning::admission::MAX_SPARE_ACTORS;
+use crate::tuning::admission::{MAX_SPARE_ACTORS, MEMORY_SAMPLE_INTERVAL};
 
 /// The machines that this host owns, and what their actors share. They outlive its leases.
 pub(crate) struct Machines {
@@ -40,6 +41,7 @@ pub(crate) struct Machines {
     /// The last incarnation that saved its machines and resigned.
     given_up: Mutex<Option<IncarnationId>>,
     pub(super) wake_queue: WakeQueue,
+    pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
     /// Tells a host that is leaving to wait no longer for its busy guests.
     pub stop_waiting: tokio::sync::Notify,
@@ -117,7 +119,11 @@ impl Machines {
             given_up: Mutex::default(),
             commits: HostCommits::default(),
             stop_waiting: Default::default(),
-            wake_queue: WakeQueue::new(host.config.starts_at_once),
+            wake_queue: WakeQueue::new(
+                host.config.starts_at_once,
+                host.config.linux_starts_at_once,
+            ),
+            guest_memory: GuestMemory::new(host.parts.env.clone(), host.config.paused_bytes),
             host,
         }
     }
@@ -210,8 +216,23 @@ impl Machines {
             machines: inner.slots_taken,
             running: inner.running,
             draining: inner.draining || !self.is_in_good_standing(),
+            is_short_of_memory: self.guest_memory.is_short(),
             drivers: self.drivers,
         }
+    }
+
+    /// Starts to read how much memory is left, and to evict paused guests when that is too little.
+    pub fn watch_memory(self: &Arc<Self>) {
+        let machines = self.clone();
+        self.env.spawn(async move {
+            loop {
+                let memory = machines.host.parts.driver.memory();
+                if machines.guest_memory.update(memory) && machines.lease().is_live() {
+                    machines.advertise();
+                }
+                machines.env.sleep_coarsely(MEMORY_SAMPLE_INTERVAL).await;
+            }
+        });
     }
 
     /// What this host can run, if it has a slot to give. A slot whose machine is not claimed may
@@ -314,6 +335,13 @@ impl Machines {
             Some((name.clone(), record, status.is_awake()))
         });
         owned.collect()
+    }
+
+    /// The machines whose guests are frozen.
+    pub fn frozen(&self) -> Vec<Name> {
+        let inner = self.inner.lock();
+        let frozen = inner.actors.iter().filter(|(_, it)| it.status.is_frozen.load(SeqCst));
+        frozen.map(|(name, _)| name.clone()).collect()
     }
 
     /// Shows or withdraws a machine's running guest.

@@ -33,6 +33,21 @@ const _: () = assert!(is_shorter(
     REQUEST_DEADLINE
 ));
 
+// Guests' memory.
+
+/// How often the computer's memory is read, and the paused guests are measured again.
+pub const MEMORY_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// One part in this many of the memory is the reserve, up to [`MAX_RESERVE_BYTES`].
+pub const RESERVE_ONE_IN: u64 = 16;
+pub const MAX_RESERVE_BYTES: u64 = 2 << 30;
+/// What a new guest is taken to use, until the next reading shows what it does use.
+pub const LINUX_START_BYTES: u64 = 128 << 20;
+pub const PROBE_START_BYTES: u64 = 128 << 10;
+/// Each of a machine's sleeps counts for this much of the next, in foretelling its next wake.
+pub const SLEEP_DECAY: f32 = 0.875;
+/// Every machine is taken to have slept this long once, so that one short sleep proves little.
+pub const ASSUMED_SLEEP: Duration = Duration::from_secs(60);
+
 // The queue of commits.
 
 /// A machine's next save waits while this much of its state is waiting for the bucket.

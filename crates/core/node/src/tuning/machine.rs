@@ -22,6 +22,10 @@ pub const UNCLAIMED_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long an idle guest has to pause. For any sleep, requests in flight have half as long to end.
 pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
+/// How long a captured guest has to freeze. One that takes longer is killed, and loses nothing.
+pub const FREEZE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 6);
+/// How long a thaw may take, before the machine is resumed in a new guest instead.
+pub const THAW_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 /// How long a guest has to write its caches to its disks before a reboot. A hung one never does.
 pub const REBOOT_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest and the shortest time between two checks of a running machine.
@@ -34,7 +38,8 @@ pub const BUSY_GUEST_INTERVAL: Duration = Duration::from_secs(1);
 pub const IDLE_BEFORE_TIMEOUT: Duration = Duration::from_millis(500);
 
 // A request that arrives while an idle guest is pausing must still reach it in time.
-const _: () = assert!(is_shorter(IDLE_PAUSE_TIMEOUT, REQUEST_DEADLINE));
+const _: () =
+    assert!(is_shorter(IDLE_PAUSE_TIMEOUT.saturating_add(FREEZE_TIMEOUT), REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(REBOOT_SYNC_TIMEOUT, REQUEST_DEADLINE));
 
 // Requests that are past their deadline.

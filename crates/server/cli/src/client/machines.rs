@@ -35,6 +35,9 @@ pub struct Create {
     /// How long it stays awake with nothing to do; 0 for ever
     #[arg(long, env = "ROOST_IDLE_TIMEOUT_MS", value_name = "N")]
     idle_timeout_ms: Option<u64>,
+    /// Keep its process, frozen, once it is idle [default: true, but false for a probe]
+    #[arg(long, env = "ROOST_PAUSE", value_name = "BOOL", value_parser = super::yes_or_no())]
+    pause: Option<bool>,
     /// A volume to attach
     #[arg(long, env = "ROOST_VOLUME", value_name = "NAME")]
     volume: Option<Name>,
@@ -85,6 +88,7 @@ pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result
         "port": create.default_port,
         "outbound": create.outbound,
         "idle_timeout_ms": create.idle_timeout_ms,
+        "pause": create.pause,
         "volume": create.volume,
         "public": create.public,
         "public_ports": create.public_ports,

@@ -31,7 +31,7 @@ impl Fleet {
         home: &Home,
         addresses: &[SocketAddr],
         token: &str,
-        ride_out_s: Option<u64>,
+        host_flags: Vec<String>,
     ) -> anyhow::Result<Self> {
         let cluster_key = home.secret("cluster-key", "")?;
         let keys = ("roost".to_owned(), home.secret("bucket-secret", "")?);
@@ -53,7 +53,7 @@ impl Fleet {
                 .envs([("ROOST_CLUSTER_KEY", &*cluster_key), ("ROOST_TOKEN", token)])
                 .args(["--name", &name, "--bucket", &url, "--bucket-endpoint", &bucket.url])
                 .arg(format!("--peer-listen={}", own_address(2 + index)))
-                .args(ride_out_s.map(|seconds| format!("--ride-out-s={seconds}")))
+                .args(&host_flags)
                 .arg("--cache")
                 .arg(home.path.join(format!("cache/{index}")));
             hosts.push(Process::spawn(name, command, listen, &logs)?);

@@ -34,6 +34,18 @@ pub struct Args {
     /// For how many seconds a host keeps answering while the bucket is away [default: a host's]
     #[arg(long, env = "ROOST_RIDE_OUT_S", value_name = "N", value_parser = roost_host::ride_out_s())]
     ride_out_s: Option<u64>,
+    /// The most memory that each host's paused guests may keep; 0 for none [default: a host's]
+    #[arg(long, env = "ROOST_PAUSED_MIB", value_name = "N")]
+    paused_mib: Option<u32>,
+}
+
+impl Args {
+    /// The flags that are passed on to every host.
+    fn host_flags(&self) -> Vec<String> {
+        let ride_out = self.ride_out_s.map(|seconds| format!("--ride-out-s={seconds}"));
+        let paused = self.paused_mib.map(|mib| format!("--paused-mib={mib}"));
+        ride_out.into_iter().chain(paused).collect()
+    }
 }
 
 /// Runs a fleet until Ctrl-C.
@@ -49,7 +61,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let token = given_token.clone().map_or_else(|| home.secret("token", "e2b_"), Ok)?;
     let addresses = addresses(&args)?;
     let mut fleet = tokio::select! {
-        fleet = Fleet::start(&home, &addresses, &token, args.ride_out_s) => fleet?,
+        fleet = Fleet::start(&home, &addresses, &token, args.host_flags()) => fleet?,
         () = stop.next() => return Ok(()),
     };
 

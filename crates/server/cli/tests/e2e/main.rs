@@ -33,6 +33,7 @@ mod moves;
 mod odd_clients;
 mod outages;
 mod overload;
+mod paused_guests;
 mod pauses;
 mod peer_port;
 mod rescue;

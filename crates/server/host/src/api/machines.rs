@@ -38,6 +38,9 @@ pub struct NewMachine {
     /// How long it stays awake with nothing to do; 0 for ever.
     #[schema(default = 30000, format = "uint64", maximum = 18446744073709551615u64)]
     idle_timeout_ms: Option<u64>,
+    /// Whether its process is kept, frozen, once it is idle, so that it wakes faster. By default
+    /// true, but false for a probe.
+    pause: Option<bool>,
     /// The name of a volume to attach.
     #[schema(value_type = Option<String>, pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     volume: Option<Name>,
@@ -74,6 +77,7 @@ impl NewMachine {
             memory_mib: self.memory_mib.unwrap_or(default.memory_mib),
             disk_mib: self.disk_mib.unwrap_or(default.disk_mib),
             idle_timeout_ms: self.idle_timeout_ms.unwrap_or(default.idle_timeout_ms),
+            pause: self.pause.unwrap_or(default.pause),
             volume: self.volume.clone(),
             public: self.public.unwrap_or(default.public),
             public_ports: self.public_ports.iter().flatten().copied().collect(),
@@ -92,6 +96,7 @@ pub struct Machine {
     memory_mib: u32,
     disk_mib: u32,
     idle_timeout_ms: u64,
+    pause: bool,
     #[schema(required)]
     volume: Option<String>,
     public: bool,
@@ -111,12 +116,14 @@ pub struct Machine {
 }
 
 /// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
+/// `paused` means that its state is in the bucket just the same, and its process is kept, frozen.
 /// `orphaned` means that it has no live owner, and `unknown` that its owner cannot be asked.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 #[schema(as = MachineState)]
 enum Standing {
     Running,
+    Paused,
     Asleep,
     Orphaned,
     Unknown,
@@ -145,6 +152,7 @@ impl Api {
             memory_mib: settings.memory_mib,
             disk_mib: settings.disk_mib,
             idle_timeout_ms: settings.idle_timeout_ms,
+            pause: settings.pause,
             volume: settings.volume.map(|volume| volume.to_string()),
             public: settings.public,
             public_ports: settings.public_ports.listed().to_vec(),
@@ -154,6 +162,7 @@ impl Api {
             address: format!("{name}.{}", self.domain),
             state: match state {
                 MachineState::Running => Standing::Running,
+                MachineState::Paused => Standing::Paused,
                 MachineState::Asleep => Standing::Asleep,
                 MachineState::Orphaned => Standing::Orphaned,
                 MachineState::Unknown => Standing::Unknown,

@@ -163,7 +163,7 @@ pub async fn health(
             if was_cut_off || counts_as_running(env, &machine) {
                 return Ok(());
             }
-            if machine.state == MachineState::Asleep {
+            if matches!(machine.state, MachineState::Asleep | MachineState::Paused) {
                 return Err(Code::NotFound.because(format!("machine {name} is asleep")));
             }
             env.sleep(HEALTH_POLL_INTERVAL).await;

@@ -65,7 +65,7 @@ struct Outcome(Result<ResponseHead, RouteError>);
 
 impl Format for Outcome {
     const NAME: &'static str = "a forwarded request's outcome";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// The message that carries an owner's response, or its routing error, back.

@@ -61,6 +61,9 @@ pub struct Args {
     /// How many machines this host may own, awake or asleep
     #[arg(long, env = "ROOST_SLOTS", value_name = "N", default_value_t = 1000)]
     pub(crate) slots: u32,
+    /// The most memory that paused guests may keep; 0 for none [default: a quarter of the computer's]
+    #[arg(long, env = "ROOST_PAUSED_MIB", value_name = "N")]
+    pub(crate) paused_mib: Option<u32>,
     /// For how many seconds this host keeps answering while the bucket is away, at most 55. If it
     /// dies together with all the peers that watch it, its machines wait about as long
     #[arg(long, env = "ROOST_RIDE_OUT_S", value_name = "N")]

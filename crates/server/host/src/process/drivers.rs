@@ -3,16 +3,18 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use roost_driver::{Driver, Guest, GuestError, Launch, ProbeDriver};
+use roost_driver::{Driver, Guest, GuestError, HostMemory, Launch, ProbeDriver};
 use roost_qemu::{Policy, QemuDriver};
 use roost_types::Drivers;
 
 use super::args::Args;
+use super::memory::MemoryGauge;
 
 /// Gives each machine to the driver for its image.
 pub struct HostDrivers {
     probe: ProbeDriver,
     linux: Option<QemuDriver>,
+    memory: MemoryGauge,
 }
 
 impl HostDrivers {
@@ -24,7 +26,7 @@ impl HostDrivers {
         let linux = linux.await?.inspect_err(|error| {
             tracing::warn!("this host cannot run Linux guests: {error:#}");
         });
-        Ok(Self { probe, linux: linux.ok() })
+        Ok(Self { probe, linux: linux.ok(), memory: MemoryGauge::new() })
     }
 }
 
@@ -32,6 +34,10 @@ impl HostDrivers {
 impl Driver for HostDrivers {
     fn drivers(&self) -> Drivers {
         self.linux.as_ref().map_or(Drivers::NONE, Driver::drivers)
+    }
+
+    fn memory(&self) -> Option<HostMemory> {
+        self.memory.read()
     }
 
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {

@@ -6,7 +6,9 @@ pub mod descriptors;
 mod drivers;
 mod join;
 mod liveness_thread;
+mod memory;
 
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -15,6 +17,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_chunks::{Cache, Chunks};
+use roost_driver::Driver;
 use roost_node::{Config, Node, Parts};
 use roost_peer::{Handler, Message, PeerClient, PeerSockets};
 use roost_qemu::Policy;
@@ -33,7 +36,9 @@ use crate::api::{self, Api};
 use crate::connection::PollClock;
 use crate::ingress::Ingress;
 use crate::listener::{self, Dispatcher, RequestLog};
-use crate::tuning::{DEFAULT_THREADS, EXIT_GRACE, MAINTENANCE_INTERVAL, MAX_STARTS_AT_ONCE};
+use crate::tuning::{
+    DEFAULT_THREADS, EXIT_GRACE, LINUX_STARTS_PER_CORE, MAINTENANCE_INTERVAL, MAX_STARTS_AT_ONCE,
+};
 
 /// Runs a host until SIGTERM or SIGINT.
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -98,7 +103,7 @@ async fn serve(
     let api = Arc::new(Api::new(env.clone(), args.domain.clone(), tokens.clone(), metrics.clone()));
     let dispatcher = Arc::new(Dispatcher {
         env: env.clone(),
-        domain: args.domain,
+        domain: args.domain.clone(),
         poll_clock,
         request_log: RequestLog::new(env.clone()),
         api: api::router(api.clone()),
@@ -117,9 +122,7 @@ async fn serve(
     let port = sockets.with_keys(env.clone(), &keys)?;
     let network = port.peer_client();
     let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };
-    let starts_at_once = (2 * cores()).min(MAX_STARTS_AT_ONCE);
-    let (address, ride_out) = (port.address(), Duration::from_secs(args.ride_out_s));
-    let config = Config { host: args.name, address, slots: args.slots, starts_at_once, ride_out };
+    let config = config(&args, port.address(), &*parts.driver);
     let node = tokio::select! {
         node = Node::start(config, parts) => node,
         refusal = fleet.refusal() => return Err(refusal).with_context(unusable),
@@ -148,6 +151,19 @@ async fn serve(
     serving.await?;
     tracing::info!("stopped");
     Ok(outcome?)
+}
+
+fn config(args: &Args, address: SocketAddr, driver: &dyn Driver) -> Config {
+    let a_quarter = || driver.memory().map_or(0, |memory| memory.total_bytes / 4);
+    Config {
+        host: args.name.clone(),
+        address,
+        slots: args.slots,
+        starts_at_once: (2 * cores()).min(MAX_STARTS_AT_ONCE),
+        linux_starts_at_once: LINUX_STARTS_PER_CORE * cores(),
+        paused_bytes: args.paused_mib.map_or_else(a_quarter, |mib| u64::from(mib) << 20),
+        ride_out: Duration::from_secs(args.ride_out_s),
+    }
 }
 
 /// Leaves the fleet. A terminal and a supervisor may well send one signal each, so a further signal

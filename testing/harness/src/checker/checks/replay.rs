@@ -46,9 +46,16 @@ pub(super) fn check(lives: &[Life<'_>], faults: &Faults<'_>, report: &mut Report
     }
 }
 
-/// The request after a suspend, or after a status of `asleep`, has to wake the machine, unless a
-/// stray one got there first. A move or a rescue leaves it asleep. But during a fault the request
-/// itself may wake it on one host and be served on the next.
+/// Whether a machine's status says that its state is in the bucket.
+fn is_saved(machine: &serde_json::Value) -> bool {
+    machine["state"] == "asleep" || machine["state"] == "paused"
+}
+
+/// The request after a suspend, or after a status of `asleep`, has to start a new guest, and after
+/// one of `paused` at least to thaw the old one.
+///
+/// That is so unless a stray request got there first. A move or a rescue leaves it asleep. But
+/// during a fault the request itself may wake it on one host and be served on the next.
 fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
     let mut stray_until_us = 0;
     for pair in life.ops.windows(2) {
@@ -57,7 +64,7 @@ fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
         let is_asleep = match suspend.call {
             Call::Status => {
                 let machine = suspend.json();
-                machine["state"] == "asleep" && machine["epoch"].as_u64() == next.epoch()
+                is_saved(&machine) && machine["epoch"].as_u64() == next.epoch()
             }
             Call::Suspend => suspend.epoch() == next.epoch() || is_undisturbed(),
             _ => false,
@@ -68,7 +75,11 @@ fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
             && stray_until_us < suspend.sent_us()
             && let Some(answer) = next.exchange.success().filter(|_| next.is_to_guest())
         {
-            report.judge(Promise::SuspendSleeps, answer.wake.as_deref() != Some("none"), || {
+            let may_thaw =
+                matches!(suspend.call, Call::Status) && suspend.json()["state"] == "paused";
+            let wake = answer.wake.as_deref();
+            let was_gone = wake != Some("none") && (wake != Some("hot") || may_thaw);
+            report.judge(Promise::SuspendSleeps, was_gone, || {
                 Violation::shown_by("the guest was still there", &[suspend, next])
             });
         }
@@ -178,7 +189,7 @@ impl<'a, 'h> Replay<'a, 'h> {
     /// excuses saying so untruly.
     fn fell_asleep(&self, status: &Op<'_>) -> bool {
         let (machine, last) = (status.json(), self.last_answer);
-        machine["state"] == "asleep"
+        is_saved(&machine)
             && machine["epoch"].as_u64().is_some_and(|epoch| last.epoch() == Some(epoch))
             && last.epoch() == self.epoch
     }

@@ -202,7 +202,9 @@ pub fn create(name: &str, volume: Option<&str>, idle_timeout_ms: u64) -> Request
 }
 
 fn settings(name: &str, volume: Option<&str>, idle_timeout_ms: u64) -> Value {
-    let mut body = json!({"name": name, "idle_timeout_ms": idle_timeout_ms});
+    // Half the machines pause. The name decides which, so that a repeated create asks the same.
+    let pause = name.bytes().fold(0u8, |sum, byte| sum ^ byte).is_multiple_of(2);
+    let mut body = json!({"name": name, "idle_timeout_ms": idle_timeout_ms, "pause": pause});
     if let Some(volume) = volume {
         body["volume"] = volume.into();
     }

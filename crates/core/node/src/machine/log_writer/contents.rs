@@ -21,7 +21,8 @@ pub struct Capture {
     pub(super) spaces: Spaces,
     /// Whether this is the first capture since the guest booted.
     pub(super) is_first: bool,
-    /// Whether the guest ends with this capture. The machine is asleep once that is committed.
+    /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
+    /// that is committed.
     pub is_sleep: bool,
 }
 

@@ -35,6 +35,16 @@ type Pause = OwnedMutexGuard<()>;
 impl Owner<'_> {
     /// Ends the guest, if there is one and it pauses `by` then, and queues its state.
     pub(super) async fn sleep(&mut self, by: Instant) -> Result<(), Uncaptured> {
+        self.drop_paused_guest().await;
+        self.stop_running(by, false).await
+    }
+
+    /// Captures a running guest and queues its state. The guest then ends, unless it `is_kept`.
+    pub(super) async fn stop_running(
+        &mut self,
+        by: Instant,
+        is_kept: bool,
+    ) -> Result<(), Uncaptured> {
         let Guest::Running { gate, .. } = &self.guest else { return Ok(()) };
         let (gate, machines) = (gate.clone(), self.context.machines.clone());
         // The guest is left at least as long to pause as its requests had to finish.
@@ -55,8 +65,11 @@ impl Owner<'_> {
         })?;
         gate.close(NETWORK_DELAY).await;
         capture.is_sleep = true;
-        self.guest = Guest::Gone(Some(capture.resume.clone()));
-        gate.kill_guest().await;
+        self.history.note_sleep(machines.env.now());
+        if !(is_kept && self.freeze(&gate, &capture.resume).await) {
+            self.guest = Guest::Gone(Some(capture.resume.clone()));
+            gate.kill_guest().await;
+        }
         // The commit is counted first, so that the machine never seems asleep before it is saved.
         self.log_writer.submit(Contents::All(capture), Edit::None, None);
         machines.set_gate(&self.context.status, None);

@@ -2,6 +2,7 @@
 
 mod capture;
 mod execute;
+mod pause;
 mod reclaim;
 mod roll_back;
 mod tick;
@@ -28,6 +29,7 @@ use super::gate::RequestGate;
 use super::log_writer::{Edit, LogWriter, WriterFailure};
 use super::message::Message;
 use super::ownership::{Claim, Ownership};
+use crate::admission::{PausedGuest, WakeHistory};
 use crate::calls::{Command, Detail, Priority, Report, RouteError};
 use crate::machine::log_writer::{self};
 
@@ -47,11 +49,17 @@ pub(super) struct Owner<'a> {
     has_unstarted_writes: bool,
     volume_task: Option<Task>,
     guest: Guest,
+    history: WakeHistory,
 }
 
 enum Guest {
     /// The machine is asleep. It has memory to resume unless this is None.
     Gone(Option<Resume>),
+    /// The guest is frozen at the capture that `resume` is from. It is only a cache of that.
+    Paused {
+        resume: Resume,
+        paused: PausedGuest,
+    },
     Running {
         gate: Arc<RequestGate>,
         tick_at: Instant,
@@ -62,6 +70,8 @@ enum Guest {
 enum Event {
     WriterFailure(WriterFailure),
     Crashed,
+    /// A paused guest was evicted, or has died. Nothing is lost.
+    PausedGuestGone,
     Tick,
     TimedOut,
     /// The machine's lease has ended, and it is time to claim it under the next one.
@@ -84,6 +94,7 @@ impl<'a> Owner<'a> {
             log_writer: LogWriter::start(&context.machines, context.status.clone(), writer),
             has_unstarted_writes: false,
             volume_task: None,
+            history: WakeHistory::default(),
             settings,
             context,
         };
@@ -121,8 +132,13 @@ impl<'a> Owner<'a> {
         let Self { context, guest, spaces, timer, log_writer, .. } = self;
         let env = &context.machines.env;
         let running = async {
-            let Guest::Running { gate, tick_at, .. } = &*guest else {
-                return std::future::pending().await;
+            let (gate, tick_at) = match &*guest {
+                Guest::Running { gate, tick_at, .. } => (gate, tick_at),
+                Guest::Paused { paused, .. } => {
+                    paused.guest.exited().await;
+                    return Event::PausedGuestGone;
+                }
+                Guest::Gone(_) => return std::future::pending().await,
             };
             tokio::select! {
                 biased;
@@ -224,6 +240,10 @@ impl<'a> Owner<'a> {
                 Box::pin(self.recover(Loss::Unsaved)).await
             }
             Event::Crashed => Box::pin(self.recover(Loss::Crashed)).await,
+            Event::PausedGuestGone => {
+                Box::pin(self.drop_paused_guest()).await;
+                Continue(())
+            }
             Event::Tick => Box::pin(self.tick()).await,
             Event::TimedOut => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
             Event::ReclaimDue => Box::pin(self.reclaim()).await,

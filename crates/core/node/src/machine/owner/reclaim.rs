@@ -72,12 +72,14 @@ impl Owner<'_> {
         };
         self.context.lease = lease.clone();
         let has_guest = matches!(self.guest, Guest::Running { .. });
-        // Without a guest, the next wake finds out that the volume was lost.
         if let Some(volume) = &self.spaces.volume
             && volume.reclaim(epoch).await.is_err()
-            && has_guest
         {
-            return self.recover(Loss::Unsaved).await;
+            if has_guest {
+                return self.recover(Loss::Unsaved).await;
+            }
+            // The next wake finds out that the volume was lost.
+            self.drop_paused_guest().await;
         }
         *self.ownership.claim.lock() = Claim { lease, epoch };
         let state = if has_guest { "running" } else { "asleep" };

@@ -26,6 +26,7 @@ impl Owner<'_> {
     pub(super) async fn stop_answering(&mut self) {
         self.ownership.is_over.store(true, SeqCst);
         self.context.status.is_epoch_ending.store(true, SeqCst);
+        self.drop_paused_guest().await;
         if let Guest::Running { gate, .. } = std::mem::replace(&mut self.guest, Guest::Gone(None)) {
             gate.kill_guest().await;
             self.context.machines.set_gate(&self.context.status, None);

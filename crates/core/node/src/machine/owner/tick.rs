@@ -39,7 +39,8 @@ impl Owner<'_> {
     }
 
     async fn sleep_for_idleness(&mut self) -> Step {
-        match self.sleep(self.context.machines.env.now() + IDLE_PAUSE_TIMEOUT).await {
+        let by = self.context.machines.env.now() + IDLE_PAUSE_TIMEOUT;
+        match self.stop_running(by, self.may_pause()).await {
             Ok(()) => {}
             Err(Uncaptured::Crashed) => return self.recover(Loss::Crashed).await,
             // The guest is still at work, perhaps on a request whose client has given up.

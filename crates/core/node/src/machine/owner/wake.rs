@@ -14,7 +14,7 @@ use super::{Guest, Owner, machine_of};
 use crate::admission::Access;
 use crate::calls::{Priority, RouteError};
 use crate::machine::disks::{Loan, Spaces, Volume};
-use crate::machine::gate::{Permit, RequestGate};
+use crate::machine::gate::{Permit, RequestGate, Start};
 use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::ownership::EgressGate;
 use crate::tuning::machine::{MAX_TICK_INTERVAL, START_TIMEOUT};
@@ -41,11 +41,10 @@ impl Owner<'_> {
                 .await
                 .map_err(|_| RouteError::Moved(None))?;
         }
-        let resume = match &self.guest {
-            Guest::Running { gate, .. } => return Ok(gate.clone()),
-            Guest::Gone(resume) => resume.clone(),
-        };
-        let machines = self.context.machines.clone();
+        if let Guest::Running { gate, .. } = &self.guest {
+            return Ok(gate.clone());
+        }
+        let machines = &self.context.machines;
         if machines.is_closing() {
             return Err(RouteError::Later(Code::Unavailable.because("its host is shutting down")));
         }
@@ -53,6 +52,15 @@ impl Owner<'_> {
             let why = "its host is cut off or too slow, and is giving it up";
             return Err(RouteError::Later(Code::Unavailable.because(why)));
         }
+        match self.thaw().await? {
+            Some(gate) => Ok(gate),
+            None => self.wake_new_guest().await,
+        }
+    }
+
+    async fn wake_new_guest(&mut self) -> Result<Arc<RequestGate>, RouteError> {
+        let Guest::Gone(resume) = &self.guest else { unreachable!("the machine is asleep") };
+        let (resume, machines) = (resume.clone(), self.context.machines.clone());
         self.claim_volume(Class::Waiting).await?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {
@@ -62,7 +70,7 @@ impl Owner<'_> {
         }
         let fetches =
             if std::mem::take(&mut self.was_prefetched) { 0 } else { self.spaces.fetches() };
-        let fetches_before = resume.as_ref().map(|_| fetches);
+        let start = if resume.is_some() { Start::Resumed { fetches } } else { Start::Booted };
         let disk_writes = self.spaces.disk_writes();
         self.context.status.is_starting.store(true, SeqCst);
         let loan = Loan::new();
@@ -75,13 +83,7 @@ impl Owner<'_> {
             // write.
             loan.returned().await;
         }
-        let gate = started.map(|guest| {
-            let (ownership, spaces) = (self.ownership.clone(), self.spaces.clone());
-            let gate =
-                guest.map(|guest| RequestGate::open(guest, ownership, spaces, fetches_before));
-            machines.set_gate(&self.context.status, gate.clone());
-            gate
-        });
+        let gate = started.map(|guest| guest.map(|guest| self.open_gate(guest, start)));
         self.context.status.is_starting.store(false, SeqCst);
         // The guest ran before it failed, and its disks no longer go with the saved memory.
         if gate.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
@@ -97,35 +99,44 @@ impl Owner<'_> {
             self.roll_back(Contents::None, Edit::ForgetMemory).await?;
             return Box::pin(self.wake()).await;
         };
-
-        let first_tick =
-            self.settings.idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
-        let (tick_at, has_new_memory) =
-            (self.timer.next_tick(gate.opened, first_tick), resume.is_none());
-        self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory };
         Ok(gate)
     }
 
-    /// Starts the guest once admission control allows. A start that has to wait for the bucket
-    /// gives its permit back, since it is using no CPU.
+    /// Lets requests in to a guest that has begun to run.
+    pub(super) fn open_gate(
+        &mut self,
+        guest: Arc<dyn roost_driver::Guest>,
+        start: Start,
+    ) -> Arc<RequestGate> {
+        let gate = RequestGate::open(guest, self.ownership.clone(), self.spaces.clone(), start);
+        self.context.machines.set_gate(&self.context.status, Some(gate.clone()));
+        self.context.status.is_starting.store(false, SeqCst);
+        self.history.note_wake(gate.opened);
+        let first_tick =
+            self.settings.idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
+        let (tick_at, has_new_memory) =
+            (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
+        self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory };
+        gate
+    }
+
+    /// Starts the guest once admission control allows. A probe that has to wait for the bucket
+    /// gives its permit back, since it is using no CPU. A microVM computes between its reads.
     async fn start_when_admitted(
         &self,
         resume: Option<&Resume>,
         loan: &Loan,
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
-        let machines = &self.context.machines;
-        // The queue is for starts that keep the host's own threads busy. A microVM waits in its
-        // driver instead.
-        if self.settings.needs() != Drivers::NONE {
-            return self.start_guest(resume, loan).await;
-        }
-        let mut permit =
-            Some(machines.wake_queue.admit(&machines.env).await.map_err(RouteError::Failed)?);
+        let (machines, needs) = (&self.context.machines, self.settings.needs());
+        let mut permit = Some(
+            machines.wake_queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)?,
+        );
+        machines.guest_memory.admit_start(&self.settings).map_err(RouteError::Failed)?;
         let fetches = self.spaces.fetches();
         let mut starting = std::pin::pin!(self.start_guest(resume, loan));
         std::future::poll_fn(|context| {
             let progress = starting.as_mut().poll(context);
-            permit.take_if(|_| self.spaces.fetches() != fetches);
+            permit.take_if(|_| needs == Drivers::NONE && self.spaces.fetches() != fetches);
             progress
         })
         .await

@@ -9,19 +9,20 @@ use tokio::process::Command;
 use super::*;
 use crate::harness::processes::{fails, is_alive};
 
-async fn is_asleep(lab: &Lab, name: &str) -> bool {
-    lab.client(0).machine(name).await.unwrap().state == "asleep"
+async fn is_paused(lab: &Lab, name: &str) -> bool {
+    lab.client(0).machine(name).await.unwrap().state == "paused"
 }
 
 #[tokio::test]
 async fn a_python_server_keeps_its_memory_through_a_sleep_a_drain_and_a_wiped_host() {
     let lab = Lab::with_linux(3).await;
-    start_counter(&lab, "vole", "--idle-timeout-ms 1000").await;
+    start_counter(&lab, "vole", "--idle-timeout-ms 1000 --pause false").await;
     let owner = lab.owner("vole").await;
     let (first, answer) = ask(&lab.client(owner), "vole", Method::POST).await;
     assert_eq!((first.count, answer.epoch()), (1, Some(1)));
 
-    until("it sleeps", async || is_asleep(&lab, "vole").await).await;
+    until("it sleeps", async || lab.client(0).machine("vole").await.unwrap().state == "asleep")
+        .await;
     let mut curl = Command::new("curl");
     curl.args(["--silent", "--fail", "--include", "--noproxy", "*", "-X", "POST"]);
     curl.args(["-H", "Host: vole.localhost", "-H", &format!("Roost-Token: {}", lab.spec().token)]);
@@ -44,6 +45,29 @@ async fn a_python_server_keeps_its_memory_through_a_sleep_a_drain_and_a_wiped_ho
     retried(async || survivor.wake("vole").await).await;
     let (rescued, _) = ask(&survivor, "vole", Method::POST).await;
     assert_eq!((rescued.count, rescued.identity), (4, first.identity));
+}
+
+#[tokio::test]
+async fn a_paused_server_thaws_with_its_clock_set_and_loses_nothing_with_its_process() {
+    let lab = Lab::with_linux(1).await;
+    let client = lab.client(0);
+    start_counter(&lab, "vole", "--idle-timeout-ms 300").await;
+    let (first, _) = ask(&client, "vole", Method::POST).await;
+    for count in 2..5 {
+        until("it pauses", async || is_paused(&lab, "vole").await).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let asked = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        let (counter, answer) = ask(&client, "vole", Method::POST).await;
+        assert_eq!((counter.count, answer.wake()), (count, Some(Wake::Hot)));
+        assert!(counter.time > asked - 1.0, "its clock is {} s behind", asked - counter.time);
+    }
+
+    until("it pauses", async || is_paused(&lab, "vole").await).await;
+    qemus(&lab, 0).into_iter().for_each(|pid| processes::signal(pid, Signal::KILL));
+    until("it sleeps", async || client.machine("vole").await.unwrap().state == "asleep").await;
+    let (last, answer) = ask(&client, "vole", Method::POST).await;
+    assert_eq!((last.count, last.identity, answer.epoch()), (5, first.identity, Some(1)));
+    assert!(matches!(answer.wake(), Some(Wake::Warm | Wake::Cold)), "{answer}");
 }
 
 #[tokio::test]
@@ -224,11 +248,11 @@ async fn a_process_can_keep_its_machine_awake() {
         "flock --shared /run/roost/awake sh -c 'touch held; exec sleep 1000' >/dev/null 2>&1 &";
     lab.sh("busy", &format!("{hold} until [ -e held ]; do sleep 0.1; done")).await;
     lab.sh("idle", "true").await;
-    until("the idle one sleeps", async || is_asleep(&lab, "idle").await).await;
+    until("the idle one sleeps", async || is_paused(&lab, "idle").await).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(!is_asleep(&lab, "busy").await);
+    assert!(!is_paused(&lab, "busy").await);
     lab.sh("busy", "pkill -x sleep").await;
-    until("the other sleeps too", async || is_asleep(&lab, "busy").await).await;
+    until("the other sleeps too", async || is_paused(&lab, "busy").await).await;
 }
 
 #[tokio::test]

@@ -119,7 +119,7 @@ async fn exec_follows_a_drain_without_losing_a_line_and_does_not_undo_a_suspend(
 async fn a_detached_command_keeps_its_machine_awake_only_if_asked_to() {
     let lab = lab("--idle-timeout-ms 200").await;
     let sleeps = async || {
-        until("it sleeps", async || lab.client(0).machine("vole").await.unwrap().state == "asleep")
+        until("it sleeps", async || lab.client(0).machine("vole").await.unwrap().state == "paused")
             .await;
     };
     let plain = succeeds(&mut script(&lab, "--detach", "sleep 1000")).await;

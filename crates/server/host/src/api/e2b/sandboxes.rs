@@ -280,7 +280,7 @@ pub async fn pause(
     }
     call.node.suspend(call.target()).await?;
     Ok(match machine.state {
-        MachineState::Asleep if !was_running => {
+        MachineState::Asleep | MachineState::Paused if !was_running => {
             error_response_as(StatusCode::CONFLICT, "paused", "it is paused already", false)
                 .into_response()
         }

@@ -1,0 +1,150 @@
+//! The memory of a host's guests: which paused ones are kept, and whether another may start.
+//!
+//! A paused guest is only a cache of its machine's last capture, so it may be killed at any time.
+//! Those that promise the fewest thaws for their size go first: when they pass `--paused-mib`, and
+//! when the computer has less than twice its reserve left. No guest is started into the reserve
+//! itself, so that the kernel has no need to kill one. `journal/decisions/paused.md` has the
+//! reasons.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_driver::{Guest, HostMemory};
+use roost_types::{Code, Drivers, Env, Result, Settings};
+
+use super::WakeHistory;
+use crate::tuning::admission::{
+    LINUX_START_BYTES, MAX_RESERVE_BYTES, PROBE_START_BYTES, RESERVE_ONE_IN,
+};
+
+/// Clones share it.
+#[derive(Clone)]
+pub(crate) struct GuestMemory {
+    env: Env,
+    budget_bytes: u64,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    paused: BTreeMap<u64, (Arc<dyn Guest>, WakeHistory)>,
+    last_key: u64,
+    /// The last reading, corrected for the guests that have been started and evicted since.
+    host: Option<HostMemory>,
+    is_short: bool,
+}
+
+/// An owner's hold on its paused guest. Dropping it gives the guest's place up.
+pub(crate) struct PausedGuest {
+    pub guest: Arc<dyn Guest>,
+    memory: GuestMemory,
+    key: u64,
+}
+
+impl GuestMemory {
+    pub fn new(env: Env, budget_bytes: u64) -> Self {
+        Self { env, budget_bytes, state: Arc::default() }
+    }
+
+    pub fn keeps_any(&self) -> bool {
+        self.budget_bytes > 0
+    }
+
+    /// Keeps a frozen guest, for as long as it is worth its room. That may be no time at all.
+    pub fn keep(&self, guest: Arc<dyn Guest>, history: WakeHistory) -> PausedGuest {
+        let mut state = self.state.lock();
+        state.last_key += 1;
+        let key = state.last_key;
+        state.paused.insert(key, (guest.clone(), history));
+        self.evict(&mut state, 0);
+        PausedGuest { guest, memory: self.clone(), key }
+    }
+
+    /// Makes room for a new guest, or refuses it.
+    pub fn admit_start(&self, settings: &Settings) -> Result<()> {
+        let is_probe = settings.needs() == Drivers::NONE;
+        let bytes = if is_probe { PROBE_START_BYTES } else { LINUX_START_BYTES };
+        let mut state = self.state.lock();
+        if state.shortfall(bytes) > 0 {
+            self.evict(&mut state, bytes);
+        }
+        let Some(host) = &mut state.host else { return Ok(()) };
+        if host.available_bytes < reserve(host) + bytes {
+            metrics::counter!("roost_wakes_refused_total").increment(1);
+            return Err(Code::Overloaded.because("this host has no memory for another guest"));
+        }
+        host.available_bytes -= bytes;
+        Ok(())
+    }
+
+    /// Takes a new reading. Returns whether [`GuestMemory::is_short`] has changed.
+    pub fn update(&self, host: Option<HostMemory>) -> bool {
+        let mut state = self.state.lock();
+        state.host = host;
+        let paused_bytes = self.evict(&mut state, 0);
+        // The two thresholds differ, so that a host near one does not gossip at every reading.
+        let reserves = if state.is_short { 3 } else { 2 };
+        let is_short = (state.host)
+            .is_some_and(|host| host.available_bytes + paused_bytes < reserves * reserve(&host));
+        std::mem::replace(&mut state.is_short, is_short) != is_short
+    }
+
+    /// Whether memory would be scarce even with no guest paused.
+    pub fn is_short(&self) -> bool {
+        self.state.lock().is_short
+    }
+
+    /// Kills paused guests until the rest fit, with `extra_bytes` to spare. Returns their size.
+    fn evict(&self, state: &mut State, extra_bytes: u64) -> u64 {
+        let now = self.env.now();
+        let mut ranked = Vec::from_iter(state.paused.iter().map(|(key, (guest, history))| {
+            let bytes = guest.frozen_bytes();
+            (history.worth(bytes, now), *key, bytes)
+        }));
+        let mut total: u64 = ranked.iter().map(|(_, _, bytes)| bytes).sum();
+        let shortfall = state.shortfall(extra_bytes);
+        let limit = self.budget_bytes.min(total.saturating_sub(shortfall));
+        if total > limit {
+            ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
+        }
+        while let Some((_, key, bytes)) = ranked.pop_if(|_| total > limit) {
+            let why = if total > self.budget_bytes { "budget" } else { "shortage" };
+            metrics::counter!("roost_paused_guests_evicted_total", "why" => why).increment(1);
+            total -= bytes;
+            state.host.iter_mut().for_each(|host| host.available_bytes += bytes);
+            // The guest's owner is not asked, because it may be waiting for the bucket.
+            let (guest, _) = state.paused.remove(&key).expect("it was ranked");
+            self.env.spawn(async move { guest.kill().await });
+        }
+        metrics::gauge!("roost_machines_paused").set(ranked.len() as f64);
+        metrics::gauge!("roost_paused_bytes").set(total as f64);
+        total
+    }
+}
+
+impl State {
+    /// How much is missing for `extra_bytes` and twice the reserve to be available.
+    fn shortfall(&self, extra_bytes: u64) -> u64 {
+        self.host
+            .map_or(0, |it| (2 * reserve(&it) + extra_bytes).saturating_sub(it.available_bytes))
+    }
+}
+
+/// The memory that is left for running guests to grow into.
+fn reserve(host: &HostMemory) -> u64 {
+    (host.total_bytes / RESERVE_ONE_IN).min(MAX_RESERVE_BYTES)
+}
+
+impl PausedGuest {
+    /// Puts the guest beyond eviction, so that it can be thawed. False if that is too late.
+    pub fn withdraw(&self) -> bool {
+        self.memory.state.lock().paused.remove(&self.key).is_some()
+    }
+}
+
+impl Drop for PausedGuest {
+    fn drop(&mut self) {
+        self.withdraw();
+    }
+}

@@ -1,0 +1,83 @@
+//! Keeping an idle machine's guest frozen, and thawing it.
+//!
+//! A paused guest holds nothing that its last capture lacks. So its end costs no write and no
+//! epoch, and a thaw gives what a resume of that capture would. It lives in the owner's state, and
+//! so ends with the ownership, and in `stop_answering` with the epoch. Like a running guest it is
+//! kept through a second claim, which proves that nobody else has had the machine.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use roost_fence::record::Resume;
+
+use super::roll_back::Loss;
+use super::{Guest, Owner};
+use crate::calls::{Priority, RouteError};
+use crate::machine::gate::{RequestGate, Start};
+use crate::tuning::machine::{FREEZE_TIMEOUT, THAW_TIMEOUT};
+
+impl Owner<'_> {
+    /// Whether the guest should be kept when it is next idle.
+    pub(super) fn may_pause(&self) -> bool {
+        self.settings.pause && self.context.machines.guest_memory.keeps_any()
+    }
+
+    /// Freezes a guest that has just been captured, and says whether that worked.
+    pub(super) async fn freeze(&mut self, gate: &RequestGate, resume: &Resume) -> bool {
+        let machines = &self.context.machines;
+        let frozen = machines.env.timeout(FREEZE_TIMEOUT, gate.guest.freeze()).await;
+        if frozen != Ok(Ok(())) {
+            tracing::warn!(machine = %self.context.name, ?frozen, "cannot freeze a guest");
+            return false;
+        }
+        self.context.status.is_frozen.store(true, SeqCst);
+        let paused = machines.guest_memory.keep(gate.guest.clone(), self.history);
+        self.guest = Guest::Paused { resume: resume.clone(), paused };
+        true
+    }
+
+    /// Thaws the paused guest, if there is one. If that fails the machine is left asleep.
+    pub(super) async fn thaw(&mut self) -> Result<Option<Arc<RequestGate>>, RouteError> {
+        let Guest::Paused { paused, .. } = &self.guest else { return Ok(None) };
+        if !paused.withdraw() {
+            self.drop_paused_guest().await;
+            return Ok(None);
+        }
+        let (guest, disk_writes) = (paused.guest.clone(), self.spaces.disk_writes());
+        self.context.status.is_starting.store(true, SeqCst);
+        let thawing = async {
+            let mut thawing = guest.thaw();
+            match self.context.machines.env.timeout(THAW_TIMEOUT, &mut thawing).await {
+                Ok(thawed) => thawed.is_ok(),
+                // It runs, and its capture no longer goes with its disks.
+                Err(_) if disk_writes != self.spaces.disk_writes() => thawing.await.is_ok(),
+                Err(_) => false,
+            }
+        };
+        let has_thawed = self.unless_preempted(Priority::Ordinary, thawing).await;
+        if matches!(has_thawed, Ok(true)) {
+            let gate = self.open_gate(guest, Start::Thawed);
+            self.context.status.is_frozen.store(false, SeqCst);
+            return Ok(Some(gate));
+        }
+        metrics::counter!("roost_thaws_failed_total").increment(1);
+        self.drop_paused_guest().await;
+        self.context.status.is_starting.store(false, SeqCst);
+        self.has_unstarted_writes |= disk_writes != self.spaces.disk_writes();
+        // A command that preempted the thaw is next, and ends the epoch itself.
+        has_thawed?;
+        if self.has_unstarted_writes && Box::pin(self.recover(Loss::Unstarted)).await.is_break() {
+            return Err(RouteError::Moved(None));
+        }
+        Ok(None)
+    }
+
+    /// Ends the paused guest, if there is one, and so leaves the machine asleep.
+    pub(super) async fn drop_paused_guest(&mut self) {
+        let Guest::Paused { resume, paused } = &self.guest else { return };
+        paused.withdraw();
+        paused.guest.kill().await;
+        self.guest = Guest::Gone(Some(resume.clone()));
+        self.context.status.is_frozen.store(false, SeqCst);
+    }
+}

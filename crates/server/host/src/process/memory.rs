@@ -1,0 +1,79 @@
+//! How much memory this host and its guests may still use.
+
+use std::path::{Path, PathBuf};
+
+use roost_driver::HostMemory;
+
+/// Reads the computer's memory, and that of the control groups which limit this process.
+pub struct MemoryGauge {
+    meminfo: PathBuf,
+    /// This process's control group and those above it, in version 2's hierarchy.
+    groups: Vec<PathBuf>,
+}
+
+impl MemoryGauge {
+    pub fn new() -> Self {
+        Self::under(Path::new("/"))
+    }
+
+    fn under(root: &Path) -> Self {
+        let own = std::fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
+        let own = own.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+        let groups = Path::new(own).ancestors().map(|it| root.join("sys/fs/cgroup").join(it));
+        let groups = groups.filter(|group| group.join("memory.max").exists()).collect();
+        Self { meminfo: root.join("proc/meminfo"), groups }
+    }
+
+    /// The tightest of the limits.
+    pub fn read(&self) -> Option<HostMemory> {
+        let meminfo = std::fs::read_to_string(&self.meminfo).ok()?;
+        let computer = HostMemory {
+            total_bytes: field(&meminfo, "MemTotal:")? << 10,
+            available_bytes: field(&meminfo, "MemAvailable:")? << 10,
+        };
+        let groups = self.groups.iter().filter_map(|group| read_group(group));
+        Some(groups.fold(computer, |a, b| HostMemory {
+            total_bytes: a.total_bytes.min(b.total_bytes),
+            available_bytes: a.available_bytes.min(b.available_bytes),
+        }))
+    }
+}
+
+/// None for a group without a limit.
+fn read_group(group: &Path) -> Option<HostMemory> {
+    let read = |file| std::fs::read_to_string(group.join(file)).ok();
+    let total_bytes: u64 = read("memory.max")?.trim().parse().ok()?;
+    let (used, stat) = (read("memory.current")?.trim().parse().ok()?, read("memory.stat")?);
+    // The kernel takes the page cache back before it kills anything.
+    let cached = field(&stat, "active_file")? + field(&stat, "inactive_file")?;
+    Some(HostMemory { total_bytes, available_bytes: (total_bytes + cached).saturating_sub(used) })
+}
+
+fn field(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_of_a_group_above_counts_and_its_page_cache_is_available() {
+        let root = tempfile::tempdir().unwrap();
+        for (file, text) in [
+            ("proc/meminfo", "MemTotal:  100 kB\nMemAvailable:  90 kB\n"),
+            ("proc/self/cgroup", "0::/slice/roost\n"),
+            ("sys/fs/cgroup/slice/roost/memory.max", "max\n"),
+            ("sys/fs/cgroup/slice/memory.max", "5000\n"),
+            ("sys/fs/cgroup/slice/memory.current", "4900\n"),
+            ("sys/fs/cgroup/slice/memory.stat", "anon 4000\ninactive_file 500\nactive_file 300\n"),
+        ] {
+            let path = root.path().join(file);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+        }
+        let limited = HostMemory { total_bytes: 5000, available_bytes: 900 };
+        assert_eq!(MemoryGauge::under(root.path()).read(), Some(limited));
+        assert!(MemoryGauge::new().read().is_some());
+    }
+}

@@ -1,0 +1,162 @@
+//! Paused guests: what a thaw costs, when a frozen guest must end, and a host short of memory.
+
+use roost_driver::HostMemory;
+use roost_node::MachineState;
+use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World, name};
+use roost_types::{Code, Epoch, LogName, Name, Settings};
+
+use crate::script::*;
+
+async fn state(world: &World, name: &Name) -> MachineState {
+    let node = owner_and_others(world, name).0.node().expect("it has started");
+    node.machine(name.into()).await.expect("it exists").state
+}
+
+/// Has a machine write, and waits until it is idle and saved.
+async fn use_and_leave(world: &World, name: &Name) {
+    world.call(Ask::Request(Work::Disk).of(name)).await.expect("all is well");
+    world.executor.sleep(seconds(1)).await;
+}
+
+async fn paused_machine(world: &World, text: &str, volume: Option<Name>) -> Name {
+    let settings = Settings { idle_timeout_ms: 100, pause: true, volume, ..Settings::default() };
+    let name = name(text);
+    world.call(Ask::Create { settings, is_named: true }.of(&name)).await.expect("it is free");
+    use_and_leave(world, &name).await;
+    name
+}
+
+fn counted(world: &World, what: [&str; 2]) -> [u64; 2] {
+    what.map(|what| world.oracle().counted(what))
+}
+
+fn leave_available(world: &World, host: &Host, mib: u64) {
+    let memory = HostMemory { total_bytes: 16 << 30, available_bytes: mib << 20 };
+    world.memory.lock().insert(host.address(), memory);
+}
+
+#[test]
+fn a_thaw_needs_no_bucket_and_a_machine_is_running_until_it_is_saved() {
+    scenario(hosts(2), async |world| {
+        let name = &paused_machine(world, "m", None).await;
+        assert_eq!(state(world, name).await, MachineState::Paused);
+        let refused = BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) };
+        let fault = world.break_bucket(refused);
+        for _ in 0..2 {
+            use_and_leave(world, name).await;
+            assert_eq!(state(world, name).await, MachineState::Running);
+        }
+        assert_eq!(counted(world, ["thaws", "resumes"]), [2, 0]);
+        drop(fault);
+        world.executor.sleep(seconds(5)).await;
+        assert_eq!(state(world, name).await, MachineState::Paused);
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn a_frozen_guest_that_dies_or_is_suspended_costs_no_write() {
+    scenario(hosts(2), async |world| {
+        let name = &paused_machine(world, "m", None).await;
+        let position = || world.oracle().tail(&LogName::machine(name)).map(|it| it.position);
+        for dies in [true, false] {
+            let before = position();
+            match dies {
+                true => world.guests()[0].crash(),
+                false => drop(world.call(Ask::Suspend.of(name)).await.expect("all is well")),
+            }
+            world.executor.sleep(seconds(1)).await;
+            assert_eq!((state(world, name).await, position()), (MachineState::Asleep, before));
+            assert!(world.guests().is_empty());
+            use_and_leave(world, name).await;
+        }
+        assert_eq!(counted(world, ["thaws", "resumes"]), [0, 2]);
+        assert_eq!(epoch(world, name), Epoch(1));
+    });
+}
+
+#[test]
+fn a_frozen_guest_ends_with_its_epoch() {
+    scenario(hosts(2), async |world| {
+        let name = &paused_machine(world, "m", None).await;
+        let made = world.call(Ask::Checkpoint.of(name)).await.expect("all is well");
+        let id = made.checkpoint.expect("a checkpoint has an id");
+        for ask in [Ask::Restore(id), Ask::Reboot, Ask::Delete] {
+            use_and_leave(world, name).await;
+            assert_eq!(world.guests().len(), 1);
+            world.call(ask.of(name)).await.expect("all is well");
+            assert!(world.guests().is_empty());
+        }
+    });
+}
+
+#[test]
+fn a_frozen_guest_is_kept_by_a_second_claim_unless_its_machine_or_volume_was_taken() {
+    scenario(hosts(3), async |world| {
+        let volume = name("v");
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        let robbed = paused_machine(world, "robbed", Some(volume.clone())).await;
+        let (host, others) = owner_and_others(world, &robbed);
+        let mut names = Vec::new();
+        while names.len() < 2 {
+            let name = paused_machine(world, &format!("m{}", world.now().as_millis()), None).await;
+            match is_on(world, &name, &host) {
+                true => names.push(name),
+                false => drop(world.call(Ask::Delete.of(&name)).await.expect("all is well")),
+            }
+        }
+        let stopped = world.pause(&host);
+        world.seize_volume(&volume).await;
+        count_at(world, &others[0], &names[0]).await.expect("it is taken over");
+        world.call_at(&others[0], Ask::Suspend.of(&names[0])).await.expect("all is well");
+        drop(stopped);
+        world.executor.sleep(seconds(5)).await;
+
+        assert_eq!(world.guests().len(), 1);
+        assert_eq!(count(world, &names[1]).await.map(|it| it.epoch), Ok(Epoch(2)));
+        assert_eq!(world.oracle().counted("thaws"), 1);
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn the_machine_that_is_woken_most_keeps_the_only_place() {
+    scenario(Setup { paused_guests: 1, ..hosts(1) }, async |world| {
+        let popular = &paused_machine(world, "popular", None).await;
+        for _ in 0..3 {
+            use_and_leave(world, popular).await;
+        }
+        let newer = &paused_machine(world, "newer", None).await;
+        assert_eq!(state(world, popular).await, MachineState::Paused);
+        assert_eq!(state(world, newer).await, MachineState::Asleep);
+        assert_eq!(world.guests().len(), 1);
+    });
+}
+
+#[test]
+fn a_host_that_runs_out_of_memory_evicts_then_refuses_and_gets_no_new_machine() {
+    scenario(hosts(2), async |world| {
+        let name = &paused_machine(world, "m", None).await;
+        let (host, _) = owner_and_others(world, name);
+        leave_available(world, &host, 1500);
+        world.executor.sleep(seconds(5)).await;
+        assert_eq!(state(world, name).await, MachineState::Asleep);
+        assert!(!populate(world, "new", 10, 0).await.iter().any(|it| is_on(world, it, &host)));
+        use_and_leave(world, name).await;
+
+        leave_available(world, &host, 500);
+        let _short = world.trouble(roost_sim::Trouble::Guest);
+        world.executor.sleep(seconds(2)).await;
+        let asked = world.now();
+        assert_eq!(code(&count(world, name).await), Some(Code::Overloaded));
+        assert!(world.now() - asked < seconds(1));
+
+        leave_available(world, &host, 8000);
+        world.executor.sleep(seconds(2)).await;
+        use_and_leave(world, name).await;
+        assert_eq!(
+            (state(world, name).await, epoch(world, name)),
+            (MachineState::Paused, Epoch(1))
+        );
+    });
+}
