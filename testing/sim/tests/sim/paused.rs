@@ -107,7 +107,8 @@ fn a_frozen_guest_is_kept_by_a_second_claim_unless_its_machine_or_volume_was_tak
         }
         let stopped = world.pause(&host);
         world.seize_volume(&volume).await;
-        count_at(world, &others[0], &names[0]).await.expect("it is taken over");
+        let read = Ask::Request(Work::Read).of(&names[0]);
+        world.call_at(&others[0], read).await.expect("it is taken over");
         world.call_at(&others[0], Ask::Suspend.of(&names[0])).await.expect("all is well");
         drop(stopped);
         world.executor.sleep(seconds(5)).await;

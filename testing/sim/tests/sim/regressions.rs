@@ -214,7 +214,8 @@ fn a_deletion_by_a_host_that_the_fleet_had_forgotten_reaches_the_rest() {
 
 #[test]
 fn a_host_lists_what_it_created_and_not_what_it_wrongly_believes_that_it_owns() {
-    scenario(hosts(2), async |world| {
+    // With a ride-out, the lease would outlast the 3 s whenever it already names a witness.
+    scenario(roost_sim::Setup { ride_out: seconds(0), ..hosts(2) }, async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (stale, others) = owner_and_others(world, name);
         let _cut_off = world.break_bucket(bucket(Some(&stale), Symptom::Refused));

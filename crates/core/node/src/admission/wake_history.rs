@@ -2,13 +2,12 @@
 
 use roost_types::Instant;
 
-use crate::tuning::admission::{ASSUMED_SLEEP, SLEEP_DECAY};
+use crate::tuning::admission::WAKE_DECAY_TIME;
 
-/// A machine's recent sleeps on this host. Each counts for a little less than the next.
+/// A machine's wakes on this host. Each counts for less the longer the machine has slept since.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct WakeHistory {
     wakes: f32,
-    slept_s: f32,
     asleep_since: Option<Instant>,
 }
 
@@ -18,18 +17,17 @@ impl WakeHistory {
     }
 
     pub fn note_wake(&mut self, now: Instant) {
-        if let Some(since) = self.asleep_since.take() {
-            self.wakes = self.wakes * SLEEP_DECAY + 1.0;
-            self.slept_s = self.slept_s * SLEEP_DECAY + (now - since).as_secs_f32();
-        }
+        *self = Self { wakes: self.wakes * (-self.age(now)).exp() + 1.0, asleep_since: None };
     }
 
-    /// The thaws a second that each of a paused guest's `bytes` can be expected to earn. The
-    /// present sleep counts too, so a machine that is no longer used loses its worth.
+    /// Ranks a paused guest by the thaws that each of its `bytes` can be expected to earn. This is
+    /// a logarithm, so that guests which have been idle for days can still be told apart.
     pub fn worth(&self, bytes: u64, now: Instant) -> f32 {
-        let present = self.asleep_since.map(|since| now - since).unwrap_or_default();
-        let slept_s = self.slept_s + (present + ASSUMED_SLEEP).as_secs_f32();
-        (self.wakes + 1.0) / slept_s / bytes.max(1) as f32
+        (self.wakes / bytes.max(1) as f32).ln() - self.age(now)
+    }
+
+    fn age(&self, now: Instant) -> f32 {
+        self.asleep_since.map_or(0.0, |since| (now - since).div_duration_f32(WAKE_DECAY_TIME))
     }
 }
 
@@ -105,13 +103,14 @@ mod tests {
     }
 
     #[test]
-    fn evicting_by_worth_thaws_more_than_evicting_by_recency() {
+    fn evicting_by_worth_thaws_more_than_recency_while_popularity_lasts() {
         let traces = [
             (Trace { skew: 1.0, mib: 64..65, shift_every: WAKES }, 0.05),
             (Trace { skew: 1.0, mib: 30..134, shift_every: WAKES }, 0.05),
             (Trace { skew: 1.0, mib: 30..134, shift_every: WAKES / 12 }, 0.0),
-            (Trace { skew: 1.0, mib: 64..65, shift_every: WAKES / 60 }, -0.05),
             (Trace { skew: 0.0, mib: 64..65, shift_every: WAKES }, -0.01),
+            // Recency wins if other machines are popular every minute.
+            (Trace { skew: 1.0, mib: 64..65, shift_every: WAKES / 60 }, -0.15),
         ];
         for (trace, least_lead) in traces {
             let [ours, rival] = [WakeHistory::worth, recency].map(|it: Worth| trace.hot_share(it));

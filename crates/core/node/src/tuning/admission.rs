@@ -43,10 +43,9 @@ pub const MAX_RESERVE_BYTES: u64 = 2 << 30;
 /// What a new guest is taken to use, until the next reading shows what it does use.
 pub const LINUX_START_BYTES: u64 = 128 << 20;
 pub const PROBE_START_BYTES: u64 = 128 << 10;
-/// Each of a machine's sleeps counts for this much of the next, in foretelling its next wake.
-pub const SLEEP_DECAY: f32 = 0.875;
-/// Every machine is taken to have slept this long once, so that one short sleep proves little.
-pub const ASSUMED_SLEEP: Duration = Duration::from_secs(60);
+/// A wake counts for 1/e as much once its machine has slept this long since. It is twice the mean
+/// sleep at the peak. With more, a change in which machines are popular is followed too slowly.
+pub const WAKE_DECAY_TIME: Duration = Duration::from_secs(120);
 
 // The queue of commits.
 

@@ -14,7 +14,7 @@ use roost_driver::{Console, Disk, Launch};
 use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -45,6 +45,8 @@ pub struct Lifecycle {
     pub stop: CancellationToken,
     /// Cancelled once the process is reaped, and its disks are no longer used.
     pub gone: CancellationToken,
+    /// Notified whenever the guest is frozen.
+    pub frozen: Arc<Notify>,
     /// What this process has printed, its guest included.
     console: Console,
     /// The machine's console, which gets a copy of that output once a machine is assigned.
@@ -170,7 +172,7 @@ async fn supervise(
         let mut servers = servers.await.unwrap_or_default();
         let pid = child.id().expect("it has not been waited for");
         let deprioritize = async {
-            priority::lower_after(pid, FULL_PRIORITY_CPU_TIME).await;
+            priority::lower_after(pid, FULL_PRIORITY_CPU_TIME, &lifecycle.frozen).await;
             std::future::pending().await
         };
         tokio::select! {

@@ -7,17 +7,21 @@
 use std::time::Duration;
 
 use rustix::process::{Pid, getpriority_process, setpriority_pgrp};
+use tokio::sync::Notify;
 
 use crate::tuning::NICER_BY;
 
 /// The unit of the times in `/proc`.
 const TICK: Duration = Duration::from_millis(10);
 
-/// Lowers the priority of the group that `pid` leads, once that has run for `cpu_time`. The process
-/// must not be reaped meanwhile.
-pub async fn lower_after(pid: u32, cpu_time: Duration) -> Option<()> {
-    while let Some(left) = cpu_time.checked_sub(time_used(pid)?) {
-        tokio::time::sleep(left.max(cpu_time / 10)).await;
+/// Lowers the priority of the group that `pid` leads, once that has run for `cpu_time` since it
+/// was last `frozen`. The process must not be reaped meanwhile.
+pub async fn lower_after(pid: u32, cpu_time: Duration, frozen: &Notify) -> Option<()> {
+    let mut limit = cpu_time;
+    while let Some(left) = limit.checked_sub(time_used(pid)?) {
+        if tokio::time::timeout(left.max(cpu_time / 10), frozen.notified()).await.is_ok() {
+            limit = time_used(pid)? + cpu_time;
+        }
     }
     let pid = Pid::from_raw(pid as i32)?;
     setpriority_pgrp(Some(pid), getpriority_process(Some(pid)).ok()? + NICER_BY).ok()
@@ -42,10 +46,11 @@ mod tests {
         let [busy, idle] = children.each_ref().map(|child| child.id().unwrap());
         let niceness = |pid| getpriority_process(Pid::from_raw(pid as i32)).unwrap();
         let (usual, cpu_time) = (niceness(idle), Duration::from_millis(200));
+        let frozen = Notify::new();
         tokio::select! {
             biased;
-            _ = lower_after(idle, cpu_time) => panic!("it has hardly run"),
-            lowered = lower_after(busy, cpu_time) => lowered.unwrap(),
+            _ = lower_after(idle, cpu_time, &frozen) => panic!("it has hardly run"),
+            lowered = lower_after(busy, cpu_time, &frozen) => lowered.unwrap(),
         }
         assert_eq!([busy, idle].map(niceness), [(usual + NICER_BY).min(19), usual]);
     }

@@ -306,6 +306,7 @@ impl Guest for Vm {
         let measured = tokio::task::spawn_blocking(move || mapping.own_bytes()).await;
         let bytes = measured.map_err(GuestError::unavailable)?.map_err(GuestError::unavailable)?;
         self.frozen_bytes.store(bytes, Relaxed);
+        self.qemu.lifecycle.frozen.notify_one();
         Ok(())
     }
 
