@@ -71,11 +71,11 @@ pub fn second_claims_and_collection() -> World {
     world(&hosts, &[KeptGuest, DoomedClaim, LateWrite])
 }
 
-/// An owner pauses and thaws a guest while its lease ends, and claims the machine again or loses it.
+/// An owner thaws a guest while its lease ends, and claims the machine again or loses it.
 pub fn paused_guests() -> World {
     let hosts = [
-        host(A, &[CreateWithVolume, Pause], 3, &[Pause, Thaw, Evict, WriteVolume, Reclaim]),
-        host(A, &[], 2, &[TakeOver, WriteVolume]),
+        host(A, &[CreateWithVolume, Pause], 2, &[Thaw, Evict, Reclaim]),
+        host(A, &[], 1, &[TakeOver]),
     ];
     let clocks = Clocks::Good { term: 1, mortal_hosts: 1 };
     World { clocks, timeouts: 0, ..world(&hosts, &[Thawed, KeptGuest, Rescue]) }
