@@ -24,6 +24,7 @@ pub struct Capture {
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
     /// that is committed.
     pub is_sleep: bool,
+    pub is_pause: bool,
 }
 
 impl Capture {
@@ -38,6 +39,7 @@ impl Capture {
             spaces: spaces.clone(),
             is_first,
             is_sleep: false,
+            is_pause: false,
         })
     }
 }
