@@ -63,8 +63,6 @@ pub struct Setup {
     pub ride_out: Duration,
     /// How many paused guests each host has room for.
     pub paused_guests: u64,
-    /// How long the commit of a pause is held back.
-    pub pause_commit_delay: Duration,
     /// A planted bug.
     pub removed: Option<Safeguard>,
 }
@@ -85,7 +83,6 @@ impl Default for Setup {
             timeout_s: None,
             ride_out: roost_types::tuning::DEFAULT_RIDE_OUT,
             paused_guests: 1000,
-            pause_commit_delay: Duration::ZERO,
             removed: None,
         }
     }
@@ -334,7 +331,6 @@ impl World {
             slots,
             starts_at_once,
             linux_starts_at_once: 1,
-            pause_commit_delay: self.setup.pause_commit_delay,
             paused_bytes: self.setup.paused_guests * crate::guest::FROZEN_BYTES,
             ride_out,
         };

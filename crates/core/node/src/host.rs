@@ -31,8 +31,6 @@ pub struct Config {
     pub linux_starts_at_once: usize,
     /// The most memory that its paused guests may keep.
     pub paused_bytes: u64,
-    /// How long the commit of a pause is held back, so that a later pause may replace it.
-    pub pause_commit_delay: Duration,
     /// For how long it goes on answering while the bucket is away.
     pub ride_out: Duration,
 }

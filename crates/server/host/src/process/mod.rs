@@ -162,7 +162,6 @@ fn config(args: &Args, address: SocketAddr, driver: &dyn Driver) -> Config {
         starts_at_once: (2 * cores()).min(MAX_STARTS_AT_ONCE),
         linux_starts_at_once: LINUX_STARTS_PER_CORE * cores(),
         paused_bytes: args.paused_mib.map_or_else(a_quarter, |mib| u64::from(mib) << 20),
-        pause_commit_delay: Duration::ZERO,
         ride_out: Duration::from_secs(args.ride_out_s),
     }
 }

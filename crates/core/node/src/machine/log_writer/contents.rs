@@ -24,7 +24,6 @@ pub struct Capture {
     /// Whether the guest ends or is frozen with this capture. The machine is asleep or paused once
     /// that is committed.
     pub is_sleep: bool,
-    pub is_pause: bool,
 }
 
 impl Capture {
@@ -39,7 +38,6 @@ impl Capture {
             spaces: spaces.clone(),
             is_first,
             is_sleep: false,
-            is_pause: false,
         })
     }
 }

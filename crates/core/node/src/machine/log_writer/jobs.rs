@@ -48,14 +48,7 @@ impl Jobs {
         commits: &CommitQueue,
     ) -> Option<UploadPermit> {
         let (env, limiter) = (&machines.env, machines.host.parts.bucket.limiter());
-        let delay = machines.host.config.pause_commit_delay;
-        let is_pause = matches!(&sleep.contents, Contents::All(capture) if capture.is_pause);
-        let mut admitted = std::pin::pin!(async {
-            if is_pause && !delay.is_zero() {
-                env.sleep(delay).await;
-            }
-            commits.admit_upload(env, limiter).await
-        });
+        let mut admitted = std::pin::pin!(commits.admit_upload(env, limiter));
         loop {
             let Contents::All(capture) = &sleep.contents else { unreachable!("it is a sleep") };
             let mut later = tokio::select! {

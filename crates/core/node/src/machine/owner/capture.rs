@@ -64,7 +64,7 @@ impl Owner<'_> {
             }
         })?;
         gate.close(NETWORK_DELAY).await;
-        (capture.is_sleep, capture.is_pause) = (true, is_kept);
+        capture.is_sleep = true;
         self.history.note_sleep(machines.env.now());
         if !(is_kept && self.freeze(&gate, &capture.resume).await) {
             self.guest = Guest::Gone(Some(capture.resume.clone()));
