@@ -485,3 +485,37 @@ guests and outages of the bucket. It found eight faults, which are in [bugs.md](
 The client was changed four times between these runs. A review found two of its excuses too wide, one
 of them for slow requests whose answers were lost. The client was not kept, so the failed seeds were never run again with those excuses narrowed.
 The passes therefore count for less than a trial's.
+
+## After witnesses, resigning and the second claim
+
+This is the first run of `scripts/trials` after those changes were merged, on `3092f7a`, with fresh
+seeds. The computer of 32 cores was shared with the other tests and with builds, at a load average of
+100 to 155.
+
+| trial | seed | requests | verdict |
+| --- | --- | --- | --- |
+| `rolling-restart` | 2763497779 | 23,889 | **suspend-sleeps** |
+| `mixed` | 692181858 | 115,296 | held |
+| `two-rescuers` | 989848588 | 34,614 | held |
+| `unflushed` | 296089766 | 32,481 | held |
+| `partition` | 414398591 | 43,359 | held |
+| `late-writes` | 2446591586 | 21,153 | held |
+| `stale-owner` | 2779397755 | 12,352 | held |
+| `crash-after-ack` | 2815249708 | 14,500 | held |
+| `late-writes`, without the fence | 488642604 | 22,726 | broken, as it must be |
+| `stale-owner`, without the lease check | 3991188077 | 12,924 | broken, as it must be |
+| `crash-after-ack`, without durable acknowledgements | 816365896 | 17,652 | broken, as it must be |
+
+In the failed trial a status said `asleep`, and the next request found the guest running. The machine
+had a volume and no idle timeout, and was being moved. Its new host showed it as asleep while it
+claimed the volume, and then started it. That was none of the new changes' doing, and `9898966` mends
+it. A simulator test fails without that commit.
+
+The other stages of `scripts/test` ran on the same code, at a load average of up to 225. All passed
+but `linux`, in which E2B's `is_running` got 503 for a paused sandbox whose host had died. The delay
+of the background rescue had caused that, and `d760803` mends it. The times below add up to 28
+minutes. They include builds, and leave out `simulator` and `overloaded`.
+
+| format, licences, alerts | lint | docs | tests | fuzz | openapi | linux | seaweedfs | trials | fleet |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 2 s | 37 s | 82 s | 327 s | 44 s | 29 s | 355 s | 131 s | 398 s | 265 s |

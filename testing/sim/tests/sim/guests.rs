@@ -155,13 +155,13 @@ fn idle_guests_are_left_running_while_the_bucket_is_behind_with_sleeps() {
         let fault = world
             .break_bucket(BucketFault { spares_leases: true, ..bucket(None, Symptom::Refused) });
         for name in &names {
-            // A few sleeps of this size are all that a host will hold back.
+            // Small sleeps would be deferred. With these, the host is full as soon as it notices.
             let write = world.call(Ask::Request(Work::Bulk).of(name));
             write.await.expect("a warm wake needs no bucket");
             world.pass_ms(100).await;
         }
         world.pass_ms(2000).await;
-        assert!(world.guests().len() >= 40, "only {} are running", world.guests().len());
+        assert!(world.guests().len() >= 54, "only {} are running", world.guests().len());
         drop(fault);
         assert!(world.until(seconds(20), || world.guests().is_empty()).await);
         world.settle(false).await;
@@ -201,6 +201,28 @@ fn a_running_machine_whose_owner_cannot_be_asked_is_not_said_to_be_asleep() {
         }
         let listed = world.list_at(&others[0]).expect("it is up");
         assert_eq!(listed[0].state, MachineState::Unknown);
+    });
+}
+
+#[test]
+fn a_running_machine_is_not_said_to_be_asleep_while_its_new_host_claims_its_volume() {
+    scenario(Setup { bucket_ms: 50, ..hosts(2) }, async |world| {
+        let (name, volume) = (&name("m"), name("v"));
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        // Only a machine that never sleeps by itself is started again after a move.
+        let settings = Settings { volume: Some(volume), idle_timeout_ms: 0, ..Settings::default() };
+        world.call(Ask::Create { settings, is_named: true }.of(name)).await.expect("it is free");
+        count(world, name).await.expect("all is well");
+        let (owner, others) = owner_and_others(world, name);
+        let heir = &others[0];
+        world.drain(&owner, true).await;
+        assert!(world.until(seconds(10), || is_on(world, name, heir)).await);
+        for _ in 0..100 {
+            let listed = world.list_at(heir).expect("it is up").remove(0);
+            let is_here = listed.host.as_ref() == Some(&heir.name);
+            assert!(!is_here || listed.state == MachineState::Running, "{listed:?}");
+            world.pass_ms(10).await;
+        }
     });
 }
 

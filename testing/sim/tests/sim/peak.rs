@@ -3,6 +3,7 @@
 
 use roost_sim::peak::{Fault, Report, Scenario, fleet};
 use roost_sim::{Hardware, Setup};
+use roost_types::tuning::MAX_RIDE_OUT;
 
 use crate::script::seconds;
 
@@ -37,6 +38,16 @@ fn warm_wakes_do_not_notice_a_bucket_that_is_frozen_for_five_seconds() {
 }
 
 #[test]
+fn with_the_longest_ride_out_only_writes_to_volumes_notice_a_freeze_of_45_seconds() {
+    let mut scenario = at_peak(Fault::Freeze, 0, 45);
+    scenario.setup.ride_out = MAX_RIDE_OUT;
+    let report = run(&scenario);
+    assert!(report.others_p99 < 2 * report.calm_p99);
+    assert!(report.slowest_without_volume < seconds(1));
+    assert!(report.recovered_p99 < 2 * report.calm_p99);
+}
+
+#[test]
 fn an_even_split_refuses_at_once_and_so_serves_every_request_within_its_retries() {
     let report = run(&at_peak(Fault::Cut, 5, 35));
     assert!(report.refusal_p99 < seconds(1));
@@ -56,6 +67,7 @@ fn hosts_on_a_starved_computer_hand_their_machines_over_in_time() {
     let setup = Setup { hardware, ..fleet(12) };
     let report = run(&Scenario { setup, ..at_peak(Fault::Starve, 0, 40) });
     assert_eq!(report.unserved, 0);
+    assert!(report.resignations > 0);
 }
 
 #[test]

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World};
-use roost_types::{Epoch, Name};
+use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World, name};
+use roost_types::{Epoch, LogName, Name};
 
 use crate::script::*;
 
@@ -51,6 +51,8 @@ fn only_the_machine_that_was_asked_for_elsewhere_is_lost() {
         }
         assert_eq!(world.oracle().counted("guests kept"), running.len() as u64 + 1);
         assert_eq!(world.oracle().counted("guests taken from a living host"), 1);
+        let volume = world.oracle().tail(&LogName::volume(&name("v"))).map(|tail| tail.epoch);
+        assert_eq!(volume, Some(Epoch(2)), "the volume is claimed again too");
         world.call(Ask::Request(Work::Volume).of(&with_volume)).await.expect("it has its volume");
         world.settle(true).await;
     });
@@ -139,6 +141,28 @@ fn a_host_that_is_told_to_leave_as_it_finds_its_lease_ended_saves_its_guests() {
         assert!(world.terminate(&host).await);
         world.settle(false).await;
         assert_eq!(world.oracle().counted("boots"), 12);
+    });
+}
+
+/// The host can read its own second claim in the bucket before the claim is acknowledged. It once
+/// took that for another host's, and resigned without saving the guest.
+#[test]
+fn a_host_that_resigns_while_it_claims_its_machines_again_saves_every_guest() {
+    scenario_times(16, hosts(3), async |world| {
+        let names = populate(world, "m", 60, 0).await;
+        let (host, others) = owner_and_others(world, &names[0]);
+        stop_past_its_lease(world, &host).await;
+        let _cut = split(world, std::slice::from_ref(&host), &others);
+        let slow = slow_commits(world, &host, 9000);
+        world.executor.sleep(seconds(12)).await;
+        drop(slow);
+        let has_resigned = || world.oracle().counted("leases resigned") == 1;
+        assert!(world.until(seconds(20), has_resigned).await);
+        world.pass_ms(2000).await;
+        for name in &names {
+            count_at(world, &others[0], name).await.expect("it is on the larger side");
+        }
+        assert_eq!(world.oracle().counted("boots"), 60);
     });
 }
 
