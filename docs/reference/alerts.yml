@@ -106,10 +106,10 @@ groups:
           description: Add hosts, or raise idle timeouts.
 
       - alert: RoostGuestsAreBeingLost
-        expr: sum without (why) (increase(roost_guests_lost_total{why!="taken"}[15m])) > 10
+        expr: sum without (why) (increase(roost_guests_lost_total[15m])) > 10
         labels: { severity: ticket }
         annotations:
-          summary: "Guests on {{ $labels.instance }} keep crashing or hanging."
+          summary: "Guests on {{ $labels.instance }} keep crashing, or being taken by other hosts."
           description: The host's log names them, and `roost logs` shows their consoles. Is it out of memory?
 
       - alert: RoostCacheIsDamaged
