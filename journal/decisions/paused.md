@@ -82,7 +82,12 @@ under `nice -n -10`, while other programs kept 31 of 32 cores busy. Every answer
 With room for all, the median wake is 1.4 times an awake request, against 11 times with none. The
 thaw itself takes 4 ms. **The tails settle nothing.** The two runs that paused had stalls of 4 to 6 s in
 awake requests, and the other had not. The computer's load average reached 600 at about that time,
-but that this was the cause was not shown. Run it again on a quiet computer.
+but that this was the cause was not shown.
+
+The first row was then run again by itself, with 29 cores busy, and had no such stall. It had 92 hot
+wakes (p50 32 ms, p99 114) and 2 warm ones. All wakes took 33 and 368 ms, and awake requests 23 and
+172 ms. That is 1.4 and 2.1 times, but the p99 of 94 wakes is only their slowest. No run has had 450
+machines or a quiet computer.
 
 Two shorter runs came first, with the default warm-up. In one, at the usual priority, awake requests
 took 2.5 s. In the other, hot wakes took 38 ms (p99 77) and awake requests 23 ms (p99 120). But 11 of its
@@ -94,6 +99,13 @@ took 2.5 s. In the other, hot wakes took 38 ms (p99 77) and awake requests 23 ms
 - A capture copies every page that the process has written since it started, so a guest that is thawed
   for long makes its sleeps dearer. The CPU for a wake has halved, and the target is a quarter.
 - The working set that such a guest saves covers all its thaws, so its next restore reads too much.
+
+## Checks
+
+The trials `mixed` and `rolling-restart` held every promise at seed 1, with half their closed-loop
+machines pausing, and 7,637 and 1,588 hot wakes. Of the simulator's seeds 0 to 3000 only 548 failed,
+which failed before this change too. With six lines of the node broken at once, all six scenarios in
+`testing/sim/tests/sim/paused.rs` failed. A shortage of memory has been tested only in the simulator.
 
 ## Tests that failed
 
