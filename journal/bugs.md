@@ -159,6 +159,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A deleted machine stayed listed as an orphan of a full fleet.** A host that had itself published the row never read it again while no slot was free. It now does so once. A new schedule of `a_deleted_machine_is_not_listed_as_an_orphan_of_a_full_fleet` showed it.
 - **In a partition, a request for the other side was held for 9 s, and kept trying its owner meanwhile.** That more than tripled the hosts' CPU; see [holding-or-refusing.md](decisions/holding-or-refusing.md). `in_an_even_split_a_request_for_the_other_side_is_refused_at_once_and_without_effect`, in the simulator.
 - **In a mass failover, anti-entropy fetched and copied rows that had arrived or were on their way;** see [gossip-floods.md](decisions/gossip-floods.md). `a_mass_failover_sends_each_row_to_each_host_about_once` and `gaps_that_loss_has_left_among_many_rows_are_filled_without_a_copy`.
+- **A Linux guest whose sleep was abandoned took no more connections.** The host had hung up before the capture, and nothing opened its network again. Found by reading, while adding thaws, which take the same path. e2e `linux::state::a_paused_server_thaws_with_its_clock_set_and_loses_nothing_with_its_process` covers that path, but not the abandoned sleep itself.
 - **A running machine with a volume was shown as `asleep` in the middle of a move,** and was then running though nobody had asked for it. Its new host claims the volume before it starts the guest, and counted as starting only after that. Found by the trial `rolling-restart`, seed 2763497779. `a_running_machine_is_not_said_to_be_asleep_while_its_new_host_claims_its_volume`, in the simulator.
 - **A host that resigned while it was claiming its machines again could lose a running guest's memory.** It had read its own second claim in the bucket before that was acknowledged, took the machine for another host's, and left it out of the saving. Resigning now saves whatever the host has, and takes no hint from the replica. Found by a review that was made separately. `a_host_that_resigns_while_it_claims_its_machines_again_saves_every_guest`, in the simulator.
 - **E2B's `is_running` failed with 503 for a paused sandbox whose host had died.** It waited for the background rescue, which had begun to leave orphans alone for 20 s. It now asks for the takeover itself. Nobody had run the tests of Linux machines after that change. e2e `linux::e2b::python_does_not_take_a_hosts_crash_for_the_end_of_a_sandbox`.

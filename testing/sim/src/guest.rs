@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::PageRun;
-use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, Launch, Stream};
+use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream};
 use roost_types::{Env, PAGE_BYTES};
 use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
 
@@ -28,6 +28,8 @@ const HOT_PAGES: u64 = 12;
 pub const PAGES: u64 = 2048;
 /// Enough pages for a commit to need side packs.
 const BULK_PAGES: u64 = 1100;
+/// The memory that every frozen guest keeps.
+pub const FROZEN_BYTES: u64 = 32 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// What a request has the guest do. All but the reads also change its memory.
@@ -74,6 +76,10 @@ pub struct SimDriver {
 
 #[async_trait]
 impl Driver for SimDriver {
+    fn memory(&self) -> Option<HostMemory> {
+        self.world.memory.lock().get(&self.address).copied()
+    }
+
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
         let world = &self.world;
         launch.memory.prefetch().await?;
@@ -426,6 +432,24 @@ impl Guest for SimGuest {
     async fn resume(&self) -> Result<(), GuestError> {
         drop(self.pause.lock().take());
         if self.is_alive() { Ok(()) } else { Err(GuestError::Gone) }
+    }
+
+    async fn freeze(&self) -> Result<(), GuestError> {
+        self.is_alive()
+            .then(|| self.io.world.oracle().guest_frozen(self.id))
+            .ok_or(GuestError::Gone)
+    }
+
+    async fn thaw(&self) -> Result<(), GuestError> {
+        self.io.take_time(0..2, costs::GUEST_REQUEST).await;
+        let moment = self.pause.lock().as_ref().map(|state| state.moment);
+        let moment = moment.filter(|_| self.is_alive()).ok_or(GuestError::Gone)?;
+        self.io.world.oracle().guest_thawed(self.id, moment);
+        self.resume().await
+    }
+
+    fn frozen_bytes(&self) -> u64 {
+        FROZEN_BYTES
     }
 
     async fn kill(&self) {

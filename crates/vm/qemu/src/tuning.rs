@@ -13,8 +13,6 @@ pub const BOOT_TIMEOUT: Duration = Duration::from_secs(28);
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(25);
 /// A kernel that KVM really runs is through its start in a fraction of this time.
 pub const KVM_TRIAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Limits concurrent starts. Each keeps a core busy, so too many at once would all be late.
-pub const STARTS_PER_CORE: usize = 2;
 /// How many kinds of virtual hardware have a QEMU started ahead for them.
 pub const MAX_WARM_PROCESSES: usize = 4;
 /// How many images have a warm guest. Each takes some 60 MiB.
@@ -29,8 +27,8 @@ const _: () = assert!(is_shorter(RESUME_TIMEOUT, BOOT_TIMEOUT));
 pub const TRANSLATION_MIB: u32 = 64;
 /// About how much code one wake of an emulated guest translates.
 pub const WAKE_TRANSLATION_BYTES: u64 = 8 << 20;
-/// A guest's priority is lowered once it has used this much processor time, which is more than an
-/// emulated boot and a small server take.
+/// A guest's priority is lowered once it has used this much processor time in one wake, which is
+/// more than an emulated boot and a small server take.
 pub const FULL_PRIORITY_CPU_TIME: Duration = Duration::from_secs(10);
 /// This leaves a guest a third of the usual weight. With much less, a busy guest could be too slow
 /// to pause, and be taken for hung.

@@ -164,7 +164,7 @@ pub async fn health(
             if was_cut_off || counts_as_running(env, &machine) {
                 return Ok(());
             }
-            if machine.state == MachineState::Asleep {
+            if matches!(machine.state, MachineState::Asleep | MachineState::Paused) {
                 return Err(Code::NotFound.because(format!("machine {name} is asleep")));
             }
             // Only an owner can say that it is asleep, and an orphan that nobody asks for gets none
