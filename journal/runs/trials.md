@@ -519,3 +519,9 @@ minutes. They include builds, and leave out `simulator` and `overloaded`.
 | format, licences, alerts | lint | docs | tests | fuzz | openapi | linux | seaweedfs | trials | fleet |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | 2 s | 37 s | 82 s | 327 s | 44 s | 29 s | 355 s | 131 s | 398 s | 265 s |
+
+After those fixes the trials ran once more, on `5f4f606`, with fresh seeds and at a load average of 100
+to 516. All eight held: `mixed` 3009754752, `two-rescuers` 2987078326, `unflushed` 3116070989,
+`rolling-restart` 3808585359, `partition` 748854441, `late-writes` 4192570864, `stale-owner` 3581021596
+and `crash-after-ack` 529266642. The three without a safeguard were reported broken, as they must be
+(seeds 362085863, 3567975654 and 3793404081).
