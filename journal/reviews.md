@@ -143,9 +143,9 @@ simulator's oracle, and the code was read only afterwards. Several tests had bee
 | `a_host_lists_what_it_created_…` failed on a new schedule, and runs with no ride-out where guests can be paused. | Right. It assumed that a lease ends in 3 s, and is now the test that it was. |
 | A partition excuses no lost state, nor does an ended lease by itself, and an outage excuses no ended lease. | Stricter. |
 
-**The oracle still excuses the worst starvation.** A host whose threads wait 225 ms or more for a core counts as stopped, which is half of
-the starvations that seeds draw. That follows from the model's bound on a write of the lease. But it is less than the promise to a host that
-is never stopped for a whole term, so the simulator does not show that promise for such hosts.
+**The oracle still excuses the worst starvation.** A host whose threads waited 225 ms for a core counted as stopped, which followed from the
+model's bound on a write of the lease. That is less than the promise to a host that is never stopped for a whole term. It is now 625 ms, at which one write
+can take a term, and seeds 0 to 1999 pass. A third of the starvations that seeds draw are worse than that, and may still cost a lease.
 
 The same review read the leases, the watches, resigning, the second claim, deferred sleeps and the liveness datagrams, against the rules of
 [the model](decisions/witnesses.md). It found no way to a stale answer, to two owners, or to a grant that counts wrongly. It found one way for a

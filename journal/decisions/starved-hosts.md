@@ -77,5 +77,5 @@ Eight of the first 17,000 or so seeds failed, and one more with the changes abov
 | 2607 | A starved host that was leaving gave up saving after 45 s, a limit that is meant for a bucket that is away. | That time does not run while it is short of CPU. |
 
 The oracle had excused a lost lease or a late answer on any host while any computer was starved. It now
-excuses a late answer only at a host on that computer, and a lost lease only if its threads wait 225 ms
+excuses a late answer only at a host on that computer, and a lost lease only if its threads wait 625 ms (225 ms until a [review](../reviews.md))
 for a core, so that a write takes longer than the 0.9 s that [the lease allows](witnesses.md).

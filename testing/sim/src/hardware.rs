@@ -16,9 +16,9 @@ use crate::executor::{Executor, Process};
 use crate::oracle::Trouble;
 use crate::world::{Host, SERVING_THREADS, World};
 
-/// A write of a lease waits for a core up to four times, and the lease is promised only to a host
-/// whose writes take less than 0.9 s. So one whose threads wait this long counts as stopped.
-const AS_GOOD_AS_STOPPED: Duration = Duration::from_millis(225);
+/// A write of a lease waits for a core up to four times. So a host whose threads wait this long
+/// may need a whole term for one, and counts as stopped.
+const AS_GOOD_AS_STOPPED: Duration = Duration::from_millis(625);
 
 /// How much a fleet has to run on. Without this, work takes no time.
 #[derive(Clone, Copy, Debug)]
