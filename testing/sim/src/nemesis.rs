@@ -315,7 +315,9 @@ impl World {
     pub async fn drain(&self, host: &Host, draining: bool) {
         let Some(node) = host.node() else { return };
         self.oracle().set_unwilling(host.process.id(), true);
-        host.process.run(async move { drop(node.drain(node.name(), draining).await) }).await;
-        self.oracle().set_unwilling(host.process.id(), draining);
+        let told = host.process.run(async move { node.drain(node.name(), draining).await }).await;
+        // A host that could not be told to stop draining goes on with it.
+        let has_failed = !matches!(told, Some(Ok(_)));
+        self.oracle().set_unwilling(host.process.id(), draining || has_failed);
     }
 }
