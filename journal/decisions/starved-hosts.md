@@ -65,9 +65,23 @@ No small fleet lost a lease under the old code: we tried ten, of 12 to 60 hosts,
 the load. The storm needs many peers. So the tests take the causes one at a time. One counts the dials
 of 12 hosts (634 before, 30 after), one gives a host a queue of 8 s, and one stops a real peer's thread.
 
+## With real processes
+
+Each is one run of a debug build from just before the change landed, on a shared computer that other
+work kept at 100%. So they say something about lost state, and little about waits.
+
+| run | leases and state lost | what missed |
+| --- | --- | --- |
+| that of `scripts/test overloaded` | none | It demands only safety. The fleet did not recover from the cut: 12,852 requests were never served. |
+| `scripts/scale box --hosts 39 --computers 3 --machines-per-host 450 --phases steady:s=10,starve:s=40:rest=20` | none | There were 26 resignations for 13 starved hosts. Hosts held 17 refusals for over 10 s, the longest for 11.3 s, and 1 request was never served. |
+| one host of three on a core with 1,500 spinning threads, which had lost its lease before | none | 118 answers or refusals came late, 107 of them through that host. |
+
+Nothing limits how many hosts resign at once, beyond the prompt majority. Whether the stricter measure
+of promptness keeps a large fleet that is overloaded as a whole from resigning has not been tried.
+
 ## What the seeds showed
 
-Eight of the first 17,000 or so seeds failed, and one more with the changes above.
+Eight of the first 17,000 or so seeds failed, and two more with the changes above.
 
 | seeds | cause | what changed |
 | --- | --- | --- |
@@ -75,6 +89,7 @@ Eight of the first 17,000 or so seeds failed, and one more with the changes abov
 | 7188, 10046, 15941, 17150 | In the simulator, one host's slow bucket hid from it an outage that began later. It could write and nobody else could, so it rightly ended a lease. | An outage is now for all hosts. |
 | 12192 | A host that was told to leave while its lease had lapsed did not wait for a wake that was under way, and killed the new guest. | It waits, and a wake looks again after claiming its volume. |
 | 2607 | A starved host that was leaving gave up saving after 45 s, a limit that is meant for a bucket that is away. | That time does not run while it is short of CPU. |
+| 3783 | The simulator's call to stop a host's draining had failed, but the oracle took the host to be willing again. | It goes by the call's outcome. |
 
 The oracle had excused a lost lease or a late answer on any host while any computer was starved. It now
 excuses a late answer only at a host on that computer, and a lost lease only if its threads wait 625 ms (225 ms until a [review](../reviews.md))
