@@ -91,6 +91,8 @@ Eight of the first 17,000 or so seeds failed, and two more with the changes abov
 | 2607 | A starved host that was leaving gave up saving after 45 s, a limit that is meant for a bucket that is away. | That time does not run while it is short of CPU. |
 | 3783 | The simulator's call to stop a host's draining had failed, but the oracle took the host to be willing again. | It goes by the call's outcome. |
 
+On 766662f, `roost-sim --seeds 0..20000` then passed with no failure.
+
 The oracle had excused a lost lease or a late answer on any host while any computer was starved. It now
 excuses a late answer only at a host on that computer, and a lost lease only if its threads wait 625 ms (225 ms until a [review](../reviews.md))
 for a core, so that a write takes longer than the 0.9 s that [the lease allows](witnesses.md).
