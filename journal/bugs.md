@@ -168,3 +168,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A starved host lost its lease and its guests' memory.** Its peers' handshakes made its queue of tasks seconds long, and the watchdog took that for a deadlock; see [starved-hosts.md](decisions/starved-hosts.md). `a_host_whose_tasks_wait_for_seconds_keeps_its_lease_and_its_guests_and_refuses_new_requests` and `a_peer_that_is_slow_to_read_is_not_burdened_with_a_new_connection`.
 - **A host that was leaving could kill a guest that it had not saved,** if its lease had lapsed while that guest was starting, or if it was starved for 45 s. Found by the simulator's seeds 12192 and 2607. Neither has a scripted test.
 - **A request that entered a host just as it found its lease ended could wait out its deadline.** It kept waiting for a search by the incarnation that had ended. `a_host_whose_loop_hangs_stops_renewing_and_answers_nothing_stale`, in the simulator.
+- **The checker accused lawful histories of late delivery,** 21 times on 400 hosts. It spent the oldest unanswered request on each unexplained step of a counter, and not the one whose deadline came first; see [deadlines.md](decisions/deadlines.md#checking-the-promise). `a_request_that_is_long_on_its_way_is_not_spent_on_a_step_that_a_quicker_one_explains`.
+- **A healthy host refused requests after 10 to 16 s** when the link to their owner was lossy or the owner was starved, because it waited for as long as the owner answered pings. Found by a check made separately, without sight of the code. It now gives up at the deadline unless the owner has sent a receipt; see [deadlines.md](decisions/deadlines.md#at-the-host-that-waits-for-the-owner). `a_peer_that_answers_pings_is_waited_for_past_the_deadline_only_if_it_has_sent_a_receipt`; e2e `odd_clients::a_request_that_its_guest_has_begun_to_read_may_be_quiet_past_its_deadline`.

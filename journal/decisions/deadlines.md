@@ -73,6 +73,29 @@ The deadline is 9 s. The spare second covers stalls too short to be noticed. It 
 just before the write to the guest. At most 128 requests are inside a guest without having begun their
 answers; the rest wait in the host, where their deadlines still count.
 
+## At the host that waits for the owner
+
+A request that has reached its guest may take as long as it likes, and one that has not must fail within 10 s.
+The host that forwarded it could not tell the two apart. It relied on the owner to refuse in time, and waited for as long as
+the owner answered pings. A lossy link or a starved owner does answer pings, slowly. A check that was made separately saw 502 and
+503 after 10.3 to 12.1 s with 35% of packets lost, and on 400 hosts 4,125 refusals were held for over 10 s, the longest for 16.5 s.
+The simulator never showed it, because its entry host asks the oracle whether the guest has the request.
+
+| option | what is wrong with it |
+| --- | --- |
+| give up on every request at its deadline | a guest may think for as long as it likes |
+| acknowledge every delivery | one more frame for each request |
+| ask the owner, shortly before the deadline | two crossings of a link that is losing packets, and state to keep for every request |
+| take a pong from after the deadline, with no refusal ahead of it, as proof | a starved owner's connection may run before the request's task does, and a relay knows nothing |
+| the owner sends a receipt, for slow requests only | one more timer for each forwarded request |
+
+We took the last, by reasoning, and have not measured the timer. The owner sends the receipt 4.5 s before the deadline, or as soon after
+that as the guest has read the request, which leaves TCP time to send it again. A relay passes it on. With no receipt and no answer,
+the requester gives up 250 ms after the deadline, with 502. The same run with lost packets had 13 late answers before, and none afterwards.
+
+The price is that a slow request whose receipt is held up for over 4.5 s gets 502, though its guest would have answered. Some
+refusals that would have come late as 503 now come in time as 502.
+
 ## After the answer has begun
 
 An answer has no deadline, and may be quiet for hours. But when its owner was stopped it stayed open for ever, since
@@ -86,9 +109,41 @@ the owner's kernel went on acknowledging. Two things now end it.
 
 The price is that a stream between two hosts no longer outlasts a partition of more than five seconds. It used to have a minute.
 
+## Checking the promise
+
+On 400 hosts, after the bucket had been frozen for 90 s, the load's checker reported 21 times that a counter had risen by one more than
+lawful deliveries explain. The 19 reports that were kept each named a request that had got 502 some tens of seconds earlier. Reading every place where a request can wait
+showed no way for those to have been delivered so late.
+
+The run's records showed something else. One computer's network had built up a queue, so that connecting to it took up to 21 s, and requests that
+entered there were served up to 30 s after they were sent, having spent milliseconds in the host. Some were given up first, and arrived all the same.
+Nearly all the reports date from the five seconds in which that queue drained.
+
+The checker must match each unexplained step of a counter with one failed request. It took the oldest. That is right only if the oldest
+also expires first, but under load a request counts until 10 s after its client has given up. So a slow request was spent on the
+step that a quick 502 had taken, the 502 expired unused, and nothing was left when the slow one arrived. The checker now takes the request whose
+deadline comes first, which finds a match whenever there is one. No deadline has changed. A report now names the failed requests that were too late and
+those that explain other steps, up to 16 of each.
+
+To test that explanation, we ran 12 hosts of the same build with both rules judging the same answers, and disturbed one computer's network.
+
+| disturbance | answers | undecided | old rule | new rule |
+| --- | --- | --- | --- | --- |
+| 45 to 60% of incoming TCP packets lost | 51,045 | 132 | 0 | 0 |
+| a queue of 14 to 24 s on outgoing packets | 71,259 | 1,853 | 0 | 0 |
+| clients' packets dropped for 23 s and then answers for 14 s, while answers to peers are twice dropped for 3.5 s | 62,127 | 58 | 1 | 0 |
+
+The first two were our first guesses. They leave many failed requests that were never delivered, and any of those excuses a step. The third gave a
+report just like the 21. The large run's history was not kept, so those cannot be judged again, and that none of them was real is an inference.
+
+Two limits remain. The load's checker cannot see when a request arrives, so one that spends over 10 s in the network after its client has given up would
+still be reported, as `timed out` and too late. And it forgets refusals, so a 503 that had an effect would be reported but not named.
+
 ## What is left
 
 - A host that is stopped in the microseconds between that last check and the write delivers late.
+- A receipt for a Linux guest is sent even if the host's network stack still holds the request, because that guest is stalled. The owner
+  refuses it at the deadline, but if the link is lossy too, that refusal may be late.
 - For a streamed body, the promise is about the request's head. The client sets the pace of the rest,
   and may pause for up to 60 s.
 - A request that a probe has not read by its deadline is taken back, and gets 502. One that a Linux guest's kernel has

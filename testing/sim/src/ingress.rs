@@ -69,7 +69,8 @@ impl RoutedCall for RoutedRequest<'_> {
 }
 
 /// Hands a request to `to`, which serves it or passes it `onward`. The wait outlasts the deadline
-/// for as long as that host shows that it is there.
+/// for as long as that host shows that it is there, if the request has reached its guest. The oracle
+/// says whether it has, in place of the receipt that a real owner sends.
 fn forward(
     host: Arc<Host>,
     to: SocketAddr,

@@ -90,7 +90,9 @@ async fn a_recording_tells_nothing_and_does_nothing_when_it_is_played_again() {
     for connection in &tape.connections {
         play(port, connection).await;
     }
-    assert!(dropped(&victim, "handshake").await >= tape.connections.len());
+    // A connection is counted just after it has been closed.
+    let played = tape.connections.len();
+    until("all are counted", async || dropped(&victim, "handshake").await >= played).await;
     assert_eq!(victim.status("secret-vole").await.unwrap().0.counter, 1);
 
     // A sender's first datagrams lack the receiver's session, and were never taken at all.
