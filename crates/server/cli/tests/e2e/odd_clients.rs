@@ -213,14 +213,20 @@ async fn an_upload_that_has_failed_is_not_written_when_its_end_arrives_late() {
     owner.check("vole", Disk, 0..128, Some(1)).await;
 }
 
-#[tokio::test]
-async fn an_upload_through_two_hosts_may_take_longer_than_a_request_is_held() {
-    let lab = Lab::start(2).await;
+/// Sends the head of an upload of 128 pages to the host that does not own the machine.
+async fn begin_upload_through_two_hosts(lab: &Lab) -> (Client, TcpStream) {
     lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
     let entry = lab.besides(lab.owner("vole").await);
     let length = format!("content-length: {}", 128 * PAGE_BYTES);
     let head = format!("PUT /disk/0 HTTP/1.1\r\nhost: vole.localhost\r\n{length}\r\n\r\n");
-    let mut stream = write(&entry, &head).await;
+    let stream = write(&entry, &head).await;
+    (entry, stream)
+}
+
+#[tokio::test]
+async fn an_upload_through_two_hosts_may_take_longer_than_a_request_is_held() {
+    let lab = Lab::start(2).await;
+    let (entry, mut stream) = begin_upload_through_two_hosts(&lab).await;
     for page in 0..128 {
         stream.write_all(&page_bytes(1, page)).await.unwrap();
         if page % 20 == 0 {
@@ -235,11 +241,8 @@ async fn an_upload_through_two_hosts_may_take_longer_than_a_request_is_held() {
 #[tokio::test]
 async fn a_request_that_its_guest_has_begun_to_read_may_be_quiet_past_its_deadline() {
     let lab = Lab::start(2).await;
-    lab.client(0).create(&NewMachine { public: Some(true), ..sleepless("vole") }).await.unwrap();
-    let entry = lab.besides(lab.owner("vole").await);
-    let length = format!("content-length: {}", 128 * PAGE_BYTES);
-    let head = format!("PUT /disk/0 HTTP/1.1\r\nhost: vole.localhost\r\n{length}\r\n\r\n");
-    let mut stream = write(&entry, &(head + &"x".repeat(127 * PAGE_BYTES))).await;
+    let (_, mut stream) = begin_upload_through_two_hosts(&lab).await;
+    stream.write_all(&vec![1; 127 * PAGE_BYTES]).await.unwrap();
     sleep(Duration::from_secs(11)).await;
     stream.write_all(&[1; PAGE_BYTES]).await.unwrap();
     let answer = read_head(&mut stream).await;
