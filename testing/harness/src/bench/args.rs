@@ -115,7 +115,7 @@ pub struct Args {
     /// is too small, else 0]
     #[arg(long, env = "ROOST_PARENTS", help_heading = LOAD)]
     pub(super) parents: Option<usize>,
-    /// First wake and suspend every machine this many times [default: 5 for Linux, 0 for probes]
+    /// First wake every machine this many times [default: 5 for Linux, 0 for probes]
     #[arg(long, env = "ROOST_AGE_WAKES", help_heading = LOAD)]
     age_wakes: Option<u64>,
     /// Retry a request for this long; 0 for no retries, as when measuring overload

@@ -16,7 +16,7 @@ use super::guest::{Guest, Plan, Probe};
 use super::machine::{Machine, State};
 use super::server::Server;
 use super::working_set::WorkingSet;
-use super::workload::Workload;
+use super::workload::{GuestKind, Workload};
 use crate::checker::OnlineChecker;
 use crate::generator::Balancer;
 use crate::generator::balancer::CALL_TIMEOUT;
@@ -116,6 +116,9 @@ impl Setup {
         .await?;
         if load.age_wakes > 0 {
             self.each("ageing", FILLS, machines.clone(), Self::age).await?;
+            if load.guest != GuestKind::Probe {
+                tokio::time::sleep(load.idle_timeout + load.sleep_margin).await;
+            }
         }
         Ok((parents, machines, creation))
     }
@@ -212,8 +215,13 @@ impl Setup {
     }
 
     async fn age(self, machine: Arc<Machine>) -> Result<()> {
-        for _ in 0..self.load.age_wakes {
-            self.cycle(&machine).await?;
+        for left in (0..self.load.age_wakes).rev() {
+            self.send(&machine, machine.plan(&self.load, true)).await?;
+            // A Linux machine is left to go idle after its last wake, since a suspend would end a
+            // guest that its host would have paused.
+            if left > 0 || self.load.guest == GuestKind::Probe {
+                self.suspend(&machine).await?;
+            }
         }
         Ok(())
     }
