@@ -170,3 +170,5 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A request that entered a host just as it found its lease ended could wait out its deadline.** It kept waiting for a search by the incarnation that had ended. `a_host_whose_loop_hangs_stops_renewing_and_answers_nothing_stale`, in the simulator.
 - **The checker accused lawful histories of late delivery,** 21 times on 400 hosts. It spent the oldest unanswered request on each unexplained step of a counter, and not the one whose deadline came first; see [deadlines.md](decisions/deadlines.md#checking-the-promise). `a_request_that_is_long_on_its_way_is_not_spent_on_a_step_that_a_quicker_one_explains`.
 - **A healthy host refused requests after 10 to 16 s** when the link to their owner was lossy or the owner was starved, because it waited for as long as the owner answered pings. Found by a check made separately, without sight of the code. It now gives up at the deadline unless the owner has sent a receipt; see [deadlines.md](decisions/deadlines.md#at-the-host-that-waits-for-the-owner). `a_peer_that_answers_pings_is_waited_for_past_the_deadline_only_if_it_has_sent_a_receipt`; e2e `odd_clients::a_request_that_its_guest_has_begun_to_read_may_be_quiet_past_its_deadline`.
+- **A slow thaw could cost a machine with a volume its memory.** The host gave the guest up after 3 s, and a write to the volume before it died made the saved memory useless. Such a thaw now has the 30 s of a resume, after which the same race remains for both. Found by a review that was made separately. `a_slow_thaw_gives_way_to_a_resume_only_if_the_machine_has_no_volume`, in the simulator.
+- **A Linux guest's clock stayed behind if its init took over 2 s at a thaw,** by 9.8 s in the test. A resume went on trying, and a thaw did not. Found by the same review. e2e `linux::state::a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards`.

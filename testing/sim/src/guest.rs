@@ -101,6 +101,7 @@ impl Driver for SimDriver {
             pause: Mutex::default(),
             shortages: Mutex::default(),
             copy_per_page: Mutex::default(),
+            thaw_delay: Mutex::default(),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
             let io = &guest.io;
@@ -142,6 +143,8 @@ pub struct SimGuest {
     pause: Mutex<Option<OwnedMutexGuard<GuestState>>>,
     shortages: Mutex<u64>,
     copy_per_page: Mutex<Option<Duration>>,
+    /// Set until the slow thaw is over.
+    thaw_delay: Mutex<Option<Duration>>,
 }
 
 /// The guests that exist.
@@ -366,6 +369,12 @@ impl SimGuest {
         *self.copy_per_page.lock() = Some(per_page);
     }
 
+    /// Has its next thaw take this long, as on a starved host. If it is killed meanwhile, it
+    /// writes to its volume first, since a real guest runs until the signal reaches it.
+    pub fn slow_thaw(&self, delay: Duration) {
+        *self.thaw_delay.lock() = Some(delay);
+    }
+
     /// Has it do nothing more, after what it has already been asked. This excuses no loss of state.
     pub fn hang(&self) {
         self.occupy(std::future::pending());
@@ -442,6 +451,11 @@ impl Guest for SimGuest {
 
     async fn thaw(&self) -> Result<(), GuestError> {
         self.io.take_time(0..2, costs::GUEST_REQUEST).await;
+        let delay = *self.thaw_delay.lock();
+        if let Some(delay) = delay {
+            self.io.env.sleep(delay).await;
+            *self.thaw_delay.lock() = None;
+        }
         let moment = self.pause.lock().as_ref().map(|state| state.moment);
         let moment = moment.filter(|_| self.is_alive()).ok_or(GuestError::Gone)?;
         self.io.world.oracle().guest_thawed(self.id, moment);
@@ -453,6 +467,11 @@ impl Guest for SimGuest {
     }
 
     async fn kill(&self) {
+        let moment = self.pause.lock().as_ref().map(|state| state.moment);
+        let is_thawing = self.thaw_delay.lock().take().is_some();
+        if let (true, Some(moment), Some(volume)) = (is_thawing, moment, &self.io.launch.volume) {
+            let _ = self.io.write(&**volume, moment.disks.volume, self.io.page_write()).await;
+        }
         self.scope.cancel();
         self.io.world.oracle().guest_ended(self.id, self.process, self.pause.lock().is_some());
         self.io.env.sleep(self.io.world.chance.millis(0..2)).await;

@@ -76,6 +76,21 @@ fn a_frozen_guest_that_dies_or_is_suspended_costs_no_write() {
 }
 
 #[test]
+fn a_slow_thaw_gives_way_to_a_resume_only_if_the_machine_has_no_volume() {
+    for (volume, thaws_and_resumes) in [(None, [0, 1]), (Some(name("v")), [1, 0])] {
+        scenario(hosts(2), async |world| {
+            if let Some(volume) = &volume {
+                world.call(Ask::CreateVolume.of(volume)).await.expect("all is well");
+            }
+            let name = &paused_machine(world, "m", volume.clone()).await;
+            world.guests()[0].slow_thaw(seconds(5));
+            assert_eq!(count(world, name).await.map(|it| it.epoch), Ok(Epoch(1)));
+            assert_eq!(counted(world, ["thaws", "resumes"]), thaws_and_resumes);
+        });
+    }
+}
+
+#[test]
 fn a_frozen_guest_ends_with_its_epoch() {
     scenario(hosts(2), async |world| {
         let name = &paused_machine(world, "m", None).await;

@@ -24,7 +24,7 @@ pub const START_TIMEOUT: Duration = Duration::from_secs(30);
 pub const IDLE_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 2, 3);
 /// How long a captured guest has to freeze. One that takes longer is killed, and loses nothing.
 pub const FREEZE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 6);
-/// How long a thaw may take, before the machine is resumed in a new guest instead.
+/// How long a thaw may take if the machine has no volume. It is then resumed in a new guest.
 pub const THAW_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 3);
 /// How long a guest has to write its caches to its disks before a reboot. A hung one never does.
 pub const REBOOT_SYNC_TIMEOUT: Duration = Duration::from_secs(2);

@@ -113,8 +113,7 @@ impl Vm {
             {
                 Ok(refreshed) => refreshed.is_ok(),
                 Err(_) => {
-                    let (qemu, name) = (qemu.clone(), self.name.clone());
-                    tokio::spawn(async move { refresh(&qemu, &name).await });
+                    self.refresh_later();
                     true
                 }
             },
@@ -189,6 +188,12 @@ impl Vm {
             tokio::spawn(async move { timeout(INIT_CALL_TIMEOUT, refresh(&qemu, &name)).await });
         }
         Ok(())
+    }
+
+    /// Refreshes a guest whose init has been too slow, whenever that gets to run.
+    fn refresh_later(&self) {
+        let (qemu, name) = (self.qemu.clone(), self.name.clone());
+        tokio::spawn(async move { refresh(&qemu, &name).await });
     }
 
     /// Asks init to park. Returns its mailbox's physical page, and the nonce that should be there.
@@ -297,7 +302,9 @@ impl Guest for Vm {
         let mailbox = self.mailbox.lock().take();
         let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
         // The guest's clock stood still while it was paused.
-        let _ = timeout(INIT_CALL_TIMEOUT, self.refreshed(mailbox, began)).await;
+        if timeout(INIT_CALL_TIMEOUT, self.refreshed(mailbox, began)).await.is_err() {
+            self.refresh_later();
+        }
         Ok(())
     }
 

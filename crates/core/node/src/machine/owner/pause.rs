@@ -14,7 +14,7 @@ use super::roll_back::Loss;
 use super::{Guest, Owner};
 use crate::calls::{Priority, RouteError};
 use crate::machine::gate::{RequestGate, Start};
-use crate::tuning::machine::{FREEZE_TIMEOUT, THAW_TIMEOUT};
+use crate::tuning::machine::{FREEZE_TIMEOUT, START_TIMEOUT, THAW_TIMEOUT};
 
 impl Owner<'_> {
     /// Whether the guest should be kept when it is next idle.
@@ -45,9 +45,12 @@ impl Owner<'_> {
         }
         let (guest, disk_writes) = (paused.guest.clone(), self.spaces.disk_writes());
         self.context.status.is_starting.store(true, SeqCst);
+        // A guest that is given up runs until it is killed. A last write to its root disk can be
+        // dropped, but one to its volume cannot, and would cost the machine its memory.
+        let limit = if self.spaces.volume.is_some() { START_TIMEOUT } else { THAW_TIMEOUT };
         let thawing = async {
             let mut thawing = guest.thaw();
-            match self.context.machines.env.timeout(THAW_TIMEOUT, &mut thawing).await {
+            match self.context.machines.env.timeout(limit, &mut thawing).await {
                 Ok(thawed) => thawed.is_ok(),
                 // It runs, and its capture no longer goes with its disks.
                 Err(_) if disk_writes != self.spaces.disk_writes() => thawing.await.is_ok(),

@@ -71,6 +71,28 @@ async fn a_paused_server_thaws_with_its_clock_set_and_loses_nothing_with_its_pro
 }
 
 #[tokio::test]
+async fn a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "--idle-timeout-ms 1000").await;
+    // Init stands still for as long as this program traces it.
+    let hold = "import ctypes, os, time\n\
+                SEIZE, INTERRUPT, ptrace = 0x4206, 0x4207, ctypes.CDLL(None).ptrace\n\
+                threads = map(int, os.listdir('/proc/1/task'))\n\
+                assert not any(ptrace(it, t, 0, 0) for t in threads for it in (SEIZE, INTERRUPT))\n\
+                open('/tmp/held', 'w')\n\
+                while os.path.exists('/tmp/held'): time.sleep(0.1)";
+    let start =
+        "sudo python3 -c \"$0\" >/dev/null 2>&1 & until [ -e /tmp/held ]; do sleep 0.1; done";
+    succeeds(lab.cli("exec vole -- sh -c").args([start, hold])).await;
+    until("it pauses", async || is_paused(&lab, "vole").await).await;
+
+    let time = lab.sh("vole", "sleep 8; sudo rm /tmp/held; sleep 3; date +%s.%N").await;
+    let behind =
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() - time.parse::<f64>().unwrap();
+    assert!(behind < 4.0, "its clock is {behind} s behind");
+}
+
+#[tokio::test]
 async fn sqlite_on_a_volume_keeps_every_acknowledged_row_when_its_host_is_killed_and_wiped() {
     let lab = Lab::with_linux(3).await;
     lab.client(0).create_volume("data", 64).await.unwrap();
@@ -250,7 +272,7 @@ async fn a_process_can_keep_its_machine_awake() {
     lab.sh("idle", "true").await;
     until("the idle one sleeps", async || is_paused(&lab, "idle").await).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(!is_paused(&lab, "busy").await);
+    assert_eq!(lab.client(0).machine("busy").await.unwrap().state, "running");
     lab.sh("busy", "pkill -x sleep").await;
     until("the other sleeps too", async || is_paused(&lab, "busy").await).await;
 }
