@@ -153,3 +153,31 @@ living host to lose memory, which is fixed and in [bugs.md](bugs.md).
 
 One risk remains. The liveness thread takes a few locks that other threads also hold for a moment: the roll call's state, the last listing of leases,
 the present incarnation, and the runtime's queue. If a holder is descheduled just then, renewals wait for as long as it does. No test shows that, and the simulator cannot.
+
+## The paused tier, receipts, and the last changes to tests
+
+This review was made separately from the changes and from the review above, with sight of the code. It covers the changes up to `7d7f861`.
+
+| Change | Verdict |
+| --- | --- |
+| A hiccup no longer holds a simulated core idle, and an outage overrides one host's milder fault (`766662f`). | Confirmed. No real scheduler leaves a core idle while threads wait for it. The second is also stricter: the milder fault had excused that host's lease during the outage. |
+| A simulated host counts as draining if the call to stop that has failed (`2cd2b60`, after seed 3783). | The old rule was wrong: the host did go on draining, so its 507 was true. The new one is a little wider than need be. If the call to drain had failed too, the host's slots are excused for the rest of the run. Accepted. |
+| The checker spends the failed request whose deadline comes first (`19be898`). | Confirmed. The same requests are eligible, and each still explains one step. Taking the earliest deadline finds a lawful matching whenever there is one, so only false accusations go. |
+| `a_host_lists_what_it_created_…` runs with no ride-out. | Confirmed. It is a test of lists, and needs a lease that has ended after 3 s. Its assertions are the same. |
+| The oracle and the checker hold `paused` to what they ask of `asleep`, and half the machines pause. | Stricter. A frozen guest's death excuses nothing, and `hot` after a suspend is a violation. |
+| Tests of idle Linux machines wait for `paused`, and one passes `--pause false`. | Right, but for one line: "the busy machine is not paused" would also pass one that was asleep. It now demands `running`. |
+| The test of a ping behind large requests gives its request a receipt. | Right. A request without one must now be given up, and a new test demands that. |
+| The test of a replayed recording failed once, and now waits for its count of dropped handshakes. | As strict. The count is the same, and the host counts only after it has closed the connection. |
+
+**The promises were weaker than the interface.** `back-only-on-crash` excused any lost lease, and "What is not promised" named a starved host. The interface
+excuses only a host that is stopped, or kept from a bucket that others reach. [The promises](../docs/promises.md) now say so. The worst starvation, and a SIGTERM
+while the bucket is away, are listed there as faults and no longer as exceptions. `no-false-takeover` was no weaker, since a host that resigns loses nothing.
+
+The paused tier and the receipts were read for a stale answer, a lost write, a `paused` that is not saved, a thaw under a changed volume, and a late or second
+delivery. None was found. Two narrow faults in thaws were, and are in [bugs.md](bugs.md). Two early forms of the second's test passed without the fix: one
+stopped only one of init's threads, and the other seems never to have let init go. These were seen and left:
+
+- A frozen guest is kept through a second claim, and so outlives an epoch, as a running one does. That claim proves that nobody else has had the machine.
+- A Linux guest whose init is held up answers with its clock behind, until init runs.
+- A Linux guest whose priority was once lowered keeps that through every later thaw. A resume gave it back.
+- The simulator has no receipts: its oracle says whether a request has reached its guest. Only tests of real processes and sockets cover them.
