@@ -16,8 +16,8 @@ const TICK: Duration = Duration::from_millis(10);
 
 /// Lowers the priority of the group that `pid` leads, once that has run for `cpu_time` since it
 /// was last `frozen`. The process must not be reaped meanwhile.
-pub async fn lower_after(pid: u32, cpu_time: Duration, frozen: &Notify) -> Option<()> {
-    let mut limit = cpu_time;
+async fn lower_after(pid: u32, cpu_time: Duration, frozen: &Notify) -> Option<()> {
+    let mut limit = time_used(pid)? + cpu_time;
     while let Some(left) = limit.checked_sub(time_used(pid)?) {
         if tokio::time::timeout(left.max(cpu_time / 10), frozen.notified()).await.is_ok() {
             limit = time_used(pid)? + cpu_time;
@@ -25,6 +25,18 @@ pub async fn lower_after(pid: u32, cpu_time: Duration, frozen: &Notify) -> Optio
     }
     let pid = Pid::from_raw(pid as i32)?;
     setpriority_pgrp(Some(pid), getpriority_process(Some(pid)).ok()? + NICER_BY).ok()
+}
+
+/// Does so again and again, giving the priority back whenever the guest is `frozen`. That takes
+/// `CAP_SYS_NICE` or room in `RLIMIT_NICE`, without which the guest stays as it is.
+pub async fn lower_while_busy(pid: u32, cpu_time: Duration, frozen: &Notify) -> Option<()> {
+    let group = Pid::from_raw(pid as i32)?;
+    let usual = getpriority_process(Some(group)).ok()?;
+    loop {
+        lower_after(pid, cpu_time, frozen).await?;
+        frozen.notified().await;
+        setpriority_pgrp(Some(group), usual).ok()?;
+    }
 }
 
 fn time_used(pid: u32) -> Option<Duration> {

@@ -7,6 +7,7 @@ mod images;
 mod isolation;
 mod reboot;
 mod state;
+mod thawing;
 mod trouble;
 mod working;
 
