@@ -93,12 +93,81 @@ Two shorter runs came first, with the default warm-up. In one, at the usual prio
 took 2.5 s. In the other, hot wakes took 38 ms (p99 77) and awake requests 23 ms (p99 120). But 11 of its
 25 wakes were a fork's first, and so restores, and all wakes together missed the target at 2.6 times.
 
+## What a frozen QEMU saves and keeps
+
+Guest memory is a private mapping, so the page tables show every page written since QEMU started.
+At first each capture copied them all, and the frozen process kept them all.
+
+| Option | Outcome |
+| --- | --- |
+| Soft-dirty bits | Not built: the kernel at hand lacks them. |
+| Write protection by `userfaultfd` | Not built: only QEMU itself can open one for its memory. |
+| QEMU's dirty log | Not built: QMP gives its pages only in a migration stream, which begins with all of memory. |
+| A shared mapping, written back through FUSE | Not built, for lack of time. The kernel would write back while the guest runs, so those pages would need a place apart from the last capture. |
+| `MADV_PAGEOUT` | Not built: it needs a privilege, and swap. |
+| **A hash of each saved page** | Kept. A capture still reads and hashes every private page, but copies and commits only those that differ. |
+| **Truncating the memory file while frozen** | Kept. It drops every private page, and so bounds what a capture reads. |
+| **Dropping the page cache beneath private pages** | Kept. Those pages were held twice, and `Pss` counted them once. Hot wakes took 25.6 ms with it and 26.2 without. |
+
+A page is *recent* if it was new or changed at one of the last four captures, or if the mapping's
+first wake used it. Only recent pages are learnt as the working set. When the others come to 16 MiB,
+and to half of the recent ones, the file is truncated and the recent pages are installed again. A
+frozen guest's size now includes the pages that are installed but not mapped.
+
+The priority of a guest was already lowered only after 10 s of CPU within one wake, but then for
+good. It now comes back at the next freeze, if the host may raise priorities.
+
+**On the reference load all this gains little.** Each pair ran once, at about the same time, in a
+debug build, while other programs kept 17 cores busy. Every answer was right.
+
+```sh
+roost-test bench --guest linux --machines 24 --parents 2 --age-wakes 1 --load 2 \
+    --warm-up-s 45 --seconds 45
+roost-test bench --guest linux --machines 8 --parents 1 --age-wakes 1 --load 8 \
+    --only-wakes-per-s 3 --warm-up-s 45 --seconds 75
+```
+
+| | First, before | After | Second, before | After |
+| --- | --- | --- | --- | --- |
+| Hot wakes | 28 | 36 | 205 | 217 |
+| Hot p50, and awake p50, ms | 27, 22 | 35, 20 | 26.0 | 25.6 |
+| Host's and guests' CPU a wake, ms | 125, 446 | 104, 329 | 67, 42 | 65, 41 |
+| KiB and writes a sleep | 1343, 1.47 | 1301, 1.46 | 2620, 1.72 | 2289, 1.65 |
+| MiB for each idle guest | 80 | 76 | 72 | 72 |
+| Host's resident MiB | 109 | 89 | 90 | 83 |
+
+The first pair has too few wakes to judge by, and its CPU includes other requests, of which there
+were 10.2 for each wake before and 8.5 after. Its slower hot wakes did not recur in the second.
+The guess that old private pages made these sleeps dear was wrong: a restored guest had only 10 MiB.
+
+**It matters for a guest that booted here, or that once wrote much.** These are the rounds of the test
+`linux::thawing`, timed once by hand. Its guest fills 32 MiB, and then writes to 100 scattered pages
+at each wake.
+
+| | Before | After, until truncated | After that |
+| --- | --- | --- | --- |
+| QEMU's `Pss`, MiB | 180 | 165 to 184 | 83 to 99 |
+| Host's CPU for a wake and its sleep, ms | 130 to 220 | 110 to 150 | 40 to 60 |
+| Such a wake, ms | 9 to 14 | 10 to 12 | 18 to 26 |
+| A wake that fills the 32 MiB again, ms | 161 | | 1744 |
+
+So giving back is not free. An idle page costs a fault through FUSE when it is next used, 0.1 to
+0.2 ms here, as it does after a restore. It was kept because without it a guest's size has no bound.
+
+That test checks every byte after 16 thaws, a suspend and the loss of the host. It failed with the
+old code, which kept 93 MiB of copies, and when changes to one page in 512 were ignored on purpose.
+
 ## What is not done
 
-- A frozen QEMU gives no memory back. The guests above kept about 90 MiB each, against a target of 64.
-- A capture copies every page that the process has written since it started, so a guest that is thawed
-  for long makes its sleeps dearer. The CPU for a wake has halved, and the target is a quarter.
-- The working set that such a guest saves covers all its thaws, so its next restore reads too much.
+- A frozen guest of the reference load keeps 72 to 76 MiB, against a target of 64. About 23 MiB is
+  translated code, which is what makes a thaw fast, and 18 is QEMU's heap and relocations. Of the 29
+  of guest memory, 19 is unchanged pages, which forks of one parent could share but do not.
+- The CPU for a wake has halved, and the target is a quarter.
+- A guest that uses much of its memory at every fifth wake, or more rarely, faults it in each time.
+  Waiting longer after pages have come back, or reading ahead from the cache, should mend that.
+- A page that every wake reads, but that the first did not, looks idle. It is left out of the working
+  set until the next truncation or restore. What the smaller set saves a restore was not measured.
+- A guest that booted still learns no working set. Truncation has not been run under KVM.
 
 ## Checks
 

@@ -66,4 +66,30 @@ mod tests {
         }
         assert_eq!([busy, idle].map(niceness), [(usual + NICER_BY).min(19), usual]);
     }
+
+    #[tokio::test]
+    async fn a_freeze_gives_the_priority_back_where_that_is_allowed() {
+        let mut shell = tokio::process::Command::new("sh");
+        let shell = shell.args(["-c", "while :; do :; done"]).process_group(0).kill_on_drop(true);
+        let child = shell.spawn().unwrap();
+        let pid = child.id().unwrap();
+        let group = Pid::from_raw(pid as i32);
+        let niceness = || getpriority_process(group).unwrap();
+        let (usual, frozen) = (niceness(), Notify::new());
+        let freeze = async {
+            while niceness() != (usual + NICER_BY).min(19) {
+                tokio::time::sleep(TICK).await;
+            }
+            frozen.notify_one();
+            while niceness() != usual {
+                tokio::time::sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            _ = lower_while_busy(pid, Duration::from_millis(200), &frozen) => {
+                assert!(setpriority_pgrp(group, usual).is_err(), "it gave up for no reason");
+            }
+            () = freeze => {}
+        }
+    }
 }
