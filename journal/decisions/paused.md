@@ -93,10 +93,34 @@ Two shorter runs came first, with the default warm-up. In one, at the usual prio
 took 2.5 s. In the other, hot wakes took 38 ms (p99 77) and awake requests 23 ms (p99 120). But 11 of its
 25 wakes were a fork's first, and so restores, and all wakes together missed the target at 2.6 times.
 
+## At the full reference load
+
+One host, 450 emulated machines that are forks of 16, `--paused-mib 32768`, 60 s, on a quiet computer
+of 32 cores: `ROOST_SECONDS=60 scripts/wakes linux`. No answer was wrong or refused. The two builds
+ran on different occasions, **not in turn**, and the new one only twice.
+
+| | `ebe6d54` | `7d7f861` | target |
+| --- | --- | --- | --- |
+| awake p50, ms | 26, 29, 25 | 21, 17 | |
+| awake p99, ms | 118, 171, 102 | 129, 76 | |
+| wake p50, ms | 537, 528, 512 | 54, 42 | 2 times awake. **Missed:** 2.6 and 2.4 |
+| wake p99, ms | 951, 847, 944 | 799, 500 | 3 times awake. **Missed:** 6.2 and 6.6 |
+| share of hot wakes | 0 | 0.82, 0.84 | |
+| guests that were paused, and MiB for each | | 326 of 101, 322 of 102 | 64 MiB. **Missed** |
+| CPU for a wake and nine other requests, ms | 1180, 1269, 1202 | 610, 515 | |
+| writes for a sleep | 1.30, 1.32, 1.44 | 1.30, 1.36 | 1.2. **Missed** |
+
+The budget holds only 324 guests of that size, so one wake in six is a restore, and that sets the p99.
+A guest must come down to 72 MiB for all 450 to fit. That is the next thing to do.
+
 ## What a frozen QEMU saves and keeps
 
 Guest memory is a private mapping, so the page tables show every page written since QEMU started.
-At first each capture copied them all, and the frozen process kept them all.
+Each capture copies them all, and the frozen process keeps them all.
+
+**The attempt in this section is `88f00d3`, and was taken out again.** It gained nothing that shows on
+the reference load, and it made some thaws ten times slower. Its hashes and its handling of priority
+are worth building again by themselves. "Kept" below means kept in that attempt.
 
 | Option | Outcome |
 | --- | --- |
@@ -152,22 +176,21 @@ at each wake.
 | A wake that fills the 32 MiB again, ms | 161 | | 1744 |
 
 So giving back is not free. An idle page costs a fault through FUSE when it is next used, 0.1 to
-0.2 ms here, as it does after a restore. It was kept because without it a guest's size has no bound.
+0.2 ms here, as it does after a restore. Without it, only eviction bounds a guest's size.
 
 That test checks every byte after 16 thaws, a suspend and the loss of the host. It failed with the
 old code, which kept 93 MiB of copies, and when changes to one page in 512 were ignored on purpose.
 
 ## What is not done
 
-- A frozen guest of the reference load keeps 72 to 76 MiB, against a target of 64. About 23 MiB is
+- A frozen QEMU gives no memory back. Even in `88f00d3` it kept 72 to 76 MiB. About 23 MiB is
   translated code, which is what makes a thaw fast, and 18 is QEMU's heap and relocations. Of the 29
   of guest memory, 19 is unchanged pages, which forks of one parent could share but do not.
 - The CPU for a wake has halved, and the target is a quarter.
-- A guest that uses much of its memory at every fifth wake, or more rarely, faults it in each time.
-  Waiting longer after pages have come back, or reading ahead from the cache, should mend that.
-- A page that every wake reads, but that the first did not, looks idle. It is left out of the working
-  set until the next truncation or restore. What the smaller set saves a restore was not measured.
-- A guest that booted still learns no working set. Truncation has not been run under KVM.
+- A capture copies every page that the process has written since it started, and the working set that
+  it saves covers all its thaws.
+- A guest whose priority was once lowered keeps that through later thaws.
+- A guest that booted still learns no working set.
 
 ## Checks
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::{fraction, is_shorter};
 
 // Starting a guest.
@@ -61,12 +60,6 @@ pub const CLOCK_TOLERANCE: u32 = 500;
 pub const BATCH_PAGES: u64 = 64;
 /// How many entries of `pagemap` are read in one call.
 pub const PAGEMAP_BATCH: u64 = 8192;
-/// A page is idle once it has been neither new nor changed at this many captures in a row.
-pub const RECENT_CAPTURES: u64 = 4;
-/// A frozen guest's mapping is not emptied for fewer idle pages than this.
-pub const MIN_IDLE_PAGES: u64 = 16 * PAGES_PER_MIB;
-/// A first wake that uses more pages than this, as a boot does, says nothing about the next.
-pub const MAX_CORE_PAGES: u64 = 4 * MIN_IDLE_PAGES;
 /// A thread that installs a working set gets at least this many pages: a millisecond or two of
 /// work.
 pub const PAGES_PER_INSTALLER: usize = 256;

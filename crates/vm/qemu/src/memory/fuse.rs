@@ -13,12 +13,12 @@ use fuser::{
     Request, Session, SessionACL, WriteFlags,
 };
 use parking_lot::Mutex;
-use roost_chunks::{PageRun, PageSet};
+use roost_chunks::PageRun;
 use roost_types::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::{PageSource, Usage, ledger};
+use super::PageSource;
 use crate::boot::Boot;
 use crate::jail;
 use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, MAX_PARALLEL_READS, PAGES_PER_INSTALLER};
@@ -49,11 +49,6 @@ pub struct FuseFiles {
     pub source: Mutex<Option<Arc<PageSource>>>,
     pub boot: Mutex<Boot>,
     pub state: Mutex<Vec<u8>>,
-    /// The pages that were installed, and that the guest has not been seen to use.
-    unused: Mutex<PageSet>,
-    /// Shared from the read of pages until they are stored. What was read before a capture must not
-    /// be stored after the truncation, when no private copy would hide it.
-    storing: tokio::sync::RwLock<()>,
     notifier: OnceLock<Notifier>,
     stop: CancellationToken,
     runtime: Handle,
@@ -75,8 +70,6 @@ impl FuseFiles {
             source: Mutex::default(),
             boot: Mutex::new(boot),
             state: Mutex::default(),
-            unused: Mutex::default(),
-            storing: Default::default(),
             notifier: OnceLock::new(),
             stop,
             runtime: Handle::current(),
@@ -118,7 +111,6 @@ impl FuseFiles {
         };
         let mut buffer = Vec::new();
         for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
-            let _storing = self.storing.blocking_read();
             buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
             if !source.space.read_cached(group, &mut buffer) {
                 continue;
@@ -129,35 +121,8 @@ impl FuseFiles {
                 (pages, rest) = rest.split_at(run.count as usize * PAGE_BYTES);
                 // What is not installed is read on demand.
                 let _ = notifier.store(MEMORY.0, run.first * PAGE_BYTES as u64, pages);
-                self.unused.lock().insert(run.pages());
             }
         }
-    }
-
-    /// Drops the originals of the pages that QEMU has copied, which nothing will read. This blocks.
-    pub fn drop_originals(&self, usage: &Usage) {
-        self.unused.lock().subtract(&usage.used);
-        let Some(notifier) = self.notifier.get() else { return };
-        let bytes = |pages| pages as i64 * PAGE_BYTES as i64;
-        for run in usage.copied.runs() {
-            // A failure only leaves them in the page cache.
-            let _ = notifier.inval_inode(MEMORY.0, bytes(run.start), bytes(run.end - run.start));
-        }
-    }
-
-    /// The page cache that was filled for the guest and is not in its page tables.
-    pub fn unmapped_bytes(&self) -> u64 {
-        ledger::count(&self.unused.lock()) * PAGE_BYTES as u64
-    }
-
-    /// Has QEMU `truncate` the memory file, and gives that its size back. Every page is then read
-    /// from the source again, so the guest must not have run since its capture.
-    pub async fn empty(&self, truncate: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        let notifier = self.notifier.get().ok_or(io::ErrorKind::NotConnected)?;
-        let _storing = self.storing.write().await;
-        truncate.await?;
-        *self.unused.lock() = PageSet::default();
-        notifier.store(MEMORY.0, self.memory_pages * PAGE_BYTES as u64, &[])
     }
 
     fn read_memory(&self, offset: u64, size: u32, reply: ReplyData) {

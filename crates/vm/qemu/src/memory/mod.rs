@@ -3,13 +3,8 @@
 //! QEMU maps a file privately, and the host serves that file by FUSE from the machine's chunks. So
 //! a page is read when it is first touched, and a page that the guest writes becomes QEMU's own
 //! copy. The kernel's page tables then say which pages were changed, and roughly which were used.
-//!
-//! A guest that is thawed again and again would gather such pages without end. So once many are
-//! idle, the file is truncated while the guest is frozen. That empties the mapping, copies and
-//! all, and the guest goes on from its last capture's chunks.
 
 mod fuse;
-mod ledger;
 mod pagemap;
 
 use std::sync::Arc;
@@ -18,7 +13,6 @@ use roost_chunks::{PageRun, ReadError, Space};
 use roost_types::PAGE_BYTES;
 
 pub use self::fuse::{FuseFiles, INITRD, KERNEL, MEMORY, STATE};
-pub use self::ledger::Usage;
 pub use self::pagemap::Mapping;
 use crate::readahead::ReadaheadTasks;
 

@@ -4,12 +4,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use parking_lot::Mutex;
 use roost_chunks::{PageRun, PageSet, Space};
 use roost_types::PAGE_BYTES;
 
 use super::fuse::MEMORY;
-use super::ledger::{Ledger, Usage};
 use crate::tuning::{BATCH_PAGES, PAGEMAP_BATCH, WAKE_TRANSLATION_BYTES};
 
 /// Bits of an entry of `pagemap`.
@@ -26,7 +24,6 @@ pub struct Mapping {
     pages: u64,
     /// Where translated code goes; nowhere under KVM.
     translations: Option<u64>,
-    ledger: Mutex<Ledger>,
 }
 
 impl Mapping {
@@ -39,8 +36,7 @@ impl Mapping {
         let page_table = File::open(format!("/proc/{pid}/pagemap"))?;
         let contents = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
         let totals = File::open(format!("/proc/{pid}/smaps_rollup"))?;
-        let (translations, ledger) = (translations(&maps), Mutex::default());
-        Ok(Self { page_table, contents, totals, address, pages, translations, ledger })
+        Ok(Self { page_table, contents, totals, address, pages, translations: translations(&maps) })
     }
 
     /// Has the kernel provide the memory that a wake's translated code will fill, by writing back
@@ -84,30 +80,19 @@ impl Mapping {
         address.ok_or_else(|| io::ErrorKind::InvalidInput.into())
     }
 
-    /// Copies the pages that the paused guest has changed since the last call into `space`, which
-    /// must be the same every time. This blocks.
-    pub fn save(&self, space: &Space) -> io::Result<Usage> {
+    /// Copies every page that the paused guest has written into `space`, and returns the pages that
+    /// it has used. This blocks.
+    pub fn save(&self, space: &Space) -> io::Result<PageSet> {
         let (used, written) = self.scan()?;
-        let mut ledger = self.ledger.lock();
-        let copied = ledger.begin(&used, &written);
         let mut buffer = vec![0; BATCH_PAGES as usize * PAGE_BYTES];
         for run in PageRun::split(written.runs(), BATCH_PAGES) {
             let pages = &mut buffer[..run.count as usize * PAGE_BYTES];
             self.contents.read_exact_at(pages, self.address + run.first * PAGE_BYTES as u64)?;
-            for (page, contents) in (run.first..).zip(pages.chunks(PAGE_BYTES)) {
-                if ledger.has_changed(page, contents) {
-                    space.write(page, contents);
-                }
-            }
+            space.write(run.first, pages);
         }
         // A dying process's pages vanish one by one, but only after reads like this begin to fail.
         self.page_table.read_exact_at(&mut [0; 8], 0)?;
-        Ok(Usage { recent: ledger.recent(&used), used, copied })
-    }
-
-    /// Begins the ledger again, once the mapping has been emptied.
-    pub fn forget(&self) {
-        *self.ledger.lock() = Ledger::default();
+        Ok(used)
     }
 
     fn scan(&self) -> io::Result<(PageSet, PageSet)> {

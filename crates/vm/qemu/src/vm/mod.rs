@@ -2,7 +2,6 @@
 
 mod device_state;
 mod parking;
-mod trimming;
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +11,6 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use roost_chunks::Space;
 use roost_chunks::prefetch::WorkingSet;
@@ -26,7 +24,7 @@ use tokio::time::{timeout, timeout_at};
 pub use self::device_state::{DeviceState, ImageId, as_image};
 use self::parking::Mailbox;
 use crate::boot::Boot;
-use crate::memory::{PageSource, STATE, Usage};
+use crate::memory::{PageSource, STATE};
 use crate::net::Policy;
 use crate::process::Qemu;
 use crate::tuning::{
@@ -43,11 +41,9 @@ pub struct Vm {
     working_set: Option<WorkingSet>,
     /// Where the guest waits, while it is paused after a capture.
     mailbox: Mutex<Option<Mailbox>>,
-    /// What the last capture found, until the guest runs again or is frozen.
-    usage: Mutex<Option<Usage>>,
-    /// Locked while pages are being copied or dropped, which goes on even if the caller gives up.
+    /// Locked while pages are being copied, which goes on even if the capture is dropped.
     copying: Arc<tokio::sync::Mutex<()>>,
-    own_bytes: Arc<AtomicU64>,
+    frozen_bytes: AtomicU64,
 }
 
 impl Vm {
@@ -63,8 +59,7 @@ impl Vm {
             working_set: None,
             mailbox: Mutex::default(),
             copying: Arc::default(),
-            usage: Mutex::default(),
-            own_bytes: Arc::default(),
+            frozen_bytes: AtomicU64::new(0),
         }
     }
 
@@ -283,7 +278,7 @@ impl Guest for Vm {
             };
             Ok((tokio::task::spawn_blocking(save).await??, mailbox))
         };
-        let (usage, mailbox) = captured.await.map_err(|error| self.lost(error))?;
+        let (used, mailbox) = captured.await.map_err(|error| self.lost(error))?;
 
         if mailbox.is_none() {
             metrics::counter!("roost_linux_unparked_captures_total").increment(1);
@@ -295,16 +290,14 @@ impl Guest for Vm {
         // A boot touches far more than any wake, and so teaches nothing.
         if let Some(working_set) = &self.working_set {
             let runs;
-            (runs, saved.history) = working_set.learn_unstaged(&usage.recent).save();
+            (runs, saved.history) = working_set.learn_unstaged(&used).save();
             self.memory.set_working_set(runs);
         }
-        *self.usage.lock() = Some(usage);
         Ok(saved.encode().into())
     }
 
     async fn resume(&self) -> Result<(), GuestError> {
         drop(self.copying.lock().await);
-        self.usage.lock().take();
         self.qemu.network.reopen();
         let mailbox = self.mailbox.lock().take();
         let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
@@ -316,29 +309,16 @@ impl Guest for Vm {
     }
 
     async fn freeze(&self) -> Result<(), GuestError> {
-        let copying = self.copying.clone().lock_owned().await;
-        let usage = self.usage.lock().take().ok_or(GuestError::Gone)?;
-        // This stands until it has been measured.
-        self.own_bytes.fetch_max(usage.used_bytes(), Relaxed);
-        let (qemu, own_bytes) = (self.qemu.clone(), self.own_bytes.clone());
-        let trim = async move {
-            let is_emptied = trimming::empty_if_bloated(&qemu, &usage).await;
-            if is_emptied.is_err() {
-                // A thaw must not find it alive with a file of no size.
-                qemu.lifecycle.stop.cancel();
-            }
-            drop(copying);
-            own_bytes
-                .store(trimming::measure(qemu, (!is_emptied?).then_some(usage)).await?, Relaxed);
-            io::Result::Ok(())
-        };
-        tokio::spawn(trim.inspect_err(|error| tracing::debug!(%error, "a frozen guest is gone")));
+        let mapping = self.qemu.mapping.clone();
+        let measured = tokio::task::spawn_blocking(move || mapping.own_bytes()).await;
+        let bytes = measured.map_err(GuestError::unavailable)?.map_err(GuestError::unavailable)?;
+        self.frozen_bytes.store(bytes, Relaxed);
         self.qemu.lifecycle.frozen.notify_one();
         Ok(())
     }
 
     fn frozen_bytes(&self) -> u64 {
-        self.own_bytes.load(Relaxed) + self.qemu.files.unmapped_bytes()
+        self.frozen_bytes.load(Relaxed)
     }
 
     async fn kill(&self) {

@@ -7,7 +7,6 @@ mod images;
 mod isolation;
 mod reboot;
 mod state;
-mod thawing;
 mod trouble;
 mod working;
 
