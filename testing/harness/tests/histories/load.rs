@@ -260,3 +260,38 @@ fn a_page_is_in_doubt_only_until_it_is_written_again() {
         assert_eq!((report.undecided, report.broken()), (2, vec![Promise::NothingLost]));
     }
 }
+
+/// Two writes are given up after 30 s, and the second is lost on its way. The first reaches the
+/// guest `after_s` seconds after the second was sent, and its page is read two answers later.
+fn one_of_two_slow_writes_arrives(after_s: u64) -> Report {
+    let (mut s, _) = suspended();
+    s.reads.clear();
+    let give_up = |s: &mut Script| {
+        let slow = s.history.exchanges.last_mut().expect("one has been sent");
+        slow.outcome = Outcome::Lost("timed out".into());
+        slow.done_us = slow.sent_us + 30_000_000;
+    };
+    let before = s.guest.clone();
+    s.work(&[("memory", 20)]);
+    give_up(&mut s);
+    let written = std::mem::replace(&mut s.guest, before).pages;
+    s.wait(20);
+    s.failed_work(&[("memory", 21)], 502, false);
+    give_up(&mut s);
+    s.wait(after_s);
+    s.work(&[]);
+    (s.guest.pages, s.guest.counter) = (written, s.guest.counter + 1);
+    s.work(&[]);
+    s.reads = vec![("memory", 20)];
+    s.work(&[]);
+    check_online(&s.history)
+}
+
+#[test]
+fn a_write_that_arrives_too_late_is_caught_by_its_bytes_when_another_explains_its_step() {
+    assert_eq!(one_of_two_slow_writes_arrives(15).examples(), Vec::<String>::new());
+
+    let late = one_of_two_slow_writes_arrives(22);
+    assert_eq!((late.broken(), late.violations()), (vec![Promise::NothingLost], 1));
+    assert!(late.examples().concat().contains("wrong bytes"), "{late}");
+}
