@@ -48,14 +48,20 @@ async fn a_guest_carries_on_after_its_host_was_stopped_past_its_lease() {
     // The guest goes on writing to both disks while its host is stopped.
     let writer = "while :; do date >>log; date >>/volume/log; sync; sleep 0.1; done";
     succeeds(lab.cli("exec vole --detach -- sh -c").arg(writer)).await;
+    lab.sh("vole", "until [ -s /volume/log ]; do sleep 0.1; done").await;
 
     lab.stop_past_its_lease(0).await;
     lab.resume_and_reclaim(0, "vole", 1).await;
     let (after, answer) = ask(&lab.client(0), "vole", Method::POST).await;
     assert_eq!((after.count, after.identity, answer.epoch()), (2, before.identity, Some(2)));
-    let still_writes =
-        "n=$(wc -l </volume/log); until [ $(wc -l </volume/log) -gt $n ]; do :; done";
-    lab.sh("vole", still_writes).await;
+
+    // Of two more lines, the first was both written and synced after the second claim.
+    let lines = async || lab.sh("vole", "wc -l </volume/log").await.parse::<u64>().unwrap();
+    let at_claim = lines().await;
+    until("it writes to its volume again", async || lines().await >= at_claim + 2).await;
+    lab.cut_power(0).await;
+    retried(async || lab.client(other).wake("vole").await).await;
+    assert!(lines().await > at_claim, "a line that was synced after the second claim is lost");
 }
 
 #[tokio::test]
