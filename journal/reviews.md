@@ -181,3 +181,10 @@ stopped only one of init's threads, and the other seems never to have let init g
 - A Linux guest whose init is held up answers with its clock behind, until init runs.
 - A Linux guest whose priority was once lowered keeps that through every later thaw. A resume gave it back.
 - The simulator has no receipts: its oracle says whether a request has reached its guest. Only tests of real processes and sockets cover them.
+
+## The Linux test of the second claim, `21af835`
+
+It was checked separately from the change. The old test read a file that might not exist yet, and then
+either looped for ever or passed without checking anything. The new one keeps the fault and the limits,
+waits for the file first, and also demands that a line synced after the claim survives a power cut.
+It is stricter.

@@ -148,3 +148,18 @@ chance. Either would make the code harder to change.
 
 To be clearly smaller, Roost would have to lose a feature, such as the local store (1,652 lines) or the agent (1,677). That is a
 decision about the product, and not a restructuring.
+
+## Waits, and a reading
+
+`18303d2` ran in turn with `ebe6d54` on a quiet computer, three times each, with 8 hosts at ten times
+the reference load. No answer was wrong. The second attempt was not timed.
+
+| | `ebe6d54` | `18303d2` |
+| --- | --- | --- |
+| warm p50, ms | 1.98, 1.98, 1.99 | 1.93, 1.93, 1.96 |
+| warm p99, ms | 3.88, 3.65, 3.76 | 3.76, 3.74, 3.65 |
+| cold p99, ms | 129, 130, 123 | 133, 131, 122 |
+| CPU for a wake, ms | 9.22, 9.30, 9.27 | 9.08, 8.96, 9.18 |
+
+A reading that started from the README explained a wake, a failover and a garbage collection
+correctly. [Its stumbles](documents.md#a-reading-that-started-from-the-readme) have been mended.
