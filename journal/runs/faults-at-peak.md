@@ -71,4 +71,4 @@ partitions, outages, stops, kills and starvation on 3 to 8 hosts, each with a fr
 - On `2aab87c` every stage passed but `linux`. Its test of the second claim had a race, and
   [was replaced](../reviews.md).
 - At a load average of 300, three end-to-end tests of floods and overload failed once, and two of Linux
-  guests. Their causes were not looked into. They have passed in each whole run since.
+  guests. Their causes were not looked into. They passed on `21af835`.
