@@ -10,6 +10,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_node::Node;
+use roost_peer::{
+    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, FLEET_DIALS_PER_ROUND,
+    HANDSHAKE_TIMEOUT, MAX_DIALS_PER_ROUND, PING_AFTER_SILENCE, REDIAL_AFTER,
+};
 use roost_types::Runtime;
 use tokio::sync::Notify;
 
@@ -19,17 +23,8 @@ use crate::executor::ProcessId;
 use crate::network::Port;
 use crate::world::Host;
 
-// These are the figures of `roost-peer`'s tuning.
-const PING_AFTER_SILENCE: Duration = Duration::from_millis(20);
-const REDIAL_AFTER: Duration = Duration::from_millis(50);
-const ACK_DELAY: Duration = Duration::from_millis(50);
-const BEAR_WITH_SLOW_PEER_FOR: Duration = Duration::from_secs(5);
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
-const FAIL_FAST_PERIOD: Duration = Duration::from_secs(1);
+/// How often a host looks over its connections.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_DIALS_PER_ROUND: usize = 16;
-const FLEET_DIALS_PER_ROUND: usize = 100 * MAX_DIALS_PER_ROUND;
 
 /// What an exchange is for.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -34,7 +34,11 @@ pub use exchange::Receipt;
 pub use keys::{KeyError, Keys};
 pub use message::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece, RequestBody};
 pub use server::{Handler, PeerPort, PeerSockets};
-pub use tuning::{RECEIPT_AHEAD, WINDOW_BYTES};
+pub use tuning::{
+    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, FLEET_DIALS_PER_ROUND,
+    HANDSHAKE_TIMEOUT, MAX_DIALS_PER_ROUND, PING_AFTER_SILENCE, RECEIPT_AHEAD, REDIAL_AFTER,
+    WINDOW_BYTES,
+};
 
 /// Counts something that arrived on the peer port and was thrown away.
 fn count_dropped(kind: &'static str) {

@@ -37,6 +37,7 @@ pub const MAX_IDLE_DRIFT: Duration = fraction(REQUEST_DEADLINE, 1, 10);
 
 // Dialling.
 
+/// How long a dial waits for the peer's kernel to accept the connection.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the dialling host waits for the TLS handshake and the peer's greeting.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
