@@ -81,7 +81,16 @@ async fn a_recording_tells_nothing_and_does_nothing_when_it_is_played_again() {
     let counted = entry.count("secret-vole").await.unwrap().1;
     assert_eq!(counted.host(), Some("host-0"));
     entry.create_volume("secret-data", 1).await.unwrap();
-    until("gossip has been recorded", async || relay.tape.lock().datagrams.len() >= 20).await;
+
+    // A sender's first datagrams on each channel lack the receiver's session, and are never taken
+    // at all. Hosts that know each other, and are each other's witnesses, are past that.
+    until("each has a witness", async || lab.total("roost_lease_witnesses").await == 2.0).await;
+    let first_taken = relay.tape.lock().datagrams.len();
+    until("gossip and heartbeats have been recorded", async || {
+        let taken = &relay.tape.lock().datagrams[first_taken..];
+        [1, 2].iter().all(|channel| taken.iter().filter(|bytes| bytes[0] == *channel).count() >= 10)
+    })
+    .await;
 
     let tape = relay.tape.lock().clone();
     for bytes in tape.datagrams.iter().chain(&tape.connections) {
@@ -95,8 +104,7 @@ async fn a_recording_tells_nothing_and_does_nothing_when_it_is_played_again() {
     until("all are counted", async || dropped(&victim, "handshake").await >= played).await;
     assert_eq!(victim.status("secret-vole").await.unwrap().0.counter, 1);
 
-    // A sender's first datagrams lack the receiver's session, and were never taken at all.
-    let taken = &tape.datagrams[tape.datagrams.len() - 10..];
+    let taken = &tape.datagrams[first_taken..];
     let (socket, before) =
         (UdpSocket::bind((port.ip(), 0)).await.unwrap(), dropped(&victim, "replay").await);
     for (place, datagram) in taken.iter().enumerate() {
