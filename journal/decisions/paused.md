@@ -13,9 +13,11 @@ as before, and the one change is that the guest is not killed. Its eviction or d
 no write and no epoch, and a thaw that fails falls back to a resume. The guest is part of the owner's
 state, so it ends with the ownership, and in the one function that ends an epoch.
 
-**A second claim keeps it,** although the epoch's number rises. That claim proves that no other host
-has had the machine, and a running guest is kept for the same reason. Dropping them would turn the end
-of one lease into hundreds of restores. If the volume cannot be claimed again, the guest is killed.
+**A second claim ends it too.** At first that claim kept it, as it keeps a running guest, so that the
+end of one lease would not turn into hundreds of restores. That was safe, but it made the rule "no
+paused guest outlives its epoch" untrue, and it needed a case of its own for a volume that could not be
+claimed again. The rule now has no exception. The price is one restore for each paused machine of a
+host whose lease was wrongly ended, and those come one by one, as the machines are asked for.
 
 **One queue admits every start.** A probe takes a quarter of its capacity, and a Linux guest one part
 in twice the cores. Those are the two old limits, so a host with one kind of guest starts as many at

@@ -51,7 +51,7 @@ pub enum Promise {
     NoNeedlessKill,
     /// Memory is resumed only with the root disk and the volume that it was saved with.
     MemoryOnlyWithItsDisks,
-    /// A thaw gives what a resume of the owner's last commit would.
+    /// A thaw gives what a resume of the owner's last commit would, in the epoch of the freeze.
     ThawIsAResume,
     /// A creator that is told that it lost the name has not created the machine.
     RefusedCreateHadNoEffect,

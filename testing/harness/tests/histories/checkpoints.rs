@@ -111,3 +111,17 @@ fn a_running_machine_whose_owner_is_cut_off_is_not_asleep() {
         s
     });
 }
+
+#[test]
+fn a_paused_guest_is_not_thawed_in_a_later_epoch() {
+    tells_apart(Promise::SuspendSleeps, |bad| {
+        let mut s = Script::new(Role::Sequential, false);
+        s.work(&[]);
+        status(&mut s, "paused", 1);
+        s.fault(FaultKind::Pause, s.host, 5);
+        s.wait(6);
+        (s.epoch, s.wake) = (2, if bad { "hot" } else { "warm" });
+        s.work(&[]);
+        s
+    });
+}

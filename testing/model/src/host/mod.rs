@@ -24,8 +24,9 @@ pub struct Host {
     pub volume: Option<Attached>,
     /// Whether it has a guest whose answers it would release, given a live lease.
     pub is_open: bool,
-    /// The entry that is to save its frozen guest's memory, and the disks that this has seen.
-    pub frozen: Option<(Key, Resume)>,
+    /// The entry that is to save its frozen guest's memory, the disks that this has seen, and the
+    /// epoch in which it was frozen.
+    pub frozen: Option<(Key, Resume, u8)>,
 }
 
 /// A volume that has been claimed. Its commits go on beside the host's task.

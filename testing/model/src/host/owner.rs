@@ -30,7 +30,8 @@ impl Turn<'_> {
             Op::Sleep | Op::Pause if self.host.is_open => {
                 let resume = self.terms(saved.disk);
                 if op == Op::Pause {
-                    (self.host.is_open, self.host.frozen) = (false, Some((entry, resume)));
+                    self.host.is_open = false;
+                    self.host.frozen = Some((entry, resume, last.epoch));
                 }
                 (machine.saved.memory, machine.saved.resume) = (Some(entry), Some(resume));
                 let waits = self.world.upholds(Safeguard::VolumeBeforeMemory);
@@ -42,9 +43,10 @@ impl Turn<'_> {
                 ));
             }
             Op::Thaw => {
-                let (memory, resume) = self.host.frozen.take()?;
-                self.ledger.thawed_another_state |=
-                    saved.memory != Some(memory) || resume != self.terms(saved.disk);
+                let (memory, resume, epoch) = self.host.frozen.take()?;
+                self.ledger.thawed_another_state |= saved.memory != Some(memory)
+                    || resume != self.terms(saved.disk)
+                    || epoch != last.epoch;
                 (self.ledger.has_thawed, self.host.is_open) = (true, true);
                 return Some(Task::Idle);
             }
@@ -112,6 +114,10 @@ impl Turn<'_> {
 
     fn stop_answering(&mut self) {
         self.host.is_open &= !self.world.upholds(Safeguard::StopBeforeSending);
+        self.end_frozen_guest();
+    }
+
+    fn end_frozen_guest(&mut self) {
         self.host.frozen.take_if(|_| self.world.upholds(Safeguard::FrozenGuestEnds));
     }
 
@@ -125,6 +131,7 @@ impl Turn<'_> {
     /// The second claim is an ordinary commit, and so comes after the host's commits in doubt.
     fn reclaim(&mut self, last: Record, machine: Machine) -> Option<Task> {
         self.leases[usize::from(self.incarnation())].has_ended().then_some(())?;
+        self.end_frozen_guest();
         self.host.new_lease = Some(self.leases.len() as u8);
         self.leases.push(self.world.new_lease());
         let mut claim = self.entry(Machine { owner: self.host.new_lease, ..machine })?;
@@ -158,7 +165,7 @@ impl Turn<'_> {
 
     pub(super) fn let_go(&mut self) {
         (self.host.owned, self.host.is_open) = (None, false);
-        self.host.frozen.take_if(|_| self.world.upholds(Safeguard::FrozenGuestEnds));
+        self.end_frozen_guest();
         if let Some(commit) = self.host.volume.take().and_then(|volume| volume.commit) {
             commit.abandon(self.bucket);
         }

@@ -106,6 +106,7 @@ without! {
     comparing_volume_writes: CompareVolumeWrites in checkpoints breaks MemoryOnlyWithItsDisks;
     withdrawing_memory: FlushWithdrawsMemory in checkpoints breaks MemoryOnlyWithItsDisks;
     ending_a_frozen_guest: FrozenGuestEnds in paused_guests_and_epochs breaks ThawIsAResume;
+    ending_a_frozen_guest_at_a_second_claim: FrozenGuestEnds in paused_guests breaks ThawIsAResume;
     the_lease_check_after_a_thaw: LeaseCheck in paused_guests breaks NoStaleAnswer;
 
     committing_before_deleting: CommitThenDelete in rival_takers breaks NoNeededPackIsDeleted;

@@ -178,6 +178,7 @@ impl Oracle {
     ) {
         let is_same = record.machine().is_some_and(|it| self.has_same_process(before, it));
         demand!(self, is_same, "one-host", "{name} changed hosts without a fence entry");
+        self.demand_owner_froze_none(name, before);
         let old = self.epoch_states.get_mut(&(name.clone(), epoch)).expect("it had an owner");
         let (durable, unflushed) = (old.durable(), old.unflushed.clone());
         let new = EpochState { saved: vec![saved], unflushed, ..*old };
@@ -206,8 +207,7 @@ impl Oracle {
         let old = &self.epoch_states[&(name.clone(), epoch)];
         let (durable, live, has_failed) = (old.durable(), old.live, old.has_failed);
         if before.owner == after.owner {
-            let holder = before.owner.as_ref().map(|owner| self.leases[&owner.id].holder);
-            holder.inspect(|&holder| self.demand_none_frozen(name, holder, "its epoch ended"));
+            self.demand_owner_froze_none(name, before);
             let has_every_write = saved.root == live.map_or(durable.root, |live| live.disks.root);
             let memory = durable.memory.filter(|_| saved.root == durable.root);
             let is_recovery = has_every_write && saved.memory == memory

@@ -1,6 +1,7 @@
 //! Frozen guests. One counts as ended until it is thawed, so the checks of an epoch hold a thaw to
 //! all that they ask of a resume.
 
+use roost_fence::record::Machine;
 use roost_types::Name;
 
 use super::{GuestId, Moment, Oracle, demand};
@@ -27,6 +28,13 @@ impl Oracle {
         let name = &self.guests[guest.0].name;
         demand!(self, rival.is_none(), "one-host", "{name} has two guests in one epoch");
         demand!(self, live == Some(moment), "nothing-lost", "{name} is {live:?}, not {moment:?}");
+    }
+
+    /// The owner of `machine` has itself written the entry that ends its epoch.
+    pub(super) fn demand_owner_froze_none(&self, name: &Name, machine: &Machine) {
+        if let Some(owner) = &machine.owner {
+            self.demand_none_frozen(name, self.leases[&owner.id].holder, "its epoch ended");
+        }
     }
 
     pub(super) fn demand_none_frozen(&self, name: &Name, process: ProcessId, when: &str) {

@@ -106,7 +106,7 @@ fn a_frozen_guest_ends_with_its_epoch() {
 }
 
 #[test]
-fn a_frozen_guest_is_kept_by_a_second_claim_unless_its_machine_or_volume_was_taken() {
+fn no_frozen_guest_outlives_the_lease_that_its_machine_was_claimed_under() {
     scenario(hosts(3), async |world| {
         let volume = name("v");
         world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
@@ -128,9 +128,10 @@ fn a_frozen_guest_is_kept_by_a_second_claim_unless_its_machine_or_volume_was_tak
         drop(stopped);
         world.executor.sleep(seconds(5)).await;
 
-        assert_eq!(world.guests().len(), 1);
+        assert!(world.guests().is_empty());
+        let resumes = world.oracle().counted("resumes");
         assert_eq!(count(world, &names[1]).await.map(|it| it.epoch), Ok(Epoch(2)));
-        assert_eq!(world.oracle().counted("thaws"), 1);
+        assert_eq!(counted(world, ["thaws", "resumes"]), [0, resumes + 1]);
         world.settle(true).await;
     });
 }

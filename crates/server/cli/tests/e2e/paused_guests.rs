@@ -79,6 +79,24 @@ async fn a_paused_guest_does_not_outlive_a_drain_or_a_delete() {
 }
 
 #[tokio::test]
+async fn a_paused_guest_does_not_outlive_a_second_claim() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    make_pausing(&client, "vole").await;
+    lab.add_host(HostSpec::default()).await.unwrap();
+    lab.acquainted().await;
+    lab.converged(1).await;
+    let pid = client.mark("vole", 1).await.pid;
+    await_state(&client, "vole", "paused").await;
+
+    lab.stop_past_its_lease(0).await;
+    lab.resume_and_reclaim(0, "vole", 1).await;
+    assert!(!processes::exists(pid));
+    let answer = client.check_mark("vole", 1).await;
+    assert_eq!((answer.wake(), answer.epoch()), (Some(Wake::Warm), Some(2)));
+}
+
+#[tokio::test]
 async fn paused_guests_stay_within_their_budget() {
     // Each of these probes keeps between a half and the whole of one MiB.
     for mib in [0, 1] {

@@ -52,7 +52,7 @@ fn is_saved(machine: &serde_json::Value) -> bool {
 }
 
 /// The request after a suspend, or after a status of `asleep`, has to start a new guest, and after
-/// one of `paused` at least to thaw the old one.
+/// one of `paused` at least to thaw the old one, which it may do only in the same epoch.
 ///
 /// That is so unless a stray request got there first. A move or a rescue leaves it asleep. But
 /// during a fault the request itself may wake it on one host and be served on the next.
@@ -62,21 +62,24 @@ fn check_suspends(life: &Life<'_>, faults: &Faults<'_>, report: &mut Report) {
         let [suspend, next] = pair else { continue };
         let is_undisturbed = || faults.during(next.sent_us(), next.done_us()).next().is_none();
         let is_asleep = match suspend.call {
-            Call::Status => {
-                let machine = suspend.json();
-                is_saved(&machine) && machine["epoch"].as_u64() == next.epoch()
-            }
-            Call::Suspend => suspend.epoch() == next.epoch() || is_undisturbed(),
+            Call::Status => is_saved(&suspend.json()),
+            Call::Suspend => true,
             _ => false,
+        };
+        let is_same_epoch = match suspend.call {
+            Call::Status => suspend.json()["epoch"].as_u64() == next.epoch(),
+            _ => suspend.epoch() == next.epoch(),
         };
         if !suspend.is_done() {
             stray_until_us = stray_until_us.max(faults.deadline_us(suspend).max(suspend.done_us()));
         } else if is_asleep
+            && (is_same_epoch || is_undisturbed())
             && stray_until_us < suspend.sent_us()
             && let Some(answer) = next.exchange.success().filter(|_| next.is_to_guest())
         {
-            let may_thaw =
-                matches!(suspend.call, Call::Status) && suspend.json()["state"] == "paused";
+            let may_thaw = is_same_epoch
+                && matches!(suspend.call, Call::Status)
+                && suspend.json()["state"] == "paused";
             let wake = answer.wake.as_deref();
             let was_gone = wake != Some("none") && (wake != Some("hot") || may_thaw);
             report.judge(Promise::SuspendSleeps, was_gone, || {

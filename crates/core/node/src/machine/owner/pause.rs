@@ -2,8 +2,7 @@
 //!
 //! A paused guest holds nothing that its last capture lacks. So its end costs no write and no
 //! epoch, and a thaw gives what a resume of that capture would. It lives in the owner's state, and
-//! so ends with the ownership, and in `stop_answering` with the epoch. Like a running guest it is
-//! kept through a second claim, which proves that nobody else has had the machine.
+//! so ends with the ownership. It also ends before any write that begins a new epoch is sent.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;

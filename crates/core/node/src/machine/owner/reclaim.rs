@@ -1,4 +1,4 @@
-//! The second claim: keeping a machine, with its guest, after the host's lease has been ended.
+//! The second claim: keeping a machine, with its running guest, after the host's lease has been ended.
 //!
 //! A host that takes a machine over writes a fence entry where the old owner's next commit would
 //! go, and no such entry is ever deleted. So if that next commit lands, nobody has taken the
@@ -63,6 +63,7 @@ impl Owner<'_> {
         if !self.context.machines.may_claim() {
             return Continue(());
         }
+        self.drop_paused_guest().await;
         let lease = self.context.machines.lease();
         let epoch = match self.log_writer.commit(Edit::Reclaim(lease.incarnation().clone())).await {
             Ok(report) => report.epoch,
@@ -72,14 +73,12 @@ impl Owner<'_> {
         };
         self.context.lease = lease.clone();
         let has_guest = matches!(self.guest, Guest::Running { .. });
+        // If the machine is asleep, its next wake finds out that the volume was lost.
         if let Some(volume) = &self.spaces.volume
             && volume.reclaim(epoch).await.is_err()
+            && has_guest
         {
-            if has_guest {
-                return self.recover(Loss::Unsaved).await;
-            }
-            // The next wake finds out that the volume was lost.
-            self.drop_paused_guest().await;
+            return self.recover(Loss::Unsaved).await;
         }
         *self.ownership.claim.lock() = Claim { lease, epoch };
         let state = if has_guest { "running" } else { "asleep" };
