@@ -14,7 +14,6 @@ import json
 import os
 import random
 import secrets
-import socket
 import statistics
 import struct
 import subprocess
@@ -22,9 +21,11 @@ import sys
 import tempfile
 import time
 
+from qemu_alone import Alone
+
 DOWNLOADS, ROUNDS, BINARIES = os.path.abspath(sys.argv[1]), int(sys.argv[2]), list(map(os.path.abspath, sys.argv[3:]))
 IP = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
-ALONE = 21000
+FIRST_PORT = 21000
 GET_MS, PUT_MS, WARM_UP, COPIES, BOOTS = 25, 50, 3, 20, 2
 SERVER = """import http.server
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -74,70 +75,6 @@ def timed(call):
     return (time.perf_counter() - began) * 1000, result
 
 
-class Alone:
-    """QEMU with no Roost: memory in a shared file, a raw disk, and its own user-mode network."""
-
-    PREPARE = """set -e; mkdir root kernel ramdisk
-        tar -xf "$0"/bookworm-root.tar -C root; tar -xf "$0"/bookworm-kernel.tar -C kernel
-        modules="virtio_ring virtio virtio_mmio virtio_blk failover net_failover virtio_net"
-        for module in $modules; do cp "$(find kernel -name $module.ko)" ramdisk; done
-        cp kernel/bin/busybox ramdisk; printf %s "$1" >root/server.py
-        echo "#!/busybox sh
-            for module in $modules; do /busybox insmod /\\$module.ko; done
-            /busybox mkdir -p /root /dev; /busybox mount -t devtmpfs dev /dev
-            /busybox mount -t ext4 -o noatime,noinit_itable /dev/vda /root
-            /busybox ifconfig eth0 10.0.2.15; /busybox mount -t devtmpfs dev /root/dev
-            exec /busybox switch_root /root /usr/bin/python3 /server.py" >ramdisk/init
-        chmod +x ramdisk/init; (cd ramdisk; ls | ./busybox cpio -o -H newc >../initrd 2>/dev/null)
-        mke2fs -q -t ext4 -d root disk 1G >/dev/null; rm -rf root"""
-
-    def __init__(self):
-        subprocess.run(["fakeroot", "sh", "-c", self.PREPARE, DOWNLOADS, SERVER], check=True)
-        with open("/proc/cpuinfo") as lines:
-            khz = int(1000 * float(next(it for it in lines if it.startswith("cpu MHz")).split()[-1]))
-        append = f"quiet pci=off mitigations=off nowatchdog tsc=reliable no_timer_check tsc_early_khz={khz}"
-        self.boot = ["-kernel", glob.glob("kernel/boot/vmlinuz-*")[0], "-initrd", "initrd", "-append", append]
-        self.start(self.boot)
-        patiently(lambda: request(ALONE, "GET", "/"))
-        self.sleep()
-
-    def start(self, more):
-        ours, theirs = socket.socketpair()
-        line = f"""qemu-system-x86_64 -nodefaults -no-user-config -display none -m 256
-            -machine microvm,memory-backend=ram,rtc=on -accel tcg,tb-size=64
-            -cpu qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt -global virtio-mmio.force-legacy=false
-            -object memory-backend-file,id=ram,size=256M,mem-path=ram,share=on
-            -drive file=disk,format=raw,if=none,id=disk -device virtio-blk-device,drive=disk
-            -netdev user,id=net,hostfwd=tcp:{IP}:{ALONE}-:8080 -device virtio-net-device,netdev=net
-            -chardev socket,id=monitor,fd=0 -mon monitor,mode=control"""
-        self.process = running.enter_context(started(line.split() + more, stdin=theirs))
-        theirs.close()
-        self.monitor = ours.makefile("rw")
-        self.monitor.readline()
-        self.call("qmp_capabilities")
-        self.call("migrate-set-capabilities", capabilities=[{"capability": "x-ignore-shared", "state": True}])
-
-    def call(self, command, **arguments):
-        print(json.dumps({"execute": command, "arguments": arguments}), file=self.monitor, flush=True)
-        return next(it for it in map(json.loads, self.monitor) if "event" not in it)["return"]
-
-    def wake(self):
-        self.start([*self.boot, "-incoming", "defer"])
-        self.call("migrate-incoming", uri="file:state")
-        while self.call("query-status")["status"] == "inmigrate":
-            pass
-        self.call("cont")
-        request(ALONE, "GET", "/")
-
-    def sleep(self):
-        self.call("stop")
-        self.call("migrate", uri="file:state")
-        while self.call("query-migrate")["status"] != "completed":
-            time.sleep(0.002)
-        self.process.kill()
-        self.process.wait()
-
-
 @contextlib.contextmanager
 def started(command, **how):
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, **how) as process:
@@ -151,7 +88,7 @@ class Fleet:
     """One binary's host and bucket, and what has been measured on them."""
 
     def __init__(self, roost, number):
-        self.port, self.bucket_port, peer_port = (ALONE + 10 * number + it for it in (1, 2, 3))
+        self.port, self.bucket_port, peer_port = (FIRST_PORT + 10 * number + it for it in (1, 2, 3))
         self.roost, self.cache, self.rows = roost, f"cache-{number}", collections.defaultdict(list)
         urls = {"ROOST_BUCKET_ENDPOINT": self.bucket_port, "ROOST_URL": self.port}
         self.env = os.environ | {name: f"http://{IP}:{port}" for name, port in urls.items()}
@@ -267,13 +204,16 @@ with contextlib.ExitStack() as running, concurrent.futures.ThreadPoolExecutor() 
     os.chdir(running.enter_context(tempfile.TemporaryDirectory()))
     fleets = [Fleet(roost, number) for number, roost in enumerate(BINARIES)]
     list(threads.map(Fleet.prepare, fleets))
-    alone, alone_ms = Alone(), []
+    alone = running.enter_context(Alone(DOWNLOADS, "bookworm-root.tar", SERVER, "/usr/bin/python3 /server", 256))
+    alone.boot()
+    alone.save()
+    alone_ms = []
     for round in range(WARM_UP + ROUNDS):
         if round == WARM_UP:
             for rows in [alone_ms, *(fleet.rows for fleet in fleets)]:
                 rows.clear()
-        alone_ms.append(timed(alone.wake)[0])
-        alone.sleep()
+        alone_ms.append(timed(lambda: (alone.restore(), alone.request("GET", "/")))[0])
+        alone.save()
         for fleet in fleets:
             fleet.warm_round()
         # For what the hosts prepare ahead.

@@ -14,12 +14,14 @@ use tokio::time::{sleep, timeout};
 
 /// `roost` is expected beside it. Cargo builds both when it is given `--workspace`.
 const ROOST_TEST: &str = env!("CARGO_BIN_EXE_roost-test");
-const SMALL: &str = "--machines 60 --load 5 --warm-up-s 1 --seconds 4";
+const SMALL: &str = "--guest probe --machines 60 --load 5 --warm-up-s 1 --seconds 4";
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 async fn bench(dir: &Path, flags: &str) -> Output {
     let mut command = tokio::process::Command::new(ROOST_TEST);
-    command.arg("bench").args(flags.split_whitespace()).env_clear().env("TMPDIR", dir);
+    let (first, later) = flags.split_at(flags.find("--then=").unwrap_or(flags.len()));
+    command.arg("bench").args(first.split_whitespace()).args((!later.is_empty()).then_some(later));
+    command.env_clear().env("TMPDIR", dir);
     timeout(TIMEOUT, command.current_dir(dir).kill_on_drop(true).output()).await.unwrap().unwrap()
 }
 
@@ -49,6 +51,22 @@ async fn checks_every_answer_on_a_fleet_of_its_own_through_a_hosts_death() {
     assert!(report["waits"]["together"]["count"].as_u64().unwrap() > 0);
     assert!(report["yardsticks"]["floor_ms"].as_f64().unwrap() > 0.0);
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0, "it leaves no files");
+}
+
+#[tokio::test]
+async fn a_later_stage_uses_the_same_machines_at_another_pace() {
+    let dir = tempfile::tempdir().unwrap();
+    let then = "--only-wakes-per-s 20 --warm-up-s 0 --seconds 2";
+    let output = bench(dir.path(), &format!("--json {SMALL} --hosts 1 --then={then}")).await;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let reports = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    let [first, second] = &reports.map(Result::unwrap).collect::<Vec<_>>()[..] else {
+        panic!("each stage has one report");
+    };
+    assert_eq!(first["workload"]["name_prefix"], second["workload"]["name_prefix"]);
+    assert_eq!(second["workload"]["wake_share"], 1.0);
+    let right = |report: &Value| report["answers"]["right"].as_u64().unwrap();
+    assert!(right(second) > right(first), "the verdict covers both stages");
 }
 
 #[tokio::test]

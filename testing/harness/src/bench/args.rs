@@ -4,26 +4,32 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::Parser;
+
 use crate::generator::open_loop::{GuestKind, Workload};
 
+const STAGE: &str = "A stage of the run";
 const OWN: &str = "A fleet that it starts";
 const GIVEN: &str = "A fleet that is running";
 const LOAD: &str = "The load";
 const EVENTS: &str = "Events";
 const SHARDS: &str = "Several generators";
 
+const QEMU: &str = "qemu-system-x86_64";
+
 /// Runs the reference load, checks every answer, and reports waits and costs.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// Seconds to measure
-    #[arg(long, env = "ROOST_SECONDS", default_value = "30", value_parser = seconds)]
-    pub(super) seconds: Duration,
-    /// Seconds of load before that [default: 3, and four idle timeouts]
-    #[arg(long, env = "ROOST_WARM_UP_S", value_parser = seconds)]
-    pub(super) warm_up_s: Option<Duration>,
     /// Print the report as JSON
     #[arg(long, env = "ROOST_JSON")]
     pub(super) json: bool,
+
+    #[command(flatten)]
+    pub(super) stage: Stage,
+    /// Go on to another stage with the same machines, and report on it too. FLAGS are those under
+    /// this heading, and any that is left out has its default
+    #[arg(long, value_name = "FLAGS", help_heading = STAGE, allow_hyphen_values = true, value_parser = stage, conflicts_with_all = ["addresses", "kill", "cold", "save", "merge"])]
+    then: Vec<Stage>,
 
     /// Hosts to start; with --addresses, the size of that fleet [default: 8 for probes, 1 for
     /// Linux, or the number of addresses]
@@ -46,6 +52,9 @@ pub struct Args {
     /// The size of each host's cache
     #[arg(long, env = "ROOST_CACHE_MIB", help_heading = OWN)]
     pub(super) cache_mib: Option<u64>,
+    /// Confine the hosts and their guests to this many cores
+    #[arg(long, env = "ROOST_CORES", help_heading = OWN)]
+    pub(super) cores: Option<usize>,
     /// Another flag for each host, such as --host-arg=--slots=2000
     #[arg(long, env = "ROOST_HOST_ARG", help_heading = OWN, allow_hyphen_values = true)]
     pub(super) host_arg: Vec<String>,
@@ -73,12 +82,10 @@ pub struct Args {
     #[arg(long, env = "ROOST_KILLED", help_heading = GIVEN, value_delimiter = ',')]
     pub(super) killed: Vec<String>,
 
-    /// What runs in the machines
-    #[arg(long, env = "ROOST_GUEST", default_value = "probe", help_heading = LOAD)]
-    pub(super) guest: GuestKind,
-    /// Send no requests but wakes, and this many a second
-    #[arg(long, env = "ROOST_ONLY_WAKES_PER_S", help_heading = LOAD, value_parser = factor)]
-    only_wakes_per_s: Option<f64>,
+    /// What runs in the machines [default: linux in a fleet that it starts, if QEMU is installed;
+    /// otherwise probe]
+    #[arg(long, env = "ROOST_GUEST", help_heading = LOAD)]
+    guest: Option<GuestKind>,
     /// The share of a Linux server's accesses that go to the hot tenth of its heap
     #[arg(long, env = "ROOST_HOT_SHARE", default_value_t = 0.875, help_heading = LOAD)]
     hot_share: f64,
@@ -118,9 +125,6 @@ pub struct Args {
     /// First wake every machine this many times [default: 5 for Linux, 0 for probes]
     #[arg(long, env = "ROOST_AGE_WAKES", help_heading = LOAD)]
     age_wakes: Option<u64>,
-    /// Retry a request for this long; 0 for no retries, as when measuring overload
-    #[arg(long, env = "ROOST_TIMEOUT_S", default_value = "30", help_heading = LOAD, value_parser = seconds)]
-    timeout_s: Duration,
     /// Pause for this long before a retry [default: as the refusal's Retry-After says]
     #[arg(long, env = "ROOST_RETRY_PAUSE_S", help_heading = LOAD, value_parser = seconds)]
     retry_pause_s: Option<Duration>,
@@ -179,6 +183,24 @@ pub struct Args {
     pub(super) merge: Vec<PathBuf>,
 }
 
+// The flags that may change from one stage of a run to the next.
+#[derive(Clone, Debug, Parser)]
+#[command(no_binary_name = true)]
+pub(super) struct Stage {
+    /// Seconds to measure
+    #[arg(long, env = "ROOST_SECONDS", default_value = "30", help_heading = STAGE, value_parser = seconds)]
+    pub seconds: Duration,
+    /// Seconds of load before that [default: 3, and four idle timeouts]
+    #[arg(long, env = "ROOST_WARM_UP_S", help_heading = STAGE, value_parser = seconds)]
+    pub warm_up_s: Option<Duration>,
+    /// Send no requests but wakes, and this many a second
+    #[arg(long, env = "ROOST_ONLY_WAKES_PER_S", help_heading = STAGE, value_parser = factor)]
+    only_wakes_per_s: Option<f64>,
+    /// Retry a request for this long; 0 for no retries, as when measuring overload
+    #[arg(long, env = "ROOST_TIMEOUT_S", default_value = "30", help_heading = STAGE, value_parser = seconds)]
+    timeout_s: Duration,
+}
+
 /// One of several generators.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shard {
@@ -208,9 +230,22 @@ pub(super) enum Death {
 }
 
 impl Args {
+    /// The flags of each stage of the run, in order.
+    pub(super) fn stages(&self) -> Vec<Self> {
+        let stages = std::iter::once(&self.stage).chain(&self.then);
+        stages.map(|stage| Self { stage: stage.clone(), ..self.clone() }).collect()
+    }
+
+    fn guest(&self) -> GuestKind {
+        let path = std::env::var_os("PATH").unwrap_or_default();
+        let has_qemu = std::env::split_paths(&path).any(|dir| dir.join(QEMU).exists());
+        let runs_linux = has_qemu && self.addresses.is_empty();
+        self.guest.unwrap_or(if runs_linux { GuestKind::Linux } else { GuestKind::Probe })
+    }
+
     pub(super) fn host_count(&self) -> usize {
         let default = match self.addresses.len() {
-            0 if self.guest == GuestKind::Probe => 8,
+            0 if self.guest() == GuestKind::Probe => 8,
             given => given.max(1),
         };
         self.hosts.map_or(default, usize::from)
@@ -222,7 +257,7 @@ impl Args {
             self.machines.unwrap_or(Workload::reference(self.host_count(), 1.0).machines);
         let reference =
             Workload::for_machines(self.shard.unwrap_or(Shard::ALONE).part(machines), self.load)
-                .with_guest(self.guest);
+                .with_guest(self.guest());
         let memory_mib = self.memory_mib.unwrap_or(reference.memory_mib);
         let prefix = self.name_prefix.as_ref().unwrap_or(&reference.name_prefix);
         Workload {
@@ -230,8 +265,8 @@ impl Args {
                 .shard
                 .map_or(prefix.clone(), |shard| format!("{prefix}-{}", shard.index)),
             roost: self.binary.path().unwrap_or_default(),
-            requests_per_s: self.only_wakes_per_s.unwrap_or(reference.requests_per_s),
-            wake_share: self.only_wakes_per_s.map_or(reference.wake_share, |_| 1.0),
+            requests_per_s: self.stage.only_wakes_per_s.unwrap_or(reference.requests_per_s),
+            wake_share: self.stage.only_wakes_per_s.map_or(reference.wake_share, |_| 1.0),
             hot_share: self.hot_share,
             memory_mib,
             fill_mib: self.fill_mib.unwrap_or(if self.move_randomly {
@@ -246,7 +281,7 @@ impl Args {
             volume_share: self.volume_share.unwrap_or(reference.volume_share),
             parents: self.parents.unwrap_or(reference.parents),
             age_wakes: self.age_wakes.unwrap_or(reference.age_wakes),
-            timeout: self.timeout_s,
+            timeout: self.stage.timeout_s,
             retry_pause: self.retry_pause_s,
             spin: Duration::from_micros(self.spin_us.into()),
             threads: self.generator_threads.unwrap_or(reference.threads),
@@ -259,6 +294,10 @@ impl Args {
 fn seconds(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().filter(|seconds| (0.0..1e11).contains(seconds));
     seconds.map(Duration::from_secs_f64).ok_or("not a number of seconds")
+}
+
+fn stage(flags: &str) -> Result<Stage, clap::Error> {
+    Stage::try_parse_from(flags.split_whitespace())
 }
 
 fn factor(text: &str) -> Result<f64, &'static str> {

@@ -31,6 +31,8 @@ pub(super) struct Costs {
     pub hosts_read: usize,
     /// The rise of each counter, summed over those hosts.
     pub counters: Metrics,
+    /// Each gauge of bytes at the end, summed likewise.
+    pub gauges: Metrics,
     /// The rise of each total, but the last two as they stood at the end.
     pub bucket_stats: Option<BucketStats>,
     /// Known only if every host is a process of ours, and lived throughout.
@@ -73,10 +75,13 @@ impl Reading {
     }
 
     pub fn since(&self, start: &Self) -> Costs {
-        let (mut counters, mut hosts_read) = (BTreeMap::new(), 0);
+        let (mut counters, mut gauges, mut hosts_read) = (BTreeMap::new(), BTreeMap::new(), 0);
         for (start, end) in start.metrics.iter().zip(&self.metrics) {
             let (Some(start), Some(end)) = (start, end) else { continue };
             hosts_read += 1;
+            for (series, value) in end.0.iter().filter(|(series, _)| series.ends_with("_bytes")) {
+                *gauges.entry(series.clone()).or_default() += value;
+            }
             for (series, value) in end.0.iter().filter(|(series, _)| series.contains("_total")) {
                 *counters.entry(series.clone()).or_default() +=
                     value - start.0.get(series).unwrap_or(&0.0);
@@ -97,6 +102,7 @@ impl Reading {
             seconds: (self.at - start.at).as_secs_f64(),
             hosts_read,
             counters: Metrics(counters),
+            gauges: Metrics(gauges),
             bucket_stats: start.bucket_stats.zip(self.bucket_stats).map(|(start, end)| {
                 BucketStats {
                     gets: end.gets.saturating_sub(start.gets),

@@ -4,6 +4,7 @@ mod args;
 mod bucket;
 mod costs;
 mod floor;
+mod memory;
 mod progress;
 mod record;
 mod report;
@@ -43,27 +44,34 @@ const FLOOR_GAP_UNDER_LOAD: Duration = Duration::from_millis(100);
 const FEW_PARENTS: usize = 8;
 const SHARD_TIMEOUT: Duration = Duration::from_secs(1800);
 
-/// Runs the benchmark and prints its report. Fails if any answer was wrong.
+/// Runs the benchmark and prints a report on each stage. Fails if any answer was wrong.
 pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(path) = &args.timeline {
         return block_on(timeline::run(&args, path));
     }
-    let (mut record, trouble) = if args.merge.is_empty() {
-        block_on(interruptible(&args))?
-    } else {
-        (merge(&args)?, Ok(()))
+    let mut wrong = 0;
+    let mut publish = |mut record: Record| {
+        record.killed.extend(args.killed.iter().cloned());
+        let report = Report::new(&record);
+        // Each stage's verdict covers the earlier stages too.
+        wrong = report.answers.wrong;
+        let text = match args.json {
+            true => serde_json::to_string_pretty(&report)? + "\n",
+            false => report.to_string(),
+        };
+        let saved = args.save.as_ref().map_or(Ok(()), |path| {
+            fs::write(path, record.encode()?)
+                .with_context(|| format!("cannot write {}", path.display()))
+        });
+        std::io::stdout().write_all(text.as_bytes())?;
+        saved
     };
-    record.killed.extend(args.killed.iter().cloned());
-    let report = Report::new(&record);
-    let text =
-        if args.json { serde_json::to_string_pretty(&report)? + "\n" } else { report.to_string() };
-    let saved = args.save.as_ref().map_or(Ok(()), |path| {
-        fs::write(path, record.encode()?)
-            .with_context(|| format!("cannot write {}", path.display()))
-    });
-    std::io::stdout().write_all(text.as_bytes())?;
-    saved.and(trouble)?;
-    ensure!(report.answers.wrong == 0, "{} wrong answers", report.answers.wrong);
+    if args.merge.is_empty() {
+        block_on(interruptible(&args, &mut publish))?;
+    } else {
+        publish(merge(&args)?)?;
+    }
+    ensure!(wrong == 0, "{wrong} wrong answers");
     Ok(())
 }
 
@@ -91,11 +99,11 @@ fn merge(args: &Args) -> anyhow::Result<Record> {
     merged.context("no records")
 }
 
-/// A record, and whatever went wrong too late to spoil it.
-type Outcome = (Record, anyhow::Result<()>);
+/// Takes the record of a stage as soon as it is over.
+type Publish<'a> = &'a mut dyn FnMut(Record) -> anyhow::Result<()>;
 
 /// On a signal, the fleet and its gigabytes go with the future that is dropped.
-async fn interruptible(args: &Args) -> anyhow::Result<Outcome> {
+async fn interruptible(args: &Args, publish: Publish<'_>) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let progress = Arc::new(Progress::default());
@@ -107,7 +115,7 @@ async fn interruptible(args: &Args) -> anyhow::Result<Outcome> {
         } else {
             Target::given(args).await?
         };
-        let outcome = measure(args, load, &target, &progress).await;
+        let outcome = run_stages(args, load, &target, &progress, publish).await;
         if let Some(to) = &args.keep_logs {
             target.copy_logs(to).context("cannot copy the logs")?;
         }
@@ -130,7 +138,7 @@ fn workload(args: &Args) -> anyhow::Result<Workload> {
         bail!("an impossible load: {problem}");
     }
     ensure!(args.kill.unwrap_or(0) < args.host_count(), "--kill must leave a host alive");
-    ensure!(!args.seconds.is_zero(), "--seconds must be more than 0");
+    ensure!(!args.stage.seconds.is_zero(), "--seconds must be more than 0");
     if args.parents.is_none() && load.parents == 0 && args.addresses.is_empty() {
         let scratch = args.scratch.clone().unwrap_or_else(env::temp_dir);
         let disk = rustix::fs::statvfs(&scratch)
@@ -145,12 +153,14 @@ fn workload(args: &Args) -> anyhow::Result<Workload> {
     Ok(load)
 }
 
-async fn measure(
+/// Makes the machines once, and measures every stage on them.
+async fn run_stages(
     args: &Args,
     load: Workload,
     target: &Target,
     progress: &Arc<Progress>,
-) -> anyhow::Result<Outcome> {
+    publish: Publish<'_>,
+) -> anyhow::Result<()> {
     let shard = args.shard.unwrap_or(Shard::ALONE);
     progress.begin("yardsticks", 0);
     let floor = spawn_blocking(|| floor::measure(FLOOR_SAMPLES, FLOOR_GAP))
@@ -166,21 +176,50 @@ async fn measure(
         progress.begin("image", 0);
         target.build_image(load.memory_mib).await?;
     }
-    let generator = Load::prepare(load.clone(), target.balancer.clone(), progress.clone()).await?;
+    let is_linux = load.guest != GuestKind::Probe;
+    let mut generator = Load::prepare(load, target.balancer.clone(), progress.clone()).await?;
     progress.begin("settling", 0);
     await_start(args, target, &generator).await?;
 
-    let schedule = schedule(args, &load);
+    let stages = args.stages();
+    for (nth, args) in stages.iter().enumerate() {
+        let (mut record, mut trouble) = measure(args, target, &generator).await?;
+        (record.floor, record.bucket_reads, record.bucket_writes) =
+            (floor.clone(), bucket_reads.clone(), bucket_writes.clone());
+        let next = stages.get(nth + 1);
+        if is_linux || next.is_some() {
+            generator.go_idle().await;
+        }
+        if trouble.is_ok() && is_linux && next.is_none() {
+            trouble = memory::stop_and_measure(target).await.map(|paused| record.paused = paused);
+        }
+        publish(record).and(trouble)?;
+        if let Some(next) = next {
+            generator = generator.at_pace_of(&next.workload());
+        }
+    }
+    tidy(args, target, generator).await
+}
+
+/// Gives one stage's record, but for the yardsticks that are taken at rest, and whatever went wrong
+/// too late to spoil it.
+async fn measure(
+    args: &Args,
+    target: &Target,
+    generator: &Load,
+) -> anyhow::Result<(Record, anyhow::Result<()>)> {
+    let (shard, load) = (args.shard.unwrap_or(Shard::ALONE), generator.workload());
+    let (schedule, duration) = (schedule(args, load), args.stage.seconds);
     let (measurements, costs, floor_under_load, killed, wiped) = tokio::join!(
         generator.run_to(schedule, CancellationToken::new()),
         async { if shard.index == 0 { Some(watch_costs(target, schedule).await) } else { None } },
         async {
             sleep_until(schedule.measured_from().into()).await;
-            let count = args.seconds.div_duration_f64(FLOOR_GAP_UNDER_LOAD + FLOOR_GAP) as u64;
+            let count = duration.div_duration_f64(FLOOR_GAP_UNDER_LOAD + FLOOR_GAP) as u64;
             spawn_blocking(move || floor::measure(count, FLOOR_GAP_UNDER_LOAD)).await
         },
         async {
-            sleep_until((schedule.measured_from() + args.seconds / 2).into()).await;
+            sleep_until((schedule.measured_from() + duration / 2).into()).await;
             target.kill(args.kill.unwrap_or(0), args.death).await
         },
         keep_wiping(target, args.wipe_every_s, schedule.end()),
@@ -191,38 +230,32 @@ async fn measure(
         Ok(()) => generator.final_reads().await,
         trouble => trouble,
     };
-    let mut idle_guests_mib = Vec::new();
-    if load.guest != GuestKind::Probe {
-        sleep(load.idle_timeout + 2 * load.sleep_margin).await;
-        let (hosts, processes) = (target.pids().0, usage::Processes::list());
-        idle_guests_mib.extend(hosts.into_iter().flatten().flat_map(|it| processes.qemus_mib(it)));
-    }
     let record = Record {
-        idle_guests_mib,
-        loads: vec![load],
+        paused: None,
+        loads: vec![load.clone()],
         load_factor: args.load,
         hosts: args.host_count(),
-        duration: args.seconds,
+        duration,
         creation: generator.creation(),
         measurements: measurements?,
         verdict: generator.verdict(),
-        floor,
+        floor: Vec::new(),
         floor_under_load: floor_under_load?.unwrap_or_default(),
-        bucket_reads,
-        bucket_writes,
+        bucket_reads: Vec::new(),
+        bucket_writes: Vec::new(),
         costs,
         killed,
         caches_wiped: args.wipe_every_s.is_some(),
     };
-    Ok((record, trouble.and(tidy(args, target, generator).await)))
+    Ok((record, trouble))
 }
 
 /// A run that starts now.
 fn schedule(args: &Args, load: &Workload) -> Schedule {
     Schedule {
         start: Instant::now(),
-        warm_up: args.warm_up_s.unwrap_or(Duration::from_secs(3) + 4 * load.idle_timeout),
-        duration: args.seconds,
+        warm_up: args.stage.warm_up_s.unwrap_or(Duration::from_secs(3) + 4 * load.idle_timeout),
+        duration: args.stage.seconds,
         herd: args.shard.unwrap_or(Shard::ALONE).part(args.herd),
     }
 }

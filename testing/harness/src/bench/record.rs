@@ -6,11 +6,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::costs::Costs;
+use super::memory::PausedMemory;
 use crate::checker;
 use crate::generator::open_loop::{Creation, Measurements, Workload};
 
 /// The last byte but one is the format's version.
-const HEADER: &[u8] = b"roost bench record 5\n";
+const HEADER: &[u8] = b"roost bench record 6\n";
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum RecordError {
@@ -43,8 +44,8 @@ pub(super) struct Record {
     pub costs: Option<Costs>,
     pub killed: BTreeSet<String>,
     pub caches_wiped: bool,
-    /// The memory of each QEMU that was left once every machine had gone idle.
-    pub idle_guests_mib: Vec<f64>,
+    /// Only the last stage has this, since measuring it ends the hosts.
+    pub paused: Option<PausedMemory>,
 }
 
 impl Record {

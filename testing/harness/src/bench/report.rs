@@ -7,6 +7,7 @@ use roost_client::{BucketStats, Metrics, Wake};
 use serde::Serialize;
 
 use super::costs::Costs;
+use super::memory::PausedMemory;
 use super::record::Record;
 use crate::generator::open_loop::{Intent, Sample, Workload};
 use crate::history::{Fault, FaultKind};
@@ -62,8 +63,7 @@ pub(super) struct Report {
     pub refusals: BTreeMap<String, Spread>,
     pub yardsticks: Yardsticks,
     pub costs: Option<Spending>,
-    /// How many QEMUs were left once every machine had gone idle, and their memory in all.
-    pub idle_guests: (usize, f64),
+    pub paused: Option<PausedMemory>,
 }
 
 #[derive(Serialize)]
@@ -156,6 +156,11 @@ pub(super) struct Spending {
     /// Against the pages that the load wrote, which leaves out a probe's own. What a Linux guest
     /// changes is known only to its host.
     pub written_over_changed: Option<f64>,
+    /// The same, before the bytes were compressed.
+    pub packed_over_changed: Option<f64>,
+    /// What the machines' own packs hold, over what the machines still use of them, at the end.
+    pub stored_over_live: Option<f64>,
+    pub sleeps: Option<f64>,
     pub lease_writes_per_host_s: Option<f64>,
     pub volume_commits_per_s: Option<f64>,
     pub gossip_bytes_per_host_s: Option<f64>,
@@ -240,7 +245,7 @@ impl Report {
                 .collect(),
             refusals: spreads(&measurements.refusals),
             yardsticks: Yardsticks::new(record),
-            idle_guests: (record.idle_guests_mib.len(), record.idle_guests_mib.iter().sum()),
+            paused: record.paused.clone(),
             costs: record
                 .costs
                 .as_ref()
@@ -375,7 +380,7 @@ impl Spending {
             Some(bytes) if changed_bytes_per_s == 0.0 => per_s(bytes),
             _ => changed_bytes_per_s,
         };
-        let stats = costs.bucket_stats;
+        let (stats, gauge) = (costs.bucket_stats, |name| costs.gauges.sum(name, ""));
         Self {
             host_cpu_ms_per_wake: costs.hosts_and_guests_cpu_s.map(|cpu_s| per_wake(cpu_s.0) * 1e3),
             guest_cpu_ms_per_wake: costs
@@ -407,6 +412,12 @@ impl Spending {
             writes_per_sleep: for_sleeps(calls).map(per_sleep),
             kib_written_per_sleep: for_sleeps(bytes).map(|bytes| per_sleep(bytes) / 1024.0),
             written_over_changed: for_sleeps(bytes).map(|bytes| per_s(bytes) / changed_bytes_per_s),
+            packed_over_changed: counter("roost_chunks_written_bytes_total", &[])
+                .map(|bytes| per_s(bytes) / changed_bytes_per_s),
+            stored_over_live: gauge("roost_chunks_stored_bytes")
+                .zip(gauge("roost_chunks_live_bytes"))
+                .map(|(stored, live)| stored / live),
+            sleeps,
             lease_writes_per_host_s: counter(calls, &[put, lease]).map(per_host_s),
             volume_commits_per_s: counter(calls, &[put, waiting]).map(per_s),
             gossip_bytes_per_host_s: fleet_per_host_s("roost_gossip_sent_bytes_total"),

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::memory::PausedMemory;
 use super::report::{Report, Spending, Spread};
 use crate::generator::open_loop::GuestKind;
 
@@ -31,6 +32,9 @@ impl Display for Report {
         table(f, "Refusals", self.refusals.iter().map(|(error, spread)| (error, Some(*spread))))?;
         if let Some(costs) = &self.costs {
             costs.fmt(f)?;
+        }
+        if let Some(paused) = &self.paused {
+            paused.fmt(f)?;
         }
         self.waits(f)?;
         self.summary(f)
@@ -62,11 +66,9 @@ impl Report {
                     f,
                     "  working sets of {pages} pages, {moving:.0}% moving to {to} pages at each wake"
                 )?,
-                guest => writeln!(
-                    f,
-                    "  {guest:?} servers, each woken {} times first; {} idle guests kept {:.0} MiB",
-                    load.age_wakes, self.idle_guests.0, self.idle_guests.1
-                )?,
+                guest => {
+                    writeln!(f, "  {guest:?} servers, each woken {} times first", load.age_wakes)?
+                }
             }
             if load.parents > 0 {
                 writeln!(
@@ -200,6 +202,8 @@ impl Display for Spending {
                 "KiB a sleep, without leases and volume commits",
             ),
             ("  over bytes changed", self.written_over_changed, "×"),
+            ("  before compression", self.packed_over_changed, "×"),
+            ("stored over live", self.stored_over_live, "×"),
             ("gossip", self.gossip_bytes_per_host_s, "bytes a second, each host"),
             ("  rows written", self.gossip_rows_per_host_s, "a second, each host"),
             ("leases lost", self.leases_lost, ""),
@@ -211,6 +215,21 @@ impl Display for Spending {
             }
         }
         Ok(())
+    }
+}
+
+impl Display for PausedMemory {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "\nMiB for each of {} paused guests", self.guests)?;
+        for (name, mib, parts) in [
+            ("freed when the hosts ended", self.freed_mib, &self.freed_parts),
+            ("charged to the QEMUs", self.processes_mib, &self.processes_parts),
+        ] {
+            let parts: Vec<_> =
+                parts.iter().map(|(part, mib)| format!("{part} {mib:.1}")).collect();
+            writeln!(f, "  {name:<26}{mib:>10.2}  {}", parts.join(", "))?;
+        }
+        writeln!(f, "  {:<26}{:>10.2}", "chunks in the page cache", self.cache_mib)
     }
 }
 

@@ -10,6 +10,7 @@ use futures::future::{join_all, try_join_all};
 use object_store::aws::AwsCredential;
 use roost_client::Client;
 use roost_launcher::{Fleet, FleetSpec, Member, Signal};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::TempDir;
 
 use super::Args;
@@ -40,6 +41,10 @@ impl Target {
             .host_args(args.cache_mib.map(|mib| format!("--cache-mib={mib}")))
             .host_args(["--domain", &args.domain])
             .host_args(&args.host_arg);
+        if let Some(cores) = args.cores {
+            let prefix = confine_to(cores)?;
+            spec.hosts.iter_mut().for_each(|host| host.process.prefix = prefix.clone());
+        }
         spec.dir = Some(dir.path().to_owned());
         let credential = credential(spec.access_key_id.clone(), spec.secret_access_key.clone());
         let fleet = Fleet::start(spec).await?;
@@ -121,6 +126,15 @@ impl Target {
         self.settle(machines).await
     }
 
+    /// Has every host save its machines and leave.
+    pub async fn stop_hosts(&self) -> anyhow::Result<()> {
+        let Some(fleet) = self.fleet() else { return Ok(()) };
+        let stop = |host| fleet.terminate(host, SETTLE_TIMEOUT);
+        let exits = join_all((0..fleet.host_count()).map(stop)).await;
+        ensure!(exits.iter().all(Option::is_some), "a host did not stop in {SETTLE_TIMEOUT:?}");
+        Ok(())
+    }
+
     /// Waits until every host sees all the others, the replicas agree, and `machines` have living
     /// owners.
     pub async fn settle(&self, machines: &[String]) -> anyhow::Result<()> {
@@ -176,6 +190,15 @@ impl Target {
         }
         Ok(())
     }
+}
+
+/// The words before a command that keep it to `count` of our cores.
+fn confine_to(count: usize) -> anyhow::Result<Vec<String>> {
+    let allowed = sched_getaffinity(None)?;
+    let cores = (0..CpuSet::MAX_CPU).rev().filter(|core| allowed.is_set(*core)).take(count);
+    let cores: Vec<_> = cores.map(|core| core.to_string()).collect();
+    ensure!(count > 0 && cores.len() == count, "cannot confine the hosts to {count} cores");
+    Ok(vec!["taskset".into(), "--cpu-list".into(), cores.join(",")])
 }
 
 fn credential(key_id: String, secret_key: String) -> AwsCredential {

@@ -38,7 +38,7 @@ fn record(hosts: [&str; 2], samples: Vec<Sample>) -> Record {
         costs: Some(costs::Costs::default()),
         killed: BTreeSet::new(),
         caches_wiped: false,
-        idle_guests_mib: Vec::new(),
+        paused: None,
     }
 }
 

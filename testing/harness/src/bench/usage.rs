@@ -47,15 +47,12 @@ impl Processes {
         })
     }
 
-    /// The memory of each QEMU that descends from `pid`, resident or swapped. A page that several
-    /// share is divided among them.
-    pub fn qemus_mib(&self, pid: u32) -> Vec<f64> {
-        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
-        if read("comm").starts_with("qemu") {
-            let totals = read("smaps_rollup");
-            return vec![["Pss:", "SwapPss:"].iter().filter_map(|it| mib(&totals, it)).sum()];
+    /// The QEMUs that descend from `pid`.
+    pub fn qemus(&self, pid: u32) -> Vec<u32> {
+        if fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.starts_with("qemu")) {
+            return vec![pid];
         }
-        self.children.get(&pid).into_iter().flatten().flat_map(|it| self.qemus_mib(*it)).collect()
+        self.children.get(&pid).into_iter().flatten().flat_map(|it| self.qemus(*it)).collect()
     }
 
     fn descendants_cpu_s(&self, pid: u32) -> f64 {
@@ -68,7 +65,7 @@ impl Processes {
 }
 
 /// A field of a table in `/proc` that is given in kB.
-fn mib(table: &str, field: &str) -> Option<f64> {
+pub(super) fn mib(table: &str, field: &str) -> Option<f64> {
     let kib = table.lines().find_map(|line| line.strip_prefix(field))?;
     Some(kib.trim_end_matches("kB").trim().parse::<f64>().ok()? / 1024.0)
 }

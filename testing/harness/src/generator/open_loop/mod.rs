@@ -138,6 +138,34 @@ impl Load {
         Ok(Self(shared.into()))
     }
 
+    /// The same machines, which must be idle, with the rates and the timeout of `other`.
+    pub fn at_pace_of(&self, other: &Workload) -> Self {
+        let Workload { requests_per_s, wake_share, timeout, threads, .. } = *other;
+        let old = &*self.0;
+        let load = Workload { requests_per_s, wake_share, timeout, threads, ..old.load.clone() };
+        Self(Arc::new(Shared {
+            picker: Mutex::new(Picker::new(&load, Instant::now())),
+            load,
+            balancer: old.balancer.clone(),
+            entry_names: old.entry_names.clone(),
+            machines: old.machines.clone(),
+            parents: old.parents.clone(),
+            progress: old.progress.clone(),
+            creation: old.creation,
+            timeline: OnceLock::new(),
+        }))
+    }
+
+    /// Waits until machines that were in use until now have gone idle and been saved.
+    pub async fn go_idle(&self) {
+        tokio::time::sleep(self.0.load.idle_timeout + 2 * self.0.load.sleep_margin).await;
+    }
+
+    /// The shape of this load.
+    pub fn workload(&self) -> &Workload {
+        &self.0.load
+    }
+
     /// The machines' names, the most often woken first. A machine's volume has its name too.
     pub fn machines(&self) -> Vec<String> {
         self.0.machines.iter().map(|machine| machine.name.clone()).collect()

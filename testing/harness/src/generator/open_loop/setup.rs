@@ -114,13 +114,26 @@ impl Setup {
             setup.cycle(&machine).await
         })
         .await?;
-        if load.age_wakes > 0 {
+        if load.guest == GuestKind::Probe {
             self.each("ageing", FILLS, machines.clone(), Self::age).await?;
-            if load.guest != GuestKind::Probe {
-                tokio::time::sleep(load.idle_timeout + load.sleep_margin).await;
+        } else {
+            // A Linux machine goes idle by itself, as it does under the load, since a suspend would
+            // end a guest that its host would have paused.
+            for _ in 0..load.age_wakes {
+                self.wake_each(&machines).await?;
             }
         }
         Ok((parents, machines, creation))
+    }
+
+    /// Wakes every machine once, and lets them all go idle.
+    async fn wake_each(&self, machines: &[Arc<Machine>]) -> Result<()> {
+        self.each("waking", FILLS, machines.to_vec(), |setup, machine| async move {
+            setup.send(&machine, machine.plan(&setup.load, true)).await
+        })
+        .await?;
+        tokio::time::sleep(self.load.idle_timeout + self.load.sleep_margin).await;
+        Ok(())
     }
 
     /// Reads back the disks of every machine that may have written to one.
@@ -215,13 +228,8 @@ impl Setup {
     }
 
     async fn age(self, machine: Arc<Machine>) -> Result<()> {
-        for left in (0..self.load.age_wakes).rev() {
-            self.send(&machine, machine.plan(&self.load, true)).await?;
-            // A Linux machine is left to go idle after its last wake, since a suspend would end a
-            // guest that its host would have paused.
-            if left > 0 || self.load.guest == GuestKind::Probe {
-                self.suspend(&machine).await?;
-            }
+        for _ in 0..self.load.age_wakes {
+            self.cycle(&machine).await?;
         }
         Ok(())
     }

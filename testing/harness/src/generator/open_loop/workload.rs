@@ -70,7 +70,7 @@ pub struct Workload {
     pub volume_write_share: f64,
     /// With more than 0, machines without a volume are forks of this many parents.
     pub parents: usize,
-    /// How often each machine is woken and suspended before the load begins.
+    /// How often each machine is woken and put to sleep before the load begins.
     pub age_wakes: u64,
     /// No retry is sent later than this after a request was due.
     pub timeout: Duration,
