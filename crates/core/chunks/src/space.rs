@@ -114,7 +114,7 @@ impl Space {
                 Some(outcome) => outcome,
                 None => {
                     if self.fetches() > fetches {
-                        self.0.background.record_misses(1, &manifest);
+                        self.0.background.note_miss(runs, &manifest);
                         // The rest of the read may be only the neighbours of that page.
                         self.0.state.lock().fetched.insert(pages[0]..pages[0] + 1);
                     }
@@ -216,16 +216,6 @@ impl Space {
     /// sure to need more than its working set.
     pub fn expect_misses(&self) {
         self.0.background.expect_misses(&self.manifest());
-    }
-
-    /// Brings pages into the cache, for a reader that is waiting for the first and will want the
-    /// rest.
-    pub async fn warm(&self, run: PageRun) -> Result<(), ReadError> {
-        let (_counted, manifest) = (self.0.readers.clone(), self.manifest());
-        let source = self.source(&manifest);
-        let found =
-            MapReader::new(source, &self.0.node_cache).find(&Vec::from_iter(run.pages())).await?;
-        source.warm(found.iter().filter_map(|found| found.chunk).collect()).await
     }
 
     /// How many bucket reads its readers have waited for.

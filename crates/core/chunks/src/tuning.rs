@@ -10,7 +10,7 @@ use roost_types::PAGE_BYTES;
 // Threads.
 
 /// The most pages that are handled in one step (some 200 µs of hashing): on a thread that serves
-/// requests, under the cache's lock, in one system call, or for one fault of a guest.
+/// requests, under the cache's lock, or in one system call.
 pub const BATCH_PAGES: usize = 256;
 
 // One system call takes a buffer for each page, and Linux's `IOV_MAX` is 1,024.
@@ -19,8 +19,8 @@ const _: () = assert!(BATCH_PAGES <= 1024);
 // Bucket reads and writes.
 
 /// The longest read. On S3 it takes about twice as long as a single page, and a longer range
-/// arrives sooner as several reads. It is also the size of an aligned readahead window, and the
-/// most that a guest's first miss may set off in the background.
+/// arrives sooner as several reads. It is also the most that a guest's first miss may set off in
+/// the background.
 pub const READ_CHUNKS: u32 = 512;
 /// A read up to this size is cheap. It is hashed and cached without a change of thread, and the
 /// slower copy of a hedged one runs to its end, because cancelling it would close its connection.
@@ -71,8 +71,16 @@ pub const SMALL_SPACE_CHUNKS: u32 = 2048;
 pub const MIN_REMAINDER_CHUNKS: u32 = 128;
 /// A host remembers the hashes at up to twice this many places that it has read (2 MiB of memory).
 pub const RECENT_PLACES: usize = 131_072;
-/// The most that is fetched ahead of a guest that reads its memory in order (16 MiB).
-pub const MAX_READAHEAD_PAGES: u64 = 4096;
+/// A miss this close to an area of misses belongs to it. One miss can bring in as many: a whole
+/// compressed frame.
+pub const NEAR_PAGES: u64 = 64;
+/// An area of misses counts as at least and at most this long. It grows by twice that, so by 0.5 to
+/// 16 MiB.
+pub const READAHEAD_PAGES: Range<u64> = NEAR_PAGES..2048;
+/// How many areas of misses a space remembers.
+pub const MAX_AREAS: usize = 256;
+/// How many of them it may be fetching at once.
+pub const MAX_READAHEADS: usize = 4;
 /// How much background prefetching each miss pays for (64 MiB). A 10 Gbit/s link carries about that
 /// much while the guest waits for a leaf of the map and then for its page.
 pub const PREFETCH_CHUNKS_PER_MISS: u64 = 16_384;
@@ -80,7 +88,7 @@ pub const PREFETCH_CHUNKS_PER_MISS: u64 = 16_384;
 pub const MAX_PREFETCH_CHUNKS: u64 = roost_store::MAX_PREFETCH_BYTES / 2 / PAGE_BYTES as u64;
 /// A prefetch that evicts chunks keeps its permit for this long afterwards. A host whose cache is
 /// too small would otherwise fetch the same spaces over and over at full speed.
-pub const EVICTION_PAUSE: Duration = Duration::from_secs(4);
+pub const EVICTION_PAUSE: Duration = Duration::from_secs(12);
 
 // Caches.
 

@@ -113,7 +113,7 @@ const _: () = assert!(is_shorter(UPLOADS.target, fraction(READ_TIMEOUT, 2, 1)));
 /// second copies would make that worse.
 pub const MAX_HEDGES: u64 = 32;
 /// The most that a host prefetches in the background at one time.
-pub const MAX_PREFETCH_BYTES: u64 = 320 << 20;
+pub const MAX_PREFETCH_BYTES: u64 = 1 << 30;
 
 // Connections.
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use roost_chunks::prefetch::{Readahead, WorkingSet};
+use roost_chunks::prefetch::WorkingSet;
 use roost_types::tuning::{REQUEST_DEADLINE, fraction, is_shorter};
 
 // Every guest.
@@ -68,7 +68,9 @@ pub const SURPLUS_PAGES: usize = 64;
 
 /// How many pages are copied at a time, so that a fault's whole window fits one buffer. Other tasks
 /// get the thread between batches.
-pub const BATCH_PAGES: usize = Readahead::MAX_WINDOW_PAGES as usize;
+pub const BATCH_PAGES: usize = 256;
+/// A fault brings in at least this many pages, which add little to its time.
+pub const FAULT_AROUND_PAGES: u64 = 8;
 /// How many buffers, of one batch each, are kept for reuse.
 pub const MAX_IDLE_BUFFERS: usize = 4;
 /// A fault that comes this soon after the last is part of a burst, and the pager spins for the

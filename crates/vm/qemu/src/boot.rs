@@ -72,10 +72,13 @@ impl Boot {
 /// Brings pages into the host's cache, while the kernel starts and before it asks for them one by
 /// one.
 pub(crate) async fn read_ahead(disk: Arc<dyn Disk>, reads: Vec<PageRun>) {
-    let read = async |run: PageRun| {
-        let _ = disk.read(&[run], &mut vec![0; run.count as usize * PAGE_BYTES]).await;
+    let read = async |runs: Vec<PageRun>| {
+        let pages: usize = runs.iter().map(|run| run.count as usize).sum();
+        let _ = disk.read(&runs, &mut vec![0; pages * PAGE_BYTES]).await;
     };
-    stream::iter(reads).for_each_concurrent(MAX_PARALLEL_READS, read).await;
+    // A read of a single run would be taken for the guest's own, and be read ahead of.
+    let pairs: Vec<_> = reads.chunks(2).map(Vec::from).collect();
+    stream::iter(pairs).for_each_concurrent(MAX_PARALLEL_READS / 2, read).await;
 }
 
 fn parse(first_page: &[u8], disk_pages: u64) -> Option<(usize, usize, Vec<PageRun>)> {

@@ -18,7 +18,6 @@ mod nbd;
 mod net;
 mod platform;
 mod process;
-mod readahead;
 mod sys;
 mod tuning;
 mod vm;

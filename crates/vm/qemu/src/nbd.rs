@@ -14,8 +14,6 @@ use roost_types::PAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::SetOnce;
 
-use crate::readahead::ReadaheadTasks;
-
 const GREETING: &[u8] = b"NBDMAGICIHAVEOPT\x00\x03";
 const OPTION_REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
 const REQUEST_MAGIC: u32 = 0x2560_9513;
@@ -59,7 +57,7 @@ impl Export {
             Some((self.read_request(&mut input).await, input))
         });
         let mut requests = std::pin::pin!(requests);
-        let (readahead, mut in_flight) = (ReadaheadTasks::default(), FuturesUnordered::new());
+        let mut in_flight = FuturesUnordered::new();
         loop {
             tokio::select! {
                 Some(reply) = in_flight.next() => {
@@ -68,7 +66,7 @@ impl Export {
                 }
                 Some(request) = requests.next(), if in_flight.len() < MAX_IN_FLIGHT => {
                     let (cookie, request) = request?;
-                    in_flight.push(self.answer(cookie, request, &readahead));
+                    in_flight.push(self.answer(cookie, request));
                 }
             }
         }
@@ -133,12 +131,7 @@ impl Export {
         Ok((cookie, request))
     }
 
-    async fn answer(
-        &self,
-        cookie: u64,
-        request: Request,
-        readahead: &ReadaheadTasks,
-    ) -> io::Result<Vec<u8>> {
+    async fn answer(&self, cookie: u64, request: Request) -> io::Result<Vec<u8>> {
         let mut reply = [&REPLY_MAGIC.to_be_bytes()[..], &[0; 4], &cookie.to_be_bytes()].concat();
         // QEMU flushes whenever it stops a guest, even one that has never had a disk to write to.
         if matches!(request, Request::Flush) && self.disk.get().is_none() {
@@ -147,19 +140,9 @@ impl Export {
         let disk = self.disk.wait().await;
         let outcome = match request {
             Request::Read(run) => {
-                let (runs, head) = ([run], reply.len());
+                let head = reply.len();
                 reply.resize(head + run.count as usize * PAGE_BYTES, 0);
-                let mut read = disk.read(&runs, &mut reply[head..]);
-                match futures::poll!(&mut read) {
-                    std::task::Poll::Ready(outcome) => outcome,
-                    std::task::Poll::Pending => {
-                        let disk = disk.clone();
-                        readahead.warm(run.first, disk.pages(), |run, mut out| async move {
-                            let _ = disk.read(&[run], &mut out).await;
-                        });
-                        read.await
-                    }
-                }
+                disk.read(&[run], &mut reply[head..]).await
             }
             Request::Write { first, data } => disk.write(first, &data).await,
             Request::Flush => disk.sync().await,

@@ -67,8 +67,6 @@ pub const PAGES_PER_INSTALLER: usize = 256;
 pub const MAX_INSTALLERS: usize = 4;
 /// How many runs of pages a prefetch reads at once.
 pub const MAX_PARALLEL_READS: usize = 16;
-/// How many windows around a guest's misses may be read in the background, for each of its spaces.
-pub const MAX_READAHEADS: usize = 4;
 
 // The network.
 

@@ -1,9 +1,6 @@
-//! Prefetching that nobody waits for.
-//!
-//! Nobody can foresee pages that a guest chooses at random, and each one costs it a round trip or
-//! two. But a round trip is time enough to move many mebibytes. So every miss earns that many, and
-//! once they add up to the page map, or to the whole space, that is fetched in the background.
+//! Prefetching that nobody waits for: what [`Readahead`] plans, and what a commit leaves wanted.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -12,79 +9,79 @@ use parking_lot::Mutex;
 use roost_store::{Class, Speculative};
 use roost_types::PAGE_BYTES;
 
+use super::readahead::{Coverage, Readahead};
 use crate::cache::Segment;
 use crate::fetch::Source;
-use crate::manifest::Layer;
 use crate::map::{MapReader, NodeCache, overlay};
 use crate::pack::{Chunk, Extent};
-use crate::tuning::{EVICTION_PAUSE, MAX_PREFETCH_CHUNKS, PREFETCH_CHUNKS_PER_MISS, READ_CHUNKS};
-use crate::{Chunks, Manifest, ReadError};
-
-/// How much of a space has been asked for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Coverage {
-    #[default]
-    Nothing,
-    Map,
-    Everything,
-}
+use crate::tuning::{
+    EVICTION_PAUSE, MAX_PREFETCH_CHUNKS, MAX_READAHEADS, PREFETCH_CHUNKS_PER_MISS,
+};
+use crate::{Chunks, Manifest, PageRun, ReadError};
 
 /// One space's background prefetching.
 pub(crate) struct Background {
     chunks: Chunks,
-    /// How many misses there have been since the machine woke, and what they have set off.
-    misses: Mutex<(u64, Coverage)>,
+    readahead: Mutex<Readahead>,
+    /// Each fetch of the pages beside a miss holds a clone.
+    readaheads: Arc<()>,
     /// Whether a [`Background::fetch`] is under way.
     is_fetching: Arc<AtomicBool>,
 }
 
 impl Background {
     pub fn new(chunks: &Chunks) -> Self {
-        Self { chunks: chunks.clone(), misses: Mutex::default(), is_fetching: Arc::default() }
+        let (readahead, readaheads, is_fetching) = Default::default();
+        Self { chunks: chunks.clone(), readahead, readaheads, is_fetching }
     }
 
     pub fn forget_misses(&self) {
-        *self.misses.lock() = Default::default();
+        *self.readahead.lock() = Readahead::default();
     }
 
     /// Acts as if there had been enough misses to pay for the largest prefetch.
     pub fn expect_misses(&self, manifest: &Manifest) {
-        self.record_misses(MAX_PREFETCH_CHUNKS.div_ceil(PREFETCH_CHUNKS_PER_MISS), manifest);
+        self.count_misses(MAX_PREFETCH_CHUNKS.div_ceil(PREFETCH_CHUNKS_PER_MISS), manifest);
     }
 
-    /// Counts reads that wait for the bucket, and begins to fetch whatever they have paid for.
-    pub fn record_misses(&self, count: u64, manifest: &Manifest) {
-        if !self.chunks.has_headroom() {
-            return;
-        }
-        let (misses, requested) = &mut *self.misses.lock();
-        *misses += count;
-        let (unused, probationary) = self.chunks.0.cache.room_in_chunks();
-        // One miss is no pattern, and pays for one read only.
-        let earned =
-            if *misses == 1 { READ_CHUNKS.into() } else { *misses * PREFETCH_CHUNKS_PER_MISS };
-        let earned = earned.min(MAX_PREFETCH_CHUNKS).min(unused.max(probationary));
-        let sizes = [
-            (Coverage::Everything, manifest.live_bytes() / PAGE_BYTES as u64),
-            (Coverage::Map, manifest.0.layers.iter().map(Layer::nodes).sum()),
-        ];
-        let affordable = sizes.into_iter().find(|(_, size)| *size <= earned);
-        let Some((coverage, size)) = affordable.filter(|(coverage, _)| coverage > requested) else {
+    /// Notes a read that waits for the bucket, and begins to fetch whatever should follow from it.
+    pub fn note_miss(&self, runs: &[PageRun], manifest: &Manifest) {
+        let fetches_everything = self.count_misses(1, manifest) == Some(Coverage::Everything);
+        let under_way = Arc::strong_count(&self.readaheads) - 1;
+        // A read of several runs follows a plan of its own, and shows nothing of where a guest goes.
+        let ([missed], false) = (runs, fetches_everything || under_way >= MAX_READAHEADS) else {
             return;
         };
-        let (limiter, bytes) = (self.chunks.0.bucket.limiter(), size * PAGE_BYTES as u64);
-        let Some(permit) = limiter.try_admit(Speculative::Prefetch, bytes) else { return };
-        *requested = coverage;
+        let (unused, probationary) = self.chunks.0.cache.room_in_chunks();
+        let room = unused.max(probationary) / (2 * MAX_READAHEADS as u64);
+        let ahead = self.readahead.lock().beside(missed.pages(), under_way > 0, room);
+        if !ahead.is_empty() {
+            let counted = self.readaheads.clone();
+            self.spawn(manifest.clone(), Target::Pages(ahead), async { drop(counted) });
+        }
+    }
 
-        let (chunks, manifest) = (self.chunks.clone(), manifest.clone());
-        self.chunks.0.env.spawn(async move {
-            counter!("roost_chunks_background_prefetches_total").increment(1);
-            run(&chunks, &manifest, Target::Space(coverage)).await;
+    /// Begins to fetch whatever the misses have now paid for, and returns that.
+    fn count_misses(&self, count: u64, manifest: &Manifest) -> Option<Coverage> {
+        if !self.chunks.has_headroom() {
+            return None;
+        }
+        let mut readahead = self.readahead.lock();
+        readahead.misses += count;
+        let (unused, probationary) = self.chunks.0.cache.room_in_chunks();
+        let (coverage, size) = readahead.earned(manifest, unused.max(probationary))?;
+        let (limiter, bytes) = (self.chunks.0.bucket.limiter(), size * PAGE_BYTES as u64);
+        let permit = limiter.try_admit(Speculative::Prefetch, bytes)?;
+        readahead.requested = coverage;
+        counter!("roost_chunks_background_prefetches_total").increment(1);
+        let env = self.chunks.0.env.clone();
+        self.spawn(manifest.clone(), Target::Space(coverage), async move {
             if size > unused {
-                chunks.0.env.sleep(EVICTION_PAUSE).await;
+                env.sleep(EVICTION_PAUSE).await;
             }
             drop(permit);
         });
+        Some(coverage)
     }
 
     /// Counts `hot` chunks as used, because the margins of a working set are never read until the
@@ -104,23 +101,44 @@ impl Background {
         if self.is_fetching.swap(true, Ordering::AcqRel) {
             return;
         }
-        let (chunks, is_fetching) = (self.chunks.clone(), self.is_fetching.clone());
+        let is_fetching = self.is_fetching.clone();
+        let done = async move { is_fetching.store(false, Ordering::Release) };
+        self.spawn(manifest, Target::Chunks(wanted), done);
+    }
+
+    fn spawn(
+        &self,
+        manifest: Manifest,
+        target: Target,
+        afterwards: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let chunks = self.chunks.clone();
         self.chunks.0.env.spawn(async move {
-            run(&chunks, &manifest, Target::Chunks(wanted)).await;
-            is_fetching.store(false, Ordering::Release);
+            if let Err(error) = run(&chunks, &manifest, target).await {
+                tracing::debug!(%error, "a background prefetch failed");
+            }
+            afterwards.await;
         });
     }
 }
 
 enum Target {
+    Pages(Range<u64>),
     Space(Coverage),
     Chunks(Vec<Chunk>),
 }
 
-async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) {
+async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<(), ReadError> {
     let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
     let source = Source { chunks, layout, class: Class::Background, fetches };
-    let outcome = match target {
+    match target {
+        Target::Pages(pages) => {
+            // The guest is about to wait for these reads, and may join only those of its own class.
+            let (source, node_cache) =
+                (Source { class: Class::Waiting, ..source }, NodeCache::default());
+            let found = MapReader::new(source, &node_cache).find(&Vec::from_iter(pages)).await?;
+            source.warm_probationary(found.iter().filter_map(|found| found.chunk).collect()).await
+        }
         Target::Space(coverage) => source.warm_up_to(coverage).await,
         Target::Chunks(mut wanted) => {
             let outcome = source.warm(wanted.clone()).await;
@@ -128,9 +146,6 @@ async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) {
             chunks.0.cache.retain_absent(&mut wanted, |chunk| chunk.hash);
             outcome
         }
-    };
-    if let Err(error) = outcome {
-        tracing::debug!(%error, "a background prefetch failed");
     }
 }
 

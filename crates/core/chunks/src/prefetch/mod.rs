@@ -9,12 +9,11 @@
 //! | at each sleep | nothing; the pages that were used are saved | `working_set`, `page_list` |
 //! | before a guest runs | that working set, in one round of reads | `wake` |
 //! | while a guest boots | what its image's first boot read from its disk | `boot` |
-//! | when a guest misses | the pages around the miss, and more if it reads in order | `readahead` |
-//! | when it keeps missing | the whole map, or the whole space | `background` |
+//! | when a guest misses | the pages beside its misses, or the whole map or space | `readahead` |
 //! | after a commit | what the next wake or commit would lack | `background` |
 //!
-//! The drivers carry out what [`WorkingSet`], [`for_boot`], [`Readahead`] and [`AlignedWindows`]
-//! decide, because only they can see a guest's faults and put pages into its memory.
+//! A space reads ahead by itself, whoever its reader is. The drivers carry out what [`WorkingSet`]
+//! and [`for_boot`] decide, because only they can put pages into a guest's memory.
 
 mod background;
 mod boot;
@@ -26,6 +25,5 @@ mod working_set;
 pub(crate) use self::background::Background;
 pub use self::boot::for_boot;
 pub(crate) use self::page_list::PageList;
-pub use self::readahead::{AlignedWindows, Readahead};
 pub(crate) use self::wake::for_wake;
 pub use self::working_set::{History, Placement, WorkingSet};

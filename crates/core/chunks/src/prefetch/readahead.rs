@@ -1,73 +1,89 @@
-//! Which pages to read along with one that a running guest has missed. There is no I/O here.
+//! The one planner of readahead: what else to fetch when a guest misses. There is no I/O here.
+//!
+//! It sees only the reads of a space that wait for the bucket, so it is the same for memory and
+//! disks, and for every kind of guest. It has two rules.
+//!
+//! 1. **Misses that lie close together** form an *area*, which grows past each new one by as much
+//!    as it has covered. That serves a sweep in either direction, several sweeps at once, and
+//!    random reads of one file or one part of a heap.
+//! 2. **Misses that lie anywhere** cannot be foreseen. But a round trip is time enough to move many
+//!    mebibytes. So every miss earns that many, and once they add up to the page map, or to the
+//!    whole space, that is fetched.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::tuning::{BATCH_PAGES, MAX_READAHEAD_PAGES, NEIGHBOUR_PAGES, READ_CHUNKS};
-use crate::{PageRun, PageSet};
+use roost_types::PAGE_BYTES;
 
-/// Readahead that grows while a guest reads in order, for a driver that sees each of its faults.
+use crate::Manifest;
+use crate::manifest::Layer;
+use crate::tuning::{
+    MAX_AREAS, MAX_PREFETCH_CHUNKS, NEAR_PAGES, PREFETCH_CHUNKS_PER_MISS, READ_CHUNKS,
+    READAHEAD_PAGES,
+};
+
+/// How much of a whole space is fetched.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Coverage {
+    #[default]
+    Nothing,
+    Map,
+    Everything,
+}
+
+/// What one space's misses have shown since its machine woke.
 #[derive(Default)]
-pub struct Readahead {
-    /// The pages brought in for the last fault.
-    window: Range<u64>,
-    /// That window, and the pages of all the faults that led up to them without a gap.
-    sweep: Range<u64>,
+pub(super) struct Readahead {
+    pub misses: u64,
+    /// What those misses have set off by the second rule.
+    pub requested: Coverage,
+    /// The pages that have been missed or read ahead. The area that grew last comes first.
+    areas: VecDeque<Range<u64>>,
 }
 
 impl Readahead {
-    /// The most pages that are given to a guest for one fault.
-    pub const MAX_WINDOW_PAGES: u64 = BATCH_PAGES as u64;
-
-    /// The pages to give the guest for a fault on `page`: some around it, and twice as many each
-    /// time that the guest runs off their end. None but `page` itself has been `given` before.
-    pub fn window_for(&self, page: u64, given: &PageSet, memory_pages: u64) -> Range<u64> {
-        let doubled = 2 * (self.window.end - self.window.start);
-        let more = doubled.clamp(u64::from(NEIGHBOUR_PAGES), Self::MAX_WINDOW_PAGES) - 1;
-        let (below, above) = match page {
-            _ if page == self.window.end => (0, more),
-            _ if page + 1 == self.window.start => (more, 0),
-            _ => (0, u64::from(NEIGHBOUR_PAGES) - 1),
+    /// The first rule: the pages to fetch beside the `missed` ones, with `room` for so many.
+    ///
+    /// A miss inside an area means nothing while that may be `on_its_way`. Otherwise the cache has
+    /// lost the area, and it begins again.
+    pub fn beside(&mut self, missed: Range<u64>, on_its_way: bool, room: u64) -> Range<u64> {
+        let reach = |area: &Range<u64>| {
+            (area.end - area.start).clamp(READAHEAD_PAGES.start, READAHEAD_PAGES.end).min(room)
         };
-        let missing = |page: &u64| !given.contains(*page);
-        let below = (page.saturating_sub(below)..page).rev().take_while(missing).count();
-        let above = (page + 1..memory_pages.min(page + 1 + above)).take_while(missing).count();
-        page - below as u64..page + 1 + above as u64
+        let gap = |area: &Range<u64>| {
+            missed.start.saturating_sub(area.end).max(area.start.saturating_sub(missed.end))
+        };
+        let near = self.areas.iter().position(|area| gap(area) <= NEAR_PAGES);
+        let (area, ahead) = match near.and_then(|at| self.areas.remove(at)) {
+            Some(area) if missed.end > area.end => {
+                let end = missed.end + 2 * reach(&area);
+                (area.start..end, area.end..end)
+            }
+            Some(area) if missed.start < area.start => {
+                let start = missed.start.saturating_sub(2 * reach(&area));
+                (start..area.end, start..area.start)
+            }
+            Some(area) if on_its_way => (area, 0..0),
+            _ => (missed, 0..0),
+        };
+        self.areas.push_front(area);
+        self.areas.truncate(MAX_AREAS);
+        ahead
     }
 
-    /// The pages to fetch into the cache, if a fault on `page` carries on a long sweep: as many
-    /// again as it has covered. The guest then waits once for much, and not often for little.
-    pub fn ahead_of(&self, page: u64, memory_pages: u64) -> Option<PageRun> {
-        let reach = (self.sweep.end - self.sweep.start).min(MAX_READAHEAD_PAGES);
-        let Range { start, end } = match page {
-            _ if page == self.sweep.end => page..memory_pages.min(page + reach),
-            _ if page + 1 == self.sweep.start => (page + 1).saturating_sub(reach)..page + 1,
-            _ => return None,
+    /// The second rule: what the misses have paid for and has not been requested, with its size in
+    /// chunks.
+    pub fn earned(&self, manifest: &Manifest, room: u64) -> Option<(Coverage, u64)> {
+        let earned = match self.misses {
+            // One miss is no pattern, and pays for one read only.
+            1 => READ_CHUNKS.into(),
+            misses => misses * PREFETCH_CHUNKS_PER_MISS,
         };
-        Some(PageRun { first: start, count: (end - start) as u32 })
-            .filter(|_| end - start > 2 * u64::from(NEIGHBOUR_PAGES))
-    }
-
-    /// Notes that the guest has been given `window`.
-    pub fn advance(&mut self, window: Range<u64>) {
-        self.sweep = match &self.sweep {
-            sweep if sweep.end == window.start => sweep.start..window.end,
-            sweep if sweep.start == window.end => window.start..sweep.end,
-            _ => window.clone(),
-        };
-        self.window = window;
-    }
-}
-
-/// Readahead in fixed windows, each read once, for a guest whose own kernel already reads ahead.
-#[derive(Default)]
-pub struct AlignedWindows(BTreeSet<u64>);
-
-impl AlignedWindows {
-    /// The window around `page` in a space of so many `pages`, unless it has been taken before.
-    pub fn take(&mut self, page: u64, pages: u64) -> Option<PageRun> {
-        let first = page - page % u64::from(READ_CHUNKS);
-        let count = u64::from(READ_CHUNKS).min(pages - first) as u32;
-        self.0.insert(first).then_some(PageRun { first, count })
+        let sizes = [
+            (Coverage::Everything, manifest.live_bytes() / PAGE_BYTES as u64),
+            (Coverage::Map, manifest.0.layers.iter().map(Layer::nodes).sum()),
+        ];
+        let affordable = |(_, size): &(_, u64)| *size <= earned.min(MAX_PREFETCH_CHUNKS).min(room);
+        sizes.into_iter().find(affordable).filter(|(coverage, _)| *coverage > self.requested)
     }
 }

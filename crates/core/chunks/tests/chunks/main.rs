@@ -6,5 +6,6 @@ mod cache;
 mod costs;
 mod faults;
 mod model;
+mod readahead;
 mod recovery;
 mod rig;

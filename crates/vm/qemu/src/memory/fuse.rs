@@ -13,12 +13,11 @@ use fuser::{
     Request, Session, SessionACL, WriteFlags,
 };
 use parking_lot::Mutex;
-use roost_chunks::PageRun;
+use roost_chunks::{PageRun, Space};
 use roost_types::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::PageSource;
 use crate::boot::Boot;
 use crate::jail;
 use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, MAX_PARALLEL_READS, PAGES_PER_INSTALLER};
@@ -46,7 +45,7 @@ impl Entry {
 pub struct FuseFiles {
     memory_pages: u64,
     /// Unset in a QEMU that was started ahead and has no machine yet.
-    pub source: Mutex<Option<Arc<PageSource>>>,
+    pub source: Mutex<Option<Space>>,
     pub boot: Mutex<Boot>,
     pub state: Mutex<Vec<u8>>,
     notifier: OnceLock<Notifier>,
@@ -112,7 +111,7 @@ impl FuseFiles {
         let mut buffer = Vec::new();
         for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
             buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
-            if !source.space.read_cached(group, &mut buffer) {
+            if !source.read_cached(group, &mut buffer) {
                 continue;
             }
             let mut rest = &buffer[..];
@@ -144,14 +143,14 @@ impl FuseFiles {
         metrics::counter!("roost_linux_faults_total").increment(1);
         let run = PageRun { first, count: count as u32 };
         let mut pages = vec![0; count as usize * PAGE_BYTES];
-        if source.space.read_cached(&[run], &mut pages) {
+        if source.read_cached(&[run], &mut pages) {
             return reply.data(&pages);
         }
         let stop = self.stop.clone();
         // QEMU cannot die while it waits for a reply, so it always gets one.
         self.runtime.spawn(async move {
-            match stop.run_until_cancelled(source.fetch(run)).await {
-                Some(Ok(pages)) => return reply.data(&pages),
+            match stop.run_until_cancelled(source.read_or_stall(&[run], &mut pages)).await {
+                Some(Ok(())) => return reply.data(&pages),
                 Some(Err(error)) => tracing::error!(%error, "a guest's page cannot be had"),
                 None => {}
             }

@@ -22,7 +22,7 @@ pub use self::config::VmConfig;
 use self::qmp::Qmp;
 use crate::boot::{AREA_PAGES, Boot};
 use crate::jail;
-use crate::memory::{FuseFiles, Mapping, PageSource};
+use crate::memory::{FuseFiles, Mapping};
 use crate::nbd::Export;
 use crate::net::Network;
 use crate::platform::Installed;
@@ -137,7 +137,7 @@ impl Qemu {
     /// Connects the process to a machine's memory, disks and console.
     pub fn assign(&self, launch: &Launch) {
         self.lifecycle.machines_console.get_or_init(|| launch.console.clone());
-        *self.files.source.lock() = Some(PageSource::new(launch.memory.clone()));
+        *self.files.source.lock() = Some(launch.memory.clone());
         for (slot, disk) in self.disks.iter().zip([&launch.disk].into_iter().chain(&launch.volume))
         {
             let _ = slot.set(disk.clone());

@@ -24,7 +24,7 @@ use tokio::time::{timeout, timeout_at};
 pub use self::device_state::{DeviceState, ImageId, as_image};
 use self::parking::Mailbox;
 use crate::boot::Boot;
-use crate::memory::{PageSource, STATE};
+use crate::memory::STATE;
 use crate::net::Policy;
 use crate::process::Qemu;
 use crate::tuning::{
@@ -49,7 +49,7 @@ pub struct Vm {
 impl Vm {
     /// A guest that has its memory, and is not yet assigned to a machine.
     pub fn new(qemu: Qemu, saved: DeviceState, memory: Space) -> Self {
-        *qemu.files.source.lock() = Some(PageSource::new(memory.clone()));
+        *qemu.files.source.lock() = Some(memory.clone());
         Self {
             qemu: Arc::new(qemu),
             name: "localhost".parse().expect("it is a DNS label"),

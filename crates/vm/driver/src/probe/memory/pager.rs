@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use roost_chunks::prefetch::{History, Placement, Readahead};
+use roost_chunks::prefetch::{History, Placement};
 use roost_chunks::{PageRun, PageSet, ReadError, Space, runs_of};
 use roost_types::PAGE_BYTES;
 
@@ -18,7 +18,7 @@ use super::parallel;
 use super::prefetch::Prefetch;
 use super::userfaultfd::{Fault, GuestMemory};
 use crate::probe::failure::Failure;
-use crate::tuning::{BATCH_PAGES, FAULT_BURST_GAP, SCAN_GAP_PAGES};
+use crate::tuning::{BATCH_PAGES, FAULT_AROUND_PAGES, FAULT_BURST_GAP, SCAN_GAP_PAGES};
 
 static FAULTS: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_faults_total"));
 static SAVED: LazyLock<Counter> = LazyLock::new(|| counter!("roost_guest_pages_saved_total"));
@@ -30,18 +30,31 @@ struct PageState {
     given: PageSet,
     /// The pages that it is known to have used, beyond those that its page tables now show.
     used: PageSet,
-    readahead: Readahead,
+    /// The pages that it was given for its last fault.
+    window: Range<u64>,
 }
 
 impl PageState {
+    /// The pages to give the guest for a fault on `page`: some around it, and twice as many each
+    /// time that it runs off their end. This saves faults. What to fetch is for the space to plan.
     fn window_for(&self, page: u64, memory_pages: u64) -> Range<u64> {
-        self.readahead.window_for(page, &self.given, memory_pages)
+        let doubled = 2 * (self.window.end - self.window.start);
+        let more = doubled.clamp(FAULT_AROUND_PAGES, BATCH_PAGES as u64) - 1;
+        let (below, above) = match page {
+            _ if page == self.window.end => (0, more),
+            _ if page + 1 == self.window.start => (more, 0),
+            _ => (0, FAULT_AROUND_PAGES - 1),
+        };
+        let missing = |page: &u64| !self.given.contains(*page);
+        let below = (page.saturating_sub(below)..page).rev().take_while(missing).count();
+        let above = (page + 1..memory_pages.min(page + 1 + above)).take_while(missing).count();
+        page - below as u64..page + 1 + above as u64
     }
 
     fn note_fault(&mut self, page: u64, window: Range<u64>) {
         self.given.insert(window.clone());
         self.used.insert(page..page + 1);
-        self.readahead.advance(window);
+        self.window = window;
     }
 }
 
@@ -107,13 +120,6 @@ impl Pager {
         let one = [PageRun { first: page, count: 1 }];
         let mut buffer = self.buffers.lend();
         if self.space.read_cached(&all, buffer.pages(count)) {
-            return Ok((window.clone(), buffer));
-        }
-        let ahead = self.state.lock().readahead.ahead_of(page, self.space.pages());
-        if let Some(ahead) = ahead
-            && self.space.warm(ahead).await.is_ok()
-            && self.space.read_cached(&all, buffer.pages(count))
-        {
             return Ok((window.clone(), buffer));
         }
         if !self.space.read_cached(&one, buffer.pages(1)) {

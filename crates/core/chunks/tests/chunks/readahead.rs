@@ -1,0 +1,81 @@
+//! What a guest's misses cost, when it reads one page at a time from a host that has none.
+//!
+//! Each test prints its figures: `cargo test -p roost-chunks readahead -- --nocapture`.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, Space};
+use roost_types::{PAGE_BYTES, PAGES_PER_MIB};
+
+use crate::rig::{READ_TIME, Rig, fill, one, page, read, run};
+
+const PAGES: u64 = 128 * PAGES_PER_MIB;
+
+/// A full space in the bucket.
+async fn stored() -> (Rig, Manifest) {
+    let mut rig = Rig::new();
+    let host = rig.host();
+    let space = Space::open(&host, Manifest::default(), PAGES);
+    fill(&space, 0..PAGES, 1);
+    let manifest = rig.commit(&host, "vole", &space).await.manifest;
+    (rig, manifest)
+}
+
+fn host_of(rig: &Rig, cache_mib: u64) -> Chunks {
+    rig.host_with(Cache::in_memory(MemoryMedium::default(), cache_mib << 20))
+}
+
+/// The rounds of reads that the guest waits for, and how many pages leave the bucket for each that
+/// it reads.
+async fn cost(rig: &Rig, space: &Space, name: &str, pages: &[u64]) -> (u128, f64) {
+    let (before, start) = (rig.meter().read_bytes, rig.env.now());
+    for &number in pages {
+        assert_eq!(read(space, &one(number)).await, page(number + 1));
+    }
+    let rounds = (rig.env.now() - start).as_millis() / READ_TIME.as_millis();
+    rig.env.sleep(40 * READ_TIME).await;
+    let fetched = (rig.meter().read_bytes - before) as f64 / (pages.len() * PAGE_BYTES) as f64;
+    println!("{name}: {rounds} rounds, {fetched:.1} pages fetched for each");
+    (rounds, fetched)
+}
+
+#[test]
+fn sweeps_and_clusters_take_few_rounds_where_the_whole_space_does_not_fit() {
+    run(async {
+        let ((rig, manifest), mut rng) = (stored().await, SmallRng::seed_from_u64(1));
+        let patterns: [(&str, Vec<u64>, u128, f64); 5] = [
+            ("up", (100..10_100).collect(), 12, 1.6),
+            ("down", (100..10_100).rev().collect(), 12, 1.6),
+            ("two at once", (100..5100).flat_map(|it| [it, it + 16_000]).collect(), 20, 2.0),
+            ("a cluster", (0..1000).map(|_| rng.random_range(3000..5600)).collect(), 45, 8.0),
+            ("far apart", (0..30).map(|it| it * 1000).collect(), 34, 40.0),
+        ];
+        for (name, pages, most_rounds, most_fetched) in patterns {
+            let space = Space::open(&host_of(&rig, 100), manifest.clone(), PAGES);
+            let (rounds, fetched) = cost(&rig, &space, name, &pages).await;
+            assert!(rounds <= most_rounds && fetched <= most_fetched);
+        }
+    });
+}
+
+#[test]
+fn a_sweep_through_a_small_cache_is_read_ahead_each_time_and_fetched_once() {
+    run(async {
+        let (rig, manifest) = stored().await;
+        let space = Space::open(&host_of(&rig, 16), manifest, PAGES);
+        for name in ["a first sweep", "a second"] {
+            let (rounds, fetched) = cost(&rig, &space, name, &Vec::from_iter(0..20_000)).await;
+            assert!(rounds <= 250 && fetched <= 1.5);
+        }
+    });
+}
+
+#[test]
+fn random_reads_soon_bring_the_whole_space_where_it_fits() {
+    run(async {
+        let ((rig, manifest), mut rng) = (stored().await, SmallRng::seed_from_u64(1));
+        let space = Space::open(&rig.host(), manifest, PAGES);
+        let pages: Vec<u64> = (0..1000).map(|_| rng.random_range(0..PAGES)).collect();
+        assert!(cost(&rig, &space, "at random", &pages).await.0 <= 10);
+    });
+}
