@@ -325,6 +325,25 @@ fn a_replay_is_given_up_only_under_unknown_faults_and_the_report_says_so() {
 }
 
 #[test]
+fn a_long_run_of_failed_work_before_a_crash_still_gets_a_verdict() {
+    tells_apart(Promise::DiskFlushed, |bad| {
+        let mut s = sequential();
+        (0..20).for_each(|_| _ = s.work(DISK));
+        let unflushed = s.guest.clone();
+        s.work(DISK);
+        s.call("flush");
+        s.fault(FaultKind::BucketDown, "a", 60);
+        for writes in [DISK, MEMORY, OTHER_DISK].into_iter().cycle().take(9) {
+            s.failed_work(writes, 502, true);
+        }
+        s.crashes(s.booted(if bad { &unflushed } else { &s.guest }));
+        s.call("suspend");
+        s.work(&[]);
+        s
+    });
+}
+
+#[test]
 fn a_root_disk_goes_back_with_a_host_but_not_with_a_guest_alone() {
     tells_apart(Promise::DiskFlushed, |bad| {
         let mut s = sequential();

@@ -147,7 +147,7 @@ impl<'a, 'h> Replay<'a, 'h> {
             if self.epoch > Some(epoch) {
                 return false;
             }
-            self.worlds = self.reach(epoch, op);
+            self.worlds = self.reach(epoch, op, rest);
             self.epoch = Some(epoch);
         }
         self.note_volume_write(op);
@@ -213,13 +213,13 @@ impl<'a, 'h> Replay<'a, 'h> {
 
     /// The worlds that `op` may find in `epoch`. Each epoch on the way may have begun with a crash,
     /// but a second crash leads nowhere new unless a pending request was handled in between.
-    fn reach(&mut self, epoch: u64, op: &Op<'_>) -> Vec<World> {
+    fn reach(&mut self, epoch: u64, op: &Op<'_>, rest: &[&Op<'_>]) -> Vec<World> {
         let (faults, since_us) = (self.faults, self.last_answer.sent_us());
         self.pending.retain(|pending| match pending.call {
             Call::Work(_) => faults.deadline_us(pending) >= since_us,
             _ => pending.done_us().saturating_add(LATE_RESTORE_US) >= since_us,
         });
-        let mut worlds = self.handle_pending(self.worlds.clone(), op);
+        let mut worlds = self.worlds.clone();
         // Before the first answer there may have been any number of epochs.
         let risen = self.epoch.map_or(u64::MAX, |last| epoch.saturating_sub(last));
         let testing = self.epoch.is_some() && self.at_stake.is_empty();
@@ -230,7 +230,7 @@ impl<'a, 'h> Replay<'a, 'h> {
                 next.extend(self.restored(restore));
             }
             // An unlawful world is kept only to be recognised, so it need not crash again.
-            for mut world in worlds {
+            for mut world in self.handle_pending(worlds, op, None) {
                 if keeps_disk {
                     self.moments.flush(&mut world);
                 }
@@ -239,8 +239,11 @@ impl<'a, 'h> Replay<'a, 'h> {
                     Some(_) => next.push(world),
                 }
             }
-            worlds = self.handle_pending(self.moments.distinct(next), op);
+            worlds = self.moments.distinct(next);
         }
+        let next_reply = rest.iter().copied().find(|next| next.reply.is_some());
+        let worlds =
+            self.handle_pending(worlds, op, next_reply.filter(|next| next.epoch() == Some(epoch)));
         if risen > 0 && testing {
             self.at_stake.extend(worlds.iter().filter_map(|world| Some(world.charge?.0)));
             self.at_stake.insert(Promise::DiskMoment);
@@ -249,19 +252,53 @@ impl<'a, 'h> Replay<'a, 'h> {
     }
 
     /// Adds the worlds in which the guest handles some of the pending work, in any order.
-    fn handle_pending(&mut self, mut worlds: Vec<World>, before: &Op<'_>) -> Vec<World> {
-        let mut next = 0;
-        while next < worlds.len() && worlds.len() < MAX_WORLDS {
-            for op in self.pending.iter().filter(|op| op.work().is_some()) {
-                if !worlds[next].handled.contains(&op.sent_us()) {
-                    let mut world = self.moments.work(&worlds[next], op, before.sent_us());
-                    world.handled.insert(op.sent_us());
-                    worlds.push(world);
+    ///
+    /// Eight requests have 109,601 orders. So orders that end in the same state make one world, and
+    /// if the guest's next reply is known, with no crash before it, those that it would rule out are
+    /// never made.
+    fn handle_pending(
+        &mut self,
+        worlds: Vec<World>,
+        before: &Op<'_>,
+        next_reply: Option<&Op<'_>>,
+    ) -> Vec<World> {
+        let mut all = Vec::new();
+        for world in worlds {
+            let mut latest = vec![world];
+            while !latest.is_empty() && all.len() < MAX_WORLDS {
+                let mut next = Vec::new();
+                for world in &latest {
+                    let state = self.moments.state(world);
+                    if next_reply.is_none_or(|op| self.pending_work_may_lead(state, op)) {
+                        next.extend(self.handle_one(world, before));
+                    }
                 }
+                all.extend(std::mem::replace(&mut latest, self.moments.distinct(next)));
             }
-            next += 1;
+            all.extend(latest);
         }
-        worlds
+        all
+    }
+
+    /// The worlds in which the guest of `world` has handled one more pending request.
+    fn handle_one(&mut self, world: &World, before: &Op<'_>) -> Vec<World> {
+        let is_left = |op: &&&Op<'_>| op.work().is_some() && !world.handled.contains(&op.sent_us());
+        let handle = |op: &&Op<'_>| {
+            let mut world = self.moments.work(world, op, before.sent_us());
+            world.handled.insert(op.sent_us());
+            world
+        };
+        self.pending.iter().filter(is_left).map(handle).collect()
+    }
+
+    /// Whether one or more pending requests could take `state` to the boot and the counter of the
+    /// reply to `op`.
+    fn pending_work_may_lead(&self, state: &State, op: &Op<'_>) -> bool {
+        let counter = state.counter + u64::from(op.work().is_some());
+        let counters = counter + 1..=counter + self.pending.len() as u64;
+        op.reply.as_ref().is_some_and(|reply| {
+            self.is_same_boot(state, &reply.boot_id) && counters.contains(&reply.counter)
+        })
     }
 
     /// The owner's answer does not say when, or in which epoch, a repeated call or a fork made its
@@ -269,9 +306,9 @@ impl<'a, 'h> Replay<'a, 'h> {
     fn capture(&mut self, op: &Op<'_>, rest: &[&Op<'_>]) -> Capture {
         let next_epoch = rest.iter().find_map(|op| op.epoch()).unwrap_or(u64::MAX);
         let at_stake = self.at_stake.clone();
-        let (mut worlds, now) = (self.reach(next_epoch, op), self.worlds.clone());
+        let (mut worlds, now) = (self.reach(next_epoch, op, rest), self.worlds.clone());
         self.at_stake = at_stake;
-        worlds.extend(self.handle_pending(now, op));
+        worlds.extend(self.handle_pending(now, op, None));
         let key = op.exchange.request.key.clone().unwrap_or_else(|| op.sent_us().to_string());
         let fresh = Capture { asked_us: op.sent_us(), ..Capture::default() };
         let capture = self.captures.entry(format!("key {key}")).or_insert(fresh);
@@ -352,14 +389,17 @@ impl<'a, 'h> Replay<'a, 'h> {
             return (*first..u64::MAX).zip(&answer.pages).all(|(page, it)| *it == expected(page));
         }
         let Some(reply) = &op.reply else { return false };
-        let same_boot = match &state.boot {
-            Boot::Fresh => !self.boot_ids.contains(&reply.boot_id),
-            Boot::Unseen => true,
-            Boot::Id(id) => *id == reply.boot_id,
-        };
-        same_boot
+        self.is_same_boot(state, &reply.boot_id)
             && reply.counter == state.counter + u64::from(op.work().is_some())
             && (reply.digest.is_none() || state.digest(op).is_none_or(|d| Some(d) == reply.digest))
+    }
+
+    fn is_same_boot(&self, state: &State, boot_id: &str) -> bool {
+        match &state.boot {
+            Boot::Fresh => !self.boot_ids.contains(boot_id),
+            Boot::Unseen => true,
+            Boot::Id(id) => id == boot_id,
+        }
     }
 
     /// The promise that an answer from no world at all breaks.
