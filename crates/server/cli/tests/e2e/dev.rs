@@ -23,7 +23,7 @@ fn claim_ports() -> (TcpListener, u16) {
         let held = listen(claim)?;
         (1..=3).all(|step| listen(claim + step).is_some()).then_some((held, claim + 1))
     };
-    (24_000..28_000).step_by(4).find_map(free).unwrap()
+    (12_000..16_000).step_by(4).find_map(free).unwrap()
 }
 
 struct Dev {
