@@ -66,6 +66,8 @@ def run_stop(args):
 
 
 def run_report(args):
+    if args.wrong:
+        return print(*report.wrong_answers(report.Run(args.dir)), sep="\n")
     if args.phase is not None:
         return report.detail(args.dir, args.phase)
     misses = report.table(args.dir, args.demand)
@@ -123,6 +125,7 @@ def main():
     flag = command("report", run_report, "join the computers' results, and judge each phase that is over")
     flag("dir", type=Path, help="has every computer's results, at any depth")
     flag("--phase", type=int, help="instead, give this phase's timeline, counters, logs and traces")
+    flag("--wrong", action="store_true", help="instead, give each machine's wrong answers, the first one whole")
     flag("--demand", choices=targets.LEVELS, default="targets", help="fail on a miss up to this level")
 
     flag = command("box", box.run, "run every role and a schedule on this computer, and judge it")

@@ -13,6 +13,7 @@ import re
 import signal
 import threading
 import time
+import zlib
 
 from . import processes
 from .fleet import get
@@ -20,9 +21,12 @@ from .processes import Program
 from .role import PATIENCE_S, Role, sleep_until
 
 SERVED = ("none", "none+volume", "volume", "warm", "cold", "boot", "moved", "theirs")
-UNSERVED = ("never", "theirs never")
+STRANDED = ("stranded", "stranded wake")
+UNSERVED = ("never", "theirs never", *STRANDED)
 # Of each kind of trouble, a sample of so many traces is kept for each phase.
 TRACES = 8
+# Each machine's first wrong verdict is kept whole, until they take so much room when compressed.
+EVIDENCE_BYTES = 300_000
 WRITTEN_AT = re.compile(rb'"at":(\d+)')
 
 
@@ -55,12 +59,16 @@ class Load(Role):
         self.lock, self.offset, self.may_end = threading.Lock(), 0, False
         self.leave_out(())
         self.troubled = collections.Counter()
+        self.evidence, self.evidence_bytes = zlib.compressobj(), 0
+        self.fault_starts = {it.at for it in self.phases if it.kind not in ("steady", "audit")}
         self.results |= {
             "waits": [{name: {} for name in phase.windows()} for phase in self.phases],
             "traces": [collections.defaultdict(list) for _ in self.phases],
             "seconds": collections.defaultdict(collections.Counter),
             "generator": f"{self.args.me} {self.generator.remembered()['started_at']}",
             "verdicts": [],
+            "wronged": {},
+            "first_verdicts": {},
             "names": {address: host for host, address in enumerate(self.fleet.addresses())},
         }
 
@@ -119,20 +127,35 @@ class Load(Role):
                 written = WRITTEN_AT.search(line)
                 if written and int(written[1]) >= self.phases[0].windows()["before"][0]:
                     self.add(json.loads(line))
+                elif written and b'"wronged":{}' not in line:
+                    self.add_wronged(json.loads(line)["wronged"])
         return {"out_of_service": len(self.out_of_service)}
 
     def add(self, line):
         for second, series in line["seconds"].items():
             for name, waits in series.items():
-                self.add_waits(int(second), name, {int(it): n for it, n in waits.items()})
+                # What was begun in the last second before a fault, and not over, is the fault's.
+                is_caught = name.endswith(">") and int(second) + 1 in self.fault_starts
+                waits = {int(it): n for it, n in waits.items()}
+                self.add_waits(int(second) + is_caught, name.removesuffix(">"), waits)
         for trouble, traces in line["traces"].items():
             for trace in traces:
                 self.add_trace(trouble, trace)
         verdicts = self.results["verdicts"]
         if not verdicts or verdicts[-1][1] != line["wrong"]:
             verdicts.append([line["at"], line["wrong"]])
-        for name in ("right", "undecided", "wrong", "examples", "went_back", "read_back"):
+        for name in ("right", "undecided", "wrong", "went_back", "read_back"):
             self.results[name] = line[name]
+        self.add_wronged(line["wronged"])
+
+    def add_wronged(self, machines):
+        firsts = self.results["first_verdicts"]
+        for machine, news in machines.items():
+            self.results["wronged"][machine] = news["counts"]
+            if machine not in firsts and self.evidence_bytes < EVIDENCE_BYTES:
+                firsts[machine] = news["first"]
+                packed = self.evidence.compress(news["first"].encode())
+                self.evidence_bytes += len(packed + self.evidence.flush(zlib.Z_SYNC_FLUSH))
 
     def add_waits(self, second, name, waits):
         name, _, owner = name.partition("@")
@@ -190,8 +213,9 @@ def status(scratch):
     counts, warm = collections.Counter(), collections.Counter()
     for series in (series for line in lines for series in line["seconds"].values()):
         for name, waits in series.items():
-            counts[total_of(name.partition("@")[0])] += sum(waits.values())
-        warm.update({int(it): count for it, count in series.get("warm", {}).items()})
+            name = name.removesuffix(">").partition("@")[0]
+            counts[total_of(name)] += sum(waits.values())
+            warm.update({int(it): count for it, count in waits.items() if name == "warm"})
     names = ("answered", "cold", "refused", "never", "unplaced")
     rates = ", ".join(f"{name} {counts[name] / len(lines):.0f}" for name in names)
     went_back = sum(it[0] for host in lines[-1]["went_back"].values() for it in host.values())

@@ -31,15 +31,25 @@ def table(directory, demand):
         show(it.phase, targets.of_phase(it))
     print("\nThe whole run")
     show("the whole run", targets.of_run(run))
-    examples = [it for generator in run.generators.values() for it in generator.get("examples", ())]
     losses = [
         f"{count} went back on {host}, such as {machine}, last answered at {second}"
         for second, host, count, machine, kill in run.losses()
         if not kill
     ]
-    for line in run.troubles[:10] + examples[:5] + losses[:5]:
+    for line in [*run.troubles[:10], *wrong_answers(run, 5), *losses[:5]]:
         print(f"  {line}")
     return misses
+
+
+def wrong_answers(run, most=None):
+    """Their totals by promise, and then the machines that had the most."""
+    machines = sorted(run.wronged(), key=lambda it: -sum(it[1].values()))
+    totals = sum((collections.Counter(counts) for _, counts, _ in machines), collections.Counter())
+    if machines:
+        yield f"wrong answers from {len(machines):,} machines: {dict(totals)}. `--wrong` lists them."
+    for machine, counts, first in machines[:most]:
+        first = (first or "there was no room to keep it").replace("\n", "\n    ")
+        yield f"{machine}: {counts}. The first: {first}"
 
 
 def rig(it):
@@ -52,7 +62,11 @@ def rig(it):
     roles = ("hosts", "bucket", "load")
     free_gb = min((sample["free_gb"] for role in roles for sample in it.samples(role)), default=0)
     late = targets.time(it.ms(0.99, "all", "generator:late"))
-    return f"Busy: {', '.join(map(busy, roles))}. Sent late, p99: {late}. Least disk: {free_gb} GB."
+    behind = targets.time(it.ms(1, "all", "generator:checker"))
+    return (
+        f"Busy: {', '.join(map(busy, roles))}. Sent late, p99: {late}. "
+        f"Checked late, at most: {behind}. Least disk: {free_gb} GB."
+    )
 
 
 def detail(directory, number):

@@ -44,6 +44,12 @@ class Run:
     def total(self, name):
         return sum(generator.get(name, 0) for generator in self.generators.values())
 
+    def wronged(self):
+        """Each machine with wrong answers: how many broke each promise, and the first of them."""
+        for generator in self.generators.values():
+            for machine, counts in generator.get("wronged", {}).items():
+                yield machine, counts, generator["first_verdicts"].get(machine)
+
     def losses(self):
         """Machines that went back: when their host last answered for them, that host, how many,
         one's name, and the phase that killed the host, if one did."""

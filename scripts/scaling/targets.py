@@ -3,6 +3,7 @@
 import dataclasses
 import math
 
+from .load import STRANDED
 from .results import WAKES
 
 # `safety` holds on any computer, however busy. `limits` hold on any that can carry the load.
@@ -60,6 +61,7 @@ def every_phase(it):
     if phase.kills():
         yield Row("state lost on killed hosts", f"{it.lost_on_the_killed():,}")
     yield from leases(it)
+    yield from punctuality(it)
     yield from promptness(it)
     never, unplaced = it.count("all", "never", "theirs never"), it.count("all", "unplaced")
     outlasts_retries = phase.kind == "freeze" and phase.end - phase.at > RETRIED_S
@@ -82,6 +84,16 @@ def leases(it):
     rises = [f"{name} {rise:,}" for name, rise in counters if any(word in name for word in words)]
     if rises:
         yield Row("leases and guests", ", ".join(rises).replace("roost_", "").replace("_total", ""))
+
+
+def punctuality(it):
+    """A generator that falls behind spoils the waits, and spares the fleet a part of its load."""
+    late = it.waits("all", "generator:late")
+    count = sum(count for micros, count in late.items() if micros > 1e6)
+    count += it.count("all", "generator:full")
+    figure = f"{count:,}; the latest by {time(it.ms(1, 'all', 'generator:late', 'generator:full'))}"
+    figure += ": THE GENERATOR FELL BEHIND" if count else ""
+    yield Row("requests sent over 1 s late", figure, TARGETS, count == 0)
 
 
 def promptness(it):
@@ -118,10 +130,15 @@ def steady(it):
 
 
 def freeze(it):
+    """Only a write to a volume needs the bucket: a probe answers other requests meanwhile. So all
+    others count, and as the slowest if they were never served."""
+    running = ("none", "none+volume", "stranded")
     if it.phase.end - it.phase.at <= LONGEST_RIDE_OUT_S:
-        yield against_steady(it, "frozen: running machines", 2, "fault", "none", "none+volume")
-        yield against_steady(it, "frozen: warm wakes", 2, "fault", "warm")
+        yield against_steady(it, "frozen: running machines", 2, "fault", *running)
+        yield against_steady(it, "frozen: warm wakes", 2, "fault", "warm", "stranded wake")
     yield Row("frozen: running, with no volume", spread(it, "fault", "none"))
+    yield Row("frozen: running, with a volume, not writing it", spread(it, "fault", "none+volume"))
+    yield Row("frozen: never served, and writing no volume", f"{it.count('fault', *STRANDED):,}")
     yield Row("frozen: what needs the bucket", spread(it, "fault", "volume", "cold", "moved"))
 
 

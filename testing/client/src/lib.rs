@@ -7,6 +7,7 @@ mod answer;
 mod api;
 pub mod probe;
 mod request;
+mod socket;
 mod tls;
 
 use std::net::SocketAddr;
@@ -31,6 +32,8 @@ pub use api::{
     Token,
 };
 pub use request::Request;
+use socket::WeakSocket;
+pub use socket::{Arrival, Socket};
 pub use tls::Tls;
 
 /// Roost answers within 10 s; the rest is room for a busy machine.
@@ -38,7 +41,11 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_IDLE_CONNECTIONS: usize = 256;
 const MAX_ANSWER_BYTES: usize = 1 << 30;
 
-type Connection = SendRequest<Full<Bytes>>;
+struct Connection {
+    sender: SendRequest<Full<Bytes>>,
+    socket: WeakSocket,
+}
+
 /// A connection that no longer speaks HTTP.
 pub type Upgraded = TokioIo<hyper::upgrade::Upgraded>;
 
@@ -77,8 +84,11 @@ pub struct Attempt<'a> {
 
 /// What an attempt gives besides its answer.
 #[derive(Default)]
-struct AttemptExtras {
-    connecting: Duration,
+pub struct AttemptExtras {
+    /// The time that passed before there was a connection to send on.
+    pub connecting: Duration,
+    /// After [`Failure::NoAnswer`], the socket that the request was written to, still open.
+    pub unanswered: Option<Socket>,
     upgrade: Option<OnUpgrade>,
 }
 
@@ -180,14 +190,16 @@ impl Client {
 
     /// Sends a request once and reads its whole answer, whatever the status.
     pub async fn send(&self, request: &Request) -> Result<Answer, Failure> {
-        self.send_timed(request).await.0
+        self.send_with_extras(request).await.0
     }
 
-    /// Like [`Client::send`], and also gives the time that passed before there was a connection to
-    /// send on.
-    pub async fn send_timed(&self, request: &Request) -> (Result<Answer, Failure>, Duration) {
+    /// Like [`Client::send`], and also tells of the connection.
+    pub async fn send_with_extras(
+        &self,
+        request: &Request,
+    ) -> (Result<Answer, Failure>, AttemptExtras) {
         let mut extras = AttemptExtras::default();
-        (self.attempt(request, &mut extras).await, extras.connecting)
+        (self.attempt(request, &mut extras).await, extras)
     }
 
     /// Sends a request that asks for another protocol, and gives the connection if that is granted.
@@ -204,6 +216,7 @@ impl Client {
     ) -> Result<Answer, Failure> {
         let sent = std::time::Instant::now();
         let outcome = self.exchange(request, extras).await;
+        extras.unanswered.take_if(|_| !matches!(outcome, Err(Failure::NoAnswer(_))));
         if let Some(observer) = &self.observer {
             let done = std::time::Instant::now();
             observer(Attempt { entry: self.addr, request, sent, done, outcome: &outcome });
@@ -226,7 +239,8 @@ impl Client {
                 .await
                 .map_err(|_| Failure::NeverSent("timed out connecting".into()))??;
             extras.connecting = began.elapsed();
-            let sent = timeout_at(deadline, connection.try_send_request(message)).await;
+            extras.unanswered = connection.socket.upgrade();
+            let sent = timeout_at(deadline, connection.sender.try_send_request(message)).await;
             match sent.map_err(|_| Failure::NoAnswer("timed out".into()))? {
                 Ok(mut response) => {
                     extras.upgrade = response.extensions_mut().remove();
@@ -264,7 +278,7 @@ impl Client {
     async fn connection(&self) -> Result<(Connection, bool), Failure> {
         loop {
             let Some(mut kept) = self.idle.lock().pop() else { break };
-            if kept.ready().await.is_ok() {
+            if kept.sender.ready().await.is_ok() {
                 return Ok((kept, true));
             }
         }
@@ -274,19 +288,21 @@ impl Client {
         if self.resets {
             stream.set_zero_linger().map_err(|error| unsent(&error))?;
         }
-        let connection = match &self.tls {
+        let stream = Socket::new(stream);
+        let socket = stream.downgrade();
+        let sender = match &self.tls {
             None => speak_http(stream).await,
             Some(tls) => {
                 speak_http(Box::pin(tls.connect(stream)).await.map_err(|e| unsent(&e))?).await
             }
         };
-        Ok((connection.map_err(|error| unsent(&error))?, false))
+        Ok((Connection { sender: sender.map_err(|error| unsent(&error))?, socket }, false))
     }
 }
 
 async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> hyper::Result<Connection> {
+) -> hyper::Result<SendRequest<Full<Bytes>>> {
     let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(driver.with_upgrades());
     Ok(connection)

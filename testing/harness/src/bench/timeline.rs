@@ -3,19 +3,21 @@
 //! It writes a line of JSON each second, with the requests that have ended since the line before,
 //! and the traces of those that had trouble.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::target::Target;
 use super::{Args, await_start, schedule, tidy, workload};
+use crate::checker::Report;
 use crate::generator::open_loop::{CancellationToken, Load, Progress, Timeline};
 use crate::generator::{Balancer, HostState};
 
@@ -36,12 +38,15 @@ pub(super) async fn run(args: &Args, path: &Path) -> anyhow::Result<()> {
     let mut reload = signal(SignalKind::hangup())?;
     let writer = Writer::create(path, &generator, &target.balancer)?;
     let mut sending = std::pin::pin!(generator.run_to(schedule(args, &load), stop.clone()));
+    let mut timing = std::pin::pin!(time_the_checker(&generator));
+    let mut writing = std::pin::pin!(writer.keep_writing());
     loop {
         tokio::select! {
             sent = &mut sending => break sent.map(drop)?,
+            never = &mut timing => match never {},
             _ = enough.recv() => stop.cancel(),
             _ = reload.recv() => leave_out(args, &target.balancer)?,
-            error = writer.keep_writing() => bail!("cannot write {}: {error}", path.display()),
+            error = &mut writing => bail!("cannot write {}: {error}", path.display()),
         }
     }
     let read_back = generator.final_reads().await;
@@ -72,12 +77,23 @@ async fn narrate(progress: &Progress) -> std::convert::Infallible {
     }
 }
 
+/// Verdicts come late by as much as the checker is behind.
+async fn time_the_checker(generator: &Load) -> std::convert::Infallible {
+    loop {
+        tokio::time::sleep(EVERY).await;
+        let (asked, behind) = (Instant::now(), generator.catch_up().await);
+        generator.timeline().note(asked, "generator:checker", behind);
+    }
+}
+
 struct Writer {
     file: File,
     timeline: Arc<Timeline>,
     generator: Load,
     /// The Unix time from which the checker counts its microseconds.
     origin_s: f64,
+    /// How many wrong answers of each machine have been written.
+    told: RefCell<HashMap<String, u64>>,
 }
 
 impl Writer {
@@ -89,7 +105,8 @@ impl Writer {
             "from": unix_s(creation.from), "to": unix_s(creation.to) });
         writeln!(&file, "{created}")?;
         let origin_s = unix_s(SystemTime::now()) - balancer.recorder.now_us() as f64 / 1e6;
-        Ok(Self { file, timeline: generator.timeline(), generator: generator.clone(), origin_s })
+        let (timeline, told) = (generator.timeline(), RefCell::default());
+        Ok(Self { file, timeline, generator: generator.clone(), origin_s, told })
     }
 
     /// Returns only if the file cannot be written.
@@ -106,7 +123,11 @@ impl Writer {
     /// had and the second in which it last answered for them, with the name of one as an example.
     /// The last line says whether every volume has been read back.
     fn write(&self, read_back: bool) -> std::io::Result<()> {
-        let found = self.generator.verdict();
+        let (mut found, mut wronged) = (Report::default(), BTreeMap::new());
+        self.generator.read_verdicts(|machine, verdict| {
+            found.merge(verdict);
+            wronged.extend(self.news(machine, verdict).map(|news| (machine.to_owned(), news)));
+        });
         let mut went_back = BTreeMap::<_, BTreeMap<_, _>>::new();
         for back in &found.rollbacks {
             let second = (self.origin_s + back.from_us as f64 / 1e6) as u64;
@@ -115,9 +136,22 @@ impl Writer {
         }
         let line = json!({ "at": unix_s(SystemTime::now()), "seconds": self.timeline.take(),
             "right": found.right, "undecided": found.undecided, "wrong": found.violations(),
-            "examples": found.examples(), "went_back": went_back, "read_back": read_back,
+            "wronged": wronged, "went_back": went_back, "read_back": read_back,
             "traces": self.timeline.take_traces() });
         (&self.file).write_all(format!("{line}\n").as_bytes())
+    }
+
+    /// If a machine has had more wrong answers: its totals by promise, and its first verdict, whole.
+    fn news(&self, machine: &str, verdict: &Report) -> Option<Value> {
+        let ((promise, first), wrong) = (verdict.first_violation()?, verdict.violations());
+        if self.told.borrow_mut().insert(machine.to_owned(), wrong) == Some(wrong) {
+            return None;
+        }
+        let broken = verdict.tallies().filter(|(_, tally)| tally.broken > 0);
+        let counts = BTreeMap::from_iter(broken.map(|(promise, it)| (promise.id(), it.broken)));
+        let first =
+            format!("{}, with times from {:.3}: {}", promise.id(), self.origin_s, first.evidence);
+        Some(json!({ "counts": counts, "first": first }))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::checker::call::Op;
 use crate::checker::report::Rollback;
-use crate::history::{Fault, FaultKind, SECOND_US};
+use crate::history::{Exchange, Fault, FaultKind, SECOND_US};
 
 /// The bound on delivery, on answers and on failover.
 pub(crate) const BOUND_US: u64 = 10 * SECOND_US;
@@ -12,6 +12,18 @@ pub(crate) const TRANSIT_US: u64 = SECOND_US / 2;
 const AFTERMATH_US: u64 = 10 * SECOND_US;
 /// How long a restore of unknown fate may take to happen: longer than any fault in a trial.
 pub(crate) const LATE_RESTORE_US: u64 = 60 * SECOND_US;
+
+/// The latest that a request may reach a guest, where the faults are not known. An answer shows
+/// that it had arrived, and so does the kernel's acknowledgement. Only one that was still on its
+/// way when its client gave up has more than 10 s from then.
+pub(crate) fn deadline_by_arrival_us(exchange: &Exchange) -> u64 {
+    let arrived_us = match exchange.arrived_by {
+        Some((by_us, _)) if by_us > exchange.done_us => by_us,
+        Some((by_us, _)) => exchange.done_us.min(by_us.max(exchange.sent_us) + TRANSIT_US),
+        None => exchange.done_us,
+    };
+    arrived_us.saturating_add(BOUND_US)
+}
 
 pub(crate) struct Faults<'r>(pub &'r [Fault]);
 

@@ -1,8 +1,10 @@
 //! The checks of one machine, made while it is under load.
 
+use std::collections::BTreeSet;
+
 use super::call::{Effect, Op};
 use super::checks::{Contents, Counters, Epochs, check_answer};
-use super::faults::BOUND_US;
+use super::faults::deadline_by_arrival_us;
 use super::{Promise, Report, Violation};
 use crate::history::Exchange;
 
@@ -16,8 +18,8 @@ use crate::history::Exchange;
 pub struct OnlineChecker {
     epochs: Epochs,
     counters: Counters,
-    /// When each request that is still in flight began, in order.
-    in_flight: Vec<u64>,
+    /// When each request that is still in flight began, and a number among those of that time.
+    in_flight: BTreeSet<(u64, u32)>,
     report: Report,
 }
 
@@ -40,13 +42,18 @@ impl OnlineChecker {
     /// Notes that a request is about to be sent. No answer that overlaps it is checked until
     /// [`Self::end`] is called with the same time.
     pub fn begin(&mut self, now_us: u64) {
-        self.in_flight.insert(self.in_flight.partition_point(|it| *it <= now_us), now_us);
+        let number = self.last_begun_at(now_us).map_or(0, |(_, last)| last + 1);
+        self.in_flight.insert((now_us, number));
+    }
+
+    fn last_begun_at(&self, time_us: u64) -> Option<(u64, u32)> {
+        self.in_flight.range((time_us, 0)..=(time_us, u32::MAX)).next_back().copied()
     }
 
     /// Takes what became of the request that began at `began_us`.
     pub fn end(&mut self, began_us: u64, exchange: &Exchange) {
-        let index = self.in_flight.binary_search(&began_us).expect("the request had begun");
-        self.in_flight.remove(index);
+        let begun = self.last_begun_at(began_us).expect("the request had begun");
+        self.in_flight.remove(&begun);
         let (op, report) = (Op::new(exchange, false), &mut self.report);
         check_answer(&op, report);
         // The load's requests are well formed and carry a good token, and its machines exist.
@@ -58,10 +65,9 @@ impl OnlineChecker {
         }
         // A refusal explains no step of the counter, and a long outage makes millions of them.
         if self.epochs.check(&op, report) && op.effect != Effect::Refused {
-            // Nothing here knows of stopped hosts, so the 10 s count from when the client gave up.
-            self.counters.push(&op, op.done_us().saturating_add(BOUND_US));
+            self.counters.push(&op, deadline_by_arrival_us(exchange));
         }
-        let oldest_us = self.in_flight.first().map_or(u64::MAX, |us| us.saturating_sub(1));
+        let oldest_us = self.in_flight.first().map_or(u64::MAX, |(us, _)| us.saturating_sub(1));
         let checked = report.rollbacks.len();
         self.counters.advance(oldest_us, report);
         // Only a fault of the last host that answered can cost the reference load its memory.

@@ -15,7 +15,7 @@ use crate::history::Fault;
 const EXAMPLES_KEPT: usize = 5;
 
 /// What is kept of an operation that a later violation may have to quote.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Evidence {
     pub sent_us: u64,
     pub done_us: u64,
@@ -55,6 +55,15 @@ impl Violation {
             (at_us, text) = (at_us.max(it.done_us), text + "\n" + &it.line);
         }
         Self::at(at_us, text)
+    }
+
+    /// Adds the requests that may be to blame under a heading, if there are any.
+    pub(crate) fn and(self, heading: &str, suspects: Vec<&Evidence>) -> Self {
+        if suspects.is_empty() {
+            return self;
+        }
+        let cited = Self::citing(heading, suspects).evidence;
+        Self::at(self.at_us, format!("{}\n{cited}", self.evidence))
     }
 }
 
@@ -134,6 +143,13 @@ impl Report {
             indented.map(move |evidence| format!("{}: {evidence}", promise.id()))
         });
         examples.collect()
+    }
+
+    /// The violation that was seen first.
+    pub fn first_violation(&self) -> Option<(Promise, &Violation)> {
+        let firsts =
+            self.tallies().filter_map(|(promise, it)| Some((promise, it.examples.first()?)));
+        firsts.min_by_key(|(_, violation)| violation.at_us)
     }
 
     /// Adds the verdict on other machines.

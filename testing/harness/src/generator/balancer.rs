@@ -52,7 +52,7 @@ impl Balancer {
 
     /// The same hosts over new connections, so that a thread's answers need not cross to another.
     pub fn with_own_connections(&self) -> Self {
-        // The online checker counts on a request arriving before it is given up, or never.
+        // Once a socket is dropped nobody watches it, so it must send no more.
         let own = |it: &Client| it.with_resets().with_connections_of(&Client::new(it.addr()));
         Self { clients: self.clients.iter().map(own).collect(), ..self.clone() }
     }

@@ -8,6 +8,7 @@ mod recorder;
 
 use std::fmt;
 
+pub use roost_client::Arrival;
 use serde::{Deserialize, Serialize};
 
 use crate::checker::Promise;
@@ -74,6 +75,10 @@ pub struct Exchange {
     pub sent_us: u64,
     /// Taken after the last byte came, or the client gave up.
     pub done_us: u64,
+    /// If no answer came: the latest that the request can have arrived at the host's computer, and
+    /// how the client knows. That may be before it gave up, or long after.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub arrived_by: Option<(u64, Arrival)>,
     /// Who sent it.
     pub role: Role,
     /// The name of the host that it was sent to.
@@ -351,7 +356,12 @@ impl fmt::Display for Exchange {
         )?;
         match &self.outcome {
             Outcome::NotSent(why) => write!(f, "not sent: {why}"),
-            Outcome::Lost(why) => write!(f, "no answer: {why}"),
+            Outcome::Lost(why) => {
+                write!(f, "no answer: {why}")?;
+                self.arrived_by.map_or(Ok(()), |(by_us, how)| {
+                    write!(f, "; arrived by {:.3} s or never ({how:?})", seconds(by_us))
+                })
+            }
             Outcome::Answered(answer) => {
                 write!(f, "{}", answer.status)?;
                 if let Some(epoch) = answer.epoch {

@@ -57,7 +57,7 @@ impl Recorder {
         self.time_us(Instant::now())
     }
 
-    fn time_us(&self, instant: Instant) -> u64 {
+    pub fn time_us(&self, instant: Instant) -> u64 {
         u64::try_from(instant.duration_since(self.began).as_micros()).unwrap_or(u64::MAX)
     }
 
@@ -148,7 +148,7 @@ impl Recorder {
             anonymous: false,
         };
         let (sent_us, done_us) = (self.time_us(attempt.sent), self.time_us(attempt.done));
-        Exchange { sent_us, done_us, role, via, request, outcome }
+        Exchange { sent_us, done_us, arrived_by: None, role, via, request, outcome }
     }
 }
 

@@ -5,7 +5,9 @@ use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use roost_harness::checker::{OnlineChecker, Promise, Report, check};
-use roost_harness::history::{Answer, Content, Exchange, FaultKind, History, Outcome, Role};
+use roost_harness::history::{
+    Answer, Arrival, Content, Exchange, FaultKind, History, Outcome, Role,
+};
 
 use crate::script::{Guest, Script, error};
 
@@ -262,22 +264,25 @@ fn a_page_is_in_doubt_only_until_it_is_written_again() {
 }
 
 /// Two writes are given up after 30 s, and the second is lost on its way. The first reaches the
-/// guest `after_s` seconds after the second was sent, and its page is read two answers later.
-fn one_of_two_slow_writes_arrives(after_s: u64) -> Report {
+/// guest `after_s` seconds after the second was sent, and its page is read two answers later. Its
+/// client may have learnt that it arrived within `arrived_s` seconds.
+fn one_of_two_slow_writes_arrives(after_s: u64, arrived_s: Option<u64>) -> Report {
     let (mut s, _) = suspended();
     s.reads.clear();
-    let give_up = |s: &mut Script| {
+    let give_up = |s: &mut Script, arrived_s: Option<u64>| {
         let slow = s.history.exchanges.last_mut().expect("one has been sent");
         slow.outcome = Outcome::Lost("timed out".into());
         slow.done_us = slow.sent_us + 30_000_000;
+        slow.arrived_by =
+            arrived_s.map(|it| (slow.sent_us + it * 1_000_000, Arrival::Acknowledged));
     };
     let before = s.guest.clone();
     s.work(&[("memory", 20)]);
-    give_up(&mut s);
+    give_up(&mut s, arrived_s);
     let written = std::mem::replace(&mut s.guest, before).pages;
     s.wait(20);
     s.failed_work(&[("memory", 21)], 502, false);
-    give_up(&mut s);
+    give_up(&mut s, None);
     s.wait(after_s);
     s.work(&[]);
     (s.guest.pages, s.guest.counter) = (written, s.guest.counter + 1);
@@ -289,9 +294,44 @@ fn one_of_two_slow_writes_arrives(after_s: u64) -> Report {
 
 #[test]
 fn a_write_that_arrives_too_late_is_caught_by_its_bytes_when_another_explains_its_step() {
-    assert_eq!(one_of_two_slow_writes_arrives(15).examples(), Vec::<String>::new());
+    assert_eq!(one_of_two_slow_writes_arrives(15, None).examples(), Vec::<String>::new());
 
-    let late = one_of_two_slow_writes_arrives(22);
+    let late = one_of_two_slow_writes_arrives(22, None);
     assert_eq!((late.broken(), late.violations()), (vec![Promise::NothingLost], 1));
-    assert!(late.examples().concat().contains("wrong bytes"), "{late}");
+    let evidence = late.examples().concat();
+    assert!(evidence.contains("wrong bytes") && evidence.contains("right if this came"), "{late}");
+}
+
+/// Here the write takes effect some 22 s later than `after_s` says.
+#[test]
+fn the_ten_seconds_count_from_the_kernels_acknowledgement() {
+    for (after_s, arrived_s, wrong) in [(22, 40, 0), (30, 40, 1), (5, 25, 0), (5, 0, 1)] {
+        let report = one_of_two_slow_writes_arrives(after_s, Some(arrived_s));
+        assert_eq!(report.violations(), wrong, "{after_s} and {arrived_s}: {report}");
+    }
+}
+
+/// An outage on a busy machine with a volume. Each of `count` writes gets 502 but has its effect,
+/// and leaves a gap before an answer. All of them overlap.
+fn outage(count: u64) -> Report {
+    let (mut s, _) = suspended();
+    s.reads = vec![("memory", 47)];
+    let (set_up, start_us) = (s.history.exchanges.len(), 100_000_000);
+    for nth in 0..count {
+        let page = ("memory", PAGES.start + nth % 31);
+        s.failed_work(&[page, VOLUME[0]][..1 + usize::from(nth % 10 == 0)], 502, true);
+        s.work(&[page]);
+    }
+    for (nth, it) in (0..).zip(&mut s.history.exchanges[set_up..]) {
+        it.sent_us = start_us + nth * 15_000_000 / count;
+        it.done_us = it.sent_us + 30_000_000;
+    }
+    check_online(&s.history)
+}
+
+/// Work that grew with the square of the failures would take hours here.
+#[test]
+fn a_hundred_thousand_failures_on_one_machine_are_checked() {
+    let report = outage(100_000);
+    assert_eq!((report.right, report.violations()), (100_001, 0));
 }

@@ -69,7 +69,15 @@ impl Script {
         let (sent_us, done_us) = (self.now_us + SECOND_US / 2, self.now_us + SECOND_US);
         let (role, via, outcome) = (self.role, self.via.to_owned(), Outcome::Answered(answer));
         self.now_us = done_us;
-        self.history.exchanges.push(Exchange { sent_us, done_us, role, via, request, outcome });
+        self.history.exchanges.push(Exchange {
+            sent_us,
+            done_us,
+            arrived_by: None,
+            role,
+            via,
+            request,
+            outcome,
+        });
         self.history.exchanges.last_mut().expect("just added")
     }
 

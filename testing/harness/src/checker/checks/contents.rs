@@ -6,21 +6,27 @@
 //! differs over such a page proves nothing.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 
 use roost_client::probe::{Space, digest_hex, page_sum};
 
 use super::counters::{Sent, Step};
+use super::doubts::Doubts;
+use super::failed::{Failed, MAX_SUSPECTS};
 use crate::checker::call::Run;
-use crate::checker::{Promise, Report};
+use crate::checker::report::Evidence;
+use crate::checker::{Promise, Report, Violation};
 
 /// How many wakes back a bounded checker remembers the pages. A sleep's upload may still be under
 /// way when the next wake begins, so one would not do.
 const REMEMBERED_WAKES: usize = 4;
 /// A machine that stays awake writes without end, so a bounded checker forgets all but this many.
 const REMEMBERED_WRITES: usize = 1 << 18;
+/// How many expired writes of each page are kept, as evidence for a verdict of wrong bytes.
+const REMEMBERED_EXPIRED: usize = 4;
 
-type Place = (Space, u32);
+pub(super) type Place = (Space, u32);
 
 fn places(runs: &[Run]) -> impl Iterator<Item = Place> {
     runs.iter().flat_map(|run| run.pages().map(|page| (run.space, page as u32)))
@@ -47,6 +53,9 @@ pub(crate) struct Contents {
     shared: Arc<HashMap<Place, u64>>,
     changed: HashMap<Place, u64>,
     unsure: BTreeSet<Place>,
+    doubts: Doubts,
+    /// The last few writes of unknown fate that were taken to be over, each with its seed.
+    expired: HashMap<Place, VecDeque<(u64, Evidence)>>,
     /// In the order of the counter. A volume never goes back, so it has no entries here.
     undo: VecDeque<Undo>,
     /// The lowest counter that `undo` can take the pages back to.
@@ -70,9 +79,10 @@ impl Contents {
     /// The contents of a fork that was made at `counter`.
     pub fn fork(&mut self, counter: u64) -> Self {
         if !self.changed.is_empty() {
-            Arc::make_mut(&mut self.shared).extend(std::mem::take(&mut self.changed));
+            Arc::make_mut(&mut self.shared).extend(take(&mut self.changed));
         }
-        let mut fork = Self { floor: Some((counter, Promise::Fork)), ..self.clone() };
+        let (floor, (doubts, expired)) = (Some((counter, Promise::Fork)), Default::default());
+        let mut fork = Self { floor, doubts, expired, ..self.clone() };
         fork.forget_through(counter);
         fork
     }
@@ -88,16 +98,34 @@ impl Contents {
         self.unsure.iter().filter(|place| place.0 == Space::Memory).map(|place| place.1.into())
     }
 
-    /// Checks `step`, before which the guest may have handled any of `unknown`, and moves past it.
+    /// Notes a request of unknown fate.
+    pub fn may_be_written(&mut self, request: &Sent) {
+        places(writes(request)).for_each(|it| self.doubts.add(it, request.evidence.sent_us));
+    }
+
+    /// Notes that it is now too late for that request.
+    pub fn may_no_longer_be_written(&mut self, request: &Sent) {
+        for run in writes(request) {
+            for page in run.pages() {
+                let place = (run.space, page as u32);
+                self.doubts.remove(place, request.evidence.sent_us);
+                let expired = self.expired.entry(place).or_default();
+                expired.truncate(REMEMBERED_EXPIRED - 1);
+                expired.push_front((run.seed, request.evidence.clone()));
+            }
+        }
+    }
+
+    /// Checks `step`, before which the guest may have handled any of `failed`, and moves past it.
     /// Gives false if its digest could not be judged.
-    pub fn check(
+    pub(super) fn check(
         &mut self,
         previous: Option<&Step>,
         step: &Step,
-        unknown: &[&Sent],
+        failed: &Failed,
         report: &mut Report,
     ) -> bool {
-        self.reach(previous, step, unknown, report);
+        self.reach(previous, step, failed, report);
         let is_decided = self.compare(previous, step, report);
         let counter = step.reply.counter;
         for run in writes(&step.request) {
@@ -127,11 +155,11 @@ impl Contents {
         &mut self,
         previous: Option<&Step>,
         step: &Step,
-        unknown: &[&Sent],
+        failed: &Failed,
         report: &mut Report,
     ) {
-        let doubted = || unknown.iter().flat_map(|request| places(writes(request)));
-        self.must_resume &= doubted().all(|place| place.0 == Space::Memory);
+        let done_us = step.request.evidence.done_us;
+        self.must_resume &= !self.doubts.has_disk_write(done_us);
 
         let is_new_epoch = previous.is_some_and(|previous| previous.epoch != step.epoch);
         // The last counter at which the guest surely had the pages that this model has.
@@ -151,14 +179,15 @@ impl Contents {
                 self.floor = None;
             }
             // It may have gone further back, and been brought here by requests of unknown fate.
-            sure_until = sure_until.min(step.found.saturating_sub(unknown.len() as u64).max(floor));
+            sure_until =
+                sure_until.min(step.found.saturating_sub(failed.count_unknown(done_us)).max(floor));
         }
         self.go_back(step.found);
         if sure_until < step.found {
-            self.doubt_after(sure_until, doubted());
+            self.doubt_after(sure_until, done_us);
         }
         // A write to a disk can outlive the memory that counted it.
-        self.unsure.extend(doubted().filter(|place| place.0 != Space::Memory));
+        self.unsure.extend(self.doubts.take(done_us, true));
     }
 
     fn compare(&mut self, previous: Option<&Step>, step: &Step, report: &mut Report) -> bool {
@@ -188,11 +217,37 @@ impl Contents {
             _ => Promise::NothingLost,
         };
         if !work.read.is_empty() || !is_equal {
-            report.judge(promise, is_equal, || {
-                step.violation(format!("wrong bytes: the digest should be {expected}"), previous)
-            });
+            report.judge(promise, is_equal, || self.accuse(previous, step, &work.read));
         }
         true
+    }
+
+    /// A digest is wrong. The likeliest cause is a write that came after its deadline, so this names
+    /// those, and says if one of them alone gives the guest's digest.
+    fn accuse(&self, previous: Option<&Step>, step: &Step, read: &[Run]) -> Violation {
+        let expired = |place| self.expired.get(&place).into_iter().flatten();
+        let sum_after = |late: &Evidence, place: Place| {
+            let write = expired(place).find(|(_, writer)| writer == late);
+            write.map_or(self.sum(place), |(seed, _)| page_sum(*seed, place.1.into()))
+        };
+        let mut suspects = Vec::from_iter(places(read).flat_map(expired).map(|(_, it)| it));
+        suspects.sort_by(|a, b| b.cmp(a));
+        suspects.dedup();
+        let digest_after = |late| digest_hex(places(read).map(|place| sum_after(late, place)));
+        let culprit = suspects.iter().find(|late| step.reply.digest == Some(digest_after(late)));
+        let expected = digest_hex(places(read).map(|place| self.sum(place)));
+        let pages =
+            read.iter().take(MAX_SUSPECTS).map(|it| format!("{:?} {:?}", it.space, it.pages()));
+        let pages = Vec::from_iter(pages).join(", ");
+        let what = format!("wrong bytes: the digest should be {expected}, of {pages}");
+        let violation = step.violation(what, previous);
+        match culprit {
+            Some(late) => violation.and("it is right if this came too late:", vec![late]),
+            None => {
+                suspects.truncate(MAX_SUSPECTS);
+                violation.and("these write those pages, but their time was up:", suspects)
+            }
+        }
     }
 
     fn sum(&self, place: Place) -> u64 {
@@ -213,7 +268,12 @@ impl Contents {
 
     fn put(&mut self, place: Place, sum: u64, is_sure: bool) {
         self.changed.insert(place, sum);
-        _ = if is_sure { self.unsure.remove(&place) } else { self.unsure.insert(place) };
+        if is_sure {
+            self.unsure.remove(&place);
+            self.doubts.made_sure(place);
+        } else {
+            self.unsure.insert(place);
+        }
     }
 
     /// Takes memory and the root disk back to `counter`. What is not remembered becomes unsure.
@@ -228,13 +288,16 @@ impl Contents {
         }
     }
 
-    /// Makes `others`, and all that was written after `counter`, unsure from that counter on. The
-    /// present sums stay as the guesses.
-    fn doubt_after(&mut self, counter: u64, others: impl Iterator<Item = Place>) {
+    /// Makes all that was written after `counter` unsure from that counter on, and all that a
+    /// request of unknown fate writes which was sent by `time_us`. The present sums stay as the
+    /// guesses.
+    fn doubt_after(&mut self, counter: u64, time_us: u64) {
         let later = self.undo.iter().rev().take_while(|undo| undo.counter > counter);
-        let doubted = later.map(|undo| undo.place).chain(others);
-        let guesses: HashMap<_, _> = doubted.map(|place| (place, self.sum(place))).collect();
+        let mut guesses: HashMap<_, _> = later.map(|it| (it.place, self.sum(it.place))).collect();
         self.go_back(counter);
+        for place in self.doubts.take(time_us, false) {
+            guesses.entry(place).or_insert_with(|| self.sum(place));
+        }
         guesses.into_iter().for_each(|(place, sum)| self.set(counter + 1, place, sum, false));
     }
 
@@ -242,11 +305,14 @@ impl Contents {
     fn boot(&mut self) {
         let kept = self.written().filter(|place| place.0 != Space::Memory);
         let changed: HashMap<_, _> = kept.map(|place| (place, self.sum(place))).collect();
-        let mut unsure = std::mem::take(&mut self.unsure);
+        let mut unsure = take(&mut self.unsure);
         unsure.retain(|place| place.0 != Space::Memory);
         unsure.extend(changed.keys().copied().filter(|it| it.0 == Space::Disk));
         let wakes = self.wakes.as_ref().map(|_| VecDeque::new());
-        *self = Self { changed, unsure, wakes, lost_memory: true, ..Self::default() };
+        let (mut doubts, expired) = (take(&mut self.doubts), take(&mut self.expired));
+        doubts.all_made_sure();
+        *self =
+            Self { changed, unsure, doubts, expired, wakes, lost_memory: true, ..Self::default() };
     }
 
     fn forget_through(&mut self, counter: u64) {

@@ -6,16 +6,14 @@
 //! counter must be the doing of one request, and no request may take two steps. This holds for any
 //! guest that answers with a boot id and a counter.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use super::contents::Contents;
+use super::failed::Failed;
 use crate::checker::call::{Call, Effect, Op, Reply, Work};
 use crate::checker::faults::LATE_RESTORE_US;
 use crate::checker::report::{Evidence, Rollback};
 use crate::checker::{Promise, Report, Violation};
-
-/// How many failed requests of each kind a violation names. A busy machine may have thousands.
-const MAX_SUSPECTS: usize = 16;
 
 /// An answer in which the guest told its counter.
 #[derive(Clone)]
@@ -41,15 +39,6 @@ pub(crate) struct Sent {
     pub work: Option<Work>,
 }
 
-/// Work that was not answered.
-#[derive(Clone)]
-struct Failed {
-    request: Sent,
-    was_refused: bool,
-    /// Whether it has been used to explain a step of the counter, which it can do only once.
-    is_spent: bool,
-}
-
 #[derive(Clone)]
 enum Event {
     Answer(Box<Step>),
@@ -68,10 +57,8 @@ pub(crate) struct Counters {
     /// Events that wait for their turn, each with the time that it ended.
     queue: BTreeMap<Position, (u64, Event)>,
     pushed: u64,
-    /// In the order sent. One is dropped once it is too late for it to reach the guest.
-    failed: Vec<Failed>,
-    /// The last few requests of unknown fate that were dropped unspent.
-    expired: VecDeque<Evidence>,
+    /// One is dropped once it is too late for it to reach the guest.
+    failed: Failed,
     /// The spans of time in which a restore may have happened.
     restores: Vec<(u64, u64)>,
     /// The last answer that was checked. A fork's is at first its parent's.
@@ -120,9 +107,11 @@ impl Counters {
                 self.queue.insert(position, (done_us, Event::Answer(step.into())));
             }
             (Call::Work(_), ..) => {
-                let was_refused = op.effect == Effect::Refused;
-                let at = self.failed.partition_point(|it| it.request.evidence.sent_us <= sent_us);
-                self.failed.insert(at, Failed { request: request(), was_refused, is_spent: false });
+                let (request, was_refused) = (request(), op.effect == Effect::Refused);
+                if let Some(contents) = self.contents.as_mut().filter(|_| !was_refused) {
+                    contents.may_be_written(&request);
+                }
+                self.failed.add(self.pushed, request, was_refused);
             }
             (Call::Suspend, Some(epoch), _) => {
                 // It saved at least every answer that had come before it was sent.
@@ -173,11 +162,8 @@ impl Counters {
             Some(previous) => self.across(previous, &step, report),
         }
         self.check_order(&step, report);
-        let is_decided = self.contents.as_mut().is_none_or(|contents| {
-            let sent = self.failed.iter().take_while(|it| it.was_sent_before(&step));
-            let unknown: Vec<_> = sent.filter(|it| !it.was_refused).map(|it| &it.request).collect();
-            contents.check(previous, &step, &unknown, report)
-        });
+        let is_decided = (self.contents.as_mut())
+            .is_none_or(|contents| contents.check(previous, &step, &self.failed, report));
         if report.violations() == violations {
             *(if is_decided { &mut report.right } else { &mut report.undecided }) += 1;
         }
@@ -190,12 +176,11 @@ impl Counters {
 
     /// Drops the failed requests that cannot reach the guest after one that was sent at `sent_us`.
     fn expire(&mut self, sent_us: u64, report: &mut Report) {
-        for failed in self.failed.extract_if(.., |it| it.request.deadline_us < sent_us) {
-            if failed.was_refused {
+        while let Some((request, was_refused)) = self.failed.expire_one(sent_us) {
+            if was_refused {
                 report.held(Promise::RefusalNoEffect);
-            } else if !failed.is_spent {
-                self.expired.push_back(failed.request.evidence);
-                self.expired.drain(..self.expired.len().saturating_sub(MAX_SUSPECTS));
+            } else if let Some(contents) = &mut self.contents {
+                contents.may_no_longer_be_written(&request);
             }
         }
     }
@@ -263,18 +248,10 @@ impl Counters {
         }
     }
 
-    /// Finds the requests that raised the counter by `gap` between `previous` and `step`. Taking
-    /// those whose deadlines come first leaves the most for later gaps. They need not be the
-    /// oldest, since a request may be long on its way to a host.
+    /// Finds the requests that raised the counter by `gap` between `previous` and `step`.
     fn explain(&mut self, previous: Option<&Step>, step: &Step, gap: u64, report: &mut Report) {
         let mut missing = gap;
-        while missing > 0
-            && let Some(failed) = (self.failed.iter_mut())
-                .take_while(|it| it.was_sent_before(step))
-                .filter(|it| !it.was_refused && !it.is_spent)
-                .min_by_key(|it| it.request.deadline_us)
-        {
-            failed.is_spent = true;
+        while missing > 0 && self.failed.spend_one(step.request.evidence.done_us) {
             missing -= 1;
         }
         if missing == 0 {
@@ -287,36 +264,18 @@ impl Counters {
     /// Names the failed requests that may have taken the `missing` steps, and the promise that the
     /// likeliest of them would have broken.
     fn accuse(&self, previous: Option<&Step>, step: &Step, missing: u64) -> (Promise, Violation) {
-        let latest = |was_refused| {
-            let sent = self.failed.iter().rev().filter(|it| it.was_sent_before(step));
-            let alike = sent.filter(|it| it.was_refused == was_refused);
-            Vec::from_iter(alike.take(MAX_SUSPECTS).map(|it| &it.request.evidence))
-        };
-        let (refused, late, spent) = (latest(true), Vec::from_iter(&self.expired), latest(false));
+        let [refused, late, spent] = self.failed.suspects(step.request.evidence.done_us);
         let promise = match (refused.is_empty(), late.is_empty()) {
             (false, _) => Promise::RefusalNoEffect,
             (true, false) => Promise::Delivery,
             (true, true) => Promise::AtMostOnce,
         };
         let what = format!("the counter rose by {missing} more than lawful deliveries explain");
-        let mut violation = step.violation(what, previous);
-        for (heading, suspects) in [
-            ("these were refused:", refused),
-            ("these were too late to explain it:", late),
-            ("these were in time, but each explains another step:", spent),
-        ] {
-            if !suspects.is_empty() {
-                let cited = Violation::citing(heading, suspects).evidence;
-                violation.evidence = format!("{}\n{cited}", violation.evidence).into();
-            }
-        }
+        let violation = (step.violation(what, previous))
+            .and("these were refused:", refused)
+            .and("these were too late to explain it:", late)
+            .and("these were in time, but each explains another step:", spent);
         (promise, violation)
-    }
-}
-
-impl Failed {
-    fn was_sent_before(&self, step: &Step) -> bool {
-        self.request.evidence.sent_us <= step.request.evidence.done_us
     }
 }
 

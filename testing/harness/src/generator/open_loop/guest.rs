@@ -9,7 +9,6 @@ use roost_client::{NewMachine, Request};
 
 use super::working_set::WorkingSet;
 use super::workload::Workload;
-use crate::checker::OnlineChecker;
 use crate::generator::linux::Service;
 
 const FILL_PAGES_PER_REQUEST: u64 = 16_384;
@@ -25,6 +24,14 @@ pub(super) struct Plan {
     pub written_pages: Vec<u32>,
 }
 
+/// What a fault has left to repair, so that later answers can be checked.
+pub(super) struct Repairs {
+    /// Some pages of memory that no digest can be checked against until they are written again.
+    pub unsure: Vec<u64>,
+    /// Whether the machine has booted again, and so lost its data, since the last request.
+    pub lost_memory: bool,
+}
+
 /// One machine's guest, as the load knows it.
 pub(super) trait Guest: Send {
     /// The image and the size of a machine for this guest.
@@ -35,8 +42,8 @@ pub(super) trait Guest: Send {
     }
     /// The requests that give a new machine its data.
     fn fill(&self, load: &Workload) -> Vec<Plan>;
-    /// The next request of the load. `checker` says what a fault has left to repair.
-    fn plan(&mut self, load: &Workload, waking: bool, checker: &mut OnlineChecker) -> Plan;
+    /// The next request of the load.
+    fn plan(&mut self, load: &Workload, waking: bool, repairs: Repairs) -> Plan;
     /// A request that reads what the load wrote to the disks, if it wrote anything.
     fn final_read(&self) -> Option<Plan>;
     /// The guest of a fork of this machine.
@@ -70,10 +77,10 @@ impl Guest for Probe {
 
     /// After a fault a request also rewrites pages, so that later answers can be checked and the
     /// working set is data again.
-    fn plan(&mut self, load: &Workload, waking: bool, checker: &mut OnlineChecker) -> Plan {
+    fn plan(&mut self, load: &Workload, waking: bool, repairs: Repairs) -> Plan {
         let (rng, set) = (&mut rand::rng(), &mut self.working_set);
         let mut work = if waking { set.wake(load, rng) } else { set.touch(load, rng) };
-        if checker.take_lost_memory() {
+        if repairs.lost_memory {
             self.refill = set.fill(load, MAX_REPAIR_PAGES);
         }
         let mut room = MAX_REPAIR_PAGES;
@@ -84,7 +91,7 @@ impl Guest for Probe {
             work.write.push(write);
         }
         let rewrite = |page| Write { space: Space::Memory, page, count: 1, seed: 0 };
-        work.write.extend(checker.unsure_memory().take(room as usize).map(rewrite));
+        work.write.extend(repairs.unsure.into_iter().take(room as usize).map(rewrite));
         work.into()
     }
 

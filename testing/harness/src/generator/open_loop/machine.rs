@@ -2,16 +2,18 @@
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use roost_client::{Answer, Attempt, Client, Failure, Wake};
+use roost_client::{Answer, Attempt, Client, Failure, Socket, Wake};
+use tokio_util::task::TaskTracker;
 
 use super::guest::{Guest, Plan};
+use super::judge::Judge;
 use super::workload::Workload;
-use crate::checker::OnlineChecker;
 use crate::generator::Balancer;
-use crate::history::Role;
+use crate::history::{Exchange, Role};
 
 /// A request is served or refused within this long.
 pub(super) const DELIVERY_LIMIT: Duration = Duration::from_secs(10);
@@ -23,11 +25,11 @@ pub(super) struct Machine {
     pub name: String,
     pub has_volume: bool,
     pub state: Mutex<State>,
+    pub judge: Judge,
 }
 
 pub(super) struct State {
     pub guest: Box<dyn Guest>,
-    pub checker: OnlineChecker,
     /// The host that answered last, or else the one that it was created on.
     pub owner: Option<String>,
     /// The pages of memory that were written since it last woke.
@@ -80,15 +82,16 @@ pub(super) struct Success {
 impl Machine {
     /// The next request of the load.
     pub fn plan(&self, load: &Workload, waking: bool) -> Plan {
-        let State { guest, checker, .. } = &mut *self.state.lock();
-        guest.plan(load, waking, checker)
+        let repairs = self.judge.repairs();
+        self.state.lock().guest.plan(load, waking, repairs)
     }
 
     /// Sends a request when it is due, and again until it is served or `timeout` has passed.
+    /// An attempt that gets no answer leaves a task in `tasks`, which learns when it arrived.
     pub async fn send(
-        &self,
+        self: &Arc<Self>,
         mut plan: Plan,
-        balancer: &Balancer,
+        (balancer, tasks): (&Balancer, &TaskTracker),
         due: Instant,
         timeout: Duration,
         retry_pause: Option<Duration>,
@@ -102,13 +105,16 @@ impl Machine {
                 tokio::task::yield_now().await;
             }
             let sent = Instant::now();
-            let (outcome, connecting) = client.send_timed(&request).await;
+            let (outcome, extras) = client.send_with_extras(&request).await;
             let (done, entry) = (Instant::now(), client.addr());
-            self.end(
-                balancer,
-                began_us,
-                Attempt { entry, request: &request, sent, done, outcome: &outcome },
-            );
+            let attempt = Attempt { entry, request: &request, sent, done, outcome: &outcome };
+            let exchange = exchange(balancer, attempt);
+            match extras.unanswered {
+                None => self.judge.end(began_us, exchange),
+                Some(socket) => {
+                    tasks.spawn(self.clone().follow(balancer.clone(), began_us, exchange, socket));
+                }
+            }
             if failed.is_none() {
                 attempts.first_sent = sent;
             }
@@ -131,7 +137,7 @@ impl Machine {
                 label: label(&outcome),
                 words: outcome.as_ref().map_or_else(Failure::to_string, words),
                 took: done - sent,
-                connecting,
+                connecting: extras.connecting,
                 held: outcome.as_ref().ok().and_then(held),
             });
             let pause = match &outcome {
@@ -151,19 +157,30 @@ impl Machine {
         }
     }
 
-    /// Tells the checker that a request is about to be sent, and gives the time for [`Self::end`].
+    /// Tells the checker that a request is about to be sent, and gives the time for [`Judge::end`].
     pub fn begin(&self, balancer: &Balancer) -> u64 {
-        let checker = &mut self.state.lock().checker;
         let now_us = balancer.recorder.now_us();
-        checker.begin(now_us);
+        self.judge.begin(now_us);
         now_us
     }
 
-    /// Tells the checker what became of that request.
-    pub fn end(&self, balancer: &Balancer, began_us: u64, attempt: Attempt<'_>) {
-        let exchange = balancer.recorder.exchange(attempt, Role::Load, attempt.entry.to_string());
-        self.state.lock().checker.end(began_us, &exchange);
+    /// For the checker, a request that got no answer is in flight until its arrival has a bound.
+    async fn follow(
+        self: Arc<Self>,
+        balancer: Balancer,
+        began_us: u64,
+        exchange: Exchange,
+        socket: Socket,
+    ) {
+        let (by, how) = socket.hang_up().await;
+        let arrived_by = Some((balancer.recorder.time_us(by), how));
+        self.judge.end(began_us, Exchange { arrived_by, ..exchange });
     }
+}
+
+/// An attempt in the checker's terms.
+pub(super) fn exchange(balancer: &Balancer, attempt: Attempt<'_>) -> Exchange {
+    balancer.recorder.exchange(attempt, Role::Load, attempt.entry.to_string())
 }
 
 impl State {

@@ -1,6 +1,7 @@
 //! The reference load: an open loop of requests to probes or Linux servers, with every answer checked.
 
 mod guest;
+mod judge;
 mod machine;
 mod measurements;
 mod picker;
@@ -27,6 +28,7 @@ pub use tokio_util::sync::CancellationToken;
 
 use super::Balancer;
 use crate::checker::Report;
+use judge::Judges;
 use machine::Machine;
 #[cfg(test)]
 pub use measurements::Served;
@@ -99,6 +101,7 @@ struct Shared {
     machines: Vec<Arc<Machine>>,
     parents: Vec<Arc<Machine>>,
     picker: Mutex<Picker>,
+    judges: Arc<Judges>,
     progress: Arc<Progress>,
     creation: Creation,
     timeline: OnceLock<Arc<Timeline>>,
@@ -118,7 +121,9 @@ impl Load {
         if let Some(problem) = load.problem() {
             bail!("an impossible load: {problem}");
         }
-        let (parents, machines, creation) = Setup::new(&load, &balancer, &progress).make().await?;
+        let judges = Arc::new(Judges::start(load.threads)?);
+        let (parents, machines, creation) =
+            Setup::new(&load, &balancer, &progress, &judges).make().await?;
         let name =
             |entry: Client| async move { Some((entry.addr(), entry.hosts().await.ok()?.own)) };
         let entry_names = join_all(balancer.clients().iter().cloned().map(name)).await;
@@ -131,6 +136,7 @@ impl Load {
             machines,
             parents,
             picker,
+            judges,
             progress,
             creation,
             timeline: OnceLock::new(),
@@ -144,6 +150,7 @@ impl Load {
         let old = &*self.0;
         let load = Workload { requests_per_s, wake_share, timeout, threads, ..old.load.clone() };
         Self(Arc::new(Shared {
+            judges: self.0.judges.clone(),
             picker: Mutex::new(Picker::new(&load, Instant::now())),
             load,
             balancer: old.balancer.clone(),
@@ -213,7 +220,13 @@ impl Load {
         for worker in workers {
             measurements.merge(worker.await??);
         }
+        self.catch_up().await;
         Ok(measurements)
+    }
+
+    /// Waits until the checker has seen all that has ended so far, and says how long that took.
+    pub async fn catch_up(&self) -> Duration {
+        self.0.judges.catch_up().await
     }
 
     /// Reads back every volume that the load wrote to, which the load itself does not do.
@@ -223,10 +236,16 @@ impl Load {
 
     /// The checker's verdict on every answer so far, those of the set-up and the warm-up too.
     pub fn verdict(&self) -> Report {
-        let (mut report, machines) =
-            (Report::default(), self.0.parents.iter().chain(&self.0.machines));
-        machines.for_each(|machine| report.merge(machine.state.lock().checker.report()));
+        let mut report = Report::default();
+        self.read_verdicts(|_, verdict| report.merge(verdict));
         report
+    }
+
+    /// The same for each machine, by its name.
+    pub fn read_verdicts(&self, mut look: impl FnMut(&str, &Report)) {
+        for machine in self.0.parents.iter().chain(&self.0.machines) {
+            machine.judge.read(|verdict| look(&machine.name, verdict));
+        }
     }
 
     /// Deletes the machines and their volumes.
@@ -235,6 +254,6 @@ impl Load {
     }
 
     fn setup(&self) -> Setup {
-        Setup::new(&self.0.load, &self.0.balancer, &self.0.progress)
+        Setup::new(&self.0.load, &self.0.balancer, &self.0.progress, &self.0.judges)
     }
 }

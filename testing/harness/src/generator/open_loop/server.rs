@@ -11,9 +11,8 @@ use roost_client::probe::{FIRST_FREE_PAGE, Read, SEED_LIMIT, Space, Write, page_
 use roost_client::{Method, NewMachine, Request};
 use serde_json::json;
 
-use super::guest::{Guest, MAX_REPAIR_PAGES, Plan};
+use super::guest::{Guest, Plan, Repairs};
 use super::workload::{GuestKind, Workload};
-use crate::checker::OnlineChecker;
 use crate::generator::linux::Service;
 
 /// The image that these servers run in. It is `base` with Node added.
@@ -73,12 +72,12 @@ impl Guest for Server {
         Vec::new()
     }
 
-    fn plan(&mut self, load: &Workload, _waking: bool, checker: &mut OnlineChecker) -> Plan {
+    fn plan(&mut self, load: &Workload, _waking: bool, repairs: Repairs) -> Plan {
         let (rng, space) = (&mut rand::rng(), Space::Memory);
         let read: Vec<_> =
             (0..READS).map(|_| Read { space, page: draw(load, rng), count: 1 }).collect();
         let mut written: Vec<_> = (0..WRITES).map(|_| draw(load, rng)).collect();
-        written.extend(checker.unsure_memory().take(MAX_REPAIR_PAGES as usize));
+        written.extend(repairs.unsure);
         let attempt = move |name: &str| {
             let fresh = |space, page| Write {
                 space,

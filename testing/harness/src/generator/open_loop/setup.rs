@@ -10,10 +10,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_client::{self as client, Answer, Attempt, Method, NewMachine, Request};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio_util::task::TaskTracker;
 
 use super::Progress;
 use super::guest::{Guest, Plan, Probe};
-use super::machine::{Machine, State};
+use super::judge::Judges;
+use super::machine::{Machine, State, exchange};
 use super::server::Server;
 use super::working_set::WorkingSet;
 use super::workload::{GuestKind, Workload};
@@ -47,14 +49,25 @@ pub(super) struct Setup {
     load: Arc<Workload>,
     balancer: Balancer,
     progress: Arc<Progress>,
+    judges: Arc<Judges>,
 }
 
 type Machines = Vec<Arc<Machine>>;
 
 impl Setup {
-    pub fn new(load: &Workload, balancer: &Balancer, progress: &Arc<Progress>) -> Self {
+    pub fn new(
+        load: &Workload,
+        balancer: &Balancer,
+        progress: &Arc<Progress>,
+        judges: &Arc<Judges>,
+    ) -> Self {
         let balancer = balancer.with_own_connections();
-        Self { load: load.clone().into(), balancer, progress: progress.clone() }
+        Self {
+            load: load.clone().into(),
+            balancer,
+            progress: progress.clone(),
+            judges: judges.clone(),
+        }
     }
 
     /// Gives the parents and the machines, all of them filled and asleep.
@@ -123,6 +136,7 @@ impl Setup {
                 self.wake_each(&machines).await?;
             }
         }
+        self.judges.catch_up().await;
         Ok((parents, machines, creation))
     }
 
@@ -145,7 +159,9 @@ impl Setup {
         let reads = self.each("reading", FILLS, plans, |setup, (machine, plan)| async move {
             setup.send(&machine, plan).await
         });
-        reads.await.map(drop)
+        let reads = reads.await;
+        self.judges.catch_up().await;
+        reads.map(drop)
     }
 
     pub async fn remove(&self, machines: Machines) -> Result<()> {
@@ -190,10 +206,8 @@ impl Setup {
 
     async fn fork(&self, parent: &Machine, name: String) -> Result<Arc<Machine>> {
         let fork = Request::api(Method::POST, format!("/v1/machines/{}/fork", parent.name));
-        let (guest, checker) = {
-            let mut parent = parent.state.lock();
-            (parent.guest.fork(), parent.checker.fork(&name))
-        };
+        let checker = parent.judge.fork(&name).await;
+        let guest = parent.state.lock().guest.fork();
         self.place(fork.json(&json!({ "name": name })), name, false, guest, checker).await
     }
 
@@ -208,11 +222,11 @@ impl Setup {
     ) -> Result<Arc<Machine>> {
         let answer = self.call(&keyed(request), None).await?;
         let owner = answer.json::<client::Machine>().ok().and_then(|machine| machine.host);
-        let state = State { guest, checker, owner, dirty: Default::default() }.into();
-        Ok(Machine { name, has_volume, state }.into())
+        let state = State { guest, owner, dirty: Default::default() }.into();
+        Ok(Machine { name, has_volume, state, judge: self.judges.assign(checker) }.into())
     }
 
-    async fn fill(&self, machine: &Machine) -> Result<()> {
+    async fn fill(&self, machine: &Arc<Machine>) -> Result<()> {
         let service = machine.state.lock().guest.service(&self.load);
         if let Some(service) = service {
             service.install(&self.load.roost, self.balancer.any_but(None), &machine.name).await?;
@@ -234,13 +248,16 @@ impl Setup {
         Ok(())
     }
 
-    async fn cycle(&self, machine: &Machine) -> Result<()> {
+    async fn cycle(&self, machine: &Arc<Machine>) -> Result<()> {
         self.send(machine, machine.plan(&self.load, true)).await?;
         self.suspend(machine).await
     }
 
-    async fn send(&self, machine: &Machine, plan: Plan) -> Result<()> {
-        let attempts = machine.send(plan, &self.balancer, Instant::now(), CALL_TIMEOUT, None).await;
+    async fn send(&self, machine: &Arc<Machine>, plan: Plan) -> Result<()> {
+        let (tasks, now) = (TaskTracker::new(), Instant::now());
+        let attempts = machine.send(plan, (&self.balancer, &tasks), now, CALL_TIMEOUT, None).await;
+        tasks.close();
+        tasks.wait().await;
         match (attempts.served, attempts.refusals.last()) {
             (None, Some(last)) => {
                 bail!("{} was not served: {}: {}", machine.name, last.label, last.words)
@@ -255,7 +272,8 @@ impl Setup {
         let outcome = &Ok(self.call(request, None).await?);
         // The retries count as one attempt, whose host is not known.
         let (entry, done) = (([0, 0, 0, 0], 0).into(), Instant::now());
-        machine.end(&self.balancer, began_us, Attempt { entry, request, sent, done, outcome });
+        let attempt = Attempt { entry, request, sent, done, outcome };
+        machine.judge.end(began_us, exchange(&self.balancer, attempt));
         Ok(())
     }
 

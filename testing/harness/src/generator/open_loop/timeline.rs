@@ -37,11 +37,14 @@ impl Default for Timeline {
 }
 
 impl Timeline {
-    /// Notes a time in the second of `at`.
+    /// Notes a time that began `at`, in that second. If it lasted into the next, the series' name
+    /// ends in `>`, so that a reader can tell what a fault that began then had caught under way.
     pub fn note(&self, at: Instant, series: &str, time: Duration) {
         let second = self.unix(at).as_secs();
+        let mark = if self.unix(at + time).as_secs() > second { ">" } else { "" };
+        let series = [series, mark].concat();
         let mut seconds = self.seconds.lock();
-        let times = seconds.0.entry(second).or_default().entry(series.to_owned()).or_default();
+        let times = seconds.0.entry(second).or_default().entry(series).or_default();
         *times.entry(round_up(time.as_micros() as u64)).or_default() += 1;
     }
 

@@ -121,8 +121,8 @@ impl Worker {
             intent = Intent::VolumeWrite;
         }
         let owner = machine.state.lock().owner.clone();
-        let attempts =
-            machine.send(plan, &self.balancer, due, load.timeout, load.retry_pause).await;
+        let through = (&self.balancer, &self.tasks);
+        let attempts = machine.send(plan, through, due, load.timeout, load.retry_pause).await;
         if let Some(timeline) = self.shared.timeline.get() {
             timeline.tell(&machine.name, owner.as_deref(), due, &attempts);
         }
@@ -199,7 +199,8 @@ impl Worker {
 
 /// Each request is in one series of waits: by its wake, unless it wrote a volume, found its machine
 /// on another host than before, or was never served. Those last two name the host that the machine
-/// had, after an `@`. The other series have a prefix.
+/// had, after an `@`. The other series have a prefix, but for `stranded`, which counts again
+/// those that were never served although they wrote no volume.
 ///
 /// A request to a machine with a volume may wait for the bucket inside the guest, long after it was
 /// delivered. The series that this may affect are kept apart, by a `+volume`.
@@ -224,6 +225,10 @@ fn note(
     }
     let at_owner = |series| format!("{series}@{}", owner.unwrap_or_default());
     let Some(success) = &attempts.served else {
+        if intent != Intent::VolumeWrite {
+            let series = if intent == Intent::Touch { "stranded" } else { "stranded wake" };
+            timeline.note(due, series, due.elapsed());
+        }
         return timeline.note(due, &at_owner("never"), due.elapsed());
     };
     let series = match success.wake {
