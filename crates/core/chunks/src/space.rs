@@ -22,7 +22,7 @@ pub struct Space(Arc<Shared>);
 
 struct Shared {
     chunks: Chunks,
-    pages: u64,
+    pages: AtomicU64,
     state: Mutex<State>,
     node_cache: NodeCache,
     fetches: AtomicU64,
@@ -70,7 +70,7 @@ impl Space {
     pub fn open(chunks: &Chunks, manifest: Manifest, pages: u64) -> Self {
         Self(Arc::new(Shared {
             chunks: chunks.clone(),
-            pages,
+            pages: AtomicU64::new(pages),
             state: Mutex::new(State { manifest, ..State::default() }),
             node_cache: NodeCache::default(),
             fetches: AtomicU64::new(0),
@@ -81,12 +81,17 @@ impl Space {
 
     /// Another space, which holds what this one last committed.
     pub fn as_committed(&self) -> Self {
-        Self::open(&self.0.chunks, self.manifest(), self.0.pages)
+        Self::open(&self.0.chunks, self.manifest(), self.pages())
     }
 
     /// Its size.
     pub fn pages(&self) -> u64 {
-        self.0.pages
+        self.0.pages.load(Ordering::Relaxed)
+    }
+
+    /// Adds pages of zeros at its end, until it has at least this many.
+    pub fn grow(&self, pages: u64) {
+        self.0.pages.fetch_max(pages, Ordering::Relaxed);
     }
 
     /// What was last committed.
@@ -159,7 +164,7 @@ impl Space {
     pub fn write(&self, first: u64, data: &[u8]) {
         let (pages, ragged) = data.as_chunks::<PAGE_BYTES>();
         let end = first.saturating_add(pages.len() as u64);
-        assert!(ragged.is_empty() && end <= self.0.pages, "a write must be whole pages in range");
+        assert!(ragged.is_empty() && end <= self.pages(), "a write must be whole pages in range");
         let copy = |page: &Page| -> Contents {
             // Going through a slice copies the bytes once, straight to the heap.
             (*page != ZERO_PAGE).then(|| Arc::<[u8]>::from(&page[..]).try_into().ok()).flatten()
@@ -185,7 +190,7 @@ impl Space {
 
     /// Sets the pages that the next wake should have ready. The next commit saves them.
     pub fn set_working_set(&self, runs: Vec<PageRun>) {
-        let set = Arc::new(PageList::new(runs, self.0.pages));
+        let set = Arc::new(PageList::new(runs, self.pages()));
         self.0.state.lock().working_set = Some(set);
     }
 
@@ -194,7 +199,7 @@ impl Space {
         self.0.chunks.0.cache.reset_if_lost();
         // A working set that has been set meanwhile is newer than the stored one.
         let adopt = |list: &[Page]| {
-            let stored = PageList::decode(list, self.0.pages)?;
+            let stored = PageList::decode(list, self.pages())?;
             Ok(self.0.state.lock().working_set.get_or_insert(stored.into()).clone())
         };
         loop {
@@ -291,7 +296,7 @@ impl Space {
         let count: u64 = runs.iter().map(|run| u64::from(run.count)).sum();
         let (all, ragged) = out.as_chunks_mut::<PAGE_BYTES>();
         let fits = ragged.is_empty() && all.len() as u64 == count;
-        if !fits || runs.iter().any(|run| run.end() > self.0.pages) {
+        if !fits || runs.iter().any(|run| run.end() > self.pages()) {
             return Err(ReadError::OutOfRange);
         }
         let (mut pages, mut buffers) =

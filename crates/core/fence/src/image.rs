@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use roost_store::Class;
-use roost_types::{Epoch, Kind, LogName, Name, Position};
+use roost_types::{Epoch, Kind, LogName, Name, Position, Shape};
 
 use crate::fork::share_of;
 use crate::log::{Fenced, Writer};
@@ -39,8 +39,7 @@ impl Fence {
     pub async fn begin_image(
         &self,
         name: &Name,
-        memory_mib: u32,
-        disk_mib: u32,
+        shape: Shape,
     ) -> Result<Option<Writer>, FenceError> {
         let log = self.log(LogName::image(name));
         log.retry_claim(|| async {
@@ -55,8 +54,7 @@ impl Fence {
                 }
                 None => {
                     let snapshot = Default::default();
-                    let image =
-                        |birth| Image { birth, memory_mib, disk_mib, snapshot, is_ready: false };
+                    let image = |birth| Image { birth, shape, snapshot, is_ready: false };
                     let state = |birth| State::Image(Box::new(image(birth)));
                     Ok(log.claim_for_birth(last.as_ref(), state, CLASS).await?.map(Some))
                 }

@@ -375,7 +375,10 @@ impl Writer {
         class: Class,
     ) -> Result<Vec<PackId>, Fenced> {
         let position = self.last.next();
-        let stamp = if epoch == self.last.epoch { self.last.stamp } else { position };
+        let is_updated = matches!((&self.last.state, &state),
+            (State::Machine(old), State::Machine(new)) if old.settings != new.settings);
+        let stamp =
+            if epoch == self.last.epoch && !is_updated { self.last.stamp } else { position };
         let nonce = self.log.fence.env.random();
         let format = self.log.fence.env.formats().current();
         let base = entry::base_after(&self.log.name, &self.last, &state, format);

@@ -9,7 +9,7 @@ use roost_chunks::{Manifest, PackId};
 use roost_types::codec::Format;
 use roost_types::{
     Epoch, HostName, Incarnation, Life, LogName, MachineRow, Name, Position, Profile, Row,
-    Settings, Value,
+    Settings, Shape, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ pub struct Base {
 
 impl Format for Record {
     const NAME: &'static str = "a log entry";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// What a log holds as of one entry.
@@ -91,7 +91,7 @@ pub struct Machine {
     /// The only incarnation that may append to the log while its lease lasts; none between two
     /// owners.
     pub owner: Option<Incarnation>,
-    /// What it was created with.
+    /// Its settings.
     pub settings: Settings,
     /// Its labels, environment and timeout.
     pub profile: Arc<Profile>,
@@ -116,6 +116,8 @@ pub struct Receipt {
     pub host: HostName,
     /// For a fork, the epoch that its parent was in.
     pub parent_epoch: Option<Epoch>,
+    /// The first settings, once they have been changed.
+    pub settings: Option<Box<Settings>>,
 }
 
 /// Equal for two requests only if one repeats the other.
@@ -142,6 +144,8 @@ pub struct Resume {
     pub devices: DeviceState,
     /// The [`Volume::writes`] that the memory was saved with; 0 without a volume.
     pub volume_writes: u64,
+    /// The hardware that it was saved on, and is resumed on, whatever the settings now say.
+    pub shape: Shape,
 }
 
 /// Where a guest's device state is.
@@ -215,10 +219,8 @@ pub struct Volume {
 pub struct Image {
     /// Which life of the name this is.
     pub birth: Birth,
-    /// The size of the snapshot's memory.
-    pub memory_mib: u32,
-    /// The size of its root disk.
-    pub disk_mib: u32,
+    /// The hardware of its snapshot.
+    pub shape: Shape,
     /// A machine that has booted.
     pub snapshot: Snapshot,
     /// Whether its builder has finished, after which it never changes.

@@ -35,7 +35,9 @@ fn settings(settings: &Settings) -> u64 {
         u64::from(settings.memory_mib) << 32 | u64::from(settings.disk_mib),
         settings.idle_timeout_ms,
         settings.volume.as_ref().map_or(0, |volume| text(volume.as_str())),
-        u64::from(settings.pause) << 1 | u64::from(settings.public),
+        u64::from(settings.cpus.saturating_sub(1)) << 2
+            | u64::from(settings.pause) << 1
+            | u64::from(settings.public),
     ];
     let network = u64::from(settings.port) << 1 | u64::from(settings.outbound);
     let unusual = (network != u64::from(Settings::DEFAULT_PORT) << 1).then_some(network);

@@ -29,8 +29,9 @@ pub struct Summary {
     pub running: u32,
     /// Whether it is giving its machines away.
     pub draining: bool,
-    /// Whether its running guests leave so little memory that other hosts should be tried first.
-    pub is_short_of_memory: bool,
+    /// The largest guest that its memory has room for beside those that are running, rounded down
+    /// to a power of two, so that it seldom changes.
+    pub spare_mib: u32,
     /// Its guest drivers, one bit each.
     pub drivers: roost_types::Drivers,
 }
@@ -39,7 +40,7 @@ impl Summary {
     /// The parts that others place machines by, and so must hear of soon.
     pub(crate) fn urgent(&self) -> impl PartialEq + use<> {
         let is_full = self.machines >= self.slots;
-        (self.slots, is_full, self.draining, self.is_short_of_memory, self.drivers)
+        (self.slots, is_full, self.draining, self.spare_mib, self.drivers)
     }
 }
 

@@ -4,7 +4,7 @@
 //! won.
 
 use roost_gossip::{Gossip, Member, Status, Summary};
-use roost_types::{Drivers, Incarnation, IncarnationId, Instant, LogName, Name};
+use roost_types::{Drivers, Incarnation, IncarnationId, Instant, LogName, Name, Settings};
 
 use crate::liveness::FailureDetector;
 use crate::machine::Machines;
@@ -20,19 +20,21 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// The hosts that seem able to take the machine `name`, best first. Those that are short of
-    /// memory come last.
+    /// The hosts that seem able to take the machine `name`, best first. Those whose memory it does
+    /// not fit in come last.
     pub fn takers(self, name: &Name) -> impl Iterator<Item = Member> {
-        [false, true].into_iter().flat_map(move |is_short| {
-            self.eligible(name).filter(move |Member { summary, .. }| {
-                has_room(summary) && summary.is_short_of_memory == is_short
+        let settings = self.settings_of(name);
+        let (needs, memory_mib) = (settings.needs(), settings.memory_mib);
+        [Fit::Whole, Fit::Partly, Fit::Not].into_iter().flat_map(move |fit| {
+            self.eligible_with(name, needs).filter(move |Member { summary, .. }| {
+                has_room(summary) && Fit::of(memory_mib, summary) == fit
             })
         })
     }
 
     /// The hosts that could run the machine `name` if they had room, best first.
     pub fn eligible(self, name: &Name) -> impl Iterator<Item = Member> {
-        self.eligible_with(name, self.needs_of(name))
+        self.eligible_with(name, self.settings_of(name).needs())
     }
 
     /// The hosts that seem alive, are not draining and have these drivers, best for `name` first.
@@ -63,7 +65,7 @@ impl Ranking<'_> {
         {
             self.why_out_of_reach()
         } else {
-            self.why_no_room(self.needs_of(name))
+            self.why_no_room(self.settings_of(name).needs())
         }
     }
 
@@ -93,10 +95,29 @@ impl Ranking<'_> {
         }
     }
 
-    /// The drivers that the machine `name` needs, going by the replica.
-    fn needs_of(self, name: &Name) -> Drivers {
+    /// The settings of the machine `name`, going by the replica.
+    fn settings_of(self, name: &Name) -> Settings {
         let row = self.gossip.get(&LogName::machine(name));
-        row.and_then(|row| Some(row.machine()?.settings.needs())).unwrap_or_default()
+        row.and_then(|row| Some(row.machine()?.settings.clone())).unwrap_or_default()
+    }
+}
+
+/// How a machine fits in the memory that a host has to spare. A guest takes memory only as it
+/// touches it, and none while it sleeps, so a poor fit puts a host last and never rules it out.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fit {
+    Whole,
+    Partly,
+    Not,
+}
+
+impl Fit {
+    pub fn of(memory_mib: u32, host: &Summary) -> Self {
+        match host.spare_mib {
+            0 => Self::Not,
+            spare_mib if spare_mib < memory_mib => Self::Partly,
+            _ => Self::Whole,
+        }
     }
 }
 

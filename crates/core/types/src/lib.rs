@@ -26,7 +26,7 @@ pub use row::{MachineRow, Row, Value};
 #[cfg(feature = "test-hooks")]
 pub use runtime::REMOVED_SAFEGUARDS;
 pub use runtime::{SystemRuntime, TokioTimeRuntime};
-pub use settings::{Drivers, Ports, Settings};
+pub use settings::{Drivers, Ports, Settings, Shape, Update};
 pub use trace::TraceId;
 
 /// The size of a page of memory or disk, and so of a chunk.

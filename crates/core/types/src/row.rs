@@ -45,7 +45,7 @@ pub struct MachineRow {
     pub epoch: Epoch,
     /// The incarnation that owns it, which may have died since; none between two owners.
     pub owner: Option<IncarnationId>,
-    /// What it was created with.
+    /// Its settings.
     pub settings: Settings,
 }
 

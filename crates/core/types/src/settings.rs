@@ -1,4 +1,4 @@
-//! What a machine is created with.
+//! A machine's settings, and changes to them.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Code, Name, Result, Sketch};
 
-/// A machine's settings, fixed when it is created.
+/// A machine's settings. Their [`Shape`] is that of its next boot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
     /// What it runs.
@@ -17,6 +17,8 @@ pub struct Settings {
     pub memory_mib: u32,
     /// The size of its root disk.
     pub disk_mib: u32,
+    /// How many processors it has. A `probe` has only one, whatever this says.
+    pub cpus: u32,
     /// How long it stays awake with nothing to do; 0 for ever.
     pub idle_timeout_ms: u64,
     /// Whether its process is kept, frozen, once it is idle, if its host has room.
@@ -46,7 +48,8 @@ impl Settings {
     pub const MEMORY_MIB: RangeInclusive<u32> = 1..=64 << 10;
     /// The sizes that a root disk or a volume may have.
     pub const DISK_MIB: RangeInclusive<u32> = 1..=1 << 20;
-
+    /// How many processors a machine may have.
+    pub const CPUS: RangeInclusive<u32> = 1..=32;
     /// How many `public_ports` there may be. Every host's replica holds them.
     pub const MAX_PUBLIC_PORTS: usize = 64;
 
@@ -63,6 +66,7 @@ impl Settings {
             }
             Self::validate_size("port", port.into(), 1..=u16::MAX.into())?;
         }
+        Self::validate_size("cpus", self.cpus, Self::CPUS)?;
         Self::validate_size("memory_mib", self.memory_mib, Self::MEMORY_MIB)?;
         Self::validate_size("disk_mib", self.disk_mib, Self::DISK_MIB)
     }
@@ -74,6 +78,16 @@ impl Settings {
         }
         let (least, most) = range.into_inner();
         Err(Code::BadRequest.because(format!("{field} must be from {least} to {most}, not {size}")))
+    }
+
+    /// The virtual hardware that it boots with.
+    pub fn shape(&self) -> Shape {
+        Shape { memory_mib: self.memory_mib, disk_mib: self.disk_mib, cpus: self.cpus }
+    }
+
+    /// The same settings on other hardware.
+    pub fn with_shape(self, Shape { memory_mib, disk_mib, cpus }: Shape) -> Self {
+        Self { memory_mib, disk_mib, cpus, ..self }
     }
 
     /// Whether `port`, or else the default one, answers without a token.
@@ -99,6 +113,62 @@ impl Settings {
     /// How long the machine stays awake with nothing to do, unless that is for ever.
     pub fn idle_timeout(&self) -> Option<Duration> {
         (self.idle_timeout_ms > 0).then(|| Duration::from_millis(self.idle_timeout_ms))
+    }
+}
+
+/// The virtual hardware that a guest boots with, and keeps for as long as its memory lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    /// The size of its memory.
+    pub memory_mib: u32,
+    /// The size of its root disk.
+    pub disk_mib: u32,
+    /// How many processors it has.
+    pub cpus: u32,
+}
+
+/// A change to a machine's settings. What is `None` stays as it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Settings`")]
+pub struct Update {
+    pub memory_mib: Option<u32>,
+    pub disk_mib: Option<u32>,
+    pub cpus: Option<u32>,
+    pub idle_timeout_ms: Option<u64>,
+    pub pause: Option<bool>,
+    pub public: Option<bool>,
+    pub public_ports: Option<Ports>,
+    pub outbound: Option<bool>,
+}
+
+impl Update {
+    /// Refuses values that no machine may have.
+    pub fn validate(&self) -> Result<()> {
+        self.over(Settings::default()).validate()
+    }
+
+    /// What becomes of a machine's settings, unless its disk would shrink.
+    pub fn apply(&self, old: &Settings) -> Result<Settings> {
+        if self.disk_mib.is_some_and(|mib| mib < old.disk_mib) {
+            let why = format!("a root disk can only grow, and this one has {} MiB", old.disk_mib);
+            return Err(Code::Unprocessable.because(why));
+        }
+        Ok(self.over(old.clone()))
+    }
+
+    /// These values, and `rest` for the others.
+    fn over(&self, rest: Settings) -> Settings {
+        Settings {
+            memory_mib: self.memory_mib.unwrap_or(rest.memory_mib),
+            disk_mib: self.disk_mib.unwrap_or(rest.disk_mib),
+            cpus: self.cpus.unwrap_or(rest.cpus),
+            idle_timeout_ms: self.idle_timeout_ms.unwrap_or(rest.idle_timeout_ms),
+            pause: self.pause.unwrap_or(rest.pause),
+            public: self.public.unwrap_or(rest.public),
+            public_ports: self.public_ports.clone().unwrap_or(rest.public_ports),
+            outbound: self.outbound.unwrap_or(rest.outbound),
+            ..rest
+        }
     }
 }
 
@@ -155,6 +225,7 @@ impl Default for Settings {
             image: Self::PROBE_IMAGE.parse().expect("the name is a DNS label"),
             memory_mib: 64,
             disk_mib: 64,
+            cpus: 1,
             idle_timeout_ms: 30_000,
             pause: false,
             volume: None,

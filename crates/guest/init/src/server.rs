@@ -42,8 +42,9 @@ pub fn serve(socket: UdpSocket) -> io::Result<()> {
     let mut refresher = Refresher { random, known_name: None };
     std::thread::Builder::new().spawn(move || {
         // Init offers to park only if it can keep every other task from running.
-        let level = if sys::run_realtime().is_ok() { PARKS } else { 1 };
-        reply(&socket, BOOTED, level);
+        let holders = parking::claim_processors();
+        reply(&socket, BOOTED, if holders.is_ok() { PARKS } else { 1 });
+        let holders = holders.unwrap_or_default();
         let (mut datagram, mut last_nonce) = ([0; 256], None);
         loop {
             let Ok(length) = socket.recv(&mut datagram) else { continue };
@@ -57,8 +58,9 @@ pub fn serve(socket: UdpSocket) -> io::Result<()> {
                 // A repeated call is read only after the wake, and must not park the guest again.
                 Call::Park { nonce } if last_nonce.replace(nonce) == Some(nonce) => {}
                 Call::Park { nonce } => {
-                    reply(&socket, number, parking::open(nonce, &page_table).unwrap_or(0));
-                    let _ = parking::wait(nonce).map(|it| refresher.apply(it));
+                    let page = parking::open(nonce, &holders, &page_table).ok();
+                    reply(&socket, number, page.unwrap_or(0));
+                    let _ = page.and_then(|_| parking::wait(nonce)).map(|it| refresher.apply(it));
                     parking::close();
                 }
             }
@@ -77,6 +79,8 @@ impl Refresher {
     fn apply(&mut self, Refresh { unix_ns, seed, name }: Refresh) -> io::Result<()> {
         sys::reseed(&self.random, seed)?;
         set_clock(unix_ns)?;
+        // Renaming may need a lock that a task on another processor has.
+        parking::release_processors();
         rename(&mut self.known_name, name)
     }
 }

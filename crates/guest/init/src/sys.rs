@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, UdpSocket};
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::thread::{CpuSet, sched_setaffinity};
 
 const RNDADDENTROPY: libc::Ioctl = 0x4008_5203;
 const RNDRESEEDCRNG: libc::Ioctl = 0x5207;
@@ -38,8 +39,11 @@ pub fn reseed(random: &File, seed: [u8; 32]) -> io::Result<()> {
     }
 }
 
-/// Lets nothing else run while this thread can. What it starts is ordinary again.
-pub fn run_realtime() -> io::Result<()> {
+/// Ties this thread to one processor, and lets nothing else run there while this thread can.
+pub fn run_realtime_on(processor: usize) -> io::Result<()> {
+    let mut only = CpuSet::new();
+    only.set(processor);
+    sched_setaffinity(None, &only)?;
     let policy = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
     // SAFETY: it only reads its argument.
     match unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 99 }) }

@@ -47,6 +47,9 @@ impl From<ReadError> for DiskError {
 /// What a guest's own traffic to the outside must pass.
 #[async_trait]
 pub trait Gate: Send + Sync + 'static {
+    /// Whether the machine may have such traffic at all. That can change while its guest runs.
+    fn is_allowed(&self) -> bool;
+
     /// Waits until bytes that the guest has *already* produced may leave. False if they never may.
     async fn cleared(&self) -> bool;
 }
@@ -55,7 +58,7 @@ pub trait Gate: Send + Sync + 'static {
 pub struct Launch {
     /// The machine's name.
     pub name: Name,
-    /// Its settings.
+    /// Its settings, with the shape that this guest is to have.
     pub settings: Settings,
     /// Its memory. The driver reads it at any time, and writes it only in [`Guest::capture`].
     pub memory: Space,
@@ -65,7 +68,7 @@ pub struct Launch {
     pub volume: Option<Arc<dyn Disk>>,
     /// The device state from [`Guest::capture`]. `None` boots, and `memory` is then all zeros.
     pub resume: Option<Bytes>,
-    /// The way out, if it may open connections of its own.
+    /// The way out, for connections of its own.
     pub outbound: Option<Arc<dyn Gate>>,
     /// Where what it prints goes.
     pub console: Console,

@@ -62,6 +62,9 @@ pub struct Flags {
     /// Its machines' root disk, unless they ask for a larger one and so boot
     #[arg(long, env = "ROOST_DISK_MIB", value_name = "N", default_value_t = 2048)]
     disk_mib: u32,
+    /// Its machines' processors, unless they ask for another number and so boot
+    #[arg(long, env = "ROOST_CPUS", value_name = "N", default_value_t = 1)]
+    cpus: u32,
     /// How the snapshot's machine is run, and so how those that start from it are
     #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
     accel: Accel,
@@ -101,9 +104,9 @@ impl Make {
     pub async fn run(&self, destination: &Destination) -> anyhow::Result<Name> {
         let (name, flags) = self.parts();
         ensure!(name.as_str() != Settings::PROBE_IMAGE, "that name is the built-in image's");
-        let Flags { memory_mib, disk_mib, .. } = *flags;
+        let Flags { memory_mib, disk_mib, cpus, .. } = *flags;
         let settings =
-            Settings { image: name.clone(), memory_mib, disk_mib, ..Settings::default() };
+            Settings { image: name.clone(), memory_mib, disk_mib, cpus, ..Settings::default() };
         settings.validate()?;
         ensure!(disk_mib > BOOT_AREA_MIB, "the kernel alone takes {BOOT_AREA_MIB} MiB of the disk");
         let driver = QemuDriver::new(flags.accel, Arc::default())

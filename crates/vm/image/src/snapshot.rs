@@ -52,7 +52,7 @@ impl Builder {
         let fence = Fence::new(env, bucket);
         // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
         fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
-        let writer = fence.begin_image(name, *memory_mib, *disk_mib).await;
+        let writer = fence.begin_image(name, settings.shape()).await;
         let writer = writer.context("cannot use the bucket")?.with_context(|| {
             format!("there is already an image {name}; `roost image rm {name}` harms no machine")
         })?;
@@ -105,7 +105,8 @@ impl Builder {
             }
         }
         let devices = DeviceState::Inline(as_image(&devices.unwrap_or_default())?);
-        self.image.snapshot.resume = Some(Resume { devices, volume_writes: 0 });
+        self.image.snapshot.resume =
+            Some(Resume { devices, volume_writes: 0, shape: self.image.shape });
         let boot = boot.with_reads(&self.reads.lock());
         self.disk.write(0, &boot.to_pages().context("the kernel is too large")?);
         self.commit().await.map(|()| drop(step))

@@ -213,7 +213,8 @@ impl Shared {
     /// hosts KVM opens and starts well, and then never gets there.
     async fn try_kvm(&self, boot: Boot) -> bool {
         let (memory_pages, disk_pages) = (256 * PAGES_PER_MIB, boot::AREA_PAGES + PAGES_PER_MIB);
-        let config = VmConfig { under_kvm: true, memory_pages, disk_pages, volume_pages: None };
+        let config =
+            VmConfig { under_kvm: true, cpus: 1, memory_pages, disk_pages, volume_pages: None };
         let boot = Boot { initrd: vec![0; 512].into(), ..boot };
         let trial = async {
             let qemu = Qemu::start(&self.installed, config, Some(boot)).await.ok()?;
@@ -230,6 +231,7 @@ impl Shared {
 fn config_of(launch: &Launch, under_kvm: bool) -> VmConfig {
     VmConfig {
         under_kvm,
+        cpus: launch.settings.cpus,
         memory_pages: launch.memory.pages(),
         disk_pages: launch.disk.pages(),
         volume_pages: launch.volume.as_ref().map(|volume| volume.pages()),

@@ -151,6 +151,33 @@ fn the_machine_that_is_woken_most_keeps_the_only_place() {
 }
 
 #[test]
+fn a_machine_is_created_and_rescued_where_it_fits() {
+    scenario(hosts(3), async |world| {
+        let small = &world.hosts()[0];
+        leave_available(world, small, 4000);
+        world.executor.sleep(seconds(5)).await;
+        let mut large = Vec::new();
+        for number in 0..20 {
+            let (name, memory_mib) = (name(format!("large-{number}")), 2048);
+            let settings = Settings { memory_mib, ..Settings::default() };
+            world
+                .call(Ask::Create { settings, is_named: true }.of(&name))
+                .await
+                .expect("it is free");
+            large.push(name);
+        }
+        assert!(!large.iter().any(|it| is_on(world, it, small)));
+        assert!(populate(world, "little", 20, 0).await.iter().any(|it| is_on(world, it, small)));
+
+        world.kill(&owner_and_others(world, &large[0]).0);
+        world.executor.sleep(seconds(60)).await;
+        assert!(!large.iter().any(|it| is_on(world, it, small)));
+        let roomy = owner_and_others(world, &large[0]).0;
+        assert!(large.iter().all(|it| is_on(world, it, &roomy)));
+    });
+}
+
+#[test]
 fn a_host_that_runs_out_of_memory_evicts_then_refuses_and_gets_no_new_machine() {
     scenario(hosts(2), async |world| {
         let name = &paused_machine(world, "m", None).await;

@@ -9,8 +9,13 @@ const BIRTH: Birth = Birth { position: Position { generation: 0, index: 0 }, non
 /// A machine with so many checkpoints, whose record has at least `padding` bytes besides.
 fn machine(checkpoints: usize, padding: usize) -> State {
     let host = "host".parse().expect("a good name");
-    let receipt =
-        Receipt { request: RequestId([0; 16]), epoch: Epoch(1), host, parent_epoch: None };
+    let receipt = Receipt {
+        request: RequestId([0; 16]),
+        epoch: Epoch(1),
+        host,
+        parent_epoch: None,
+        settings: None,
+    };
     let checkpoint = |number| Checkpoint {
         id: format!("{number:016}"),
         created_unix_ms: 0,

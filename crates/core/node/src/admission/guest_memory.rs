@@ -32,7 +32,7 @@ struct State {
     last_key: u64,
     /// The last reading, corrected for the guests that have been started and evicted since.
     host: Option<HostMemory>,
-    is_short: bool,
+    spare_mib: u32,
 }
 
 /// An owner's hold on its paused guest. Dropping it gives the guest's place up.
@@ -44,7 +44,8 @@ pub(crate) struct PausedGuest {
 
 impl GuestMemory {
     pub fn new(env: Env, budget_bytes: u64) -> Self {
-        Self { env, budget_bytes, state: Arc::default() }
+        let state = State { spare_mib: *Settings::MEMORY_MIB.end(), ..State::default() };
+        Self { env, budget_bytes, state: Arc::new(Mutex::new(state)) }
     }
 
     pub fn keeps_any(&self) -> bool {
@@ -78,21 +79,27 @@ impl GuestMemory {
         Ok(())
     }
 
-    /// Takes a new reading. Returns whether [`GuestMemory::is_short`] has changed.
+    /// Takes a new reading. Returns whether [`GuestMemory::spare_mib`] has changed.
     pub fn update(&self, host: Option<HostMemory>) -> bool {
         let mut state = self.state.lock();
         state.host = host;
         let paused_bytes = self.evict(&mut state, 0);
-        // The two thresholds differ, so that a host near one does not gossip at every reading.
-        let reserves = if state.is_short { 3 } else { 2 };
-        let is_short = (state.host)
-            .is_some_and(|host| host.available_bytes + paused_bytes < reserves * reserve(&host));
-        std::mem::replace(&mut state.is_short, is_short) != is_short
+        let spare_mib = |reserves| {
+            let bytes = state.host.map_or(u64::MAX, |host| {
+                (host.available_bytes + paused_bytes).saturating_sub(reserves * reserve(&host))
+            });
+            let mib = (bytes >> 20).min((*Settings::MEMORY_MIB.end()).into());
+            mib.checked_ilog2().map_or(0, |power| 1 << power)
+        };
+        // It rises only with a reserve more, so that a host near a power of two does not gossip at
+        // every reading.
+        let spare_mib = state.spare_mib.clamp(spare_mib(3), spare_mib(2));
+        std::mem::replace(&mut state.spare_mib, spare_mib) != spare_mib
     }
 
-    /// Whether memory would be scarce even with no guest paused.
-    pub fn is_short(&self) -> bool {
-        self.state.lock().is_short
+    /// The largest guest that would have room if none were paused, as a power of two.
+    pub fn spare_mib(&self) -> u32 {
+        self.state.lock().spare_mib
     }
 
     /// Kills paused guests until the rest fit, with `extra_bytes` to spare. Returns their size.

@@ -183,7 +183,7 @@ impl Node {
 fn first_answer(name: &Name, settings: Settings, receipt: Receipt) -> Made {
     let machine = MachineInfo {
         name: name.clone(),
-        settings,
+        settings: receipt.settings.map_or(settings, |first| *first),
         state: MachineState::Asleep,
         was_suspended: false,
         host: Some(receipt.host),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use roost_chunks::Manifest;
 use roost_fence::record::{Image, Record};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings};
+use roost_types::{Code, Drivers, Instant, LogName, Name, Result, Settings, Shape};
 
 use super::Node;
 use crate::calls::Forked;
@@ -20,10 +20,8 @@ use crate::tuning::api::MAX_KNOWN_IMAGES;
 pub struct ImageInfo {
     /// Its name.
     pub name: Name,
-    /// The memory that its snapshot has.
-    pub memory_mib: u32,
-    /// The least root disk that its machines may have.
-    pub disk_mib: u32,
+    /// The hardware of its snapshot. Its machines may have no smaller a root disk.
+    pub shape: Shape,
     /// What it takes up in the bucket.
     pub stored_bytes: u64,
     /// False while it is being built, or if that was cut short.
@@ -48,9 +46,9 @@ impl Node {
         if settings.needs() == Drivers::NONE {
             return Ok(settings);
         }
-        let Image { memory_mib, disk_mib, .. } =
+        let Image { shape, .. } =
             self.ready_image(image, self.env().now() + REQUEST_DEADLINE).await?;
-        Ok(Settings { memory_mib, disk_mib, pause: Settings::pauses_by_default(image), ..settings })
+        Ok(Settings { pause: Settings::pauses_by_default(image), ..settings.with_shape(shape) })
     }
 
     /// An image, as the bucket has it.
@@ -62,8 +60,7 @@ impl Node {
         let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
         Ok(ImageInfo {
             name: name.clone(),
-            memory_mib: image.memory_mib,
-            disk_mib: image.disk_mib,
+            shape: image.shape,
             stored_bytes: spaces.into_iter().map(Manifest::live_bytes).sum(),
             is_ready: image.is_ready,
         })
@@ -116,8 +113,9 @@ impl Node {
         }
         let (name, refuse) = (&settings.image, |why| Err(Code::Unprocessable.because(why)));
         let image = self.ready_image(name, deadline).await?;
-        if settings.disk_mib < image.disk_mib {
-            return refuse(format!("image {name} needs a disk_mib of {} or more", image.disk_mib));
+        let least_mib = image.shape.disk_mib;
+        if settings.disk_mib < least_mib {
+            return refuse(format!("image {name} needs a disk_mib of {least_mib} or more"));
         }
         // A host that has not been heard from yet has no slots either.
         let members = self.host.gossip.members();
@@ -129,9 +127,7 @@ impl Node {
             ));
         }
         // The image's memory fits only the hardware that it was saved on. Any other machine boots.
-        let is_alike = (settings.memory_mib, settings.disk_mib)
-            == (image.memory_mib, image.disk_mib)
-            && settings.volume.is_none();
+        let is_alike = settings.shape() == image.shape && settings.volume.is_none();
         let origin = image.origin(&LogName::image(name));
         let snapshot = if is_alike { image.snapshot } else { image.snapshot.without_memory() };
         Ok(Some(Forked { snapshot, origin, parent_epoch: Default::default() }))

@@ -1,7 +1,7 @@
 //! The calls that change a machine. Each is a command that the machine's owner carries out.
 
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, LogName, Result};
+use roost_types::{Code, Epoch, LogName, Result, Update};
 
 use super::command::strange_answer;
 use super::status::{MachineInfo, from_report};
@@ -42,6 +42,12 @@ impl Node {
     /// Ends the guest whatever it is doing, and begins a new epoch with its disks and fresh memory.
     pub async fn reboot(&self, target: Target<'_>) -> Result<MachineInfo> {
         self.command_and_describe(target, Command::Reboot).await
+    }
+
+    /// Changes a machine's settings, durably. This wakes nothing, and keeps the epoch.
+    pub async fn update(&self, target: Target<'_>, update: Update) -> Result<MachineInfo> {
+        update.validate()?;
+        self.command_and_describe(target, Command::Update(Box::new(update))).await
     }
 
     /// Deletes a machine. Its volume is detached and kept.

@@ -14,7 +14,7 @@ use super::Node;
 use crate::calls::{Answer, Call, Command, Create, Detail, Offer, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::ranking::{Survey, has_room};
+use crate::ranking::{Fit, Survey, has_room};
 use crate::tuning::api::FULL_HOSTS_ASKED;
 use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 
@@ -77,7 +77,7 @@ impl Placement<'_> {
             .ranking()
             .eligible_with(self.name, needs)
             .partition(|member| has_room(&member.summary));
-        likely.sort_by_key(|member| member.summary.is_short_of_memory);
+        likely.sort_by_key(|member| Fit::of(self.create.settings.memory_mib, &member.summary));
         // A slot may have come free, and even a full host can say whether the name is taken.
         likely.extend(full.into_iter().take(FULL_HOSTS_ASKED));
         match self.offer(local, likely.into_iter().map(|member| member.incarnation).collect()).await

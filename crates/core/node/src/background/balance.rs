@@ -13,6 +13,7 @@ use roost_types::{IncarnationId, Instant, Name};
 
 use super::drain::hand_over;
 use crate::local::LocalIncarnation;
+use crate::ranking::Fit;
 use crate::rate_limit::RateLimit;
 use crate::tuning::background::{
     FLEET_MOVES_PER_S, MOVES_AT_ONCE, SETTLE_FOR, SETTLE_PER_NEWCOMER, SHORTEST_BALANCE_ROUND,
@@ -81,7 +82,7 @@ impl Balancer {
         let share = |m: &Member| fleet_fullness * f64::from(m.summary.slots);
         let is_short = |m: &&Member| f64::from(m.summary.machines + 2) < 0.9 * share(m);
         let short = members.iter().filter(|m| m.incarnation.id != local.id()).filter(is_short);
-        let short = short.filter(|m| !m.summary.is_short_of_memory);
+        let short = short.filter(|m| m.summary.spare_mib > 0);
         let other_newcomers = short.clone().filter(|m| age(m) <= SETTLE_FOR.end).count().max(1) - 1;
         let settled =
             (SETTLE_FOR.start + SETTLE_PER_NEWCOMER * other_newcomers as u32).min(SETTLE_FOR.end);
@@ -95,16 +96,18 @@ impl Balancer {
         }
 
         // A machine that has made no commit since it came has nothing in the cache to lose.
-        let mut owned = local.machines.owned();
+        let (mut owned, own) = (local.machines.owned(), local.machines.summary());
         owned.sort_by_key(|(_, record, is_awake)| (*is_awake, record.position.index));
         let (mut moves, mut is_fruitless) = (Vec::new(), true);
-        for (name, _, is_awake) in owned {
+        for (name, record, is_awake) in owned {
             let Some(first) = local.ranking().eligible(&name).next() else { continue };
             let Some(taker) = needy.get_mut(&first.incarnation.id) else { continue };
             let has = f64::from(taker.summary.machines);
             let is_starved = has < share(taker) / 2.0 && age(taker) > SETTLE_FOR.end;
             is_fruitless = false;
-            if has < share(taker) && (!is_awake || is_starved) {
+            let memory_mib = record.machine().map_or(0, |machine| machine.settings.memory_mib);
+            let fits = Fit::of(memory_mib, &taker.summary) <= Fit::of(memory_mib, &own);
+            if fits && has < share(taker) && (!is_awake || is_starved) {
                 taker.summary.machines += 1;
                 moves.push(Move { name, taker: first, even_if_awake: is_starved });
             }

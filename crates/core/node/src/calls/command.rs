@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roost_fence::record::{Origin, Receipt, RequestId, Snapshot};
-use roost_types::{Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings};
+use roost_types::{Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings, Update};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +43,7 @@ pub(crate) enum Command {
     Reboot,
     /// End the guest, if there is one, as if it had crashed. Its host is about to exit.
     Kill,
+    Update(Box<Update>),
 }
 
 /// A command goes ahead of every message of lower priority, and preempts the actor if that is
@@ -99,6 +100,8 @@ impl Command {
         !matches!(
             self,
             Self::Delete | Self::Reboot | Self::Restore { .. } | Self::DropCheckpoint { .. }
+            // A repeat could undo another caller's update that came between.
+            | Self::Update(_)
         )
     }
 

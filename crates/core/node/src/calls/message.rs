@@ -116,12 +116,12 @@ pub(crate) struct Response(pub Result<Answer, RouteError>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 }
 
 impl Format for Response {
     const NAME: &'static str = "an answer between hosts";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 #[cfg(test)]

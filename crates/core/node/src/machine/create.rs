@@ -117,6 +117,7 @@ impl ActorContext {
                 epoch,
                 host: owner.host.clone(),
                 parent_epoch: create.forked.as_ref().map(|fork| fork.parent_epoch),
+                settings: None,
             },
             owner: Some(owner),
             settings: create.settings.clone(),

@@ -121,7 +121,8 @@ impl RequestGate {
         access: Access,
         waited: Option<Duration>,
     ) -> Option<Result<Permit, RouteError>> {
-        if let Err(error) = access.check(&self.ownership.settings, self.ownership.life) {
+        let life = self.ownership.life;
+        if let Err(error) = self.ownership.with_settings(|settings| access.check(settings, life))? {
             return Some(Err(error));
         }
         let mut activity = self.activity.lock();

@@ -13,6 +13,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Epoch, Life, Profile, Settings};
 
 use super::disks::RootDisk;
+use super::status::LastCommit;
 
 /// The lease under which a machine was claimed, and the epoch that it has under that lease.
 #[derive(Clone)]
@@ -28,7 +29,8 @@ pub(super) struct Ownership {
     pub claim: Mutex<Claim>,
     pub chunks: Chunks,
     pub life: Life,
-    pub settings: Settings,
+    /// The settings are read from here, so that a change holds from the moment that it is durable.
+    pub record: LastCommit,
     /// The profile when this began. Only the fields that never change may be read from it.
     pub profile: Arc<Profile>,
     /// Set *before* the write that ends this is sent.
@@ -42,6 +44,11 @@ impl Ownership {
 
     pub fn epoch(&self) -> Epoch {
         self.claim.lock().epoch
+    }
+
+    /// Looks at the machine's settings, unless the machine has left.
+    pub fn with_settings<T>(&self, look: impl FnOnce(&Settings) -> T) -> Option<T> {
+        Some(look(&self.record.lock().as_ref()?.machine()?.settings))
     }
 
     /// Whether bytes that a guest with this root disk has *already* produced may leave the host
@@ -71,6 +78,10 @@ pub(super) struct EgressGate(pub Arc<Ownership>, pub Arc<RootDisk>);
 
 #[async_trait]
 impl Gate for EgressGate {
+    fn is_allowed(&self) -> bool {
+        self.0.with_settings(|settings| settings.outbound) == Some(true)
+    }
+
     async fn cleared(&self) -> bool {
         let Self(ownership, disk) = self;
         while !ownership.cleared(&ownership.claim(), disk).await {
@@ -79,6 +90,6 @@ impl Gate for EgressGate {
             }
             ownership.env.sleep(SHORT_PAUSE).await;
         }
-        true
+        self.is_allowed()
     }
 }

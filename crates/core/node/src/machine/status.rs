@@ -8,15 +8,20 @@ use parking_lot::Mutex;
 use roost_driver::Console;
 use roost_fence::record::{Machine, Record};
 use roost_types::{Epoch, LogName, Name};
+use tokio::sync::Notify;
 
 use super::gate::RequestGate;
 use crate::admission::CommitQueue;
 use crate::calls::{Detail, Report};
 
+/// A machine's last commit, for as long as this host owns it.
+pub(super) type LastCommit = Arc<Mutex<Option<Arc<Record>>>>;
+
 /// What an actor shows to the rest of the host.
 pub(super) struct MachineStatus {
-    /// The last commit, for as long as this host owns the machine.
-    pub record: Mutex<Option<Arc<Record>>>,
+    pub record: LastCommit,
+    /// Notified when a commit has changed the machine's settings.
+    pub updated: Notify,
     pub gate: Mutex<Option<Arc<RequestGate>>>,
     pub commits: CommitQueue,
     /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
@@ -36,7 +41,8 @@ pub(super) struct MachineStatus {
 impl MachineStatus {
     pub fn new(commits: CommitQueue) -> Self {
         Self {
-            record: Mutex::default(),
+            record: Arc::default(),
+            updated: Notify::new(),
             gate: Mutex::default(),
             commits,
             is_epoch_ending: AtomicBool::new(false),

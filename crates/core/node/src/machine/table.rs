@@ -222,7 +222,7 @@ impl Machines {
             machines: inner.slots_taken,
             running: inner.running,
             draining: inner.draining || !self.is_in_good_standing(),
-            is_short_of_memory: self.guest_memory.is_short(),
+            spare_mib: self.guest_memory.spare_mib(),
             drivers: self.drivers,
         }
     }

@@ -13,6 +13,7 @@ const COLUMNS: &[Column] = &[
     ("NAME", "name"),
     ("MEMORY MIB", "memory_mib"),
     ("DISK MIB", "disk_mib"),
+    ("CPUS", "cpus"),
     ("STORED MIB", "stored_mib"),
     ("READY", "ready"),
 ];

@@ -1,5 +1,7 @@
 //! The commands that act on machines and their checkpoints.
 
+use std::collections::BTreeSet;
+
 use http::Method;
 use roost_types::{Name, Settings};
 use serde_json::{Value, json};
@@ -14,6 +16,7 @@ const MACHINE_COLUMNS: &[Column] = &[
     ("EPOCH", "epoch"),
     ("IMAGE", "image"),
     ("MEMORY MIB", "memory_mib"),
+    ("CPUS", "cpus"),
     ("VOLUME", "volume"),
     ("ADDRESS", "address"),
 ];
@@ -26,33 +29,49 @@ pub struct Create {
     /// What it runs
     #[arg(long, env = "ROOST_IMAGE", default_value = Settings::PROBE_IMAGE)]
     image: Name,
-    /// The size of its memory
-    #[arg(long, env = "ROOST_MEMORY_MIB", value_name = "N")]
-    memory_mib: Option<u32>,
-    /// The size of its root disk
-    #[arg(long, env = "ROOST_DISK_MIB", value_name = "N")]
-    disk_mib: Option<u32>,
-    /// How long it stays awake with nothing to do; 0 for ever
-    #[arg(long, env = "ROOST_IDLE_TIMEOUT_MS", value_name = "N")]
-    idle_timeout_ms: Option<u64>,
-    /// Keep its process, frozen, once it is idle [default: true, but false for a probe]
-    #[arg(long, env = "ROOST_PAUSE", value_name = "BOOL", value_parser = super::yes_or_no())]
-    pause: Option<bool>,
+    #[command(flatten)]
+    settings: Changeable,
     /// A volume to attach
     #[arg(long, env = "ROOST_VOLUME", value_name = "NAME")]
     volume: Option<Name>,
-    /// Let its default port, and those in --public-ports, answer without a token
-    #[arg(long, env = "ROOST_PUBLIC", value_parser = super::yes_or_no())]
-    public: bool,
-    /// The other ports that --public opens
-    #[arg(long, env = "ROOST_PUBLIC_PORTS", value_name = "N,…", value_delimiter = ',')]
-    public_ports: Vec<u16>,
     /// The port that its plain address reaches [default: 8080]
     #[arg(long, env = "ROOST_DEFAULT_PORT", value_name = "N")]
     default_port: Option<u16>,
+}
+
+/// The settings that both `roost create` and `roost update` take.
+#[derive(clap::Args, serde::Serialize)]
+pub struct Changeable {
+    /// The size of its memory
+    #[arg(long, env = "ROOST_MEMORY_MIB", value_name = "N")]
+    memory_mib: Option<u32>,
+    /// The size of its root disk, which can later only grow
+    #[arg(long, env = "ROOST_DISK_MIB", value_name = "N")]
+    disk_mib: Option<u32>,
+    /// How many processors it has
+    #[arg(long, env = "ROOST_CPUS", value_name = "N")]
+    cpus: Option<u32>,
+    /// How long it stays awake with nothing to do; 0 for ever
+    #[arg(long, env = "ROOST_IDLE_TIMEOUT_MS", value_name = "N")]
+    idle_timeout_ms: Option<u64>,
+    /// Keep its process, frozen, once it is idle. A new machine does, unless it is a probe
+    #[arg(long, env = "ROOST_PAUSE", value_name = "BOOL", value_parser = super::yes_or_no())]
+    pause: Option<bool>,
+    /// Let its default port, and those in --public-ports, answer without a token
+    #[arg(long, env = "ROOST_PUBLIC", value_name = "BOOL", value_parser = super::yes_or_no())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    public: Option<bool>,
+    /// The other ports that --public opens; `none` for none
+    #[arg(long, env = "ROOST_PUBLIC_PORTS", value_name = "N,…", value_parser = ports)]
+    public_ports: Option<BTreeSet<u16>>,
     /// Let it open connections to the internet
-    #[arg(long, env = "ROOST_OUTBOUND", value_parser = super::yes_or_no())]
-    outbound: bool,
+    #[arg(long, env = "ROOST_OUTBOUND", value_name = "BOOL", value_parser = super::yes_or_no())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    outbound: Option<bool>,
+}
+
+fn ports(text: &str) -> Result<BTreeSet<u16>, std::num::ParseIntError> {
+    text.split(',').filter(|_| text != "none").map(str::parse).collect()
 }
 
 /// What `roost checkpoint` can do.
@@ -80,20 +99,20 @@ pub enum Checkpoint {
 }
 
 pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result<()> {
-    let body = without_nulls(json!({
-        "name": create.name,
-        "image": create.image,
-        "memory_mib": create.memory_mib,
-        "disk_mib": create.disk_mib,
-        "port": create.default_port,
-        "outbound": create.outbound,
-        "idle_timeout_ms": create.idle_timeout_ms,
-        "pause": create.pause,
-        "volume": create.volume,
-        "public": create.public,
-        "public_ports": create.public_ports,
-    }));
-    output.fields(&api.call(Method::POST, "/v1/machines", Some(body)).await?)
+    let mut body = json!(create.settings);
+    (body["name"], body["image"]) = (json!(create.name), json!(create.image));
+    (body["volume"], body["port"]) = (json!(create.volume), json!(create.default_port));
+    output.fields(&api.call(Method::POST, "/v1/machines", Some(without_nulls(body))).await?)
+}
+
+pub async fn update(
+    api: &Api,
+    output: Output,
+    name: &Name,
+    settings: Changeable,
+) -> anyhow::Result<()> {
+    let (path, body) = (format!("/v1/machines/{name}"), without_nulls(json!(settings)));
+    output.fields(&api.call(Method::PATCH, &path, Some(body)).await?)
 }
 
 pub async fn list(api: &Api, output: Output) -> anyhow::Result<()> {

@@ -53,6 +53,13 @@ enum Command {
         /// The machine's name
         machine: Name,
     },
+    /// Change a machine's settings; its sizes take effect at its next boot, as after `roost reboot`
+    Update {
+        /// The machine's name
+        machine: Name,
+        #[command(flatten)]
+        settings: machines::Changeable,
+    },
     /// Print the end of a machine's console, since it came to its present host
     Logs {
         /// The machine's name
@@ -184,6 +191,9 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         Command::Create(create) => machines::create(api, output, create).await,
         Command::Ls => machines::list(api, output).await,
         Command::Show { machine } => machines::show(api, output, &machine).await,
+        Command::Update { machine, settings } => {
+            machines::update(api, output, &machine, settings).await
+        }
         Command::Logs { machine } => machines::logs(api, output, &machine).await,
         Command::Exec(exec) => guest::exec::exec(api, exec).await,
         Command::Shell(shell) => guest::exec::shell(api, shell).await,

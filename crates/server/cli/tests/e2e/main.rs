@@ -43,6 +43,7 @@ mod sleep;
 mod slow_bucket;
 mod streams;
 mod tokens;
+mod updates;
 mod upgrade;
 mod volumes;
 mod watching;

@@ -325,8 +325,9 @@ class Sandboxes(Case):
 
     def test_a_volume_passes_from_one_sandbox_to_the_next(self):
         roost.post("/v1/volumes", json={"name": "data", "size_mib": 32}).raise_for_status()
-        first = self.create(volume_mounts={"/volume": "data"}, memory_mb=192)
+        first = self.create(volume_mounts={"/volume": "data"}, memory_mb=192, cpu_count=2)
         self.assertEqual(first.get_info().memory_mb, 192)
+        self.assertEqual((first.get_info().cpu_count, first.commands.run("nproc").stdout), (2, "2\n"))
         first.files.write("/volume/new/file", "kept")
         first.kill()
         self.assertEqual(self.create(volume_mounts={"/volume": "data"}).files.read("/volume/new/file"), "kept")
@@ -341,7 +342,6 @@ class Sandboxes(Case):
             lambda: sandbox.connect(on_resume="reboot"),
             lambda: sandbox.create_snapshot(name="a:tag"),
             lambda: Sandbox.list(order="asc").next_items(),
-            lambda: Sandbox.create(cpu_count=2),
             lambda: Sandbox.create(network={"deny_out": ["10.0.0.0/8"]}),
             lambda: e2b.Volume.create("data"),
         ]:

@@ -12,11 +12,12 @@ use super::extract::{Call, InPath, Named, Page, Reply};
 #[derive(Serialize, ToSchema)]
 pub struct Image {
     name: String,
-    /// A machine with this memory, this root disk and no volume starts from the image's snapshot.
-    /// Any other boots.
+    /// A machine with this memory, this root disk, these processors and no volume starts from the
+    /// image's snapshot. Any other boots.
     memory_mib: u32,
     /// Also the least that a machine may have.
     disk_mib: u32,
+    cpus: u32,
     /// What it takes up in the bucket.
     stored_mib: u64,
     /// False while it is being built, or if that was cut short.
@@ -24,9 +25,10 @@ pub struct Image {
 }
 
 impl From<ImageInfo> for Image {
-    fn from(ImageInfo { name, memory_mib, disk_mib, stored_bytes, is_ready }: ImageInfo) -> Self {
+    fn from(ImageInfo { name, shape, stored_bytes, is_ready }: ImageInfo) -> Self {
+        let roost_types::Shape { memory_mib, disk_mib, cpus } = shape;
         let stored_mib = stored_bytes.div_ceil(1 << 20);
-        Self { name: name.to_string(), memory_mib, disk_mib, stored_mib, ready: is_ready }
+        Self { name: name.to_string(), memory_mib, disk_mib, cpus, stored_mib, ready: is_ready }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Making, reading, deleting, suspending and waking machines.
+//! Making, reading, changing, deleting, suspending and waking machines.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::StatusCode;
 use roost_node::{MachineInfo, MachineState};
-use roost_types::{Epoch, Name, Ports, Settings};
+use roost_types::{Epoch, Name, Ports, Settings, Update};
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
@@ -35,6 +35,9 @@ pub struct NewMachine {
     /// The size of its root disk. A Linux image has its own default, which is also the least.
     #[schema(default = 64, minimum = 1, maximum = 1048576)]
     disk_mib: Option<u32>,
+    /// How many processors it has. A Linux image may have its own default, and a probe uses one.
+    #[schema(default = 1, minimum = 1, maximum = 32)]
+    cpus: Option<u32>,
     /// How long it stays awake with nothing to do; 0 for ever.
     #[schema(default = 30000, format = "uint64", maximum = 18446744073709551615u64)]
     idle_timeout_ms: Option<u64>,
@@ -58,6 +61,33 @@ pub struct NewMachine {
     outbound: Option<bool>,
 }
 
+/// What to change. What is left out stays as it is.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MachineUpdate {
+    /// The size of its memory, from its next boot.
+    #[schema(minimum = 1, maximum = 65536)]
+    memory_mib: Option<u32>,
+    /// The size of its root disk, from its next boot. It can only grow.
+    #[schema(minimum = 1, maximum = 1048576)]
+    disk_mib: Option<u32>,
+    /// How many processors it has, from its next boot.
+    #[schema(minimum = 1, maximum = 32)]
+    cpus: Option<u32>,
+    /// How long it stays awake with nothing to do; 0 for ever.
+    #[schema(format = "uint64", maximum = 18446744073709551615u64)]
+    idle_timeout_ms: Option<u64>,
+    /// Whether its process is kept, frozen, once it is idle.
+    pause: Option<bool>,
+    /// Whether its default port, and those in `public_ports`, answer without a token.
+    public: Option<bool>,
+    /// Replaces the ports that `public` opens besides the default one.
+    #[schema(value_type = Option<Vec<Port>>, max_items = 64)]
+    public_ports: Option<Vec<u16>>,
+    /// Whether its guest may have connections to the internet. False also ends those that it has.
+    outbound: Option<bool>,
+}
+
 /// A TCP port.
 struct Port;
 
@@ -76,6 +106,7 @@ impl NewMachine {
             image: default.image,
             memory_mib: self.memory_mib.unwrap_or(default.memory_mib),
             disk_mib: self.disk_mib.unwrap_or(default.disk_mib),
+            cpus: self.cpus.unwrap_or(default.cpus),
             idle_timeout_ms: self.idle_timeout_ms.unwrap_or(default.idle_timeout_ms),
             pause: self.pause.unwrap_or(default.pause),
             volume: self.volume.clone(),
@@ -88,13 +119,14 @@ impl NewMachine {
     }
 }
 
-/// A machine: what it was made with, and how it stands.
+/// A machine: its settings, and how it stands. Its sizes are those of its next boot.
 #[derive(Serialize, ToSchema)]
 pub struct Machine {
     name: String,
     image: String,
     memory_mib: u32,
     disk_mib: u32,
+    cpus: u32,
     idle_timeout_ms: u64,
     pause: bool,
     #[schema(required)]
@@ -151,6 +183,7 @@ impl Api {
             image: settings.image.to_string(),
             memory_mib: settings.memory_mib,
             disk_mib: settings.disk_mib,
+            cpus: settings.cpus,
             idle_timeout_ms: settings.idle_timeout_ms,
             pause: settings.pause,
             volume: settings.volume.map(|volume| volume.to_string()),
@@ -223,6 +256,30 @@ pub async fn list(
     responses((status = 200, description = "From its owner, if that can be reached", body = Machine)))]
 pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Response> {
     Ok(api.present(StatusCode::OK, call.node.machine(call.target()).await?))
+}
+
+/// Change a machine's settings, which does not wake it
+#[utoipa::path(patch, path = "/v1/machines/{name}", operation_id = "update_machine", tag = "machines",
+    params(Named, IfEpoch), request_body = MachineUpdate,
+    responses(
+        (status = 200, description = "The change is durable. Sizes take effect at its next boot, and the rest at once", body = Machine),
+        (status = 422, description = "The root disk would shrink", body = ErrorBody)))]
+pub async fn update(
+    State(api): State<Arc<Api>>,
+    call: MachineCall,
+    Input(new): Input<MachineUpdate>,
+) -> Reply<Response> {
+    let update = Update {
+        memory_mib: new.memory_mib,
+        disk_mib: new.disk_mib,
+        cpus: new.cpus,
+        idle_timeout_ms: new.idle_timeout_ms,
+        pause: new.pause,
+        public: new.public,
+        public_ports: new.public_ports.map(Ports::from_iter),
+        outbound: new.outbound,
+    };
+    Ok(api.present(StatusCode::OK, call.node.update(call.target(), update).await?))
 }
 
 /// Delete a machine

@@ -56,7 +56,7 @@ impl Api {
 fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(machines::create, machines::list))
-        .routes(routes!(machines::show, machines::delete))
+        .routes(routes!(machines::show, machines::update, machines::delete))
         .routes(routes!(machines::suspend))
         .routes(routes!(machines::wake))
         .routes(routes!(machines::flush))

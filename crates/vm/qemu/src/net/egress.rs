@@ -60,8 +60,16 @@ impl Egress {
                 }
             };
             let inward = async {
-                tokio::io::copy(&mut from_far, &mut to_guest).await?;
-                to_guest.shutdown().await
+                let mut bytes = vec![0; RELAY_BYTES];
+                loop {
+                    match from_far.read(&mut bytes).await? {
+                        _ if !self.gate.is_allowed() => {
+                            return Err(io::ErrorKind::PermissionDenied.into());
+                        }
+                        0 => return to_guest.shutdown().await,
+                        count => to_guest.write_all(&bytes[..count]).await?,
+                    }
+                }
             };
             tokio::try_join!(outward, inward)
         };

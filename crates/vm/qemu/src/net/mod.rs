@@ -85,7 +85,8 @@ impl Network {
     }
 
     fn take(&self, frame: &[u8], egress_tasks: &mut JoinSet<()>) {
-        let outbound = self.0.outbound.get().filter(|_| egress_tasks.len() < MAX_OUTBOUND);
+        let has_room = egress_tasks.len() < MAX_OUTBOUND;
+        let outbound = self.0.outbound.get().filter(|it| has_room && it.gate.is_allowed());
         match ethernet::parse(frame) {
             // Any process in the guest can send to this port, but only init from its own.
             Some(Packet::Udp { from: INIT_ADDRESS, to: HOST_ADDRESS, payload }) => {

@@ -23,6 +23,7 @@ const KERNEL_ARGUMENTS: &str = "console=ttyS0 quiet panic=-1 oops=panic reboot=t
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VmConfig {
     pub under_kvm: bool,
+    pub cpus: u32,
     pub memory_pages: u64,
     pub disk_pages: u64,
     pub volume_pages: Option<u64>,
@@ -32,7 +33,7 @@ impl VmConfig {
     /// The arguments of a QEMU that boots on a processor whose counter has the given rate. With no
     /// rate, it waits to resume a guest.
     pub fn arguments(&self, boot_at_khz: Option<u32>) -> Vec<String> {
-        let mib = self.memory_pages / PAGES_PER_MIB;
+        let (mib, cpus) = (self.memory_pages / PAGES_PER_MIB, self.cpus);
         let mac = GUEST_MAC.map(|byte| format!("{byte:02x}")).join(":");
         let room_mib = if boot_at_khz.is_some() { 2 * TRANSLATION_MIB } else { TRANSLATION_MIB };
         let processor = match self.under_kvm {
@@ -40,7 +41,7 @@ impl VmConfig {
             false => format!("-accel tcg,tb-size={room_mib} -cpu {EMULATED_CPU}"),
         };
         let mut line = format!(
-            "-S -nodefaults -no-user-config -no-reboot -display none {processor}
+            "-S -nodefaults -no-user-config -no-reboot -display none {processor} -smp {cpus}
              -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny
              -machine microvm,memory-backend=ram,rtc=on,suppress-vmdesc=on,mem-merge=off -m {mib}
              -object memory-backend-file,id=ram,size={mib}M,mem-path={},share=off

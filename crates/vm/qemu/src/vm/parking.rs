@@ -1,5 +1,6 @@
-//! The host's side of parking. Before a guest is saved, its init spins on one page of memory, the
-//! mailbox, so that nothing else runs after a resume until the host has posted a refresh there.
+//! The host's side of parking. Before a guest is saved, its init takes all its processors and
+//! watches one page of memory, the mailbox. So nothing else runs after a resume until the host has
+//! posted a refresh there.
 
 use std::io;
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use roost_chunks::{Manifest, PageRun, Space};
 use roost_driver::DiskError;
 use roost_fence::record::{DeviceState, Snapshot};
-use roost_types::{PAGE_BYTES, PAGES_PER_MIB, Settings};
+use roost_types::{PAGE_BYTES, PAGES_PER_MIB, Settings, Shape};
 
 pub use self::loan::Loan;
 pub use self::retry::{CommitError, draft};
@@ -26,6 +26,8 @@ const DEVICE_PAGES: u64 = 16 * PAGES_PER_MIB;
 /// A machine's spaces, as of one saved state and whatever has been written since.
 #[derive(Clone)]
 pub struct Spaces {
+    /// The hardware that the memory goes with.
+    pub shape: Shape,
     pub memory: Space,
     pub devices: Space,
     pub disk: Arc<RootDisk>,
@@ -37,14 +39,23 @@ impl Spaces {
         let open = |manifest: &Manifest, pages| {
             Space::open(&machines.host.parts.chunks, manifest.clone(), pages)
         };
-        let disk_pages = u64::from(settings.disk_mib) * PAGES_PER_MIB;
+        let shape = saved.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
+        let disk_pages = u64::from(shape.disk_mib) * PAGES_PER_MIB;
         let disk = RootDisk::new(machines.env.clone(), open(&saved.disk, disk_pages));
         Self {
-            memory: open(&saved.memory, u64::from(settings.memory_mib) * PAGES_PER_MIB),
+            shape,
+            memory: open(&saved.memory, u64::from(shape.memory_mib) * PAGES_PER_MIB),
             devices: open(&saved.devices, DEVICE_PAGES),
             disk: Arc::new(disk),
             volume: None,
         }
+    }
+
+    /// Forgets the memory, and takes on the shape that `settings` have now.
+    pub fn prepare_boot(&mut self, machines: &Machines, settings: &Settings) {
+        let fresh = Self::open(machines, settings, &Snapshot::default());
+        self.disk.space.grow(fresh.disk.space.pages());
+        (self.shape, self.memory, self.devices) = (fresh.shape, fresh.memory, fresh.devices);
     }
 
     fn all(&self) -> impl Iterator<Item = &Space> {

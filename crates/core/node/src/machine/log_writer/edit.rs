@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
 use roost_fence::record::{Checkpoint, Machine, Origin};
-use roost_types::{Code, Error, Incarnation};
+use roost_types::{Code, Error, Incarnation, Update};
 
 use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
 use crate::tuning::machine::{MAX_CHECKPOINTS, MAX_SHARES};
@@ -20,6 +20,7 @@ pub enum Edit {
     Share(Option<String>),
     ForkCleanup(ForkCleanup),
     Timeout(Option<u64>),
+    Update(Box<Update>),
     /// Begin a new epoch, from a checkpoint or else from the saved state.
     RollBack(Option<String>),
     /// Begin a new epoch from the saved root disk alone.
@@ -74,6 +75,13 @@ impl Edit {
                 machine.origin.take_if(|_| machine.birth.position == *birth);
             }
             Self::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
+            Self::Update(update) => {
+                let new = update.apply(&machine.settings)?;
+                if new != machine.settings {
+                    let old = std::mem::replace(&mut machine.settings, new);
+                    machine.receipt.settings.get_or_insert_with(|| Box::new(old));
+                }
+            }
             Self::RollBack(Some(id)) => machine.saved = checkpoint(machine, id)?.snapshot.clone(),
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),

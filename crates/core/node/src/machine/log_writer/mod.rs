@@ -297,6 +297,12 @@ impl WriterTask {
         *self.status.record.lock() = Some(Arc::new(record.clone()));
         if is_new_epoch {
             self.status.is_epoch_ending.store(false, SeqCst);
+        }
+        let is_updated = !is_new_epoch && record.stamp == record.position;
+        if is_updated {
+            self.status.updated.notify_one();
+        }
+        if is_new_epoch || is_updated {
             self.machines.gossip().publish(record.row(&roost_types::LogName::machine(&self.name)));
         }
     }

@@ -140,7 +140,8 @@ impl Owner<'_> {
                 let Guest::Running { has_new_memory, .. } = &mut self.guest else {
                     unreachable!("only a running guest is captured")
                 };
-                let resume = Resume { devices, volume_writes: self.spaces.volume_writes() };
+                let (volume_writes, shape) = (self.spaces.volume_writes(), self.spaces.shape);
+                let resume = Resume { devices, volume_writes, shape };
                 let capture = Capture::new(&self.spaces, resume, std::mem::take(has_new_memory));
                 Ok((capture, pause.expect("the guest is paused")))
             }

@@ -73,6 +73,7 @@ impl Owner<'_> {
             Command::DropCheckpoint { id } => Edit::DropCheckpoint(id),
             Command::ForkCleanup(step) => Edit::ForkCleanup(step),
             Command::SetTimeout(timeout) => self.set_timeout(timeout),
+            Command::Update(update) => Edit::Update(update),
         };
         self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
@@ -185,7 +186,7 @@ impl Owner<'_> {
 
     async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
         let stays_awake =
-            matches!(self.guest, Guest::Running { .. }) && self.settings.idle_timeout().is_none();
+            matches!(self.guest, Guest::Running { .. }) && self.settings().idle_timeout().is_none();
         let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
         match self.sleep(by).await {
             Ok(()) => {}

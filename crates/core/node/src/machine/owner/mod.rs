@@ -38,7 +38,6 @@ type Step = ControlFlow<()>;
 
 pub(super) struct Owner<'a> {
     context: &'a mut ActorContext,
-    settings: Settings,
     timer: Timer,
     log_writer: LogWriter,
     ownership: Arc<Ownership>,
@@ -72,6 +71,8 @@ enum Event {
     Crashed,
     /// A paused guest was evicted, or has died. Nothing is lost.
     PausedGuestGone,
+    /// A change of the settings has become durable.
+    Updated,
     Tick,
     TimedOut,
     /// The machine's lease has ended, and it is time to claim it under the next one.
@@ -83,19 +84,18 @@ impl<'a> Owner<'a> {
     /// Owns the machine that `writer` has claimed, and its volume if that has been claimed too.
     pub fn new(context: &'a mut ActorContext, writer: Writer, volume: Option<Writer>) -> Self {
         let machine = machine_of(writer.last());
-        let settings = machine.settings.clone();
         let mut owner = Self {
             ownership: ownership(context, writer.last()),
             was_prefetched: context.prefetched.is_some(),
-            spaces: (context.prefetched.take())
-                .unwrap_or_else(|| Spaces::open(&context.machines, &settings, &machine.saved)),
+            spaces: (context.prefetched.take()).unwrap_or_else(|| {
+                Spaces::open(&context.machines, &machine.settings, &machine.saved)
+            }),
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
             log_writer: LogWriter::start(&context.machines, context.status.clone(), writer),
             has_unstarted_writes: false,
             volume_task: None,
             history: WakeHistory::default(),
-            settings,
             context,
         };
         volume.into_iter().for_each(|volume| owner.attach(volume));
@@ -177,6 +177,7 @@ impl<'a> Owner<'a> {
                 failure = log_writer.failure() => Event::WriterFailure(failure),
                 () = &mut reclaim_due => Event::ReclaimDue,
                 () = timer.deletion_due(env) => Event::TimedOut,
+                () = context.status.updated.notified() => Event::Updated,
                 event = &mut running => event,
                 message = message => match message {
                     Some(message) => Event::Message(message),
@@ -244,6 +245,7 @@ impl<'a> Owner<'a> {
                 Box::pin(self.drop_paused_guest()).await;
                 Continue(())
             }
+            Event::Updated => Box::pin(self.follow_settings()).await,
             Event::Tick => Box::pin(self.tick()).await,
             Event::TimedOut => Box::pin(self.delete(tokio::sync::oneshot::channel().0)).await,
             Event::ReclaimDue => Box::pin(self.reclaim()).await,
@@ -267,6 +269,10 @@ impl<'a> Owner<'a> {
         self.context.status.record.lock().clone().expect("an owner has a record")
     }
 
+    fn settings(&self) -> Settings {
+        machine_of(&self.record()).settings.clone()
+    }
+
     fn report(&self) -> Report {
         self.context.status.report(&self.context.name, &self.record(), Detail::None)
     }
@@ -287,7 +293,7 @@ fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
         claim: Mutex::new(Claim { lease: context.lease.clone(), epoch: record.epoch }),
         chunks: context.machines.host.parts.chunks.clone(),
         life: machine_of(record).life(),
-        settings: machine_of(record).settings.clone(),
+        record: context.status.record.clone(),
         profile: machine_of(record).profile.clone(),
         is_over: AtomicBool::new(false),
     })

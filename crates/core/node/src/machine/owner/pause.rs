@@ -18,7 +18,7 @@ use crate::tuning::machine::{FREEZE_TIMEOUT, START_TIMEOUT, THAW_TIMEOUT};
 impl Owner<'_> {
     /// Whether the guest should be kept when it is next idle.
     pub(super) fn may_pause(&self) -> bool {
-        self.settings.pause && self.context.machines.guest_memory.keeps_any()
+        self.settings().pause && self.context.machines.guest_memory.keeps_any()
     }
 
     /// Freezes a guest that has just been captured, and says whether that worked.

@@ -14,6 +14,7 @@ impl Owner<'_> {
     /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
     pub(super) async fn tick(&mut self) -> Step {
         let machines = &self.context.machines;
+        let idle_timeout = self.settings().idle_timeout();
         let Guest::Running { gate, tick_at, .. } = &mut self.guest else { return Continue(()) };
         let now = machines.env.now();
         *tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
@@ -22,7 +23,7 @@ impl Owner<'_> {
         let can_sleep = self.context.lease.is_live()
             && self.context.status.commits.admits_idle_sleep(now)
             && !self.spaces.is_volume_stalled();
-        match self.timer.idle_timeout(self.settings.idle_timeout(), gate.opened, now) {
+        match self.timer.idle_timeout(idle_timeout, gate.opened, now) {
             Some(timeout) if can_sleep => match gate.close_if_idle(timeout).await {
                 Ok(()) => return self.sleep_for_idleness().await,
                 Err(idle_at) => *tick_at = idle_at.clamp(now + MIN_TICK_INTERVAL, *tick_at),
@@ -36,6 +37,14 @@ impl Owner<'_> {
         }
         self.flush_if_due();
         Continue(())
+    }
+
+    /// Acts on a new `pause` or idle timeout. The other settings are read where they are used.
+    pub(super) async fn follow_settings(&mut self) -> Step {
+        if !self.may_pause() {
+            self.drop_paused_guest().await;
+        }
+        self.tick().await
     }
 
     async fn sleep_for_idleness(&mut self) -> Step {

@@ -13,7 +13,7 @@ use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
 use crate::admission::Access;
 use crate::calls::{Priority, RouteError};
-use crate::machine::disks::{Loan, Spaces, Volume};
+use crate::machine::disks::{Loan, Volume};
 use crate::machine::gate::{Permit, RequestGate, Start};
 use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::ownership::EgressGate;
@@ -25,7 +25,7 @@ impl Owner<'_> {
         access: Access,
         arrived: Instant,
     ) -> Result<Permit, RouteError> {
-        access.check(&self.settings, self.ownership.life)?;
+        access.check(&self.settings(), self.ownership.life)?;
         let gate = self.wake().await?;
         let waited = (arrived <= gate.opened).then(|| gate.opened - arrived);
         // A host that has shut down closes the gate, perhaps before it has stopped this task.
@@ -59,8 +59,7 @@ impl Owner<'_> {
         self.check_may_wake()?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {
-            let fresh = Spaces::open(&machines, &self.settings, &Default::default());
-            (self.spaces.memory, self.spaces.devices) = (fresh.memory, fresh.devices);
+            self.spaces.prepare_boot(&machines, &self.settings());
             self.guest = Guest::Gone(None);
         }
         let fetches =
@@ -119,7 +118,7 @@ impl Owner<'_> {
         self.context.status.is_starting.store(false, SeqCst);
         self.history.note_wake(gate.opened);
         let first_tick =
-            self.settings.idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
+            self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
         self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory };
@@ -133,11 +132,11 @@ impl Owner<'_> {
         resume: Option<&Resume>,
         loan: &Loan,
     ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
-        let (machines, needs) = (&self.context.machines, self.settings.needs());
+        let (machines, needs) = (&self.context.machines, self.settings().needs());
         let mut permit = Some(
             machines.wake_queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)?,
         );
-        machines.guest_memory.admit_start(&self.settings).map_err(RouteError::Failed)?;
+        machines.guest_memory.admit_start(&self.settings()).map_err(RouteError::Failed)?;
         let fetches = self.spaces.fetches();
         let mut starting = std::pin::pin!(self.start_guest(resume, loan));
         std::future::poll_fn(|context| {
@@ -173,14 +172,12 @@ impl Owner<'_> {
         let launch = Launch {
             console: console.clone(),
             name: self.context.name.clone(),
-            settings: self.settings.clone(),
+            settings: self.settings().with_shape(self.spaces.shape),
             memory: self.spaces.memory.clone(),
             disk: loan.lend(self.spaces.disk.clone()),
             volume: self.spaces.volume.clone().map(|volume| loan.lend(volume)),
             resume,
-            outbound: self.settings.outbound.then(|| {
-                Arc::new(EgressGate(self.ownership.clone(), self.spaces.disk.clone())) as _
-            }),
+            outbound: Some(Arc::new(EgressGate(self.ownership.clone(), self.spaces.disk.clone()))),
         };
         let disk_writes = self.spaces.disk_writes();
         let starting = async {
@@ -221,7 +218,7 @@ impl Owner<'_> {
     /// Fences the volume, unless that is done. Only then is it known whether memory can be resumed.
     pub async fn claim_volume(&mut self, class: Class) -> Result<(), RouteError> {
         let is_held = self.spaces.volume.is_some();
-        if let Some(volume) = self.settings.volume.as_ref().filter(|_| !is_held) {
+        if let Some(volume) = &self.settings().volume.filter(|_| !is_held) {
             let record = self.record();
             let machine = machine_of(&record);
             let writer =

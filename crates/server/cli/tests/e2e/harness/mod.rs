@@ -256,6 +256,11 @@ pub fn post(path: impl Into<String>) -> Request {
     Request::api(Method::POST, path)
 }
 
+/// The call that changes a machine's settings.
+pub fn update(name: &str, settings: Value) -> Request {
+    Request::api(Method::PATCH, format!("/v1/machines/{name}")).json(&settings)
+}
+
 pub fn delete(path: impl Into<String>) -> Request {
     Request::api(Method::DELETE, path)
 }

@@ -108,6 +108,13 @@ async fn a_guest_reaches_only_the_internet_and_only_when_allowed_and_under_a_lea
     lab.resume_and_reclaim(0, "open", 1).await;
     let at_the_claim = bytes_heard();
     until("the guest is heard in its new epoch", async || bytes_heard() > at_the_claim + 20).await;
+
+    // Taking the permission away ends that connection, and giving it needs no boot.
+    succeeds(&mut lab.cli("update open --outbound=false")).await;
+    lab.sh("open", "while pgrep -f 'dev/tc[p]'; do sleep 0.1; done").await;
+    assert_eq!(reachable(&lab, "open", &addresses[..1]).await, "");
+    succeeds(&mut lab.cli("update open --outbound")).await;
+    assert_eq!(reachable(&lab, "open", &addresses[..1]).await, "203.0.113.2:8000");
 }
 
 /// A server in another network namespace, with several addresses, which writes what it hears to a

@@ -6,6 +6,7 @@ mod exhaustion;
 mod images;
 mod isolation;
 mod reboot;
+mod sizes;
 mod state;
 mod trouble;
 mod working;

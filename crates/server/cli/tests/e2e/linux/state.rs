@@ -170,20 +170,44 @@ async fn forks_go_their_own_ways_with_their_own_names_and_randomness() {
 
 #[tokio::test]
 async fn no_process_draws_random_bytes_between_a_resume_and_its_reseeding() {
+    copies_draw_apart(1).await;
+}
+
+#[tokio::test]
+async fn no_processor_draws_random_bytes_between_a_fork_and_its_reseeding() {
+    copies_draw_apart(3).await;
+}
+
+/// Restores and forks a machine that is drawing random bytes on each of its `cpus`.
+async fn copies_draw_apart(cpus: usize) {
     let lab = Lab::with_linux(1).await;
     let client = lab.client(0);
-    lab.create_linux("vole", "").await;
+    lab.create_linux("vole", &format!("--cpus {cpus}")).await;
+    retried(async || client.wake("vole").await).await;
     succeeds(lab.cli("exec vole --detach -- sudo python3 -c").arg(include_str!("draws.py"))).await;
-    let request = Request::machine("vole", Method::GET, "/");
-    retried(async || client.call(&request).await).await;
+    let draws_of = async |name| {
+        let request = Request::machine(name, Method::GET, "/");
+        let answer = retried(async || client.call(&request).await).await;
+        Vec::from_iter(String::from_utf8_lossy(&answer.body).lines().map(String::from))
+    };
+    until("every processor draws", async || {
+        let draws = draws_of("vole").await;
+        BTreeSet::from_iter(draws.iter().map(|draw| draw.split('@').next())).len() == cpus
+    })
+    .await;
     let checkpoint = client.checkpoint("vole").await.unwrap();
 
     // Draws from before the checkpoint are the same in every copy, and so are their times.
     let mut draws = BTreeSet::new();
     for _ in 0..3 {
         client.restore("vole", &checkpoint).await.unwrap();
-        let answer = client.call(&request).await.unwrap();
-        draws.extend(String::from_utf8_lossy(&answer.body).lines().map(String::from));
+        draws.extend(draws_of("vole").await);
+    }
+    client.suspend("vole").await.unwrap();
+    for pup in ["one", "other"] {
+        client.fork("vole", pup, Some(&checkpoint)).await.unwrap();
+        draws.extend(draws_of(pup).await);
+        client.delete(pup).await.unwrap();
     }
     let bytes: BTreeSet<_> = draws.iter().map(|draw| draw.split_once(' ').unwrap().1).collect();
     assert!(draws.len() > 100 && bytes.len() == draws.len(), "{} of {}", bytes.len(), draws.len());

@@ -67,7 +67,6 @@ const VOLUME_PATH: &str = "/volume";
 impl NewSandbox {
     fn check(&self) -> Result<()> {
         refuse_any([
-            (self.cpu_count.is_some_and(|count| count != 1), "more than one CPU"),
             (self.auto_pause_memory == Some(false), "pausing without memory"),
             (self.paused_retention_seconds.is_some(), "paused retention"),
             (self.mcp.is_some(), "the MCP gateway"),
@@ -110,7 +109,8 @@ impl NewSandbox {
             usual => {
                 let usual = usual?;
                 let memory_mib = self.memory_mib.unwrap_or(usual.memory_mib);
-                let settings = Settings { memory_mib, volume: self.volume()?, ..usual };
+                let cpus = self.cpu_count.unwrap_or(usual.cpus);
+                let settings = Settings { memory_mib, cpus, volume: self.volume()?, ..usual };
                 return node.create_with(None, settings, &extras, key).await;
             }
         };
@@ -121,6 +121,7 @@ impl NewSandbox {
         refuse_any([
             (self.volume()?.is_some(), "a volume on a sandbox made from a snapshot"),
             (self.memory_mib.is_some_and(|mib| mib != snapshot.settings.memory_mib), "resizing"),
+            (self.cpu_count.is_some_and(|cpus| cpus != snapshot.settings.cpus), "resizing"),
         ])?;
         Ok(node.fork_with((&template).into(), None, None, &extras, key).await?.0)
     }
@@ -140,7 +141,7 @@ impl Api {
             "envdVersion": ENVD_VERSION,
             "envdAccessToken": token,
             "domain": self.domain,
-            "cpuCount": 1,
+            "cpuCount": machine.settings.cpus,
             "memoryMB": machine.settings.memory_mib,
         })
     }
@@ -161,7 +162,7 @@ impl Api {
             "clientID": "roost",
             "envdVersion": ENVD_VERSION,
             "domain": self.domain,
-            "cpuCount": 1,
+            "cpuCount": settings.cpus,
             "memoryMB": settings.memory_mib,
             "diskSizeMB": settings.disk_mib,
             "state": self.state_name(machine),
