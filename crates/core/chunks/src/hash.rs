@@ -15,15 +15,15 @@ use crate::Page;
 
 /// A chunk's name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hash(pub [u8; 32]);
+pub struct Hash(pub(crate) [u8; 32]);
 
 impl Hash {
-    pub fn of(page: &Page) -> Self {
+    pub(crate) fn of(page: &Page) -> Self {
         Self(blake3::hash(page).into())
     }
 
     /// The first 64 bits.
-    pub fn prefix(&self) -> u64 {
+    pub(crate) fn prefix(&self) -> u64 {
         u64::from_le_bytes(self.0.as_chunks().0[0])
     }
 }
@@ -57,7 +57,7 @@ const ROOT: u8 = 8;
 type Row = [[u8; 32]; LANES];
 
 /// The hash of each page.
-pub(crate) fn hash_pages<'a>(pages: impl IntoIterator<Item = &'a Page>) -> Vec<Hash> {
+pub fn hash_pages<'a>(pages: impl IntoIterator<Item = &'a Page>) -> Vec<Hash> {
     let pages: Vec<&Page> = pages.into_iter().collect();
     let platform = Platform::detect();
     let mut hashes = Vec::with_capacity(pages.len());

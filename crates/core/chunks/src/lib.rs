@@ -30,6 +30,7 @@ pub use cache::{Cache, MemoryMedium};
 pub use commit::{Added, Draft, Staged};
 pub use error::{DraftError, ReadError};
 pub use fetch::Chunks;
+pub use hash::{Hash, hash_pages};
 pub use manifest::Manifest;
 pub use pack::PackId;
 pub use pages::{PageRun, PageSet, runs_of};

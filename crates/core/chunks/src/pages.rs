@@ -60,6 +60,34 @@ impl PageSet {
         self.0.get(&(page / WORD_PAGES)).is_some_and(|bits| bits >> (page % WORD_PAGES) & 1 == 1)
     }
 
+    /// How many pages it has.
+    pub fn len(&self) -> usize {
+        self.0.values().map(|bits| bits.count_ones() as usize).sum()
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.0.values().all(|bits| *bits == 0)
+    }
+
+    /// Its pages, ascending.
+    pub fn iter(&self) -> impl Iterator<Item = u64> + use<> {
+        self.runs().into_iter().flatten()
+    }
+
+    /// Adds all that is in `other`.
+    pub fn add(&mut self, other: &Self) {
+        for (word, theirs) in &other.0 {
+            *self.0.entry(*word).or_default() |= theirs;
+        }
+    }
+
+    /// The pages that are not in `other`.
+    pub fn without(&self, other: &Self) -> Self {
+        let rest = |(word, ours): (&u64, &u64)| (*word, ours & !other.0.get(word).unwrap_or(&0));
+        Self(self.0.iter().map(rest).filter(|(_, bits)| *bits != 0).collect())
+    }
+
     /// Takes out all that is in `other`.
     pub fn subtract(&mut self, other: &Self) {
         for (word, theirs) in &other.0 {
@@ -134,7 +162,11 @@ mod tests {
                 set.insert(first..first + count);
                 model.extend(first..first + count);
             }
-            set.subtract(&removed.iter().copied().collect());
+            let (whole, taken) = (set.clone(), removed.iter().copied().collect());
+            set.subtract(&taken);
+            let mut joined = whole.without(&set);
+            joined.add(&whole.without(&taken));
+            prop_assert!(joined.iter().eq(whole.iter()) && joined.len() == model.len());
             model.retain(|page| !removed.contains(page));
             prop_assert!((0..1200).all(|page| set.contains(page) == model.contains(&page)));
             prop_assert!(set.runs().into_iter().flatten().eq(model.iter().copied()));

@@ -68,6 +68,19 @@ pub const MAX_INSTALLERS: usize = 4;
 /// How many runs of pages a prefetch reads at once.
 pub const MAX_PARALLEL_READS: usize = 16;
 
+// What a frozen guest keeps. `memory::residency` explains the terms.
+
+/// A guest may keep this many pages (12 MiB) without showing that it uses them.
+pub const KEPT_PAGES: usize = 3072;
+/// A page that is used within this many captures of its last use, or of being given back, earns a
+/// term.
+pub const REUSE_CAPTURES: u32 = 2;
+/// The least lengths of a page's first term, its second, and all later ones.
+pub const TERM_CAPTURES: [u32; 3] = [4, 16, 64];
+/// How many private copies (4 MiB) QEMU may have besides the pages that are kept. To be rid of them
+/// takes installing all of those again.
+pub const MAX_IDLE_COPIES: usize = KEPT_PAGES / 3;
+
 // The network.
 
 /// The most TCP connections that one guest may have, in both directions together.

@@ -13,7 +13,7 @@ use fuser::{
     Request, Session, SessionACL, WriteFlags,
 };
 use parking_lot::Mutex;
-use roost_chunks::{PageRun, Space};
+use roost_chunks::{PageRun, PageSet, Space};
 use roost_types::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -48,6 +48,13 @@ pub struct FuseFiles {
     pub source: Mutex<Option<Space>>,
     pub boot: Mutex<Boot>,
     pub state: Mutex<Vec<u8>>,
+    /// The pages of memory that have been given to the kernel, and not taken back.
+    cached: Mutex<PageSet>,
+    /// Those that it has asked for since the last capture.
+    faults: Mutex<PageSet>,
+    /// Shared from the read of pages until they are stored. What was read before a capture must
+    /// not be stored after a truncation, when no private copy would hide it.
+    storing: tokio::sync::RwLock<()>,
     notifier: OnceLock<Notifier>,
     stop: CancellationToken,
     runtime: Handle,
@@ -69,6 +76,9 @@ impl FuseFiles {
             source: Mutex::default(),
             boot: Mutex::new(boot),
             state: Mutex::default(),
+            cached: Mutex::default(),
+            faults: Mutex::default(),
+            storing: Default::default(),
             notifier: OnceLock::new(),
             stop,
             runtime: Handle::current(),
@@ -110,6 +120,7 @@ impl FuseFiles {
         };
         let mut buffer = Vec::new();
         for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
+            let _storing = self.storing.blocking_read();
             buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
             if !source.read_cached(group, &mut buffer) {
                 continue;
@@ -120,8 +131,47 @@ impl FuseFiles {
                 (pages, rest) = rest.split_at(run.count as usize * PAGE_BYTES);
                 // What is not installed is read on demand.
                 let _ = notifier.store(MEMORY.0, run.first * PAGE_BYTES as u64, pages);
+                self.cached.lock().insert(run.pages());
             }
         }
+    }
+
+    /// The pages that have been read on demand since the last call.
+    pub fn take_faults(&self) -> PageSet {
+        std::mem::take(&mut self.faults.lock())
+    }
+
+    /// Takes every page but the `needed` ones out of the kernel's cache. This blocks.
+    pub fn drop_all_but(&self, needed: &PageSet) {
+        let Some(notifier) = self.notifier.get() else { return };
+        let dropped = {
+            let mut cached = self.cached.lock();
+            let dropped = cached.without(needed);
+            *cached = cached.without(&dropped);
+            dropped
+        };
+        let bytes = |pages| pages as i64 * PAGE_BYTES as i64;
+        for run in dropped.runs() {
+            // A failure only leaves them there.
+            let _ = notifier.inval_inode(MEMORY.0, bytes(run.start), bytes(run.end - run.start));
+        }
+    }
+
+    /// Has QEMU `truncate` the memory file, and gives that its size back. Every page is then read
+    /// from the source again, so the guest must not have run since its capture.
+    pub async fn empty(&self, truncate: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let notifier = self.notifier.get().ok_or(io::ErrorKind::NotConnected)?;
+        let _storing = self.storing.write().await;
+        truncate.await?;
+        *self.cached.lock() = PageSet::default();
+        // Only a store of some bytes makes a file longer, so it has a spare page after the memory.
+        notifier.store(MEMORY.0, self.memory_pages * PAGE_BYTES as u64, &[0; PAGE_BYTES])
+    }
+
+    /// Installs pages in the emptied file, and returns those that could be had. This blocks.
+    pub fn refill(&self, pages: &PageSet) -> PageSet {
+        self.store(&Vec::from_iter(PageRun::split(pages.runs(), BATCH_PAGES)));
+        self.cached.lock().clone()
     }
 
     fn read_memory(&self, offset: u64, size: u32, reply: ReplyData) {
@@ -142,6 +192,7 @@ impl FuseFiles {
         };
         metrics::counter!("roost_linux_faults_total").increment(1);
         let run = PageRun { first, count: count as u32 };
+        [&self.cached, &self.faults].iter().for_each(|set| set.lock().insert(run.pages()));
         let mut pages = vec![0; count as usize * PAGE_BYTES];
         if source.read_cached(&[run], &mut pages) {
             return reply.data(&pages);
@@ -171,7 +222,7 @@ impl FuseFiles {
     /// The files belong to whoever asks: the kernel opens none whose owner is outside the jail.
     fn attributes(&self, ino: INodeNo, asker: &Request) -> FileAttr {
         let size = match ino {
-            _ if ino == MEMORY.0 => self.memory_pages * PAGE_BYTES as u64,
+            _ if ino == MEMORY.0 => (self.memory_pages + 1) * PAGE_BYTES as u64,
             _ => self.contents(ino).len() as u64,
         };
         FileAttr {

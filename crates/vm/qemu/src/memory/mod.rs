@@ -3,9 +3,15 @@
 //! QEMU maps a file privately, and the host serves that file by FUSE from the machine's chunks. So
 //! a page is read when it is first touched, and a page that the guest writes becomes QEMU's own
 //! copy. The kernel's page tables then say which pages were changed, and roughly which were used.
+//!
+//! A process may be captured many times. `ledger` tells which of its copies have changed since the
+//! last time, and `residency` which pages it keeps while it is frozen.
 
 mod fuse;
+mod ledger;
 mod pagemap;
+mod residency;
 
 pub use self::fuse::{FuseFiles, INITRD, KERNEL, MEMORY, STATE};
+pub use self::ledger::{Ledger, Trim};
 pub use self::pagemap::Mapping;

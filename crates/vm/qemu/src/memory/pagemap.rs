@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use roost_chunks::{PageRun, PageSet, Space};
+use roost_chunks::{PageSet, runs_of};
 use roost_types::PAGE_BYTES;
 
 use super::fuse::MEMORY;
@@ -14,12 +14,14 @@ use crate::tuning::{BATCH_PAGES, PAGEMAP_BATCH, WAKE_TRANSLATION_BYTES};
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const FROM_FILE: u64 = 1 << 61;
+/// At a fault, Linux maps whatever is installed of an aligned group of 16 pages.
+const FAULT_AROUND_BITS: u32 = 4;
 
 /// The files stay tied to the process that they were opened for, even if its id is used again.
 pub struct Mapping {
     page_table: File,
     contents: File,
-    totals: File,
+    status: File,
     address: u64,
     pages: u64,
     /// Where translated code goes; nowhere under KVM.
@@ -35,8 +37,8 @@ impl Mapping {
             .ok_or_else(|| io::Error::other("QEMU has not mapped the guest's memory"))?;
         let page_table = File::open(format!("/proc/{pid}/pagemap"))?;
         let contents = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
-        let totals = File::open(format!("/proc/{pid}/smaps_rollup"))?;
-        Ok(Self { page_table, contents, totals, address, pages, translations: translations(&maps) })
+        let status = File::open(format!("/proc/{pid}/status"))?;
+        Ok(Self { page_table, contents, status, address, pages, translations: translations(&maps) })
     }
 
     /// Has the kernel provide the memory that a wake's translated code will fill, by writing back
@@ -51,12 +53,13 @@ impl Mapping {
         Ok(())
     }
 
-    /// QEMU's share of the pages that it has mapped, and its swap. This blocks.
-    pub fn own_bytes(&self) -> io::Result<u64> {
-        let mut text = [0; 2048];
-        let length = self.totals.read_at(&mut text, 0)?;
+    /// The memory that is QEMU's alone: its private pages, swapped or not, and its page tables.
+    pub fn private_bytes(&self) -> io::Result<u64> {
+        let mut text = [0; PAGE_BYTES];
+        let length = self.status.read_at(&mut text, 0)?;
         let kib = |line: &str| {
-            let value = line.strip_prefix("Pss:").or_else(|| line.strip_prefix("SwapPss:"))?;
+            let (_, value) =
+                line.split_once(':').filter(|it| ["RssAnon", "VmSwap", "VmPTE"].contains(&it.0))?;
             value.split_whitespace().next()?.parse::<u64>().ok()
         };
         Ok(String::from_utf8_lossy(&text[..length]).lines().filter_map(kib).sum::<u64>() << 10)
@@ -80,22 +83,31 @@ impl Mapping {
         address.ok_or_else(|| io::ErrorKind::InvalidInput.into())
     }
 
-    /// Copies every page that the paused guest has written into `space`, and returns the pages that
-    /// it has used. This blocks.
-    pub fn save(&self, space: &Space) -> io::Result<PageSet> {
-        let (used, written) = self.scan()?;
-        let mut buffer = vec![0; BATCH_PAGES as usize * PAGE_BYTES];
-        for run in PageRun::split(written.runs(), BATCH_PAGES) {
-            let pages = &mut buffer[..run.count as usize * PAGE_BYTES];
-            self.contents.read_exact_at(pages, self.address + run.first * PAGE_BYTES as u64)?;
-            space.write(run.first, pages);
+    /// Reads ascending pages. This blocks.
+    pub fn read(&self, pages: &[u64], mut out: &mut [[u8; PAGE_BYTES]]) -> io::Result<()> {
+        for run in runs_of(pages.iter().copied()) {
+            let filled;
+            (filled, out) = out.split_at_mut(run.count as usize);
+            self.contents.read_exact_at(filled.as_flattened_mut(), self.address_of(run.first)?)?;
         }
-        // A dying process's pages vanish one by one, but only after reads like this begin to fail.
-        self.page_table.read_exact_at(&mut [0; 8], 0)?;
-        Ok(used)
+        Ok(())
     }
 
-    fn scan(&self) -> io::Result<(PageSet, PageSet)> {
+    /// Puts installed pages into the page tables, so that the guest need not. This blocks.
+    pub fn touch(&self, pages: &PageSet) -> io::Result<()> {
+        let mut pages = Vec::from_iter(pages.iter());
+        pages.dedup_by_key(|page| (self.address / PAGE_BYTES as u64 + *page) >> FAULT_AROUND_BITS);
+        pages.into_iter().try_for_each(|page| self.first_word(page).map(drop))
+    }
+
+    /// Fails if what has been read may be wrong. A dying process's pages vanish one by one, but
+    /// only after this begins to fail.
+    pub fn check_alive(&self) -> io::Result<()> {
+        self.page_table.read_exact_at(&mut [0; 8], 0)
+    }
+
+    /// The pages in the page tables, and those of them that are QEMU's own copies. This blocks.
+    pub fn scan(&self) -> io::Result<(PageSet, PageSet)> {
         let (mut used, mut written) = (PageSet::default(), PageSet::default());
         let mut entries = vec![[0; 8]; PAGEMAP_BATCH as usize];
         for first in (0..self.pages).step_by(PAGEMAP_BATCH as usize) {

@@ -172,7 +172,7 @@ async fn supervise(
         let mut servers = servers.await.unwrap_or_default();
         let pid = child.id().expect("it has not been waited for");
         let deprioritize = async {
-            priority::lower_after(pid, FULL_PRIORITY_CPU_TIME, &lifecycle.frozen).await;
+            priority::lower_while_busy(pid, FULL_PRIORITY_CPU_TIME, &lifecycle.frozen).await;
             std::future::pending().await
         };
         tokio::select! {

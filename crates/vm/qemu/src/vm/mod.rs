@@ -2,6 +2,7 @@
 
 mod device_state;
 mod parking;
+mod trimming;
 
 use std::io;
 use std::sync::Arc;
@@ -12,8 +13,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_chunks::Space;
 use roost_chunks::prefetch::WorkingSet;
+use roost_chunks::{PageRun, Space};
 use roost_driver::{Guest, GuestError, Launch, Stream};
 use roost_init::protocol::{Call, PARKS, Refresh, mailbox};
 use roost_types::Name;
@@ -24,7 +25,7 @@ use tokio::time::{timeout, timeout_at};
 pub use self::device_state::{DeviceState, ImageId, as_image};
 use self::parking::Mailbox;
 use crate::boot::Boot;
-use crate::memory::STATE;
+use crate::memory::{Ledger, STATE};
 use crate::net::Policy;
 use crate::process::Qemu;
 use crate::tuning::{
@@ -37,12 +38,12 @@ pub struct Vm {
     default_port: u16,
     memory: Space,
     saved: DeviceState,
-    /// The working set that was prefetched. A guest that booted has none.
-    working_set: Option<WorkingSet>,
+    /// The working set that was prefetched. It is empty for a guest that booted.
+    working_set: WorkingSet,
     /// Where the guest waits, while it is paused after a capture.
     mailbox: Mutex<Option<Mailbox>>,
-    /// Locked while pages are being copied, which goes on even if the capture is dropped.
-    copying: Arc<tokio::sync::Mutex<()>>,
+    /// Locked while pages are being saved or given back, which goes on even if the call is dropped.
+    ledger: Arc<tokio::sync::Mutex<Ledger>>,
     frozen_bytes: AtomicU64,
 }
 
@@ -56,9 +57,9 @@ impl Vm {
             default_port: 0,
             memory,
             saved,
-            working_set: None,
+            working_set: WorkingSet::default(),
             mailbox: Mutex::default(),
-            copying: Arc::default(),
+            ledger: Arc::default(),
             frozen_bytes: AtomicU64::new(0),
         }
     }
@@ -132,7 +133,9 @@ impl Vm {
             });
         }
         qemu.network.reset(&saved.network);
-        self.working_set = Some(set);
+        let expected = memory.working_set();
+        self.ledger.lock().await.expect(expected.iter().flat_map(PageRun::pages).collect());
+        self.working_set = set;
         Ok(self)
     }
 
@@ -264,17 +267,16 @@ impl Guest for Vm {
         // The guest flushes first, so that its disks are worth having even if this memory is never
         // resumed.
         let _ = timeout(INIT_CALL_TIMEOUT, self.flush_caches()).await;
-        let copying = self.copying.clone().lock_owned().await;
+        let mut ledger = self.ledger.clone().lock_owned().await;
         let captured = async {
             let mailbox = self.pause().await?;
             self.qemu.files.state.lock().clear();
             // For all its name, this is QEMU's one way to save all but memory.
             let to = json!({"filename": STATE.path(), "live": false});
             self.qemu.qmp.lock().await.call("xen-save-devices-state", to).await?;
-            let (mapping, memory) = (self.qemu.mapping.clone(), self.memory.clone());
+            let (qemu, memory) = (self.qemu.clone(), self.memory.clone());
             let save = move || {
-                let _copying = copying;
-                mapping.save(&memory)
+                ledger.save(&qemu.mapping, &qemu.files, &memory).map(|()| ledger.working_set())
             };
             Ok((tokio::task::spawn_blocking(save).await??, mailbox))
         };
@@ -287,17 +289,17 @@ impl Guest for Vm {
         saved.mailbox = mailbox;
         saved.set_devices(&std::mem::take(&mut *self.qemu.files.state.lock()));
         saved.network = self.qemu.network.state();
-        // A boot touches far more than any wake, and so teaches nothing.
-        if let Some(working_set) = &self.working_set {
-            let runs;
-            (runs, saved.history) = working_set.learn_unstaged(&used).save();
-            self.memory.set_working_set(runs);
-        }
+        let runs;
+        (runs, saved.history) = self.working_set.learn_unstaged(&used).save();
+        self.memory.set_working_set(runs);
         Ok(saved.encode().into())
     }
 
     async fn resume(&self) -> Result<(), GuestError> {
-        drop(self.copying.lock().await);
+        drop(self.ledger.lock().await);
+        if !self.is_alive() {
+            return Err(GuestError::Gone);
+        }
         self.qemu.network.reopen();
         let mailbox = self.mailbox.lock().take();
         let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
@@ -309,10 +311,18 @@ impl Guest for Vm {
     }
 
     async fn freeze(&self) -> Result<(), GuestError> {
-        let mapping = self.qemu.mapping.clone();
-        let measured = tokio::task::spawn_blocking(move || mapping.own_bytes()).await;
-        let bytes = measured.map_err(GuestError::unavailable)?.map_err(GuestError::unavailable)?;
+        let (qemu, mut ledger) = (self.qemu.clone(), self.ledger.clone().lock_owned().await);
+        let trim = ledger.plan_trim();
+        let bytes = trimming::bytes_left(&qemu, &trim).map_err(GuestError::unavailable)?;
         self.frozen_bytes.store(bytes, Relaxed);
+        tokio::spawn(async move {
+            let stop = qemu.lifecycle.stop.clone();
+            if let Err(error) = trimming::carry_out(qemu, trim).await {
+                tracing::debug!(%error, "a frozen guest's memory could not be given back");
+                stop.cancel();
+            }
+            drop(ledger);
+        });
         self.qemu.lifecycle.frozen.notify_one();
         Ok(())
     }

@@ -8,6 +8,7 @@ mod isolation;
 mod reboot;
 mod sizes;
 mod state;
+mod thawing;
 mod trouble;
 mod working;
 
