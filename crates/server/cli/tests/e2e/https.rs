@@ -8,7 +8,7 @@ use futures::{SinkExt, StreamExt};
 use http_body_util::Empty;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use roost_client::Tls;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
@@ -74,6 +74,35 @@ async fn secure_host() -> (Lab, Issued) {
 
 async fn connect(lab: &Lab) -> TcpStream {
     TcpStream::connect(lab.client(0).addr()).await.unwrap()
+}
+
+#[tokio::test]
+async fn pipelined_requests_that_lay_in_a_stopped_hosts_kernel_never_reach_the_guest() {
+    let (lab, issued) = secure_host().await;
+    let token = &lab.spec().token;
+    let request = |more| {
+        format!(
+            "POST /count HTTP/1.1\r\nHost: vole.kestrel.test\r\nRoost-Token: {token}\r\n{more}\r\n"
+        )
+    };
+    // Once it has been used, the connection is not closed for being slow to open.
+    let mut stream = issued.trusted().connect(connect(&lab).await).await.unwrap();
+    stream.write_all(b"GET /healthz HTTP/1.1\r\nHost: api\r\n\r\n").await.unwrap();
+    stream.read_u8().await.unwrap();
+
+    processes::freeze(lab.pid(0).unwrap()).await;
+    let requests = request("").repeat(49) + &request("Connection: close\r\n");
+    stream.write_all(requests.as_bytes()).await.unwrap();
+    stream.flush().await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    lab.signal(0, Signal::CONT);
+
+    let mut answers = Vec::new();
+    _ = tokio::time::timeout(TEST_TIMEOUT, stream.read_to_end(&mut answers)).await.unwrap();
+    let answers = String::from_utf8_lossy(&answers);
+    assert_eq!(answers.matches("HTTP/1.1 503").count(), 50, "{answers}");
+    let client = issued.client(&lab);
+    assert_eq!(retried(async || client.status("vole").await).await.0.counter, 0);
 }
 
 #[tokio::test]

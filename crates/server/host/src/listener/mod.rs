@@ -2,6 +2,7 @@
 //! idle.
 
 mod dispatch;
+mod records;
 mod repoll;
 mod request_log;
 mod shutdown;
@@ -26,6 +27,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 pub use self::dispatch::Dispatcher;
+use self::records::RecordByRecord;
 use self::repoll::repoll_on_self_wake;
 pub use self::request_log::RequestLog;
 use self::shutdown::ShutdownQueue;
@@ -94,7 +96,7 @@ struct Accepted {
 async fn serve_https(handshake: Accept<ClientStream>, accepted: Accepted) {
     let handshake = tokio::time::timeout(OPENING_TIMEOUT, handshake);
     match accepted.shutdown.token().run_until_cancelled(handshake).await {
-        Some(Ok(Ok(stream))) => serve_http(stream, accepted).await,
+        Some(Ok(Ok(stream))) => serve_http(RecordByRecord(stream), accepted).await,
         _ => metrics::counter!("roost_tls_handshakes_failed_total").increment(1),
     }
 }
