@@ -174,3 +174,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A healthy host refused requests after 10 to 16 s** when the link to their owner was lossy or the owner was starved, because it waited for as long as the owner answered pings. Found by a check made separately, without sight of the code. It now gives up at the deadline unless the owner has sent a receipt; see [deadlines.md](decisions/deadlines.md#at-the-host-that-waits-for-the-owner). `a_peer_that_answers_pings_is_waited_for_past_the_deadline_only_if_it_has_sent_a_receipt`; e2e `odd_clients::a_request_that_its_guest_has_begun_to_read_may_be_quiet_past_its_deadline`.
 - **A slow thaw could cost a machine with a volume its memory.** The host gave the guest up after 3 s, and a write to the volume before it died made the saved memory useless. Such a thaw now has the 30 s of a resume, after which the same race remains for both. Found by a review that was made separately. `a_slow_thaw_gives_way_to_a_resume_only_if_the_machine_has_no_volume`, in the simulator.
 - **A Linux guest's clock stayed behind if its init took over 2 s at a thaw,** by 9.8 s in the test. A resume went on trying, and a thaw did not. Found by the same review. e2e `linux::state::a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards`.
+- **A SIGTERM during an outage of the bucket cost running guests their state** after 45 s. The limit was there so that a host would always exit, but that is its supervisor's choice to make. The host now waits until it is signalled again, as it does for a busy guest, which also removed two exceptions to the limit. `a_host_that_is_leaving_waits_for_as_long_as_the_bucket_is_away`.

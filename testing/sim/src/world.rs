@@ -11,7 +11,7 @@ use roost_chunks::{Cache, Chunks, MemoryMedium};
 use roost_fence::Fence;
 use roost_fence::fleet::FleetMember;
 use roost_gossip::Gossip;
-use roost_node::{Config, Node, Parts};
+use roost_node::{Config, Node, Parts, Unsaved};
 use roost_store::{Bucket, Class, MemoryBackend};
 use roost_types::{Env, HostName, Incarnation, IncarnationId, LogName, Name, Runtime, Safeguard};
 use tokio::sync::oneshot;
@@ -404,12 +404,16 @@ impl World {
         let Some(node) = host.node() else { return self.kill(host) };
         let env = host.env.clone();
         let leave = host.process.run(async move {
-            if let Err(error) = node.shut_down().await {
-                tracing::info!(%error, "a host leaves");
-            }
+            let outcome = node.shut_down().await;
             env.sleep(LINGER_AFTER_LEAVING).await;
+            outcome
         });
-        let has_left = leave.await.is_some() && !host.process.is_dead();
+        let outcome = leave.await;
+        // What others took is judged when they take it.
+        if let Some(Err(error @ (Unsaved::OutOfTime(_) | Unsaved::NeverPaused(_)))) = outcome {
+            self.oracle().report("back-only-on-crash", format!("{} left: {error}", host.name));
+        }
+        let has_left = outcome.is_some() && !host.process.is_dead();
         if has_left {
             self.end(host);
         }

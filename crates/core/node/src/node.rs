@@ -175,8 +175,8 @@ impl Node {
     }
 
     /// Hands every machine over with its memory, saves those that nobody can take, and ends the
-    /// lease. It waits for as long as a guest is busy. The host can still forward requests
-    /// afterwards.
+    /// lease. It waits for as long as a guest is busy or the bucket is away. The host can still
+    /// forward requests afterwards.
     pub async fn shut_down(&self) -> Result<(), background::Unsaved> {
         let outcome = loop {
             let local = self.local();

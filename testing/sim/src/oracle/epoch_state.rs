@@ -17,8 +17,6 @@ use crate::versions::{Disks, PageWrite, Version};
 
 /// The oldest that an unflushed write may be when its machine answers.
 const FLUSHED_WITHIN: Duration = Duration::from_secs(60);
-/// How long a host that is leaving tries to save its machines.
-const LEAVING_TAKES: Duration = Duration::from_secs(90);
 
 /// Names a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -221,12 +219,10 @@ impl Oracle {
         demand!(self, saved == durable, "disk-flushed", "{name} had {durable:?}, now {saved:?}");
         let Some(owner) = &before.owner else { return self.count("moves") };
         let lease = &self.leases[&owner.id];
-        let since = lease.changed_at.saturating_sub(LEAVING_TAKES);
         // The end of a lease excuses nothing by itself. Another host must have claimed the machine.
         let is_excused = has_failed
             || !self.has_same_process(before, after)
-                && (lease.was_taken
-                    || self.troubles.any_since(since, |it| it.hinders(lease.holder)));
+                && (lease.was_taken || self.troubles.was_killed(lease.holder));
         let is_whole = live.is_none_or(|live| saved.covers(live));
         demand!(self, is_whole || is_excused, "back-only-on-crash", "{name} lost {live:?}");
         if !is_whole && !self.troubles.was_killed(lease.holder) {

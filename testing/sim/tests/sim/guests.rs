@@ -457,6 +457,24 @@ fn a_restore_that_has_begun_lets_its_guest_acknowledge_nothing_more() {
 }
 
 #[test]
+fn a_host_that_is_leaving_waits_for_as_long_as_the_bucket_is_away() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        let before = count(world, name).await.expect("it answers");
+        let outage = world.break_bucket(bucket(None, Symptom::Refused));
+        let (has_left, ()) = futures::join!(world.terminate(&owner), async {
+            world.pass_ms(300_000).await;
+            drop(outage);
+        });
+        assert!(has_left);
+        world.pass_ms(10_000).await;
+        let after = count(world, name).await.expect("the other host has it");
+        assert!(after.epoch > before.epoch);
+    });
+}
+
+#[test]
 fn a_host_that_stops_waiting_for_a_guest_still_waits_for_a_slow_bucket() {
     scenario(hosts(1), async |world| {
         populate(world, "m", 1, 0).await;

@@ -19,7 +19,7 @@ use crate::tuning::background::{
 /// Why a host has left with guests whose state may not be in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unsaved {
-    /// So many machines were still awake when time ran out.
+    /// The host was told to stop waiting, and even then the bucket did not take so many machines.
     #[error("the unsaved state of {0} machine(s) is lost: the bucket did not take it in time")]
     OutOfTime(usize),
     /// So many guests had not paused when the host was told to stop waiting.
@@ -83,16 +83,17 @@ async fn await_transfers(local: &LocalIncarnation) {
     let _ = local.env.timeout(LEAVE_STEP_FOR, transfers).await;
 }
 
-/// Suspends every machine. Breaks if the operator has told the host to stop waiting for its guests.
+/// Suspends every machine, for however long a guest is busy or the bucket is away. Breaks if the
+/// operator tells the host to stop waiting.
 async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
     let env = &local.env;
     // The first round includes sleeping machines, to wait for any wake or commit that is under way.
     let mut unsaved: Vec<_> = local.machines.owned().into_iter().map(|(name, ..)| name).collect();
-    let (mut give_up_at, mut warn_at) = (env.now() + SAVE_FOR, env.now() + REQUEST_DEADLINE / 2);
+    let mut warn_at = env.now() + REQUEST_DEADLINE / 2;
     // A signal counts only once the host has said what it would cost.
     let mut stop_waiting = std::pin::pin!(Fuse::terminated());
-    while !unsaved.is_empty() && env.now() < give_up_at {
-        let deadline = give_up_at.min(env.now() + REQUEST_DEADLINE);
+    while !unsaved.is_empty() {
+        let deadline = env.now() + REQUEST_DEADLINE;
         let is_waiting = !stop_waiting.is_terminated();
         let round = async {
             command_each(local, &unsaved, Command::Suspend, deadline).await;
@@ -114,24 +115,18 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
         unsaved.extend(awake(local));
         unsaved.sort();
         unsaved.dedup();
-        // The limit is for a bucket that is away, and not for a host that is short of CPU.
-        if local.host.roll_caller.must_shed() {
-            give_up_at = env.now() + SAVE_FOR;
-        }
-        if local.lease.is_live() && local.machines.summary().running > 0 {
-            give_up_at = env.now() + SAVE_FOR;
-            if env.now() >= warn_at {
-                warn_at = env.now() + HAND_OVER_FOR;
-                if !is_waiting {
-                    stop_waiting.set(local.machines.stop_waiting.notified().fuse());
-                }
-                let machines: Vec<_> = unsaved.iter().map(Name::as_str).collect();
-                tracing::warn!(
-                    ?machines,
-                    "waiting for guests to pause. Reboot or delete a machine that has hung, or \
-                     signal this host again to save their disks and lose their memory"
-                );
+        if !unsaved.is_empty() && env.now() >= warn_at {
+            warn_at = env.now() + HAND_OVER_FOR;
+            if !is_waiting {
+                stop_waiting.set(local.machines.stop_waiting.notified().fuse());
             }
+            let machines: Vec<_> = unsaved.iter().map(Name::as_str).collect();
+            tracing::warn!(
+                ?machines,
+                lease_is_live = local.lease.is_live(),
+                "waiting for guests to pause and for the bucket to take their state. Reboot or \
+                 delete a machine that has hung, or signal this host again to give up their memory"
+            );
         }
     }
     Continue(())

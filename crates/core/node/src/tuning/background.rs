@@ -23,7 +23,8 @@ pub const DRAIN_AT_ONCE: usize = 64;
 
 /// How long a host that is leaving tries to hand its machines over before it saves the rest.
 pub const HAND_OVER_FOR: Duration = Duration::from_secs(30);
-/// How long it then waits for the bucket. For a guest that has not paused it waits without limit.
+/// How long it waits for the bucket to take its guests' disks, once it has been told to stop
+/// waiting. Until then it waits without limit.
 pub const SAVE_FOR: Duration = Duration::from_secs(45);
 /// How long it waits for machines in transit.
 pub const LEAVE_STEP_FOR: Duration = Duration::from_secs(5);

@@ -136,8 +136,11 @@ async fn a_host_that_leaves_a_machine_unsaved_exits_with_a_failure() {
     lab.client(0).create(&sleepless("vole")).await.unwrap();
     lab.client(0).mark("vole", 1).await;
     lab.tap.set(Mode::Away);
+    let log = || fs::read_to_string(lab.log_path(0)).unwrap();
+    processes::signal(lab.pid(0).unwrap(), Signal::TERM);
+    until("it says what it waits for", async || log().contains("signal this host again")).await;
     assert_eq!(lab.terminate(0, TEST_TIMEOUT).await.unwrap().code(), Some(1));
-    assert!(fs::read_to_string(lab.log_path(0)).unwrap().contains("unsaved state of 1 machine"));
+    assert!(log().contains("unsaved state of 1 machine"));
 }
 
 #[tokio::test]

@@ -167,7 +167,7 @@ fn config(args: &Args, address: SocketAddr, driver: &dyn Driver) -> Config {
 }
 
 /// Leaves the fleet. A terminal and a supervisor may well send one signal each, so a further signal
-/// has no effect until the host has logged that it is waiting for busy guests.
+/// has no effect until the host has logged what it is waiting for.
 async fn shut_down(node: &Node, signals: &mut Signals) -> Result<(), roost_node::Unsaved> {
     let mut leaving = std::pin::pin!(node.shut_down());
     loop {
