@@ -85,6 +85,19 @@ writes alone.
 - A host's status must show the epoch of its own restore.
 - An answer that says `boot` must not come from a boot that had answered before. `warm` and `cold` cannot be told apart in a record.
 
+**When a request arrives.** A request may reach its guest for 10 s after it *arrives*, and a client does not see that. The load's checker
+used to assume that a request arrives before its client gives up, or never. On 400 hosts that gave [1,001 verdicts](../runs/wrong-digests.md)
+which could be neither upheld nor cleared. There were three ways to learn the arrival.
+
+- *Allow a longer time.* That silences the verdicts, and hides a host that delivers late.
+- *Capture packets at every computer.* That is exact, but it needs root and gigabytes, and the verdicts could not be given as the load runs.
+- *Ask the client's own kernel.* Chosen. The host's kernel acknowledges bytes whatever Roost does, and `TCP_INFO` says when it last did. So a
+  client that gives up keeps its socket until the request has been acknowledged or the connection reset, and the 10 s count from then.
+
+This is looser only for a request that was demonstrably still in the network. For one that was acknowledged at once and never answered it is
+stricter: such a request had 40 s, and now has 10.5 s. Reading the hosts' dating of arrivals with this in mind found a
+real breach, over HTTPS, which is in [bugs.md](../bugs.md).
+
 **What a trial does not see.** Clients speak only HTTP/1.1, and send their bodies at once. Every page is incompressible, and every
 machine small. One client makes, tries and revokes machine tokens, but lets none expire. Clocks neither jump nor drift. Unsynced
 writes are dropped only by a power cut from outside. Linux machines are not forked, restored or partitioned. While a fault touches a host, any loss of

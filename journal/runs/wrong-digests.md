@@ -99,5 +99,17 @@ eighth of the cost.
 ### What is inferred, and what is unknown
 
 That this was the stall is an inference. No stack was taken, the number of that machine's failed
-requests was not recorded, and the histories above reach 25 s, not 236 s. It is not fixed. The
-remedy is to doubt a request's pages once, and again only when they have been made sure since.
+requests was not recorded, and the histories above reach 25 s, not 236 s. The checker
+now doubts a request's pages once, and again only when they have been made sure since. It checks
+100,000 failures on one machine in a test, and runs on threads of its own, so that it cannot delay a
+request.
+
+## Afterwards
+
+The load now [dates an arrival by the kernel's acknowledgement](../decisions/checking-records.md).
+`scripts/late-arrivals` tries that with three real hosts, in one run each:
+
+| Fault | Requests that got no answer | Right | Wrong |
+| --- | --- | --- | --- |
+| Packets to one host take 45 s, and none is lost. | 2 | 8,189 | 0 |
+| That host is stopped for 35 s. | 165 | 8,842 | 0 |

@@ -89,7 +89,7 @@ class Box:
     def flags(self):
         args, lists = self.args, ("buckets", "computers", "generators")
         flags = [f"--{name}={','.join(getattr(self.fleet, name))}" for name in lists]
-        for name in ("hosts", "machines_per_host", "load", "binary", "roost_test", "dir"):
+        for name in ("hosts", "machines_per_host", "guest", "load", "binary", "roost_test", "dir"):
             flags.append(f"--{name.replace('_', '-')}={getattr(args, name)}")
         # Here the caches share one disk, of which each role would take most.
         flags.append(f"--cache-mib={args.cache_mib or max(128, 3 * args.machines_per_host)}")

@@ -84,6 +84,7 @@ def fleet_flags(flag, size, machines_per_host):
     """What `box` passes on to each `run`."""
     flag("--hosts", type=int, default=size, help="in the whole fleet")
     flag("--machines-per-host", type=int, default=machines_per_host, help="each adds 1/6 request a second")
+    flag("--guest", choices=("probe", "linux"), default="probe", help="linux needs QEMU, and 100 MB for each machine")
     flag("--load", type=float, default=1, help="times the peak")
     flag("--spread", action="store_true", help="harm a few hosts on each computer, not whole computers")
     flag("--binary", type=absolute, default="target/release/roost", help="taken at first and at a `restart`")

@@ -14,7 +14,7 @@ from pathlib import Path
 from . import network, processes
 from .fleet import FIRST_PEER_PORT, FIRST_PORT, get
 from .processes import Program
-from .role import Role
+from .role import PATIENCE_S, Role, sleep_until
 
 # Histograms are most of the text, and the generators measure waits better.
 SERIES = re.compile(r"^((?:roost|process)_\w+(?<!_seconds_bucket)(?:{.*})?) (\S+)$", re.MULTILINE)
@@ -32,7 +32,7 @@ class Hosts(Role):
         self.programs, self.loops = list(self.hosts.values()), Program(self.scratch, "loops")
         # The lock is for the hosts that are meant to be down, which the sampler must not restart.
         self.down, self.lock, self.totals = set(), threading.Lock(), {}
-        self.results["notable"] = []
+        self.results |= {"notable": [], "left_in_s": []}
         network.prepare(self.args.me)
         if missing := [host for host in mine if not self.hosts[host].pid()]:
             buckets = self.fleet.bucket_addresses()
@@ -99,6 +99,9 @@ class Hosts(Role):
             # Their crash monitors live, and end their leases.
             for program in victims.values():
                 program.signal(signal.SIGKILL)
+        elif phase.kind == "roll":
+            for host in victims:
+                threading.Thread(target=self.restart_in_turn, args=(phase, host), daemon=True).start()
         elif phase.kind == "starve" and victims:
             cores = self.cores[-phase.settings["cores"] :]
             loops = "(while :; do :; done) & " * (phase.settings["loops"] * len(cores)) + "wait"
@@ -119,6 +122,16 @@ class Hosts(Role):
         elif phase.kind == "starve" and victims:
             processes.kill([self.loops])
             processes.pin(self.programs, self.cores)
+
+    def restart_in_turn(self, phase, host):
+        sleep_until(phase.turn(host))
+        with self.lock:
+            self.down.add(host)
+        self.hosts[host].signal(signal.SIGTERM)
+        if not processes.wait_until(lambda: not self.hosts[host].pid(), PATIENCE_S):
+            return self.trouble(f"host-{host} did not leave")
+        self.results["left_in_s"].append([phase.at, round(time.time() - phase.turn(host), 1)])
+        self.start([host])
 
     def wipe(self, hosts):
         """Deleting gigabytes takes seconds, which are not the fleet's."""

@@ -11,22 +11,28 @@ import os
 import random
 import re
 import signal
+import subprocess
 import threading
 import time
 import zlib
 
-from . import processes
+from . import attached, processes
 from .fleet import get
 from .processes import Program
 from .role import PATIENCE_S, Role, sleep_until
 
-SERVED = ("none", "none+volume", "volume", "warm", "cold", "boot", "moved", "theirs")
+# The wakes that need nothing from the bucket. The load's probes do not pause, so none of theirs is hot.
+CACHED = ("hot", "warm")
+SERVED = ("none", "none+volume", "volume", *CACHED, "cold", "boot", "moved", "theirs")
 STRANDED = ("stranded", "stranded wake")
 UNSERVED = ("never", "theirs never", *STRANDED)
 # Of each kind of trouble, a sample of so many traces is kept for each phase.
 TRACES = 8
 # Each machine's first wrong verdict is kept whole, until they take so much room when compressed.
 EVIDENCE_BYTES = 300_000
+# The image that the generator expects its Linux servers to run in.
+IMAGE = "reference-load"
+ATTACHED_COMMANDS = 8
 WRITTEN_AT = re.compile(rb'"at":(\d+)')
 
 
@@ -50,6 +56,8 @@ class Load(Role):
         if not self.generator.remembered():
             addresses = self.fleet.addresses()
             self.wait_for("the hosts", lambda: all(self.pool.map(is_healthy, addresses)))
+            if self.args.guest != "probe":
+                self.build_image()
             self.generator.start(self.command())
         if not self.phases:
             return
@@ -67,13 +75,24 @@ class Load(Role):
             "seconds": collections.defaultdict(collections.Counter),
             "generator": f"{self.args.me} {self.generator.remembered()['started_at']}",
             "verdicts": [],
+            "attached": [],
             "wronged": {},
             "first_verdicts": {},
             "names": {address: host for host, address in enumerate(self.fleet.addresses())},
         }
 
+    def build_image(self):
+        if len(self.fleet.generators) > 1:
+            raise SystemExit("Linux guests take one generator, which also builds their image")
+        endpoints = ",".join(f"http://{it}" for it in self.fleet.bucket_addresses())
+        command = [self.args.binary, "image", "build", IMAGE, "--packages=nodejs", "--memory-mib=1024"]
+        subprocess.run([*command, "--bucket=s3://roost", f"--bucket-endpoint={endpoints}"], check=True)
+
     def command(self):
         args, fleet = self.args, self.fleet
+        parents, at_once = 2, min(400, 4 * fleet.size)
+        if args.guest != "probe":
+            parents, at_once = min(16, fleet.size), 16 * fleet.size
         per_s = self.results["requests_per_s"] / len(fleet.generators)
         # Retries multiply the rate, so there are more threads than the steady load needs.
         threads = max(1, min(len(self.cores) - 2, math.ceil(per_s / 1000)))
@@ -81,8 +100,8 @@ class Load(Role):
             *(args.roost_test, "bench", "--addresses", ",".join(fleet.addresses())),
             *("--shard", f"{fleet.generators.index(args.me)}/{len(fleet.generators)}"),
             *("--machines", fleet.size * args.machines_per_host, "--load", args.load),
-            *("--guest", "probe", "--name-prefix", "load", "--parents", 2, "--keep-machines"),
-            *("--at-once", min(400, 4 * fleet.size), "--generator-threads", threads),
+            *("--guest", args.guest, "--name-prefix", "load", "--parents", parents, "--keep-machines"),
+            *("--binary", args.binary, "--at-once", at_once, "--generator-threads", threads),
             *("--warm-up-s", 0, "--seconds", 86400, "--timeout-s", 30, "--retry-pause-s", 0.5),
             *("--timeline", self.timeline, "--out-of-service", self.scratch / "out-of-service"),
         ]
@@ -97,16 +116,35 @@ class Load(Role):
         if phase.kind == "lose":
             with self.lock:
                 self.leave_out(self.out_of_service | set(phase.victims))
+        elif phase.kind == "roll":
+            threading.Thread(target=self.leave_out_in_turn, args=(phase,), daemon=True).start()
+            for number in range(ATTACHED_COMMANDS if self.args.guest != "probe" else 0):
+                threading.Thread(target=self.stay_attached, args=(phase, number), daemon=True).start()
         elif phase.kind == "audit":
             sleep_until(phase.at)
             self.may_end = True
             self.generator.signal(signal.SIGUSR1)
             processes.wait_until(lambda: not self.generator.pid(), PATIENCE_S, 0.2)
 
+    def leave_out_in_turn(self, phase):
+        for host in phase.victims:
+            sleep_until(phase.turn(host) - self.LEAD_S)
+            with self.lock:
+                self.leave_out(self.out_of_service | {host})
+
+    def stay_attached(self, phase, number):
+        """The outcome is a failure until the command has ended well."""
+        name = f"attached-{phase.at}-{number}"
+        self.results["attached"].append(outcome := [phase.at, f"{name} has not ended"])
+        urls = ",".join(f"http://{it}" for it in self.fleet.addresses())
+        outcome[1] = attached.follow(self.args.binary, urls, IMAGE, name, phase.end - phase.at)
+
     def take_back_the_healthy(self):
         """A host that is about to be lost is healthy too, and must stay out."""
         now, losses = time.time(), [it for it in self.phases if it.kind == "lose"]
         doomed = {host for it in losses if it.at - 5 <= now < it.end for host in it.victims}
+        for roll in (it for it in self.phases if it.kind == "roll"):
+            doomed |= {host for host in roll.victims if abs(roll.turn(host) - now) < 5}
         hosts = list(self.out_of_service - doomed)
         checks = self.pool.map(is_healthy, map(self.fleet.address, hosts))
         if healthy := {host for host, check in zip(hosts, checks) if check}:
@@ -163,7 +201,7 @@ class Load(Role):
         figures = self.results["seconds"][second]
         if total := total_of(name):
             figures[total] += sum(waits.values())
-        if name in ("warm", "none", "generator:late"):
+        if name in (*CACHED, "none", "generator:late"):
             figures[f"slowest {name}"] = max(figures[f"slowest {name}"], max(waits) // 1000)
         if name.startswith("count:"):
             return
@@ -215,7 +253,7 @@ def status(scratch):
         for name, waits in series.items():
             name = name.removesuffix(">").partition("@")[0]
             counts[total_of(name)] += sum(waits.values())
-            warm.update({int(it): count for it, count in waits.items() if name == "warm"})
+            warm.update({int(it): count for it, count in waits.items() if name in CACHED})
     names = ("answered", "cold", "refused", "never", "unplaced")
     rates = ", ".join(f"{name} {counts[name] / len(lines):.0f}" for name in names)
     went_back = sum(it[0] for host in lines[-1]["went_back"].values() for it in host.values())

@@ -97,7 +97,7 @@ def moment(it, at):
     def slowest(name):
         return max(second[f"slowest {name}"] for second in seconds)
 
-    counts = ("answered", "warm", "cold", "moved", "retried", "never", "unplaced", "refused")
+    counts = ("answered", "hot", "warm", "cold", "moved", "retried", "never", "unplaced", "refused")
     totals = {
         "served": sum(load[name] for name in SERVED),
         **{name: load[name] for name in counts},

@@ -5,12 +5,12 @@ import gzip
 import json
 import math
 
-from .load import SERVED, UNSERVED, percentile
+from .load import CACHED, SERVED, UNSERVED, percentile
 from .schedule import Phase
 
 # A machine that its host last answered for longer than this before a kill had been saved by then.
 UNSAVED_S = 30
-WAKES = ("warm", "cold", "boot")
+WAKES = (*CACHED, "cold", "boot")
 
 
 class Run:
@@ -68,6 +68,7 @@ class Figures:
     def __init__(self, run, phase, number, files):
         self.run, self.phase, self.number, self.files = run, phase, number, files
         self.hosts, self.requests_per_s = files[0]["hosts"], files[0]["requests_per_s"]
+        self.are_probes = files[0].get("guest", "probe") == "probe"
         earlier = [it for it in run.phases if it.phase.kind == "steady"]
         self.steady = earlier[-1] if earlier else None
         self.seconds = collections.defaultdict(collections.Counter)
@@ -121,6 +122,10 @@ class Figures:
         counters = self.counters("hosts", start, end).items()
         return round(sum(it for key, it in counters if key.partition("{")[0] == name))
 
+    def noted(self, role, name):
+        """What the roles noted under this name about this phase."""
+        return [it for file in self.of(role) for at, it in file[name] if at == self.phase.at]
+
     def most(self, role, name):
         return max((sample[name] for sample in self.samples(role)), default=0)
 
@@ -161,7 +166,7 @@ class Figures:
         last = [it for file in files for it in [it for it in file if it["at"] < at][-1:]]
         served = self.count("before", *SERVED) / (at - start) / self.requests_per_s
         refused = self.count("before", *self.series("before", "refused:"))
-        warm, steady = self.ms(0.99, "before", "warm"), self.steady_p99("warm")
+        warm, steady = self.ms(0.99, "before", *CACHED), self.steady_p99(*CACHED)
         ready, members = sum(it["ready"] for it in last), [it["members"] for it in last]
         reasons = {
             f"{served:.0%} of the load served": served < 0.9,

@@ -53,6 +53,7 @@ class Role:
             "role": type(self).__name__.lower(),
             "everyone": fleet.everyone,
             "hosts": fleet.size,
+            "guest": args.guest,
             "requests_per_s": fleet.size * args.machines_per_host * args.load / 6,
             "phases": [dataclasses.asdict(phase) for phase in phases],
             "samples": [],

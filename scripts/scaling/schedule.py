@@ -16,11 +16,13 @@ KINDS = {
     "starve": {"s": 60, "rest": 50, "cores": 1, "loops": 8, "from": None},
     "wipe": {"s": 1, "rest": 179},
     "restart": {"s": 1, "rest": 89, "ride-out": None},
+    "roll": {"s": 240, "rest": 40},
     "audit": {"s": 0, "rest": 0},
 }
 NAMED = {
     "table": "steady,freeze,lose,split,starve,freeze:s=90:rest=75,cut,lose:hosts=10%:rest=60,wipe",
     "ride-out": "restart:ride-out=55,steady:s=30,freeze:s=45:rest=50",
+    "linux": "steady:s=600,lose:s=30:rest=60,roll",
 }
 # The targets give a fleet this long to recover, and then its wakes are measured for so long.
 RECOVERY_S, MEASURED_S = 15, 20
@@ -54,6 +56,10 @@ class Phase:
     def kills(self):
         return self.kind in ("lose", "wipe", "restart")
 
+    def turn(self, host):
+        """When a rolling restart comes to this host."""
+        return self.at + (self.end - self.at) * host / len(self.victims)
+
     def __str__(self):
         hosts, seconds = f"{len(self.victims)} of the hosts", self.end - self.at
         ride_out = self.settings.get("ride-out")
@@ -66,6 +72,7 @@ class Phase:
             "starve": f"one computer starved of CPU for {seconds} s",
             "wipe": "all lost and wiped",
             "restart": "all restarted" + (f" with --ride-out-s {ride_out}" if ride_out else ""),
+            "roll": f"all restarted one after another, in {seconds} s",
             "audit": "the load ends, and every volume is read back",
         }[self.kind]
 
@@ -93,7 +100,7 @@ def parse(text, start, fleet, spread):
 
 def choose(kind, settings, fleet, first_computer, spread):
     """The hosts that a phase harms. On each computer they are the first so many."""
-    if kind in ("wipe", "restart"):
+    if kind in ("wipe", "restart", "roll"):
         return list(range(fleet.size))
     if kind not in ("lose", "cut", "split", "starve"):
         return []

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 
-from .load import STRANDED
+from .load import CACHED, STRANDED
 from .results import WAKES
 
 # `safety` holds on any computer, however busy. `limits` hold on any that can carry the load.
@@ -69,9 +69,14 @@ def every_phase(it):
     yield none("requests never served within their retries", never, level)
     yield none("requests not sent, for want of a machine", unplaced, level)
     peak_mb = it.most("hosts", "peak_mb")
-    yield Row("a host's peak memory, at most 150 MB", f"{peak_mb} MB", LIMITS, 0 < peak_mb <= 150)
+    if it.are_probes:
+        yield Row("a host's peak memory, at most 150 MB", f"{peak_mb} MB", LIMITS, 0 < peak_mb <= 150)
+    else:
+        yield Row("a host's peak memory, without its guests", f"{peak_mb} MB")
+        boots = sum(second["booted"] for second in it.seconds.values())
+        yield none("answers that waited for a boot", boots, TARGETS)
     if phase.kind not in ("steady", "restart") and phase.windows()["recovered"][0] < phase.until:
-        yield against_steady(it, "15 s after: warm wakes", 2, "recovered", "warm")
+        yield against_steady(it, "15 s after: warm wakes", 2, "recovered", *CACHED)
         yield Row("15 s after: cold wakes", spread(it, "recovered", "cold", "boot"))
         yield Row("15 s after: on a new host", spread(it, "recovered", "moved", "theirs"))
 
@@ -119,6 +124,9 @@ def steady(it):
     answered = sum(second["answered"] for second in it.seconds.values())
     figure = f"{answered / seconds:,.0f}, {wakes / seconds:,.0f} of them wakes"
     yield Row("requests served a second", figure, SAFETY, wakes > 0)
+    if not it.are_probes:
+        yield Row("all wakes", spread(it, "all", *WAKES))
+        yield Row("hot wakes", spread(it, "all", "hot"))
     yield Row("warm wakes", spread(it, "all", "warm"))
     yield Row("cold wakes", spread(it, "all", "cold", "boot"))
     yield Row("no wake", spread(it, "all", "none", "none+volume"))
@@ -135,7 +143,7 @@ def freeze(it):
     running = ("none", "none+volume", "stranded")
     if it.phase.end - it.phase.at <= LONGEST_RIDE_OUT_S:
         yield against_steady(it, "frozen: running machines", 2, "fault", *running)
-        yield against_steady(it, "frozen: warm wakes", 2, "fault", "warm", "stranded wake")
+        yield against_steady(it, "frozen: warm wakes", 2, "fault", *CACHED, "stranded wake")
     yield Row("frozen: running, with no volume", spread(it, "fault", "none"))
     yield Row("frozen: running, with a volume, not writing it", spread(it, "fault", "none+volume"))
     yield Row("frozen: never served, and writing no volume", f"{it.count('fault', *STRANDED):,}")
@@ -155,11 +163,23 @@ def cut(it):
 
 
 def lose(it):
-    limit_s = 3.5 if len(it.phase.victims) == 1 else 5
+    limit_s = 6 if not it.are_probes else 3.5 if len(it.phase.victims) == 1 else 5
     p99 = it.ms(0.99, "first 10 s", "theirs", "theirs never")
     yield at_most(f"their machines' p99 in the first 10 s, {limit_s} s", p99, limit_s * 1e3)
     yield Row("their machines, all the while", spread(it, "fault", "theirs", "theirs never"))
     yield against_steady(it, "the others' wakes", 1.5, "fault", *WAKES)
+
+
+def roll(it):
+    left = sorted(it.noted("hosts", "left_in_s"))
+    figure = f"{len(left)} of {it.hosts}" + (f", the slowest in {left[-1]} s" if left else "")
+    yield Row("hosts that left and were started again", figure, LIMITS, len(left) == it.hosts)
+    yield Row("machines on a new host", spread(it, "all", "theirs", "theirs never"))
+    yield Row("all other wakes", spread(it, "all", *WAKES))
+    if outcomes := it.noted("load", "attached"):
+        broken = list(filter(None, outcomes))
+        figure = "; ".join([f"{len(outcomes) - len(broken)} of {len(outcomes)}", *broken[:2]])
+        yield Row("attached commands that lost no output", figure, LIMITS, not broken)
 
 
 def starve(it):
@@ -184,7 +204,7 @@ def wipe(it):
     yield Row("a host's gossip in the worst minute, 100 kB/s", figure, TARGETS, worst <= 100)
 
 
-OWN_ROWS = {rows.__name__: rows for rows in (steady, freeze, split, cut, lose, starve, wipe)}
+OWN_ROWS = {rows.__name__: rows for rows in (steady, freeze, split, cut, lose, roll, starve, wipe)}
 
 
 def of_phase(it):

@@ -244,6 +244,9 @@ fn note(
     timeline.note(due, series, success.done - due);
     timeline.note(success.sent, &format!("attempt:served{volume}"), success.done - success.sent);
     timeline.note(success.done, "count:answered", Duration::ZERO);
+    if success.wake == Wake::Boot {
+        timeline.note(due, "count:booted", Duration::ZERO);
+    }
     if !attempts.refusals.is_empty() {
         timeline.note(due, "count:retried", Duration::ZERO);
     }
