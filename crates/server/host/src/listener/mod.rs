@@ -2,6 +2,7 @@
 //! idle.
 
 mod dispatch;
+mod protocols;
 mod records;
 mod repoll;
 mod request_log;
@@ -10,15 +11,11 @@ pub mod tls;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::Context;
 
 use http::{Request, Version};
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto::Builder;
 use roost_types::tuning::PROMISED_WAIT;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
@@ -34,7 +31,7 @@ use self::shutdown::ShutdownQueue;
 use crate::connection::{
     BufferAccount, ClientStream, Connection, Connections, SEND_BUFFERS, SocketAge,
 };
-use crate::tuning::{IDLE_TIMEOUT, MAX_HEAD_BYTES, MAX_STREAMS_PER_CONNECTION, OPENING_TIMEOUT};
+use crate::tuning::{IDLE_TIMEOUT, OPENING_TIMEOUT};
 
 /// Serves clients until `stop`, and then until their requests are answered.
 pub async fn serve(
@@ -44,7 +41,6 @@ pub async fn serve(
     max_connections: usize,
     stop: CancellationToken,
 ) {
-    let http = Arc::new(http_settings());
     let (tasks, mut shutdown_queue) = (TaskTracker::new(), ShutdownQueue::default());
     let mut connections = Connections::new(max_connections);
     let unaccepted = SocketAge::of_listener(&dispatcher.poll_clock);
@@ -56,8 +52,7 @@ pub async fn serve(
         let (socket, account) = (connections.admit(stream), SEND_BUFFERS.open_account());
         let stream = ClientStream::new(socket.clone(), age.clone(), account.clone());
         let shutdown = shutdown_queue.register(&socket, &stop, tasks.len());
-        let (http, dispatcher) = (http.clone(), dispatcher.clone());
-        let accepted = Accepted { socket, account, age, shutdown, http, dispatcher };
+        let accepted = Accepted { socket, account, age, shutdown, dispatcher: dispatcher.clone() };
         match &tls {
             None => tasks.spawn(serve_http(stream, accepted)),
             Some(tls) => tasks.spawn(serve_https(tls.accept(stream), accepted)),
@@ -70,18 +65,6 @@ pub async fn serve(
     }
 }
 
-fn http_settings() -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().max_buf_size(MAX_HEAD_BYTES);
-    builder
-        .http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(IDLE_TIMEOUT)
-        .max_header_list_size(MAX_HEAD_BYTES as u32)
-        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
-    builder
-}
-
 /// What the task that serves one connection needs, beside its byte stream.
 struct Accepted {
     socket: Arc<Connection>,
@@ -89,7 +72,6 @@ struct Accepted {
     age: Arc<SocketAge>,
     /// Its token is cancelled when the connection should finish its responses and close.
     shutdown: DropGuard,
-    http: Arc<Builder<TokioExecutor>>,
     dispatcher: Arc<Dispatcher>,
 }
 
@@ -105,11 +87,11 @@ async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     accepted: Accepted,
 ) {
-    let Accepted { socket, account, age, shutdown, http, dispatcher } = accepted;
+    let Accepted { socket, account, age, shutdown, dispatcher } = accepted;
     let stop = shutdown.token();
     // A flag that is looked at now and then is cheaper than a timer for every request.
     let used = AtomicBool::new(false);
-    let service = service_fn(|mut request: Request<_>| {
+    let respond = |mut request: Request<_>| {
         socket.attach(request.extensions_mut());
         used.store(true, Relaxed);
         let (dispatcher, account) = (dispatcher.clone(), account.clone());
@@ -122,29 +104,18 @@ async fn serve_http(
             }
             Ok::<_, Infallible>(account.track(response))
         }
-    });
-    let mut connection = pin!(http.serve_connection_with_upgrades(TokioIo::new(stream), service));
-    let ever_used = async {
+    };
+    let closing = async {
         stop.run_until_cancelled(tokio::time::sleep(OPENING_TIMEOUT)).await;
-        let ever_used = used.load(Relaxed);
         while used.swap(false, Relaxed) && !stop.is_cancelled() {
             stop.run_until_cancelled(tokio::time::sleep(IDLE_TIMEOUT)).await;
         }
-        ever_used
     };
-    // Each poll hands every request that it has parsed to `service` before it returns.
-    let poll = |connection: Pin<&mut _>, context: &mut Context<'_>| {
+    let mut serving = pin!(protocols::serve(stream, respond, closing));
+    // Each poll hands every request that it has parsed to `respond` before it returns.
+    let serving = poll_fn(|context| {
         age.begin_batch();
-        Future::poll(connection, context).map(drop)
-    };
-    let serving = repoll_on_self_wake(poll_fn(|context| poll(connection.as_mut(), context)));
-    tokio::select! {
-        biased;
-        _ = account.unless_cut(serving) => {}
-        ever_used = ever_used => if ever_used {
-            connection.as_mut().graceful_shutdown();
-            // An error while the connection ends is the client's, and is not logged.
-            account.unless_cut(poll_fn(|context| poll(connection.as_mut(), context))).await;
-        },
-    }
+        serving.as_mut().poll(context)
+    });
+    account.unless_cut(repoll_on_self_wake(serving)).await;
 }

@@ -1,0 +1,302 @@
+//! Speaks HTTP/1 or HTTP/2 on a connection, and keeps no buffers for HTTP/1 between requests.
+//!
+//! hyper's state for a connection takes over 20 kB, and clients that retry through a fault leave a
+//! host with thousands of idle connections. So that state is dropped whenever hyper waits for the
+//! next request, and is made again when its first bytes come.
+//!
+//! Only hyper knows for sure where one request ends. It polls its timeout for a request's head
+//! there and nowhere else, so it is given a timer that expires at once.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http::{Request, Response};
+use hyper::body::Incoming;
+use hyper::rt::{Sleep, Timer};
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+
+use crate::connection::AccountedBody;
+use crate::tuning::{HEAD_READ_BYTES, IDLE_TIMEOUT, MAX_HEAD_BYTES, MAX_STREAMS_PER_CONNECTION};
+
+/// Has `respond` answer the requests on `io`. Once `closing` has completed, the responses that are
+/// under way are finished and the connection is closed. Errors are the client's, and are not logged.
+pub async fn serve<I, F>(
+    io: I,
+    respond: impl Fn(Request<Incoming>) -> F,
+    closing: impl Future<Output = ()>,
+) where
+    I: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    F: Future<Output = Result<Response<AccountedBody>, Infallible>> + Send + 'static,
+{
+    let progress = Arc::new(Progress::default());
+    let service = service_fn(|request| {
+        progress.has_request.store(true, Relaxed);
+        respond(request)
+    });
+    let mut settings = http1::Builder::new();
+    settings.max_buf_size(MAX_HEAD_BYTES).timer(BetweenRequests(progress.clone()));
+    let mut stream = Stream { io, unread: Bytes::new(), progress: progress.clone() };
+    let (mut closing, mut is_new) = (pin!(closing), true);
+    loop {
+        tokio::select! {
+            biased;
+            read = poll_fn(|context| stream.poll_fill(context)) => if read.is_err() { return },
+            () = &mut closing => return drop(stream.shutdown().await),
+        }
+        let mut connection =
+            Box::new(settings.serve_connection(TokioIo::new(stream), &service).with_upgrades());
+        let finish = http1::UpgradeableConnection::graceful_shutdown;
+        let Some(Err(error)) = progress.drive(&mut *connection, closing.as_mut(), finish).await
+        else {
+            return;
+        };
+        let Some(parts) = connection.into_parts() else { return };
+        stream = parts.io.into_inner();
+        stream.put_back(&parts.read_buf);
+        let has_served = progress.has_request.swap(false, Relaxed);
+        if progress.is_between_requests.swap(false, Relaxed) {
+            is_new = false;
+        } else if is_new && !has_served && error.is_parse_version_h2() {
+            break;
+        } else {
+            return;
+        }
+    }
+    let mut connection =
+        Box::new(http2_settings().serve_connection(TokioIo::new(stream), &service));
+    progress.drive(&mut *connection, closing, http2::Connection::graceful_shutdown).await;
+}
+
+fn http2_settings() -> http2::Builder<TokioExecutor> {
+    let mut settings = http2::Builder::new(TokioExecutor::new());
+    settings
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_TIMEOUT)
+        .max_header_list_size(MAX_HEAD_BYTES as u32)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    settings
+}
+
+/// How far hyper has got with a connection, since its state was last made.
+#[derive(Default)]
+struct Progress {
+    /// Whether it has parsed a request. Otherwise a head that trickles in would be parsed afresh at
+    /// each byte.
+    has_request: AtomicBool,
+    /// Whether some of a response may still be in its buffers, or in those of TLS.
+    is_unflushed: AtomicBool,
+    /// Whether the timer has stopped it.
+    is_between_requests: AtomicBool,
+}
+
+impl Progress {
+    /// Returns the outcome of `connection`, or None if `closing` came first. It is then told to
+    /// `finish`, unless it has no request, when it might wait for the rest of a head for ever.
+    async fn drive<C: Future + Unpin>(
+        &self,
+        connection: &mut C,
+        closing: Pin<&mut impl Future<Output = ()>>,
+        finish: impl FnOnce(Pin<&mut C>),
+    ) -> Option<C::Output> {
+        tokio::select! {
+            biased;
+            outcome = &mut *connection => return Some(outcome),
+            () = closing => {}
+        }
+        if self.has_request.swap(false, Relaxed) {
+            finish(Pin::new(connection));
+            connection.await;
+        }
+        None
+    }
+}
+
+/// hyper's timer for a request's head. It wakes nobody, since only hyper's own work changes it.
+#[derive(Clone)]
+struct BetweenRequests(Arc<Progress>);
+
+impl Timer for BetweenRequests {
+    fn sleep(&self, _: Duration) -> Pin<Box<dyn Sleep>> {
+        Box::pin(self.clone())
+    }
+
+    fn sleep_until(&self, _: Instant) -> Pin<Box<dyn Sleep>> {
+        Box::pin(self.clone())
+    }
+
+    fn reset(&self, _: &mut Pin<Box<dyn Sleep>>, _: Instant) {}
+}
+
+impl Sleep for BetweenRequests {}
+
+impl Future for BetweenRequests {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, _: &mut Context) -> Poll<()> {
+        if !self.0.has_request.load(Relaxed) || self.0.is_unflushed.load(Relaxed) {
+            return Poll::Pending;
+        }
+        self.0.is_between_requests.store(true, Relaxed);
+        Poll::Ready(())
+    }
+}
+
+/// A connection's bytes, with those in front that have been read for hyper.
+struct Stream<I> {
+    io: I,
+    unread: Bytes,
+    progress: Arc<Progress>,
+}
+
+impl<I: AsyncRead + Unpin> Stream<I> {
+    /// Waits until there is something to read, or the input has ended.
+    fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        if self.unread.is_empty() {
+            let mut room = [MaybeUninit::uninit(); HEAD_READ_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut room);
+            ready!(Pin::new(&mut self.io).poll_read(context, &mut buffer))?;
+            self.put_back(buffer.filled());
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Copies `bytes`, since even an empty part of hyper's buffer would keep all of it.
+    fn put_back(&mut self, bytes: &[u8]) {
+        self.unread = [bytes, &self.unread].concat().into();
+    }
+}
+
+impl<I: AsyncRead + Unpin> AsyncRead for Stream<I> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if self.unread.is_empty() {
+            return Pin::new(&mut self.io).poll_read(context, buffer);
+        }
+        let count = buffer.remaining().min(self.unread.len());
+        buffer.put_slice(&self.unread.split_to(count));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.progress.is_unflushed.store(true, Relaxed);
+        Pin::new(&mut self.io).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.io).poll_flush(context))?;
+        self.progress.is_unflushed.store(false, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures::FutureExt;
+    use futures::future::join;
+    use http_body_util::BodyExt;
+    use tokio::io::{AsyncReadExt, DuplexStream, duplex};
+
+    use super::*;
+    use crate::body::whole;
+    use crate::connection::SEND_BUFFERS;
+
+    /// A connection to a server that answers `/early` before it has read the body, and any other
+    /// request with its path and body. The pipe holds only so many `bytes`.
+    fn connect(bytes: usize, closing: impl Future<Output = ()> + Send + 'static) -> DuplexStream {
+        let (client, server) = duplex(bytes);
+        let respond = |request: Request<Incoming>| async move {
+            let (path, body) = (request.uri().path().to_owned(), request.into_body().collect());
+            let body = if path == "/early" {
+                tokio::spawn(body);
+                Bytes::new()
+            } else {
+                body.await.unwrap().to_bytes()
+            };
+            let text = format!("[{path} {}]", String::from_utf8_lossy(&body));
+            Ok(SEND_BUFFERS.open_account().track(Response::new(whole(text))))
+        };
+        tokio::spawn(serve(server, respond, closing));
+        client
+    }
+
+    /// Time is paused, so this lasts until the server can do no more.
+    async fn settle() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_are_told_apart_wherever_their_bytes_pause_and_however_slowly_they_are_read() {
+        let hidden = "GET /hidden HTTP/1.1\r\n\r\n";
+        let input = format!(
+            "POST /a HTTP/1.1\r\ncontent-length: 2\r\n\r\nxy\
+             POST /early HTTP/1.1\r\ncontent-length: {}\r\n\r\n{hidden}\
+             GET /b HTTP/1.1\r\n\r\n\
+             GET /c HTTP/1.1\r\nconnection: close\r\n\r\n",
+            hidden.len()
+        );
+        // In the narrow pipe, the body of `/early` ends while its response is still in a buffer.
+        let narrow = (input.find("GET /b").unwrap(), 16);
+        for (pause_at, pipe_bytes) in (0..input.len()).map(|at| (at, 4096)).chain([narrow]) {
+            let (mut reader, mut writer) = tokio::io::split(connect(pipe_bytes, pending()));
+            let write = async {
+                for part in <[_; 2]>::from(input.split_at(pause_at)) {
+                    writer.write_all(part.as_bytes()).await.unwrap();
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            };
+            let mut output = Vec::new();
+            let read = async {
+                while (&mut reader).take(16).read_buf(&mut output).await.unwrap() > 0 {
+                    settle().await;
+                }
+            };
+            let ended = tokio::time::timeout(Duration::from_secs(9), join(write, read)).await;
+            let output = String::from_utf8(output).unwrap();
+            assert!(ended.is_ok(), "it stuck after {output:?}, with a pause at {pause_at}");
+            let bodies = output.split('[').filter_map(|it| Some(it.split_once(']')?.0));
+            assert_eq!(Vec::from_iter(bodies), ["/a xy", "/early ", "/b ", "/c "], "{pause_at}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn half_a_head_does_not_keep_a_closing_connection_open() {
+        let mut client = connect(4096, tokio::time::sleep(Duration::from_secs(1)));
+        client.write_all(b"GET /a HTTP/1.1\r\n\r\nGET /b HT").await.unwrap();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert!(client.read_to_end(&mut Vec::new()).now_or_never().is_some());
+    }
+}
