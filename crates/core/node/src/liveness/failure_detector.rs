@@ -202,6 +202,10 @@ impl FailureDetector {
                 // They may have died with the peer, and gossip would take seconds to say so.
                 self.observe(peer, Duty::Backup);
             }
+            // One observer is enough to go on saying that a peer lives, for as long as it answers.
+            if !is_unanswered && self.verdict(peer) == Verdict::Renewing {
+                observers.truncate(1);
+            }
             if self.questions.spend(self.env.now()) {
                 self.suspicions.lock().entry(peer).and_modify(|it| it.is_unanswered = true);
                 observers.iter().for_each(|observer| self.heartbeats.ask(observer.address, peer));
