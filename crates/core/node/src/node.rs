@@ -11,7 +11,7 @@ use roost_fence::gc::DeleteQueue;
 use roost_fence::lease::Lease;
 use roost_gossip::{Gossip, Status};
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
+use roost_types::{HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
 use crate::admission::Access;
 use crate::api::Node;
@@ -130,11 +130,7 @@ impl Node {
     /// Refuses a client's request as it enters, if this host is too short of CPU to see it through
     /// in time. The client can try another host, and this one can spend its time on saving.
     pub fn check_pace(&self) -> Result<()> {
-        if !self.host.roll_caller.must_shed() {
-            return Ok(());
-        }
-        metrics::counter!("roost_requests_shed_total").increment(1);
-        Err(Code::Overloaded.because("this host is short of CPU; another may not be"))
+        self.host.roll_caller.check_pace()
     }
 
     /// Holds a request until its machine runs on this host, taking the machine over and waking it

@@ -88,6 +88,10 @@ impl RoutedCall for RoutedCommand<'_> {
         self.command.may_repeat() && self.target.if_epoch.is_none()
     }
 
+    fn is_command(&self) -> bool {
+        true
+    }
+
     fn needs_slot(&self) -> bool {
         self.command.needs_slot(self.target.if_epoch)
     }

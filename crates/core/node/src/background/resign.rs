@@ -104,12 +104,15 @@ async fn release_while_a_guest_runs(local: &Arc<LocalIncarnation>) {
             give(local, &name, Command::Release { even_if_awake: false }).await;
         }
     };
+    let patient_until = local.env.now() + REQUEST_DEADLINE;
     loop {
         let running = local.machines.summary().running;
         local.env.sleep(RELEASE_AFTER).await;
-        // A slow host does not wait for its guests to stall: each release takes requests off it.
+        // On a slow host, releases would take the time that its guests need to pause.
         let is_slow = local.host.roll_caller.standing() == Standing::Slow;
-        if is_slow || local.machines.summary().running >= running {
+        if local.machines.summary().running >= running
+            && (!is_slow || local.env.now() > patient_until)
+        {
             join_all(local.machines.owned().into_iter().map(release)).await;
         }
     }

@@ -257,6 +257,7 @@ impl Machines {
 
     pub fn set_resigning(&self, resigning: bool) {
         self.inner.lock().resigning = resigning;
+        self.host.roll_caller.set_resigning(resigning);
     }
 
     /// Gives up the machines of the present lease, which are all saved. None is claimed again.

@@ -19,6 +19,7 @@ pub(crate) async fn route<C: RoutedCall>(
     call: &mut C,
 ) -> Result<C::Output> {
     let mut router = Router::new(name, deadline, call.needs_slot());
+    router.is_command = call.is_command();
     let (mut local, mut event) = (current(), Event::Ready);
     loop {
         event = match router.step(&HostView(&local), event) {

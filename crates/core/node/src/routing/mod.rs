@@ -37,6 +37,12 @@ pub trait RoutedCall: Send {
     /// Whether it may be tried again, after an attempt that went unanswered.
     fn may_repeat(&self) -> bool;
 
+    /// Whether it is a command. Those are few, and may be needed to end a guest that has hung, so
+    /// they go even to a host that is too slow for requests.
+    fn is_command(&self) -> bool {
+        false
+    }
+
     /// Whether an orphan needs a free slot for this.
     fn needs_slot(&self) -> bool {
         true

@@ -103,6 +103,8 @@ pub(super) enum Action {
 
 /// One call's way to its machine's owner.
 pub(super) struct Router {
+    /// See [`RoutedCall::is_command`](super::RoutedCall::is_command).
+    pub is_command: bool,
     log: LogName,
     deadline: Instant,
     state: State,
@@ -185,6 +187,7 @@ impl Router {
     /// For a call on the machine `name`, of which no attempt is to begin after `deadline`.
     pub fn new(name: &Name, deadline: Instant, needs_slot: bool) -> Self {
         Self {
+            is_command: false,
             log: LogName::machine(name),
             deadline,
             state: State::Idle,
@@ -237,6 +240,11 @@ impl Router {
             };
             let error = self.setbacks.last_error.take().unwrap_or_else(late);
             return self.fail(error);
+        }
+        if !self.is_command
+            && let Err(too_slow) = view.check_pace()
+        {
+            return self.fail(too_slow);
         }
         if let Some(backlog_entry) =
             self.backlog_entry.take_if(|backlog_entry| view.has_ended(backlog_entry.owner))
@@ -327,7 +335,9 @@ impl Router {
             return self.await_verdict(view, owner);
         }
         let direct = Route { owner: address, via: None, incarnation: owner };
-        match view.reach(direct, status) {
+        // Even a search would delay a slow owner's saving, when every host of the fleet makes one.
+        let is_spared = !self.is_command && view.is_resigning(owner);
+        match if is_spared { Reach::Overdue } else { view.reach(direct, status) } {
             Reach::Open(via) if !view.is_silent(owner) => {
                 attempt(Hop::Owner(Route { via, ..direct }))
             }

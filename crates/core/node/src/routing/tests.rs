@@ -48,6 +48,8 @@ struct Fleet {
     members: Vec<(Incarnation, Status)>,
     ended: Vec<IncarnationId>,
     is_silent: bool,
+    is_owner_resigning: bool,
+    must_shed: bool,
     reach: Reach,
     takers: Vec<Incarnation>,
     may_look_up: bool,
@@ -67,6 +69,8 @@ fn fleet() -> (Fleet, Router) {
         members: [ME, OWNER, THIRD].map(|id| (incarnation(id), Status::Alive)).into(),
         ended: Vec::new(),
         is_silent: false,
+        is_owner_resigning: false,
+        must_shed: false,
         reach: Reach::Open(None),
         takers: vec![incarnation(THIRD), incarnation(ME)],
         may_look_up: true,
@@ -92,6 +96,9 @@ impl View for Fleet {
     }
     fn is_cut_off(&self) -> bool {
         self.is_cut_off
+    }
+    fn check_pace(&self) -> Result<()> {
+        if self.must_shed { Err(Code::Overloaded.because("slow")) } else { Ok(()) }
     }
     fn owns(&self, _: &Name) -> bool {
         false
@@ -136,6 +143,9 @@ impl Liveness for Fleet {
     }
     fn is_silent(&self, _: IncarnationId) -> bool {
         self.is_silent
+    }
+    fn is_resigning(&self, _: IncarnationId) -> bool {
+        self.is_owner_resigning
     }
     fn reach(&self, _: Route, _: Status) -> Reach {
         self.reach
@@ -200,6 +210,28 @@ fn a_redirect_to_nowhere_leads_to_the_bucket_but_only_once_a_second() {
     router.next(&fleet, failed(RouteError::Moved(None)));
     fleet.now = fleet.now + 2 * ASK_BUCKET_EVERY;
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
+}
+
+#[test]
+fn an_owner_that_is_resigning_for_being_slow_is_sent_commands_but_no_requests() {
+    let (mut fleet, mut request) = fleet();
+    fleet.is_owner_resigning = true;
+    assert_eq!(request.next(&fleet, Event::Ready), Action::LookUp);
+    let unmoved = Event::LookedUp(Ok((row(1, OWNER), None)));
+    assert_eq!(request.next(&fleet, unmoved), Action::AwaitDetector);
+
+    let mut command = self::fleet().1;
+    command.is_command = true;
+    assert_eq!(command.next(&fleet, Event::Ready), to_owner(OWNER));
+}
+
+#[test]
+fn a_host_that_becomes_short_of_cpu_refuses_the_requests_that_it_holds() {
+    let (mut fleet, mut router) = fleet();
+    fleet.reach = Reach::Missing;
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    fleet.must_shed = true;
+    assert_eq!(failure(router.next(&fleet, Event::Ready)).0, Code::Overloaded);
 }
 
 #[test]

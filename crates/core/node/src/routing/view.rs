@@ -30,6 +30,9 @@ pub(super) trait View: Liveness {
     /// takes a machine, and nobody on the other hands one over, so no wait for a peer can help.
     fn is_cut_off(&self) -> bool;
 
+    /// Refuses a request, if this host is too short of CPU to see it through in time.
+    fn check_pace(&self) -> Result<()>;
+
     /// Whether this host owns the machine. That is certain, unlike what the replica says.
     fn owns(&self, name: &Name) -> bool;
 
@@ -74,6 +77,9 @@ pub(super) trait Liveness {
     /// Whether `peer` has stopped renewing its lease, as far as this host has seen.
     fn is_silent(&self, peer: IncarnationId) -> bool;
 
+    /// Whether `peer` has said that it is saving its machines because it is slow.
+    fn is_resigning(&self, peer: IncarnationId) -> bool;
+
     /// What a call should do about the peer at the end of `direct`, which has this `status` in
     /// gossip. Asking about a missing peer is what makes this host look for it.
     fn reach(&self, direct: Route, status: Status) -> Reach;
@@ -104,6 +110,10 @@ impl View for HostView<'_> {
 
     fn is_cut_off(&self) -> bool {
         self.0.host.roll_caller.standing() == Standing::CutOff
+    }
+
+    fn check_pace(&self) -> Result<()> {
+        self.0.host.roll_caller.check_pace()
     }
 
     fn owns(&self, name: &Name) -> bool {
@@ -162,6 +172,10 @@ impl Liveness for HostView<'_> {
 
     fn is_silent(&self, peer: IncarnationId) -> bool {
         self.0.detector.is_silent(peer)
+    }
+
+    fn is_resigning(&self, peer: IncarnationId) -> bool {
+        self.0.host.roll_caller.is_resigning(peer)
     }
 
     fn reach(&self, direct: Route, status: Status) -> Reach {

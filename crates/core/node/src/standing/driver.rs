@@ -4,23 +4,24 @@
 //! a task on the threads that serve requests, to copy what it needs from them. How long that task
 //! takes to run is also the measure of the host's pace.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use roost_fence::Fence;
 use roost_fence::lease::{Lease, LeaseState};
 use roost_gossip::{Gossip, Summary};
 use roost_store::Class;
 use roost_types::codec::Format;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Env, IncarnationId, Instant, Network};
+use roost_types::{Code, Env, IncarnationId, Instant, Network, Result};
 use tokio::sync::watch;
 
 use super::Standing;
 use super::cut_off::CutOff;
-use super::pace::{Load, Slowness};
+use super::pace::{Load, Pace, Slowness};
 use super::roll_call::{Message, Roll, RollCall, Turn};
 use crate::host::Parts;
 use crate::tuning::standing::ROUND;
@@ -34,6 +35,10 @@ pub(crate) struct RollCaller {
     state: Mutex<State>,
     standing: watch::Sender<Standing>,
     must_shed: AtomicBool,
+    /// The peers that are resigning for being slow. The liveness thread writes only a change.
+    resigning_peers: RwLock<BTreeSet<IncarnationId>>,
+    /// Whether this host is.
+    is_resigning: AtomicBool,
 }
 
 /// What the roll call needs to know of the host's present incarnation.
@@ -76,6 +81,8 @@ impl RollCaller {
             state: Mutex::new(state),
             standing: watch::Sender::default(),
             must_shed: AtomicBool::new(false),
+            resigning_peers: RwLock::default(),
+            is_resigning: AtomicBool::new(false),
         })
     }
 
@@ -83,9 +90,46 @@ impl RollCaller {
         *self.standing.borrow()
     }
 
-    /// Whether this host is so slow that it should refuse new requests.
+    /// Whether this host is so slow that it should refuse requests.
     pub fn must_shed(&self) -> bool {
-        self.must_shed.load(Relaxed)
+        self.must_shed.load(Relaxed) || self.is_resigning_as_slow()
+    }
+
+    /// Refuses a request, if this host [must](Self::must_shed).
+    pub fn check_pace(&self) -> Result<()> {
+        if !self.must_shed() {
+            return Ok(());
+        }
+        metrics::counter!("roost_requests_shed_total").increment(1);
+        Err(Code::Overloaded.because("this host is short of CPU; another may not be"))
+    }
+
+    /// Notes that this host has begun to save its machines so as to resign, or has stopped.
+    pub fn set_resigning(&self, is_resigning: bool) {
+        self.is_resigning.store(is_resigning, Relaxed);
+    }
+
+    fn is_resigning_as_slow(&self) -> bool {
+        self.is_resigning.load(Relaxed) && self.standing() == Standing::Slow
+    }
+
+    /// Whether `peer` has said that it is resigning for being slow. It needs all its time for that.
+    pub fn is_resigning(&self, peer: IncarnationId) -> bool {
+        self.resigning_peers.read().contains(&peer)
+    }
+
+    fn pace(&self, state: &State) -> Pace {
+        if !self.is_resigning_as_slow() {
+            return state.slowness.pace(state.load);
+        }
+        Pace::Resigning { machines: state.load.machines, incarnation: state.lease.incarnation().id }
+    }
+
+    fn note_resigning_peers(&self, roll_call: &RollCall) {
+        let peers = roll_call.resigning();
+        if *self.resigning_peers.read() != peers {
+            *self.resigning_peers.write() = peers;
+        }
     }
 
     /// Tells of each change in this host's standing.
@@ -97,10 +141,10 @@ impl RollCaller {
     pub fn on_datagram(&self, datagram: &[u8]) {
         let Ok(message) = Message::decode(datagram) else { return };
         let mut state = self.state.lock();
-        let pace = state.slowness.pace(state.load);
-        let answer = state.roll_call.receive(message, pace);
-        drop(state);
-        if let Some((to, answer)) = answer {
+        let pace = self.pace(&state);
+        if let Some((to, answer)) = state.roll_call.receive(message, pace) {
+            self.note_resigning_peers(&state.roll_call);
+            drop(state);
             self.network.send_liveness(to, answer.encode().into());
         }
     }
@@ -133,8 +177,9 @@ impl RollCaller {
         if !state.lease.is_live() {
             return;
         }
-        let pace = state.slowness.pace(state.load);
+        let pace = self.pace(state);
         let turn = state.roll_call.tick(pace);
+        self.note_resigning_peers(&state.roll_call);
         state.cut_off.on_round(now, &state.roll_call);
         let (room, fleet) = (state.roll_call.room(pace), state.roll_call.fleet());
         state.slowness.on_round(now, state.load, room, fleet);

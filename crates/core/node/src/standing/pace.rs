@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use roost_types::Instant;
+use roost_types::{IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::standing::{
@@ -23,6 +23,8 @@ pub(super) enum Pace {
     /// It would do neither.
     #[default]
     Middling,
+    /// It is saving so many machines because it is slow, and wants no requests meanwhile.
+    Resigning { machines: u32, incarnation: IncarnationId },
 }
 
 /// The sum of the paces in a group.
@@ -42,7 +44,7 @@ impl FromIterator<Pace> for Room {
                     room.prompt_hosts += 1;
                     room.free_slots = room.free_slots.saturating_add(free_slots);
                 }
-                Pace::Slow { machines } => {
+                Pace::Slow { machines } | Pace::Resigning { machines, .. } => {
                     room.wanted_slots = room.wanted_slots.saturating_add(machines);
                 }
                 Pace::Middling => {}

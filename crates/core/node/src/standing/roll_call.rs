@@ -5,7 +5,7 @@
 //! and reaches a majority: no group that lacks this host can then be larger. So in a whole fleet
 //! one host calls and the rest only answer, and any host that is cut off from it counts for itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use roost_fence::lease::Group;
@@ -15,11 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use super::pace::{Pace, Room};
 use crate::tuning::standing::{
-    BACKOFF_ONE_IN, MAX_ROUNDS_BETWEEN_CALLS, RELAYS_ONE_IN, SHOW_WHOLE_GROUP_EVERY, WINDOW,
+    BACKOFF_ONE_IN, MAX_NAMED_RESIGNING, MAX_ROUNDS_BETWEEN_CALLS, RELAYS_ONE_IN,
+    SHOW_WHOLE_GROUP_EVERY, WINDOW,
 };
 
 /// A datagram of the roll call. A host is known by its address, which outlasts its incarnations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Message {
     Call {
         from: SocketAddr,
@@ -29,6 +30,8 @@ pub(super) enum Message {
         /// How many hosts the caller knows of. While hosts resign, each knows of a different few.
         fleet: u32,
         room: Room,
+        /// The hosts that have told the caller that they are resigning for being slow.
+        resigning: Vec<IncarnationId>,
     },
     Answer {
         from: SocketAddr,
@@ -41,7 +44,7 @@ pub(super) enum Message {
 impl Format for Message {
     const NAME: &'static str = "a roll call";
     /// Lower numbers belong to heartbeats, which come by the same way.
-    const VERSION: u8 = 64;
+    const VERSION: u8 = 65;
 }
 
 /// The hosts whose leases are not known to have ended, other than this one. Each address has the
@@ -69,12 +72,13 @@ pub(super) struct RollCall {
     answers: BTreeMap<SocketAddr, HeardAnswer>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct HeardCall {
     round: u32,
     group: u32,
     is_majority: bool,
     room: Room,
+    resigning: Vec<IncarnationId>,
 }
 
 #[derive(Clone, Copy)]
@@ -143,9 +147,11 @@ impl RollCall {
         self.answers.retain(|_, answer| self.calls - answer.call < WINDOW);
         (self.calls, self.called_in) = (self.calls + 1, self.round);
         let (from, caller, room) = (self.address, self.me, self.own_room(pace));
+        let resigning: Vec<_> = self.own_resigning().take(MAX_NAMED_RESIGNING).collect();
         let call = |&to| {
             let group = if self.answers.contains_key(&to) { self.own_group() } else { 0 };
-            (to, Message::Call { from, caller, group, fleet: self.fleet(), room })
+            let resigning = resigning.clone();
+            (to, Message::Call { from, caller, group, fleet: self.fleet(), room, resigning })
         };
         Turn::Call { calls: self.roll.keys().map(call).collect(), group, is_news }
     }
@@ -153,10 +159,10 @@ impl RollCall {
     /// Takes a datagram, and returns the one to send back, if any.
     pub fn receive(&mut self, message: Message, pace: Pace) -> Option<(SocketAddr, Message)> {
         match message {
-            Message::Call { from, caller, group, fleet, room } => {
+            Message::Call { from, caller, group, fleet, room, resigning } => {
                 let is_majority = group * 2 > fleet.max(self.fleet());
                 if group > 0 {
-                    let call = HeardCall { round: self.round, group, is_majority, room };
+                    let call = HeardCall { round: self.round, group, is_majority, room, resigning };
                     self.callers.insert(from, call);
                 }
                 if caller < self.me && is_majority {
@@ -211,6 +217,19 @@ impl RollCall {
         let mut unreached: Vec<_> = silent.map(|(_, &id)| id).collect();
         unreached.sort_unstable();
         unreached
+    }
+
+    fn own_resigning(&self) -> impl Iterator<Item = IncarnationId> {
+        self.answers.values().filter_map(|answer| match answer.pace {
+            Pace::Resigning { incarnation, .. } => Some(incarnation),
+            _ => None,
+        })
+    }
+
+    /// The hosts that are resigning for being slow, by their own word or by that of a caller.
+    pub fn resigning(&self) -> BTreeSet<IncarnationId> {
+        let named = self.callers.values().flat_map(|call| &call.resigning).copied();
+        named.chain(self.own_resigning()).collect()
     }
 
     fn own_room(&self, pace: Pace) -> Room {

@@ -4,6 +4,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use roost_types::MAX_DATAGRAM_BYTES;
 use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
 
 // The roll call.
@@ -21,6 +22,9 @@ pub const SHOW_WHOLE_GROUP_EVERY: u32 = MAX_ROUNDS_BETWEEN_CALLS;
 /// A host is in reach of a group if it reaches one in so many of its members, since a request that
 /// tries relays at random then finds one of them in time.
 pub const RELAYS_ONE_IN: u32 = 8;
+/// How many resigning hosts one call names. An id takes up to ten bytes, and the rest of a call
+/// takes under a hundred.
+pub const MAX_NAMED_RESIGNING: usize = (MAX_DATAGRAM_BYTES - 100) / 10;
 
 // A host that is cut off.
 
