@@ -2,12 +2,12 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_types::LogName;
 
 use super::context::{Acquired, ActorContext};
 use super::message::Message;
 use super::owner::Owner;
+use super::takeover::Takeover;
 use crate::calls::{Command, RouteError};
 
 impl ActorContext {
@@ -89,13 +89,12 @@ impl ActorContext {
             }
             Message::Request { .. } => true,
         };
-        // This is `Log::retry_claim`, whose attempts cannot borrow the context mutably.
-        for _ in 0..CLAIM_ATTEMPTS {
-            if let Ok(machine) = self.take_over_when_admitted(&log, message, needs_slot).await? {
-                let wakes = wake_in == Some(machine.last().epoch);
-                return Ok(Acquired::Claimed { machine, volume: None, wakes });
-            }
-        }
-        Err(RouteError::Moved(None))
+        let takeover =
+            log.retry_claim(|| self.take_over_when_admitted(&log, message, needs_slot)).await?;
+        let Takeover { machine, slot, prefetched, is_damaged } = takeover;
+        (self.prefetched, self.is_damaged) = (prefetched, is_damaged);
+        self.slot = self.slot.take().or(slot);
+        let wakes = wake_in == Some(machine.last().epoch);
+        Ok(Acquired::Claimed { machine, volume: None, wakes })
     }
 }

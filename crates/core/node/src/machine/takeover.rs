@@ -9,8 +9,20 @@ use roost_types::{Code, Epoch, Incarnation, Instant, Settings};
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
 use super::message::Message;
+use super::table::Slot;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
+
+/// What a successful takeover gives its actor.
+pub(super) struct Takeover {
+    pub machine: Writer,
+    /// The machine's slot, unless the actor had one already.
+    pub slot: Option<Slot>,
+    /// The machine's spaces, if they are being prefetched for its first wake.
+    pub prefetched: Option<Spaces>,
+    /// Whether the machine lacks part of its saved state.
+    pub is_damaged: bool,
+}
 
 impl ActorContext {
     /// Has a live owner release the machine, once there is a slot for it here.
@@ -33,11 +45,11 @@ impl ActorContext {
     }
 
     pub(super) async fn take_over_when_admitted(
-        &mut self,
+        &self,
         log: &Log,
         message: &Message,
         needs_slot: bool,
-    ) -> Result<Result<Writer, Fenced>, RouteError> {
+    ) -> Result<Result<Takeover, Fenced>, RouteError> {
         if !matches!(message, Message::Request { .. }) {
             return self.take_over(log, message, needs_slot).await;
         }
@@ -55,11 +67,11 @@ impl ActorContext {
 
     /// Claims the machine if nobody may be answering for it.
     async fn take_over(
-        &mut self,
+        &self,
         log: &Log,
         message: &Message,
         needs_slot: bool,
-    ) -> Result<Result<Writer, Fenced>, RouteError> {
+    ) -> Result<Result<Takeover, Fenced>, RouteError> {
         let (machines, class) = (self.machines.clone(), self.class_for(message));
         // The replica usually names the owner, so its lease can be read beside the log.
         let read_lease = async {
@@ -98,7 +110,8 @@ impl ActorContext {
             drop(moved());
             return Err(RouteError::Full);
         }
-        self.take_slot(needs_slot).inspect_err(|_| drop(moved()))?;
+        let slot = self.slot.is_none().then(|| Slot::take(&machines, needs_slot));
+        let slot = slot.transpose().inspect_err(|_| drop(moved()))?;
         if !self.lease.is_live() {
             return Err(lapsed());
         }
@@ -108,13 +121,12 @@ impl ActorContext {
         let state = State::Machine(Box::new(Machine { owner, saved, ..machine.clone() }));
         let claimed = log.take_over(vacancy, state, self.class_for(message)).await;
         if let Ok(writer) = &claimed {
-            (self.prefetched, self.is_damaged) = (prefetched, is_damaged);
             machines.host.delete_queue.discard(garbage(log.name(), writer.last(), &tail.objects));
             let how = if machine.owner.is_some() { "rescue" } else { "move" };
             metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
             tracing::info!(machine = %self.name, epoch = %writer.last().epoch, how, "took over");
         }
-        Ok(claimed)
+        Ok(claimed.map(|machine| Takeover { machine, slot, prefetched, is_damaged }))
     }
 
     /// Prefetches what a waiting request's wake will need, while the claim is being written. This

@@ -1,11 +1,11 @@
 //! Attaching a volume to a machine, and fencing it for that machine's owner.
 
+use parking_lot::Mutex;
 use roost_fence::claim::Contended;
 use roost_fence::gc::garbage;
 use roost_fence::index::{BirthOutcome, Intent};
 use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Holder, Machine, State, Volume};
-use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::Class;
 use roost_types::{Code, Epoch, LogName, Name, Result};
 
@@ -74,29 +74,30 @@ impl Machines {
 
     /// The volume's tail, once it is certain that its holder, if any, can never write to it again.
     pub async fn unattached(&self, log: &Log) -> Result<(Tail, Volume)> {
-        let class = Class::Waiting;
-        let mut pending = None;
-        for _ in 0..CLAIM_ATTEMPTS {
+        let (class, pending) = (Class::Waiting, Mutex::new(None));
+        log.retry_claim(|| async {
             let tail = log.tail(class).await?.ok_or_else(|| not_found(log.name()))?;
             let volume = tail.record.volume().ok_or_else(|| not_found(log.name()))?.clone();
             let Some(Holder { machine, birth }) = volume.holder.clone() else {
-                return Ok((tail, volume));
+                return Ok(Ok((tail, volume)));
             };
             let holder = LogName::machine(&machine);
             match self.fence.outcome_of(holder.clone(), birth, class).await? {
-                BirthOutcome::Over(_) => return Ok((tail, volume)),
+                BirthOutcome::Over(_) => return Ok(Ok((tail, volume))),
                 BirthOutcome::Alive(_) => {
                     let why = format!("{} is attached to {holder}", log.name());
                     return Err(Code::VolumeAttached.because(why));
                 }
-                BirthOutcome::Pending if pending.replace(birth) == Some(birth) => {
+                BirthOutcome::Pending if pending.lock().replace(birth) == Some(birth) => {
                     self.fence
                         .abort_birth(&Intent { log: holder, position: birth.position }, class)
                         .await?;
                 }
                 BirthOutcome::Pending => self.env.sleep(self.env.jitter(BIRTH_TAKES)).await,
             }
-        }
-        Err(Contended(log.name().clone()).into())
+            // The machine that was being born is the rival here, and its outcome is read afresh.
+            Ok(Err(Fenced))
+        })
+        .await
     }
 }
