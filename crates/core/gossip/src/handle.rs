@@ -310,6 +310,13 @@ impl Gossip {
         self.0.read().replica.owned_by(owner)
     }
 
+    /// How many of the machines in view have no owner, or one that has ended or is no member.
+    pub fn unowned(&self) -> usize {
+        let members = self.statuses();
+        let replica = &self.0.read().replica;
+        replica.machines().0 - members.iter().map(|&(id, _)| replica.owned_by(id)).sum::<usize>()
+    }
+
     /// Sizes and counts.
     pub fn stats(&self) -> Stats {
         self.0.read().stats()

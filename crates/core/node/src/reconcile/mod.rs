@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | `index_scan` | names on which the bucket's index and the replica disagree |
 //! | gossip | keys whose rows left with their author, and hints that no author has confirmed |
-//! | `rescue` | rows of a dead author that no takeover has replaced |
+//! | `rescue` | rows of a dead author that no takeover has replaced, or whose takeover is delayed |
 //!
 //! | neighbour | does |
 //! | --- | --- |

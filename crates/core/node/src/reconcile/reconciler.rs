@@ -21,19 +21,36 @@ use crate::tuning::reconcile::{FLEET_LOOKUPS_PER_S, LOOKUPS_AT_ONCE, POLL_INTERV
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Lookup {
     log: LogName,
-    /// The position in the intent record that raised the doubt, if one did.
-    intent: Option<Position>,
+    doubt: Doubt,
+}
+
+/// Why a row is looked up, which decides what is done with the answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    /// The row may be wrong, or may lack a live author. This host publishes it if so.
+    Row,
+    /// The row may be wrong. If it is right it costs no gossip, since a takeover will replace it.
+    Value,
+    /// The index has an intent record at this position, which the row does not explain.
+    Intent(Position),
+}
+
+impl Lookup {
+    /// A lookup that publishes the row only if the replica's is wrong.
+    pub fn verify(log: LogName) -> Self {
+        Self { log, doubt: Doubt::Value }
+    }
 }
 
 impl From<LogName> for Lookup {
     fn from(log: LogName) -> Self {
-        Self { log, intent: None }
+        Self { log, doubt: Doubt::Row }
     }
 }
 
 impl From<Intent> for Lookup {
     fn from(intent: Intent) -> Self {
-        Self { log: intent.log, intent: Some(intent.position) }
+        Self { log: intent.log, doubt: Doubt::Intent(intent.position) }
     }
 }
 
@@ -171,9 +188,9 @@ impl Reconciler {
     /// Brings one row up to the end of its log.
     async fn reconcile(&self, lookup: &Lookup, class: Class) -> Result<(), FenceError> {
         let (local, log) = (&self.local, &lookup.log);
-        let tail = match lookup.intent.map(|position| Intent { log: log.clone(), position }) {
-            None => local.fence.log(log.clone()).tail(class).await?,
-            Some(intent) => match local.fence.birth_outcome(&intent, class).await? {
+        let tail = if let Doubt::Intent(position) = lookup.doubt {
+            let intent = Intent { log: log.clone(), position };
+            match local.fence.birth_outcome(&intent, class).await? {
                 BirthOutcome::Alive(tail) => Some(tail),
                 BirthOutcome::Pending => return self.collector.on_pending(&intent, class).await,
                 BirthOutcome::Over(tail) => {
@@ -181,11 +198,17 @@ impl Reconciler {
                     local.replica.observe(log, &tail.record);
                     return self.collector.on_over(&intent, tail).await;
                 }
-            },
+            }
+        } else {
+            local.fence.log(log.clone()).tail_near(local.replica.known_position(log), class).await?
         };
-        // If a live host has published the same row already, this changes nothing.
-        if let Some(tail) = tail {
-            local.gossip().publish(tail.record.row(log));
+        match tail {
+            Some(tail) if lookup.doubt == Doubt::Value => {
+                local.replica.observe(log, &tail.record);
+            }
+            // If a live host has published the same row already, this changes nothing.
+            Some(tail) => local.gossip().publish(tail.record.row(log)),
+            None => {}
         }
         Ok(())
     }

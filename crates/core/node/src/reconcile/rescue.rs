@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roost_store::{Class, Work};
+use roost_store::Work;
 use roost_types::{IncarnationId, Instant, LogName, Name, Row};
 
-use super::reconciler::Reconciler;
+use super::reconciler::{Lookup, Reconciler};
 use crate::api::Node;
 use crate::calls::Command;
 use crate::local::LocalIncarnation;
@@ -24,30 +24,33 @@ use crate::tuning::reconcile::{
 
 /// Rescues this host's share of the orphans, for as long as the incarnation lasts.
 pub(super) async fn run(node: Node, local: Arc<LocalIncarnation>, reconciler: Arc<Reconciler>) {
-    let (mut interval, mut waiting, mut delays) =
-        (POLL_INTERVAL, BTreeSet::new(), Delays::default());
+    let (mut waiting, mut delays) = (BTreeSet::new(), Delays::default());
     loop {
-        local.env.sleep_coarsely(local.env.jitter(interval)).await;
+        local.env.sleep_coarsely(local.env.jitter(POLL_INTERVAL)).await;
         if !local.lease.is_live() || local.machines.is_closing() {
             continue;
         }
-        let mut rows = rows_of_dead_authors(&local);
-        interval = POLL_INTERVAL + RESCUE_INTERVAL_PER_ROW * rows.len() as u32;
-        let in_fleet = rows.len();
-        rows.retain(|row| local.gossip().is_first(row.name().as_str()));
+        let (mut rows, of_dead_authors) = share_of_dead_authors_rows(&local).await;
         let (orphans, unwanted) = orphans_in_own_rows(&local);
         rows.extend(orphans);
         // This host may have written such a row while the owner lived, and then missed the delete.
         reconciler.enqueue(unwanted.difference(&waiting).cloned());
         waiting = unwanted;
         delays.update(&local);
+        let in_fleet = of_dead_authors.max(local.gossip().unowned());
         let (mut delayed, rows): (Vec<_>, _) =
             rows.into_iter().partition(|row| delays.holds_back(row, local.env.now()));
         delayed.retain(|row| delays.is_unchecked(row));
         let limit = rate_limit(&local, rows.len() + delayed.len(), in_fleet);
         let rescue = |row| rescue(&node, &local, &reconciler, row);
         limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, rescue).await;
-        limit.for_each(&local.env, delayed, LOOKUPS_AT_ONCE / 2, |row| check(&local, row)).await;
+        // An owner may have deleted a machine and told nobody, and that should not wait as long.
+        let verify = async |row: Row| {
+            if is_current(&local, &row) && has_headroom(&local) {
+                reconciler.enqueue([Lookup::verify(row.key)]);
+            }
+        };
+        limit.for_each(&local.env, delayed, 1, verify).await;
     }
 }
 
@@ -88,17 +91,6 @@ fn owner_of(row: &Row) -> Option<IncarnationId> {
     row.machine()?.owner
 }
 
-/// Corrects a row whose rescue is delayed, since its owner may have deleted the machine and told
-/// nobody. This costs no gossip if the row is right. If it fails, the rescue corrects the row.
-async fn check(local: &LocalIncarnation, row: Row) {
-    if is_current(local, &row) && has_headroom(local) {
-        let log = local.fence.log(row.key);
-        if let Ok(Some(tail)) = log.tail_near(row.stamp, Class::Background).await {
-            local.replica.observe(log.name(), &tail.record);
-        }
-    }
-}
-
 /// This host's rate, when it has `rows` to rescue out of about `in_fleet`. Hosts that come back
 /// rank first for all that they had, so the fleet's rate is shared out by work and not by head.
 fn rate_limit(local: &LocalIncarnation, rows: usize, in_fleet: usize) -> RateLimit {
@@ -108,15 +100,23 @@ fn rate_limit(local: &LocalIncarnation, rows: usize, in_fleet: usize) -> RateLim
     RateLimit::share(least, hosts, share_per_s.max(needed_per_s))
 }
 
-/// The rows whose authors' leases have ended. Those that perhaps only this host has are published
-/// first, since the host that ranks first for them may never see them.
-fn rows_of_dead_authors(local: &LocalIncarnation) -> Vec<Row> {
-    let gossip = local.gossip();
+/// The rows whose authors' leases have ended and for which this host ranks first, and how many such
+/// authors' rows there are in all. It pauses after each author, so that requests are not held up.
+async fn share_of_dead_authors_rows(local: &LocalIncarnation) -> (Vec<Row>, usize) {
+    let (gossip, mut share, mut count) = (local.gossip(), Vec::new(), 0);
     let dead = gossip.ended_authors();
+    // Perhaps only this host has these, and the host that ranks first for them may never see them.
     for row in dead.iter().flat_map(|&author| gossip.rows_after_gap(author)) {
         gossip.publish(row);
     }
-    dead.iter().flat_map(|&author| gossip.rows_by(author)).collect()
+    for author in dead {
+        let rows = gossip.rows_by(author);
+        let pause = RESCUE_INTERVAL_PER_ROW * rows.len() as u32;
+        count += rows.len();
+        share.extend(rows.into_iter().filter(|row| gossip.is_first(row.name().as_str())));
+        local.env.sleep(pause).await;
+    }
+    (share, count)
 }
 
 /// The rows that this host has published for machines with no live owner: those that some host has

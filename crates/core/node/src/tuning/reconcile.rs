@@ -65,7 +65,7 @@ pub const HOST_RESCUES_PER_S: usize = 20;
 pub const FLEET_RESCUES_PER_S: RangeInclusive<usize> = 100..=720;
 /// A host that has far more than its share of orphans goes faster, so as to finish in this time.
 pub const RESCUE_DEADLINE: Duration = Duration::from_secs(180);
-/// Each round goes through all rows of dead authors, so rounds are spaced out in proportion.
+/// Each round goes through all rows of dead authors, and pauses for this long for each.
 pub const RESCUE_INTERVAL_PER_ROW: Duration = fraction(REPLICA_WALK_INTERVAL_PER_ROW, 1, 10);
 
 // Membership.
