@@ -27,12 +27,14 @@ use crate::tuning::routing::{
 pub(crate) enum Reach {
     /// Go there, through this relay if one is given.
     Open(Option<SocketAddr>),
+    /// Wait a moment. It has only just been missed, and the first search is under way.
+    Sought,
     /// Wait. It may have died just now, or a search may be about to find it.
     Missing,
     /// Wait. It is probably alive, and about to hand its machines over.
     Overdue,
     /// Give up. Nothing is expected to change soon.
-    CutOff,
+    Unreachable,
 }
 
 /// What is known of the way to one peer.
@@ -42,6 +44,9 @@ enum Way {
     Found { via: Option<SocketAddr>, at: Instant },
     /// It has not answered `since` it was first missed.
     Lost { since: Instant },
+    /// Another incarnation answered for it `at` that time. So the network is whole, and the peer is
+    /// gone, although its lease may last for a whole ride-out.
+    Replaced { at: Instant },
 }
 
 struct Peer {
@@ -86,7 +91,7 @@ impl Peer {
 
     fn is_forgotten(&self, now: Instant) -> bool {
         match self.way {
-            Way::Found { at, .. } => now - at > TRUST_WAY_FOR,
+            Way::Found { at, .. } | Way::Replaced { at } => now - at > TRUST_WAY_FOR,
             Way::Lost { .. } => now - self.wanted > FORGET_PEER_AFTER,
         }
     }
@@ -123,12 +128,13 @@ impl Reachability {
         peer.wanted = now;
         let since = match peer.way {
             Way::Found { via, .. } => return (Reach::Open(via), false),
+            Way::Replaced { .. } => return (Reach::Missing, false),
             Way::Lost { since } => since,
         };
-        let is_cut_off = now - since >= HANDOVER_TAKES
+        let is_hopeless = now - since >= HANDOVER_TAKES
             || self.partitioned_since.is_some_and(|began| now - began >= FAILOVER_TAKES);
         // Gossip usually finds a peer again first, so searches for one that it misses are few.
-        let is_long_shot = is_cut_off && status != Status::Alive;
+        let is_long_shot = is_hopeless && status != Status::Alive;
         let limit = if is_long_shot { &self.long_shots } else { &self.searches };
         let must_search = !peer.is_searching
             && peer.searched.is_none_or(|began| now - began >= SEARCH_INTERVAL)
@@ -138,9 +144,10 @@ impl Reachability {
         }
         let may_be_found =
             peer.is_searching && peer.searched.is_some_and(|at| now - at < SEARCH_WAIT);
-        let reach = match is_cut_off {
+        let reach = match is_hopeless {
             true if may_be_found => Reach::Missing,
-            true => Reach::CutOff,
+            true => Reach::Unreachable,
+            false if may_be_found && now - since < SEARCH_WAIT => Reach::Sought,
             false if now - since >= FAILOVER_TAKES => Reach::Overdue,
             false => Reach::Missing,
         };
@@ -168,6 +175,11 @@ impl Reachability {
         {
             peer.way = Way::Found { via, at: now };
         }
+    }
+
+    /// Notes that a search has found another incarnation at the address of `peer`.
+    pub fn replaced(&mut self, peer: IncarnationId, now: Instant) {
+        self.peers.entry(peer).and_modify(|peer| peer.way = Way::Replaced { at: now });
     }
 
     /// Notes that the search for `peer` is over, whatever it found.
@@ -204,14 +216,20 @@ mod tests {
     fn a_call_is_held_only_while_a_failover_or_a_handover_can_be_expected() {
         let reach = |now, missing| after(now, missing).ask(IncarnationId(0), Status::Dead, now).0;
         let times = [3500, 5000, 9500].map(ms);
-        assert_eq!(times.map(|at| reach(at, 40)), [Reach::Missing, Reach::Overdue, Reach::CutOff]);
-        assert_eq!(times.map(|at| reach(at, 200)), [Reach::Missing, Reach::CutOff, Reach::CutOff]);
+        assert_eq!(
+            times.map(|at| reach(at, 40)),
+            [Reach::Missing, Reach::Overdue, Reach::Unreachable]
+        );
+        assert_eq!(
+            times.map(|at| reach(at, 200)),
+            [Reach::Missing, Reach::Unreachable, Reach::Unreachable]
+        );
     }
 
     #[test]
     fn a_peer_that_was_never_tried_shares_the_age_of_the_partition() {
         let mut host = after(ms(5000), 200);
-        assert_eq!(host.ask(IncarnationId(77), Status::Suspect, ms(5000)).0, Reach::CutOff);
+        assert_eq!(host.ask(IncarnationId(77), Status::Suspect, ms(5000)).0, Reach::Unreachable);
         assert_eq!(host.ask(IncarnationId(277), Status::Alive, ms(5000)).0, Reach::Open(None));
     }
 
@@ -233,10 +251,20 @@ mod tests {
     }
 
     #[test]
+    fn a_call_for_a_peer_that_was_replaced_is_neither_sent_nor_refused() {
+        let (mut host, peer) = (after(ms(5000), 200), IncarnationId(0));
+        host.replaced(peer, ms(5000));
+        assert_eq!(host.ask(peer, Status::Dead, ms(9000)), (Reach::Missing, false));
+    }
+
+    #[test]
     fn a_call_waits_a_moment_for_a_search_that_may_find_the_partition_healed() {
         let (mut host, peer) = (after(ms(5000), 200), IncarnationId(0));
         assert_eq!(host.ask(peer, Status::Dead, ms(6000)), (Reach::Missing, true));
-        assert_eq!(host.ask(peer, Status::Dead, ms(6000) + SEARCH_WAIT), (Reach::CutOff, false));
+        assert_eq!(
+            host.ask(peer, Status::Dead, ms(6000) + SEARCH_WAIT),
+            (Reach::Unreachable, false)
+        );
         let relay = Some(([10, 0, 0, 3], 7).into());
         host.found(peer, relay, ms(6600));
         assert_eq!(host.ask(peer, Status::Dead, ms(6600)), (Reach::Open(relay), false));

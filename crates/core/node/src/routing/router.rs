@@ -10,7 +10,8 @@
 //!     ▲  │                    ├─► BackingOff ─────────────────────────────┤
 //!     │  │                    ├─► AwaitingOwnLease ─► BackingOff ─────────┤
 //!     │  │                    └─► AwaitingReplacedOwner ──────────────────┤
-//!     │  └─► AwaitingVerdict, AwaitingRelease, AwaitingSlot ──────────────┤
+//!     │  ├─► AwaitingVerdict, AwaitingRelease, AwaitingSlot ──────────────┤
+//!     │  └─► AwaitingSearch ──────────────────────────────────────────────┤
 //!     └───────────────────────────────────────────────────────────────────┘
 //! ```
 
@@ -40,6 +41,8 @@ pub(super) enum State {
     AwaitingRow,
     /// The outcome of an attempt.
     Attempting(Hop),
+    /// The first search for a peer, which takes only a moment.
+    AwaitingSearch,
     /// The end of the lease of an owner that is missing, or a search that finds it. A call that is
     /// sent to a dead host may have to be refused as perhaps done, while one that waits can still
     /// be served.
@@ -222,10 +225,25 @@ impl Router {
             }
             (State::BackingOff, Event::Ready) => START_OVER,
             (
-                State::Idle | State::AwaitingRow | State::AwaitingVerdict | State::AwaitingSlot,
+                State::Idle
+                | State::AwaitingRow
+                | State::AwaitingSearch
+                | State::AwaitingVerdict
+                | State::AwaitingSlot,
                 Event::Ready,
             ) => self.choose(view),
             (state, event) => unreachable!("{event:?} is no outcome of {state:?}"),
+        };
+        // No verdict and no lease can help a host that is cut off, so it waits for neither.
+        let (state, action) = match state {
+            State::AwaitingVerdict
+            | State::AwaitingReplacedOwner { .. }
+            | State::AwaitingOwnLease
+                if view.is_cut_off() =>
+            {
+                self.fail_out_of_reach()
+            }
+            state => (state, action),
         };
         self.state = state;
         action
@@ -341,16 +359,16 @@ impl Router {
             Reach::Open(via) if !view.is_silent(owner) => {
                 attempt(Hop::Owner(Route { via, ..direct }))
             }
-            _ if view.is_cut_off() => self.fail_out_of_reach(),
+            Reach::Sought => (State::AwaitingSearch, self.await_verdict(view, owner).1),
             // It may have handed the machine on without this host's hearing.
-            Reach::Overdue | Reach::CutOff
+            Reach::Overdue | Reach::Unreachable
                 if self.location.may_look_up(view.now()) && view.spend_recheck() =>
             {
                 self.location.looked_up_at = Some(view.now());
                 (State::LookingUp { known: view.row(&self.log) }, Action::LookUp)
             }
             Reach::Open(_) | Reach::Missing | Reach::Overdue => self.await_verdict(view, owner),
-            Reach::CutOff => self.fail_out_of_reach(),
+            Reach::Unreachable => self.fail_out_of_reach(),
         }
     }
 
@@ -366,7 +384,7 @@ impl Router {
         // A host that is cut off gives up on the other side once it has missed one taker there.
         let is_hopeless = view.is_cut_off() && search.missed_one;
         match view.taker(name, &search.declined).filter(|_| !is_hopeless) {
-            Some(taker) if taker.id != me => return attempt(Hop::Taker(Route::to(&taker))),
+            Some(taker) if taker.id != me => return self.try_taker(view, Route::to(&taker)),
             Some(_) => return attempt(Hop::Here),
             None if !search.needs_slot && !search.declined.contains(&me) => {
                 return attempt(Hop::Here);
@@ -381,6 +399,16 @@ impl Router {
         }
         self.setbacks.last_error = Some(error);
         (State::AwaitingSlot, Action::AwaitDetector)
+    }
+
+    /// A host that is cut off must first find the taker, which is probably on the other side.
+    fn try_taker(&self, view: &impl View, direct: Route) -> Transition {
+        match view.is_cut_off().then(|| view.reach(direct, Status::Alive)) {
+            None => attempt(Hop::Taker(direct)),
+            Some(Reach::Open(via)) => attempt(Hop::Taker(Route { via, ..direct })),
+            Some(Reach::Sought) => (State::AwaitingSearch, Action::AwaitDetector),
+            Some(_) => self.fail_out_of_reach(),
+        }
     }
 
     fn on_failed_attempt(

@@ -82,11 +82,16 @@ async fn search(local: Arc<LocalIncarnation>, direct: Route) {
         Some(answered) = relayed => Some(answered),
         else => None,
     };
-    if let Some((route, outcome)) = answered {
-        note(&local, route, &outcome);
-        local.searches.found.notify_waiters();
-    } else {
-        local.detector.failed_to_reach(direct.incarnation);
+    match answered {
+        // A successor cannot serve the peer's calls, and would read the bucket for each of them.
+        Some((_, Err(RouteError::Moved(_)))) => {
+            local.searches.reachability.lock().replaced(direct.incarnation, local.env.now());
+        }
+        Some((route, outcome)) => {
+            note(&local, route, &outcome);
+            local.searches.found.notify_waiters();
+        }
+        None => local.detector.failed_to_reach(direct.incarnation),
     }
     local.searches.reachability.lock().end_search(direct.incarnation);
 }

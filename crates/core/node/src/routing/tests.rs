@@ -291,7 +291,7 @@ fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_for_its_turn() {
 #[test]
 fn a_call_for_an_owner_that_is_cut_off_is_refused_without_effect_unless_the_machine_has_moved() {
     let (mut fleet, mut router) = fleet();
-    fleet.reach = Reach::CutOff;
+    fleet.reach = Reach::Unreachable;
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
     let unmoved = Event::LookedUp(Ok((row(1, OWNER), None)));
     assert_eq!(failure(router.next(&fleet, unmoved)).0, Code::Unavailable);

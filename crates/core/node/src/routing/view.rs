@@ -179,7 +179,9 @@ impl Liveness for HostView<'_> {
     }
 
     fn reach(&self, direct: Route, status: Status) -> Reach {
-        search::reach(self.0, direct, status)
+        // Gossip takes many seconds to doubt every peer of a host that is cut off.
+        let doubt = if self.is_cut_off() { Status::Suspect } else { Status::Alive };
+        search::reach(self.0, direct, status.max(doubt))
     }
 
     fn suspect(&self, peer: IncarnationId) {
