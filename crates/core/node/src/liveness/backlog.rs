@@ -4,18 +4,28 @@
 //! survivors' own machines. So the calls are released in the order in which they came. The first
 //! has waited longest and waits no more, and the last can wait a little without becoming the
 //! slowest.
+//!
+//! When many hosts are lost, every survivor releases its calls in the same instant, and survivors
+//! share computers, a network and the bucket. So the calls are spaced in proportion to the loss.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use roost_types::tuning::LEASE_TERM;
 use roost_types::{IncarnationId, Instant};
 
 use crate::tuning::liveness::{RELEASE_GAP, RELEASE_SPEEDUP};
 
-/// Counts the waiting calls, as the references to its `Arc`.
+/// The calls that one host holds.
 #[derive(Default)]
-pub(crate) struct Backlog(Arc<()>);
+pub(crate) struct Backlog {
+    /// The owners that calls have waited for, since the backlog was last empty.
+    owners: Mutex<BTreeSet<IncarnationId>>,
+    /// Counts the waiting calls, as its references.
+    calls: Arc<()>,
+}
 
 /// One waiting call's place in the backlog.
 #[derive(Debug, PartialEq)]
@@ -23,18 +33,21 @@ pub(crate) struct BacklogEntry {
     /// The owner that does not answer.
     pub owner: IncarnationId,
     since: Instant,
-    ahead: usize,
+    ahead: u32,
+    /// How many owners were missing when it came.
+    owners: u32,
     _counted: Arc<()>,
 }
 
 impl Backlog {
     pub fn hold(&self, owner: IncarnationId, now: Instant) -> BacklogEntry {
-        BacklogEntry {
-            owner,
-            since: now,
-            ahead: Arc::strong_count(&self.0) - 1,
-            _counted: self.0.clone(),
+        let (ahead, mut owners) = (Arc::strong_count(&self.calls) as u32 - 1, self.owners.lock());
+        if ahead == 0 {
+            owners.clear();
         }
+        owners.insert(owner);
+        let owners = owners.len() as u32;
+        BacklogEntry { owner, since: now, ahead, owners, _counted: self.calls.clone() }
     }
 }
 
@@ -42,8 +55,8 @@ impl BacklogEntry {
     /// How much longer to wait, now that the owner's lease has ended. A call waits
     /// for little more than a term in all.
     pub fn delay(&self, now: Instant) -> Duration {
-        let in_order = RELEASE_GAP.saturating_mul(u32::try_from(self.ahead).unwrap_or(u32::MAX));
-        in_order
+        let in_order = RELEASE_GAP.saturating_mul(self.ahead);
+        (in_order.saturating_mul(self.owners))
             .min(LEASE_TERM.saturating_sub(now - self.since) / 2)
             .max(in_order.min(LEASE_TERM) / RELEASE_SPEEDUP)
     }
@@ -72,6 +85,19 @@ mod tests {
         let held: Vec<_> = (0..1000).map(|_| backlog.hold(IncarnationId(1), start)).collect();
         let delays: Vec<_> = held.iter().map(|held| held.delay(start + LEASE_TERM)).collect();
         assert!(delays[..500].is_sorted_by(|a, b| a < b) && delays[999] <= LEASE_TERM / 10);
+    }
+
+    #[test]
+    fn a_few_calls_for_as_many_owners_are_spread_over_most_of_a_second() {
+        let (backlog, start) = (Backlog::default(), Instant::default());
+        let hold =
+            |nth: u32| backlog.hold(IncarnationId(nth.into()), start + LEASE_TERM * nth / 16);
+        let held: Vec<_> = (0..16).map(hold).collect();
+        let delays: Vec<_> = held.iter().map(|held| held.delay(start + LEASE_TERM)).collect();
+        assert!(delays[0].is_zero() && delays[15] > LEASE_TERM / 3, "{delays:?}");
+        drop(held);
+        let (_first, second) = (hold(1), hold(1));
+        assert_eq!(second.delay(start), RELEASE_GAP, "an earlier loss is forgotten");
     }
 
     #[test]
