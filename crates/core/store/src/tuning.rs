@@ -96,6 +96,8 @@ pub const TAKEOVERS: Bounds = Bounds { target: SLOW_CALL, min: 4, initial: 32, m
 pub const MIN_ADMITTED: usize = 2;
 /// The time constant of the moving average of throughput, from which a wait is foretold.
 pub const THROUGHPUT_AVERAGE: Duration = fraction(MAX_REQUEST_WAIT, 1, 4);
+/// For this long after work has been shed, the host starts nothing that can be left out or put off.
+pub const OVERLOAD_LASTS: Duration = fraction(MAX_REQUEST_WAIT, 1, 2);
 /// A limit returns to its initial value after this long without work.
 pub const IDLE_RESET: Duration = Duration::from_secs(5);
 /// The targets are meant for a bucket whose small calls take this long at best. For a slower bucket

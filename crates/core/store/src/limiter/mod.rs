@@ -32,7 +32,8 @@ use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
-    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, RATE_INTERVAL, TAKEOVERS, UPLOADS, WAKES,
+    MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT, OVERLOAD_LASTS, RATE_INTERVAL, TAKEOVERS,
+    UPLOADS, WAKES,
 };
 
 /// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.
@@ -80,6 +81,15 @@ struct State {
     speculative_room: [u64; 2],
     /// Of reads, and of writes.
     baselines: [Baseline; 2],
+    /// Until this time the bucket counts as overloaded, because work has been shed. In a long
+    /// overload a host's queues are often empty for a moment, which means nothing.
+    overloaded_until: Instant,
+}
+
+impl State {
+    fn has_headroom(&self, work: Work, now: Instant) -> bool {
+        now >= self.overloaded_until && self.work[work as usize].has_headroom(now)
+    }
 }
 
 /// The right to use the bucket, or a position in the queue for it. Drop it when the work has ended,
@@ -106,6 +116,7 @@ impl Limiter {
             work: [UPLOADS, WAKES, TAKEOVERS].map(ConcurrencyLimit::new),
             speculative_room: [MAX_HEDGES, MAX_PREFETCH_BYTES],
             baselines: Default::default(),
+            overloaded_until: Instant::default(),
         });
         Self(Arc::new(Shared { env, next_sequence: AtomicU64::new(0), state }))
     }
@@ -114,14 +125,16 @@ impl Limiter {
     /// starting anything that can be left out or put off.
     pub fn has_headroom(&self, work: Work) -> bool {
         let (state, now) = self.lock();
-        let has_headroom = |work| state.work[work as usize].has_headroom(now);
+        let has_headroom = |work| state.has_headroom(work, now);
         // A takeover is followed by a cold wake, so it needs headroom for that too.
         has_headroom(work) && (work != Work::Takeover || has_headroom(Work::Wake))
     }
 
-    /// Whether the bucket is short of room for this kind of work, so that some has to wait.
+    /// Whether the bucket is short of room for this kind of work, so that some has to wait, or
+    /// some work has just been shed.
     pub fn is_queueing(&self, work: Work) -> bool {
-        self.0.state.lock().work[work as usize].is_queueing()
+        let (state, now) = self.lock();
+        now < state.overloaded_until || state.work[work as usize].is_queueing()
     }
 
     /// Waits until work that a request needs may start. Fails at once if the wait would be too
@@ -137,6 +150,7 @@ impl Limiter {
         if !should_shed && let Ok(permit) = self.0.env.timeout(MAX_REQUEST_WAIT, admitted).await {
             return Ok(permit);
         }
+        self.0.state.lock().overloaded_until = self.0.env.now() + OVERLOAD_LASTS;
         metrics::counter!("roost_wakes_refused_total").increment(1);
         Err(Overloaded)
     }
@@ -144,7 +158,7 @@ impl Limiter {
     /// Admits speculative work if cold wakes have headroom and its own limit has room.
     pub fn try_admit(&self, kind: Speculative, weight: u64) -> Option<Permit> {
         let (mut state, now) = self.lock();
-        if !state.work[Work::Wake as usize].has_headroom(now) {
+        if !state.has_headroom(Work::Wake, now) {
             return None;
         }
         let room = &mut state.speculative_room[kind as usize];
