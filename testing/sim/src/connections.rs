@@ -11,8 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_node::Node;
 use roost_peer::{
-    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, FLEET_DIALS_PER_ROUND,
-    HANDSHAKE_TIMEOUT, MAX_DIALS_PER_ROUND, PING_AFTER_SILENCE, REDIAL_AFTER,
+    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,
+    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, REDIAL_AFTER,
 };
 use roost_types::Runtime;
 use tokio::sync::Notify;
@@ -212,15 +212,26 @@ impl Port {
         }
     }
 
-    /// Dials a few of the live peers that have no connection, every second.
+    /// Dials the live peers that have no connection, one at a time.
     pub(crate) async fn maintain(self, node: Node) {
+        let executor = &self.world.executor;
+        let is_unconnected = |to| self.peer(to, |peer| peer.connected_to.is_none());
         loop {
             let mut peers = node.peers();
-            let most = (FLEET_DIALS_PER_ROUND / peers.len().max(1)).clamp(1, MAX_DIALS_PER_ROUND);
-            peers.retain(|to| self.peer(*to, |peer| peer.connected_to.is_none()));
+            peers.retain(|to| is_unconnected(*to));
             peers.sort_by_cached_key(|_| self.world.chance.number());
-            peers.into_iter().filter(|to| self.start_dial(*to)).take(most).for_each(drop);
-            self.world.executor.sleep(MAINTENANCE_INTERVAL).await;
+            let dial_in_turn = async {
+                for to in peers {
+                    let changed = self.peer(to, |peer| peer.changed.clone());
+                    let changed = changed.notified();
+                    if is_unconnected(to) && self.start_dial(to) {
+                        changed.await;
+                    }
+                    executor.sleep(DIAL_AHEAD_PAUSE).await;
+                }
+                std::future::pending::<()>().await;
+            };
+            executor.within(MAINTENANCE_INTERVAL, dial_in_turn).await;
         }
     }
 }

@@ -10,12 +10,13 @@ use metrics::Counter;
 use parking_lot::Mutex;
 use roost_types::CallError::{self, NotDelivered, Unanswered};
 use roost_types::{Env, Instant, Network, Service};
+use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
 
 use crate::datagram::{Channel, DatagramCipher, Received};
 use crate::frame::{Envelope, Purpose};
 use crate::peer::Peer;
-use crate::tuning::{FLEET_DIALS_PER_ROUND, MAX_CALL_BYTES, MAX_DIALS_PER_ROUND};
+use crate::tuning::{DIAL_AHEAD_PAUSE, MAX_CALL_BYTES};
 use crate::{Keys, Message, Receipt, RequestBody, count_dropped};
 
 /// Sends datagrams, calls and forwarded requests to other hosts. [`PeerPort`](crate::PeerPort)
@@ -27,6 +28,8 @@ pub struct PeerClient {
     gossip_cipher: Mutex<DatagramCipher>,
     liveness_cipher: Mutex<DatagramCipher>,
     peers: Mutex<HashMap<SocketAddr, Arc<Peer>>>,
+    /// The task that opens connections ahead of need.
+    dialler: Mutex<Option<AbortHandle>>,
     datagram_bytes: Counter,
 }
 
@@ -40,6 +43,7 @@ impl PeerClient {
             gossip_cipher: cipher(Channel::Gossip).into(),
             liveness_cipher: cipher(Channel::Liveness).into(),
             peers: Mutex::default(),
+            dialler: Mutex::default(),
             datagram_bytes: metrics::counter!("roost_peer_datagram_sent_bytes_total"),
         }
     }
@@ -80,11 +84,17 @@ impl PeerClient {
         // The set's order is random, so peers that cannot be reached do not use up every round's
         // dials.
         let live: HashSet<SocketAddr> = live.iter().copied().collect();
-        let most = (FLEET_DIALS_PER_ROUND / live.len().max(1)).clamp(1, MAX_DIALS_PER_ROUND);
-        let mut dials = 0;
-        for address in &live {
-            dials += usize::from(self.peer(*address).maintain(dials < most));
-        }
+        let peers = live.iter().map(|address| self.peer(*address));
+        let unconnected: Vec<_> = peers.filter(|peer| !peer.maintain()).collect();
+        let env = self.env.clone();
+        let dial_in_turn = async move {
+            for peer in unconnected {
+                peer.dial_ahead().await;
+                env.sleep(DIAL_AHEAD_PAUSE).await;
+            }
+        };
+        let dialler = tokio::spawn(dial_in_turn).abort_handle();
+        self.dialler.lock().replace(dialler).inspect(AbortHandle::abort);
         self.peers.lock().retain(|address, peer| live.contains(address) || !peer.is_unused());
     }
 

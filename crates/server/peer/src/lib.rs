@@ -35,9 +35,8 @@ pub use keys::{KeyError, Keys};
 pub use message::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piece, RequestBody};
 pub use server::{Handler, PeerPort, PeerSockets};
 pub use tuning::{
-    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, FLEET_DIALS_PER_ROUND,
-    HANDSHAKE_TIMEOUT, MAX_DIALS_PER_ROUND, PING_AFTER_SILENCE, RECEIPT_AHEAD, REDIAL_AFTER,
-    WINDOW_BYTES,
+    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,
+    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, RECEIPT_AHEAD, REDIAL_AFTER, WINDOW_BYTES,
 };
 
 /// Counts something that arrived on the peer port and was thrown away.

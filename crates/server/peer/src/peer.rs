@@ -234,15 +234,22 @@ impl Peer {
         Ok(connection)
     }
 
-    /// Refreshes the reading of the peer's clock, or dials if there is no connection and it
-    /// `may_dial`. Returns whether it dialled.
-    pub fn maintain(self: &Arc<Self>, may_dial: bool) -> bool {
-        let Some(connection) = self.current() else { return may_dial && self.start_dial() };
+    /// Refreshes the reading of the peer's clock. Returns whether there is a connection.
+    pub fn maintain(&self) -> bool {
+        let Some(connection) = self.current() else { return false };
         let mut state = connection.state.lock();
         if state.clock.is_some_and(|clock| clock.drift_margin(self.env.now()) > MAX_IDLE_DRIFT) {
             connection.ping(&mut state);
         }
-        false
+        true
+    }
+
+    /// Dials unless there is a connection or a dial by now, and waits until that has ended.
+    pub async fn dial_ahead(self: &Arc<Self>) {
+        let dialled = self.dialled.notified();
+        if self.current().is_none() && self.start_dial() {
+            dialled.await;
+        }
     }
 
     /// Whether nothing uses this peer, and its connection has been idle for long.

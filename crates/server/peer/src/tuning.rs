@@ -59,11 +59,10 @@ pub const FAIL_FAST_PERIOD: Duration = Duration::from_secs(1);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How many times a request is sent, if each time it is known not to have been delivered.
 pub const MAX_SEND_ATTEMPTS: usize = 3;
-/// How many connections a host opens ahead of need in one round of maintenance, so that a fleet
-/// that starts all at once does not spend itself on handshakes.
-pub const MAX_DIALS_PER_ROUND: usize = 16;
-/// The limit on those dials for a whole fleet. A request still dials whenever it needs to.
-pub const FLEET_DIALS_PER_ROUND: usize = 100 * MAX_DIALS_PER_ROUND;
+/// A host opens connections ahead of need one at a time, with this pause after each. So it goes as
+/// fast as its own and its peers' CPU allow. When a whole fleet restarts, the connections are then
+/// made while the old leases run out, and not later, all at once, beside the cold wakes.
+pub const DIAL_AHEAD_PAUSE: Duration = Duration::from_millis(10);
 
 // Flow control and buffers.
 
