@@ -34,6 +34,7 @@ impl Arena {
         &self.pages[page][offset..]
     }
 
+    /// A record takes the room of the last that was removed, if that is the size that it needs.
     pub fn insert(&mut self, record: &[u8]) -> Index {
         let room = record.len().next_multiple_of(ALIGN_BYTES);
         let hole = self.holes.get_mut(&room).and_then(Vec::pop);
@@ -43,6 +44,7 @@ impl Arena {
         index
     }
 
+    /// The record can still be read, until another takes its room.
     pub fn remove(&mut self, index: Index, record_bytes: usize) {
         self.holes.entry(record_bytes.next_multiple_of(ALIGN_BYTES)).or_default().push(index);
     }

@@ -262,8 +262,8 @@ impl Replica {
             return;
         }
         self.changing(&key, |replica| {
-            replica.unlink(&key);
-            let index = replica.table.insert(row, reissue, author, seq);
+            let (index, replaced) = replica.table.insert(row, reissue, author, seq);
+            replica.unlink(replaced);
             let item = if is_gone { Item::Gone(index) } else { Item::Row(index) };
             replica.streams.entry(author).or_default().insert(seq, item);
             let caught_up = |local: &Local| {
@@ -278,8 +278,9 @@ impl Replica {
         }
     }
 
-    fn unlink(&mut self, key: &LogName) {
-        if let Some((author, seq)) = self.table.remove(key)
+    /// Takes an entry whose row has left the table out of its author's stream.
+    fn unlink(&mut self, entry: Option<(IncarnationId, Seq)>) {
+        if let Some((author, seq)) = entry
             && let Some(stream) = self.streams.get_mut(&author)
         {
             stream.remove(seq);
@@ -287,7 +288,10 @@ impl Replica {
     }
 
     fn drop_row(&mut self, key: &LogName) {
-        self.changing(key, |replica| replica.unlink(key));
+        self.changing(key, |replica| {
+            let removed = replica.table.remove(key);
+            replica.unlink(removed);
+        });
     }
 
     /// Every change to what is seen of a key goes through here, which keeps the sums right.

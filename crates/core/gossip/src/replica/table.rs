@@ -19,7 +19,7 @@ use crate::message::Seq;
 /// ones.
 const HASH_TABLES: usize = 64;
 /// Two names, and every number at its largest.
-const MAX_RECORD_BYTES: usize = 192;
+const MAX_RECORD_BYTES: usize = 208;
 
 /// A kind and a name. They sort as a [`LogName`] does.
 type Key<'a> = (u8, &'a [u8]);
@@ -34,6 +34,8 @@ struct Record<'a> {
     stamp: Position,
     /// A machine's epoch, or a token's expiry.
     number: u64,
+    /// A machine's owner, unless that is the author. After a wipe hardly two such rows are alike.
+    other_owner: Option<IncarnationId>,
     sketch: Sketch,
     /// Empty if there is none.
     volume: &'a [u8],
@@ -66,7 +68,8 @@ impl StoredRow<'_> {
         self.shape.reissue
     }
 
-    /// The value without a machine's epoch, volume and sketch, or a token's expiry.
+    /// The value without a token's expiry, or a machine's epoch, volume, sketch and any owner but
+    /// the author.
     pub fn outline(&self) -> &Value {
         &self.shape.value
     }
@@ -89,6 +92,7 @@ impl StoredRow<'_> {
         match &mut value {
             Value::Machine(machine) => {
                 machine.epoch = Epoch(record.number);
+                machine.owner = machine.owner.or(record.other_owner);
                 machine.settings.sketch = record.sketch;
                 machine.settings.volume = (!record.volume.is_empty()).then(|| name(record.volume));
             }
@@ -155,24 +159,40 @@ impl Table {
         later.map(|index| self.at(index)).take_while(move |stored| stored.record.kind == kind)
     }
 
-    /// Adds a row whose key is not in the table.
-    pub fn insert(&mut self, row: Row, reissue: Reissue, author: IncarnationId, seq: Seq) -> Index {
-        let Row { key, stamp, mut value } = row;
-        let (number, sketch, volume) = match &mut value {
-            Value::Machine(it) => {
-                (take(&mut it.epoch).0, take(&mut it.settings.sketch), it.settings.volume.take())
+    /// Adds a row, and says which entry of which author it has replaced, if any.
+    pub fn insert(
+        &mut self,
+        row: Row,
+        reissue: Reissue,
+        author: IncarnationId,
+        seq: Seq,
+    ) -> (Index, Option<(IncarnationId, Seq)>) {
+        let Row { key: log, stamp, mut value } = row;
+        let (number, other_owner, sketch, volume) = match &mut value {
+            Value::Machine(it) => (
+                take(&mut it.epoch).0,
+                it.owner.take_if(|owner| *owner != author),
+                take(&mut it.settings.sketch),
+                it.settings.volume.take(),
+            ),
+            Value::Token { expires_unix_ms } => {
+                (take(expires_unix_ms), None, Sketch::default(), None)
             }
-            Value::Token { expires_unix_ms } => (take(expires_unix_ms), Sketch::default(), None),
             Value::Gone | Value::Volume { .. } | Value::Image => Default::default(),
         };
-        let (is_gone, kind, key) = (value == Value::Gone, key.kind, key_of(&key));
+        let (is_gone, kind, key) = (value == Value::Gone, log.kind, key_of(&log));
         let shape = self.shapes.hold(Shape { author, reissue, value });
         let volume = volume.as_ref().map_or("", Name::as_str).as_bytes();
-        let record = Record { kind, name: key.1, shape, seq, stamp, number, sketch, volume };
+        let record =
+            Record { kind, name: key.1, shape, seq, stamp, number, other_owner, sketch, volume };
         let mut buffer = [0; MAX_RECORD_BYTES];
         let bytes = postcard::to_slice(&record, &mut buffer).expect("the buffer fits any record");
-        let index = self.arena.insert(bytes);
+        if !is_gone && let Some((index, replaced)) = self.replace(key, bytes) {
+            return (index, Some(replaced));
+        }
 
+        let replaced = self.remove(&log);
+        let index = self.arena.insert(bytes);
         let (arena, (table, hash)) = (&self.arena, place(key));
         self.by_hash[table].insert_unique(hash, index, |&it| place(key_at(arena, it)).1);
         if is_gone {
@@ -180,7 +200,24 @@ impl Table {
         } else {
             self.by_key.insert(index, |it| key_at(arena, it) < key);
         }
-        index
+        (index, replaced)
+    }
+
+    /// Puts `record` in the place of its key's row, if there is one that is not Gone. A search of
+    /// the sorted index misses the processor's cache at every step, and is most of what a merge
+    /// costs. This makes none if the record takes the same room as the old one, and otherwise one.
+    fn replace(&mut self, key: Key, record: &[u8]) -> Option<(Index, (IncarnationId, Seq))> {
+        let (table, hash) = place(key);
+        let hashed = self.by_hash[table].find_mut(hash, |&it| key_at(&self.arena, it) == key)?;
+        let (Record { shape, seq, .. }, old_bytes) = read(&self.arena, *hashed);
+        let author = Some(self.shapes.get(shape)).filter(|it| it.value != Value::Gone)?.author;
+        self.shapes.release(shape);
+        self.arena.remove(*hashed, old_bytes);
+        let index = self.arena.insert(record);
+        if std::mem::replace(hashed, index) != index {
+            self.by_key.replace(index, |it| key_at(&self.arena, it) < key);
+        }
+        Some((index, (author, seq)))
     }
 
     /// Removes a key's row, and says which entry of which author it came in.
@@ -271,11 +308,13 @@ mod tests {
             let key = row.key.clone();
             let stored = table.get(&key).map(|it| (it.author(), it.seq(), it.row()));
             assert_eq!(stored.map(|(author, seq, row)| (row, author, seq)).as_ref(), map.get(&key));
-            assert_eq!(table.remove(&key), map.remove(&key).map(|(_, author, seq)| (author, seq)));
-            if step / 15_000 % 2 == 0 {
-                table.insert(row.clone(), 0, author, seq);
-                map.insert(key.clone(), (row, author, seq));
-            }
+            let (old, expected) = if step / 15_000 % 2 == 0 {
+                let old = table.insert(row.clone(), 0, author, seq).1;
+                (old, map.insert(key.clone(), (row, author, seq)))
+            } else {
+                (table.remove(&key), map.remove(&key))
+            };
+            assert_eq!(old, expected.map(|(_, author, seq)| (author, seq)));
             if step % 500 == 0 {
                 let listed = map.values().map(|it| &it.0).filter(|row| row.value != Value::Gone);
                 assert_eq!(table.len() - table.gone_count(), listed.clone().count());
