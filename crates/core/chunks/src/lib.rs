@@ -29,7 +29,7 @@ mod verify;
 pub use cache::{Cache, MemoryMedium};
 pub use commit::{Added, Draft, Staged};
 pub use error::{DraftError, ReadError};
-pub use fetch::Chunks;
+pub use fetch::{Chunks, PackHomes, PackRead};
 pub use hash::{Hash, hash_pages};
 pub use manifest::Manifest;
 pub use pack::PackId;

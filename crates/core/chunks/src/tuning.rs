@@ -43,6 +43,15 @@ pub const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// The estimate never falls below this.
 pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
 
+// Shared packs.
+
+/// A pack's home reads it in whole blocks, since its peers' reads are alike but seldom the same.
+pub const SHARED_BLOCK_BYTES: u64 = 128 << 10;
+/// For how long it holds what it has read, unless it needs the room sooner.
+pub const HOLD_FOR_PEERS: Duration = Duration::from_secs(10);
+/// How much it holds, with the reads that are in flight.
+pub const MAX_HELD_BYTES: u64 = 16 << 20;
+
 // The working set.
 
 /// The most pages that are brought in before a guest runs (64 MiB).

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use roost_store::{Bucket, Class, StoreError};
 use roost_types::PAGE_BYTES;
 
-use crate::fetch::{Fetched, read_chunks};
+use crate::fetch::{Fetched, read_pack};
 use crate::manifest::{Layer, Layout};
 use crate::map::{Entry, Node, overlay};
 use crate::pack::{Chunk, Extent, PackNumber, SIDE_PACK_CHUNKS};
@@ -149,8 +149,9 @@ impl Verifier<'_> {
         let reads = stream::iter(plan).map(|(extent, count)| async move {
             let pack = &layout.packs[&extent.pack];
             let indexes = pack.start + extent.first..pack.start + extent.indexes().end;
+            let range = pack.bytes_of(&indexes);
             let bytes =
-                read_chunks(bucket, pack, &indexes, &Default::default(), Class::Background).await;
+                read_pack(bucket, &pack.id, range, &Default::default(), Class::Background).await;
             (extent.pack, count, bytes.map(|bytes| Fetched::new(pack, &indexes, bytes)))
         });
         let (mut reads, mut rest) = (reads.buffered(PARALLEL_PACKS), chunks.iter());

@@ -102,6 +102,7 @@ pub(crate) async fn execute(
             Ok(Answer::Done)
         }
         Call::Vacancy => Ok(Answer::Vacancy(local.machines.vacancy())),
+        Call::ReadPack(read) => Ok(local.host.homes.answer(&read).await),
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
 }

@@ -13,6 +13,7 @@ use roost_gossip::Gossip;
 use roost_store::Bucket;
 use roost_types::{Env, HostName, Network};
 
+use crate::pack_homes::Homes;
 use crate::replica::Replica;
 use crate::standing::RollCaller;
 
@@ -61,4 +62,5 @@ pub(crate) struct Host {
     pub replica: Arc<Replica>,
     pub delete_queue: DeleteQueue,
     pub roll_caller: Arc<RollCaller>,
+    pub homes: Arc<Homes>,
 }

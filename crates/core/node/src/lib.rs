@@ -43,6 +43,7 @@
 //! | `admission` | which wakes and commits may go ahead when the host is overloaded |
 //! | `liveness` | whether another host is dead |
 //! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
+//! | `pack_homes` | reading the packs that many machines share through a peer |
 //! | `calls` | the messages between hosts |
 //! | `host`, `tuning` | what a host is given, and its durations, limits and rates |
 //! | `standing` | whether this host is cut off or slow, and so should resign |
@@ -59,6 +60,7 @@ mod liveness;
 mod local;
 mod machine;
 mod node;
+mod pack_homes;
 mod ranking;
 mod rate_limit;
 mod recent;

@@ -19,6 +19,7 @@ use crate::calls::RouteError;
 use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
 use crate::machine::Permit;
+use crate::pack_homes::Homes;
 use crate::replica::Replica;
 use crate::standing::{Observation, RollCaller};
 use crate::tuning::liveness::LAST_ANSWERS;
@@ -35,8 +36,17 @@ impl Node {
         let delete_queue = DeleteQueue::start(fence.clone());
         let replica = Arc::new(Replica::new(env.clone(), gossip.clone(), fence.clone()));
         let roll_caller = RollCaller::new(&parts, fence.clone(), gossip.clone(), lease.clone());
-        let host =
-            Arc::new(Host { config, parts, fence, gossip, replica, delete_queue, roll_caller });
+        let homes = Homes::new(config.host.clone(), &parts, gossip.clone());
+        let host = Arc::new(Host {
+            config,
+            parts,
+            fence,
+            gossip,
+            replica,
+            delete_queue,
+            roll_caller,
+            homes,
+        });
         let local = LocalIncarnation::new(host, lease, None);
         watched.get_or_init(|| Arc::downgrade(&local));
         let node = Self::new(local);

@@ -48,13 +48,14 @@ impl RateLimit {
 
     /// Whether one more is allowed `now`. If so, it is counted.
     pub fn spend(&self, now: Instant) -> bool {
-        self.spend_as_one_of(1, now)
+        self.spend_many(1, now)
     }
 
-    /// Like [`RateLimit::spend`], for a limit that so many `hosts` share equally.
-    pub(crate) fn spend_as_one_of(&self, hosts: usize, now: Instant) -> bool {
+    /// Like [`RateLimit::spend`], for so many at once. It also serves for one thing under a limit
+    /// that so many hosts share equally.
+    pub(crate) fn spend_many(&self, count: usize, now: Instant) -> bool {
         let mut paid_until = self.paid_until.lock();
-        let after = (*paid_until).max(now) + self.interval * self.burst.min(hosts as u32);
+        let after = (*paid_until).max(now) + self.interval * self.burst.min(count as u32);
         let is_allowed = after - now <= self.interval * self.burst;
         if is_allowed {
             *paid_until = after;

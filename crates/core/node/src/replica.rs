@@ -98,12 +98,12 @@ impl LookupBudgets {
 
     /// Spends this host's share of the budget of a fleet of so many `hosts`.
     pub fn spend_fleet_lookup(&self, hosts: usize, now: Instant) -> bool {
-        self.fleet.spend_as_one_of(hosts, now)
+        self.fleet.spend_many(hosts, now)
     }
 
     /// Spends the budget for looking up a machine whose owner is alive but out of reach.
     pub fn spend_recheck(&self, hosts: usize, now: Instant) -> bool {
-        self.rechecks.spend_as_one_of(hosts.max(RECHECKS_SHARED_BY), now)
+        self.rechecks.spend_many(hosts.max(RECHECKS_SHARED_BY), now)
     }
 
     /// Spends the budget for holding a request with no token until gossip may have named its

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_node::HostStatus;
-use roost_sim::{Ask, NetworkFault, Setup, Symptom, Work, World, ways};
+use roost_sim::{Ask, NetworkFault, Setup, Symptom, Work, World, name, ways};
 use roost_types::{Epoch, LogName, Name};
 
 use crate::script::*;
@@ -260,5 +260,24 @@ fn a_large_fleet_that_is_split_in_two_reads_few_leases() {
         println!("{per_host_s:.1} leases read a second, by each host");
         assert!(per_host_s < 15.0);
         assert_eq!(epochs(world, &names), before);
+    });
+}
+
+#[test]
+fn forks_that_wake_on_every_host_at_once_read_their_parent_about_once() {
+    scenario(hosts(12), async |world| {
+        let parent = &populate(world, "parent", 1, 500).await[0];
+        world.pass_ms(3000).await;
+        let forks: Vec<_> = (0..60).map(|number| name(format!("fork{number}"))).collect();
+        for fork in &forks {
+            let ask = Ask::Fork { child: fork.clone(), checkpoint: None }.of(parent);
+            world.call(ask).await.expect("nothing is wrong");
+        }
+        let before = world.oracle().counted("reads of chunks");
+        let answers = join_all(forks.iter().map(|fork| count(world, fork))).await;
+        assert!(answers.iter().all(Result::is_ok));
+        // A read may be hedged. Without a home, each of the other 11 hosts makes at least one.
+        let reads = world.oracle().counted("reads of chunks") - before;
+        assert!((1..=4).contains(&reads), "{reads} reads");
     });
 }

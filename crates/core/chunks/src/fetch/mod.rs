@@ -2,6 +2,7 @@
 
 mod hedge;
 mod recent;
+mod shared;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,6 +20,8 @@ use tokio::sync::oneshot;
 
 use self::hedge::Hedger;
 use self::recent::RecentReads;
+use self::shared::{HeldReads, Sharing};
+pub use self::shared::{PackHomes, PackRead};
 use crate::cache::Segment;
 use crate::hash::{Hash, hash_pages};
 use crate::manifest::Layout;
@@ -33,7 +36,7 @@ pub(crate) const STOPPING: ReadError = ReadError::Unavailable(StoreError::Busy);
 
 /// A host's source of chunks: its cache, its bucket, and the reads in flight. Clones share it.
 #[derive(Clone)]
-pub struct Chunks(pub(crate) Arc<Inner>);
+pub struct Chunks(pub(crate) Arc<Inner>, Option<Arc<Sharing>>);
 
 pub(crate) struct Inner {
     pub env: Env,
@@ -42,6 +45,7 @@ pub(crate) struct Inner {
     pub recent_reads: Mutex<RecentReads>,
     hedger: Hedger,
     reads: Mutex<BTreeMap<PackId, Vec<InFlightRead>>>,
+    held_reads: Mutex<HeldReads>,
 }
 
 struct InFlightRead {
@@ -58,13 +62,15 @@ pub(crate) struct Fetched {
     first: u32,
     bytes: Bytes,
     hashes: Vec<Hash>,
+    is_from_home: bool,
 }
 
 impl Fetched {
-    /// Decompresses and hashes what [`read_chunks`] returned.
+    /// Decompresses and hashes what [`read_pack`] returned.
     pub fn new(pack: &Pack, indexes: &Range<u32>, stored: Bytes) -> Self {
         let bytes = pack.unpack(indexes, stored);
-        Self { first: indexes.start, hashes: hash_pages(bytes.as_chunks().0), bytes }
+        let hashes = hash_pages(bytes.as_chunks().0);
+        Self { first: indexes.start, hashes, bytes, is_from_home: false }
     }
 
     /// The chunk's bytes, if they are what they should be.
@@ -77,17 +83,17 @@ impl Fetched {
     }
 }
 
-/// Reads chunks of a pack, counted from the start of the object, straight from the bucket.
-pub(crate) async fn read_chunks(
+/// Reads bytes of a pack straight from the bucket.
+pub(crate) async fn read_pack(
     bucket: &Bucket,
-    pack: &Pack,
-    indexes: &Range<u32>,
+    id: &PackId,
+    bytes: Range<u64>,
     received: &PartialBody,
     class: Class,
 ) -> Result<Bytes, ReadError> {
-    match bucket.stream(&pack.id.key(), pack.bytes_of(indexes), received, class).await {
+    match bucket.stream(&id.key(), bytes, received, class).await {
         Ok(bytes) => Ok(bytes),
-        Err(StoreError::NotFound) => Err(ReadError::Missing(pack.id.clone())),
+        Err(StoreError::NotFound) => Err(ReadError::Missing(id.clone())),
         Err(error) => Err(ReadError::Unavailable(error)),
     }
 }
@@ -95,14 +101,16 @@ pub(crate) async fn read_chunks(
 impl Chunks {
     /// There is one for each host process. Its reads run as tasks of `env`.
     pub fn new(env: Env, bucket: Bucket, cache: Cache) -> Self {
-        Self(Arc::new(Inner {
+        let inner = Inner {
             recent_reads: Mutex::default(),
             env,
             bucket,
             cache,
             hedger: Hedger::new(),
             reads: Mutex::default(),
-        }))
+            held_reads: Mutex::default(),
+        };
+        Self(Arc::new(inner), None)
     }
 
     /// Whether the bucket keeps up with this host's cold wakes, with room to spare.
@@ -176,27 +184,43 @@ impl Chunks {
         class: Class,
         segment: Segment,
     ) -> Result<Arc<Fetched>, ReadError> {
-        let read = |received: Arc<PartialBody>| {
-            let (bucket, pack, indexes) = (self.0.bucket.clone(), pack.clone(), indexes.clone());
-            async move { read_chunks(&bucket, &pack, &indexes, &received, class).await }.boxed()
+        let range = pack.bytes_of(indexes);
+        let (bytes, is_from_home) = match self.ask_home(&pack.id, range.clone(), class).await {
+            Some(bytes) => (bytes, true),
+            None => (self.read_bucket(&pack.id, range, indexes.len(), class).await?, false),
         };
-        let bytes = if class == Class::Waiting {
-            let admit_hedge = || self.0.bucket.limiter().try_admit(Speculative::Hedge, 1);
-            self.0.hedger.run(&self.0.env, indexes.len(), admit_hedge, read).await?
-        } else {
-            read(Arc::default()).await?
-        };
-        counter!("roost_chunks_fetches_total").increment(1);
-        counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
         let (wanted, cache) = (indexes.clone(), self.0.cache.clone());
         let keep = move || {
-            let fetched = Fetched::new(&pack, &wanted, bytes);
+            let fetched = Fetched { is_from_home, ..Fetched::new(&pack, &wanted, bytes) };
             cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, segment);
             Arc::new(fetched)
         };
         // Writing new pages of the cache's file costs several times as much as hashing them, and
         // other machines' requests would wait behind a long read.
         Ok(if indexes.len() <= SMALL_READ_CHUNKS { keep() } else { self.0.env.offload(keep).await })
+    }
+
+    /// Reads bytes of a pack that hold `count` chunks, with a hedge if someone is waiting for them.
+    async fn read_bucket(
+        &self,
+        id: &PackId,
+        range: Range<u64>,
+        count: usize,
+        class: Class,
+    ) -> Result<Bytes, ReadError> {
+        let read = |received: Arc<PartialBody>| {
+            let (bucket, id, range) = (self.0.bucket.clone(), id.clone(), range.clone());
+            async move { read_pack(&bucket, &id, range, &received, class).await }.boxed()
+        };
+        let bytes = if class == Class::Waiting {
+            let admit_hedge = || self.0.bucket.limiter().try_admit(Speculative::Hedge, 1);
+            self.0.hedger.run(&self.0.env, count, admit_hedge, read).await?
+        } else {
+            read(Arc::default()).await?
+        };
+        counter!("roost_chunks_fetches_total").increment(1);
+        counter!("roost_chunks_fetched_bytes_total").increment(bytes.len() as u64);
+        Ok(bytes)
     }
 }
 
@@ -282,13 +306,24 @@ impl Source<'_> {
             .collect();
         let reads = stream::iter(plan).map(|(extent, members)| {
             self.read(extent, NEIGHBOUR_PAGES, Segment::Probationary)
-                .map(move |fetched| (fetched, members))
+                .map(move |fetched| (fetched, extent, members))
         });
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
-        while let Some((fetched, members)) = reads.next().await {
-            let fetched = fetched?;
-            for (chunk, at) in &wanted[members] {
-                deliver(*at, fetched.verified(self.layout.pack(chunk.place)?, chunk)?);
+        while let Some((fetched, extent, members)) = reads.next().await {
+            let (mut fetched, members) = (fetched?, &wanted[members]);
+            let pack = self.layout.pack(members[0].0.place)?;
+            // Only the bucket's own bytes can show that a pack is damaged.
+            if fetched.is_from_home
+                && members.iter().any(|it| fetched.verified(pack, &it.0).is_err())
+            {
+                let Range { start, end } = extent.indexes();
+                let indexes = pack.widen(pack.start + start..pack.start + end);
+                let chunks = self.chunks.without_homes();
+                fetched =
+                    chunks.fetch(pack.clone(), &indexes, self.class, Segment::Probationary).await?;
+            }
+            for (chunk, at) in members {
+                deliver(*at, fetched.verified(pack, chunk)?);
             }
         }
         Ok(())

@@ -9,3 +9,4 @@ mod model;
 mod readahead;
 mod recovery;
 mod rig;
+mod shared;

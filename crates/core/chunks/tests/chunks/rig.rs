@@ -203,7 +203,7 @@ impl Rig {
     }
 }
 
-fn log(name: &str) -> LogName {
+pub fn log(name: &str) -> LogName {
     LogName::machine(&name.parse().unwrap())
 }
 

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use bytes::Bytes;
+use roost_chunks::PackRead;
 use roost_types::codec::Format;
 use roost_types::{Drivers, Epoch, IncarnationId, Instant, Life, Name, TraceId};
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,8 @@ pub(crate) enum Call {
     Console { name: Name, life: Life },
     /// Asks an incarnation whether it has a slot to give.
     Vacancy,
+    /// Asks the home of a shared pack for some of its bytes.
+    ReadPack(PackRead),
 }
 
 /// Tells one attempt at a client's call from the others.
@@ -96,6 +100,8 @@ pub(crate) enum Answer {
     Vacancy(Option<Drivers>),
     /// The host's lease is live, and it does not hold the machine.
     NotHere,
+    /// The bytes of a pack, or None if the caller should read the bucket itself.
+    Pack(Option<Bytes>),
 }
 
 #[derive(Serialize, Deserialize)]

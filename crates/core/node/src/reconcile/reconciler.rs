@@ -157,7 +157,7 @@ impl Reconciler {
         stream::unfold((), move |()| async move {
             let (lookup, env) = (self.pop()?, &self.local.env);
             let parts = Shard::COUNT / self.own_shards.load(Relaxed).max(1);
-            while !self.rate_limit.spend_as_one_of(parts, env.now()) {
+            while !self.rate_limit.spend_many(parts, env.now()) {
                 env.sleep(SHORT_PAUSE).await;
             }
             Some((lookup, ()))

@@ -21,6 +21,16 @@ pub const REMEMBER_ATTEMPTS_FOR: Duration = REQUEST_DEADLINE.saturating_add(PING
 // An overtaken attempt must be past its deadline before the one that overtook it is forgotten.
 const _: () = assert!(is_shorter(REQUEST_DEADLINE, REMEMBER_ATTEMPTS_FOR));
 
+// The homes of shared packs.
+
+/// A home that is still waiting for the bucket says so after this long, and is asked again.
+pub const HOME_ANSWERS_WITHIN: Duration = Duration::from_millis(150);
+/// After this long a host reads the bucket itself, in case only the home cannot.
+pub const HOME_PATIENCE: Duration = Duration::from_secs(1);
+/// Limits what a home sends to 128 MiB a second. Past that, its peers read the bucket.
+pub const HOME_SENDS: Rate = Rate { per_s: 2048, burst: 256 };
+pub const HOME_SENDS_UNIT_BYTES: usize = 64 << 10;
+
 // One routed call.
 
 /// How often one call may make a host ask the bucket, whether for its machine or for a lease.

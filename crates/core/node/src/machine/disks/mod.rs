@@ -11,7 +11,7 @@ use bytes::Bytes;
 use roost_chunks::{Manifest, PageRun, Space};
 use roost_driver::DiskError;
 use roost_fence::record::{DeviceState, Snapshot};
-use roost_types::{PAGE_BYTES, PAGES_PER_MIB, Settings, Shape};
+use roost_types::{Name, PAGE_BYTES, PAGES_PER_MIB, Settings, Shape};
 
 pub use self::loan::Loan;
 pub use self::retry::{CommitError, draft};
@@ -35,10 +35,9 @@ pub struct Spaces {
 }
 
 impl Spaces {
-    pub fn open(machines: &Machines, settings: &Settings, saved: &Snapshot) -> Self {
-        let open = |manifest: &Manifest, pages| {
-            Space::open(&machines.host.parts.chunks, manifest.clone(), pages)
-        };
+    pub fn open(machines: &Machines, name: &Name, settings: &Settings, saved: &Snapshot) -> Self {
+        let chunks = machines.host.homes.chunks_for(name);
+        let open = |manifest: &Manifest, pages| Space::open(&chunks, manifest.clone(), pages);
         let shape = saved.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
         let disk_pages = u64::from(shape.disk_mib) * PAGES_PER_MIB;
         let disk = RootDisk::new(machines.env.clone(), open(&saved.disk, disk_pages));
@@ -52,8 +51,8 @@ impl Spaces {
     }
 
     /// Forgets the memory, and takes on the shape that `settings` have now.
-    pub fn prepare_boot(&mut self, machines: &Machines, settings: &Settings) {
-        let fresh = Self::open(machines, settings, &Snapshot::default());
+    pub fn prepare_boot(&mut self, machines: &Machines, name: &Name, settings: &Settings) {
+        let fresh = Self::open(machines, name, settings, &Snapshot::default());
         self.disk.space.grow(fresh.disk.space.pages());
         (self.shape, self.memory, self.devices) = (fresh.shape, fresh.memory, fresh.devices);
     }

@@ -88,7 +88,7 @@ impl<'a> Owner<'a> {
             ownership: ownership(context, writer.last()),
             was_prefetched: context.prefetched.is_some(),
             spaces: (context.prefetched.take()).unwrap_or_else(|| {
-                Spaces::open(&context.machines, &machine.settings, &machine.saved)
+                Spaces::open(&context.machines, &context.name, &machine.settings, &machine.saved)
             }),
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
@@ -291,7 +291,7 @@ fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
     Arc::new(Ownership {
         env: context.machines.env.clone(),
         claim: Mutex::new(Claim { lease: context.lease.clone(), epoch: record.epoch }),
-        chunks: context.machines.host.parts.chunks.clone(),
+        chunks: context.machines.host.homes.chunks_for(&context.name),
         life: machine_of(record).life(),
         record: context.status.record.clone(),
         profile: machine_of(record).profile.clone(),

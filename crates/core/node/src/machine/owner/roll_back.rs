@@ -74,8 +74,10 @@ impl Owner<'_> {
         let record = self.record();
         let saved = &machine_of(&record).saved;
         let volume = self.spaces.volume.take().filter(|volume| !volume.has_failed());
-        self.spaces =
-            Spaces { volume, ..Spaces::open(&self.context.machines, &self.settings(), saved) };
+        self.spaces = Spaces {
+            volume,
+            ..Spaces::open(&self.context.machines, &self.context.name, &self.settings(), saved)
+        };
         self.guest = Guest::Gone(saved.resume.clone());
         self.ownership = ownership(self.context, &record);
         self.timer = Timer::new(&self.context.machines, &machine_of(&record).profile);

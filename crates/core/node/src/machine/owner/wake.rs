@@ -59,7 +59,7 @@ impl Owner<'_> {
         self.check_may_wake()?;
         let resume = resume.filter(|resume| resume.volume_writes == self.spaces.volume_writes());
         if resume.is_none() {
-            self.spaces.prepare_boot(&machines, &self.settings());
+            self.spaces.prepare_boot(&machines, &self.context.name, &self.settings());
             self.guest = Guest::Gone(None);
         }
         let fetches =

@@ -1,0 +1,81 @@
+//! Finds the home of a shared pack, which is the first host in its ranking, and reads through it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use metrics::counter;
+use roost_chunks::{Chunks, PackHomes, PackRead};
+use roost_gossip::{Gossip, Member, Status};
+use roost_types::{Env, HostName, LogName, Name};
+
+use crate::calls::{Answer, Call, Peers, Route, RouteError};
+use crate::host::Parts;
+use crate::rate_limit::RateLimit;
+use crate::tuning::routing::{
+    FIRST_CHOICES, HOME_ANSWERS_WITHIN, HOME_PATIENCE, HOME_SENDS, HOME_SENDS_UNIT_BYTES,
+    NETWORK_DELAY,
+};
+
+pub(crate) struct Homes {
+    me: HostName,
+    env: Env,
+    gossip: Gossip,
+    peers: Peers,
+    chunks: Chunks,
+    sends: RateLimit,
+}
+
+impl Homes {
+    pub fn new(me: HostName, parts: &Parts, gossip: Gossip) -> Arc<Self> {
+        let (env, chunks) = (parts.env.clone(), parts.chunks.clone());
+        let peers = Peers(parts.network.clone());
+        Arc::new(Self { me, env, gossip, peers, chunks, sends: HOME_SENDS.into() })
+    }
+
+    /// The source of the chunks of the machine `name`.
+    pub fn chunks_for(self: &Arc<Self>, name: &Name) -> Chunks {
+        self.chunks.for_log(LogName::machine(name), self.clone())
+    }
+
+    /// Answers a peer's read. It says so if the bucket is slow, so that the peer can tell a home
+    /// that is waiting from one that is gone.
+    pub async fn answer(&self, read: &PackRead) -> Answer {
+        let Ok(bytes) = self.env.timeout(HOME_ANSWERS_WITHIN, self.chunks.read_as_home(read)).await
+        else {
+            return Answer::Working;
+        };
+        let units = |bytes: &Bytes| bytes.len().div_ceil(HOME_SENDS_UNIT_BYTES);
+        Answer::Pack(bytes.filter(|it| self.sends.spend_many(units(it), self.env.now())))
+    }
+
+    async fn ask(&self, read: PackRead) -> Option<Bytes> {
+        let is_well = |it: &Member| it.status == Status::Alive && !it.summary.draining;
+        let ranking = self.gossip.rank_top(&read.id.key(), FIRST_CHOICES);
+        let home = ranking.iter().find(|it| is_well(it)).filter(|_| ranking.len() > 1)?;
+        if home.incarnation.host == self.me {
+            return self.chunks.read_as_home(&read).await;
+        }
+        let (route, give_up_at) = (Route::to(&home.incarnation), self.env.now() + HOME_PATIENCE);
+        let outcome: Result<_, RouteError> = loop {
+            let deadline = self.env.now() + HOME_ANSWERS_WITHIN + NETWORK_DELAY;
+            match self.peers.call(route, Call::ReadPack(read.clone()), deadline).await {
+                Ok(Answer::Working) if self.env.now() < give_up_at => {}
+                outcome => break outcome,
+            }
+        };
+        let Ok(Answer::Pack(Some(bytes))) = outcome else {
+            counter!("roost_chunks_home_failures_total").increment(1);
+            return None;
+        };
+        counter!("roost_chunks_bytes_from_peers_total").increment(bytes.len() as u64);
+        Some(bytes)
+    }
+}
+
+impl PackHomes for Homes {
+    fn read(&self, read: PackRead) -> BoxFuture<'_, Option<Bytes>> {
+        self.ask(read).boxed()
+    }
+}
