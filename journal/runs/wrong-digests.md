@@ -104,7 +104,7 @@ now doubts a request's pages once, and again only when they have been made sure 
 100,000 failures on one machine in a test, and runs on threads of its own, so that it cannot delay a
 request.
 
-## Afterwards
+## The hosts' own dating
 
 The load now [dates an arrival by the kernel's acknowledgement](../decisions/checking-records.md).
 `scripts/late-arrivals` tries that with three real hosts, in one run each:

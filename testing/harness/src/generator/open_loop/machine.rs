@@ -11,6 +11,7 @@ use tokio_util::task::TaskTracker;
 
 use super::guest::{Guest, Plan};
 use super::judge::Judge;
+use super::sockets::Place;
 use super::workload::Workload;
 use crate::generator::Balancer;
 use crate::history::{Exchange, Role};
@@ -91,7 +92,7 @@ impl Machine {
     pub async fn send(
         self: &Arc<Self>,
         mut plan: Plan,
-        (balancer, tasks): (&Balancer, &TaskTracker),
+        (balancer, tasks, mut place): (&Balancer, &TaskTracker, Option<Place<'_>>),
         due: Instant,
         timeout: Duration,
         retry_pause: Option<Duration>,
@@ -152,6 +153,11 @@ impl Machine {
                 return attempts;
             } else if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
+            }
+            if let Some(place) = place.as_mut().filter(|_| failed.is_none())
+                && !place.begin_retries().await
+            {
+                return attempts;
             }
             failed = Some(entry);
         }

@@ -7,6 +7,7 @@ mod measurements;
 mod picker;
 mod server;
 mod setup;
+mod sockets;
 mod timeline;
 mod timer;
 mod trace;

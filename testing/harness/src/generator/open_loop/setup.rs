@@ -255,7 +255,8 @@ impl Setup {
 
     async fn send(&self, machine: &Arc<Machine>, plan: Plan) -> Result<()> {
         let (tasks, now) = (TaskTracker::new(), Instant::now());
-        let attempts = machine.send(plan, (&self.balancer, &tasks), now, CALL_TIMEOUT, None).await;
+        let attempts =
+            machine.send(plan, (&self.balancer, &tasks, None), now, CALL_TIMEOUT, None).await;
         tasks.close();
         tasks.wait().await;
         match (attempts.served, attempts.refusals.last()) {

@@ -12,20 +12,16 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand_distr::Exp1;
 use roost_client::Wake;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::machine::{Attempts, Machine};
 use super::measurements::{Intent, Measurements, Sample, Served, host_number};
+use super::sockets::Sockets;
 use super::timeline::Timeline;
 use super::timer::Timer;
 use super::{Schedule, Shared};
 use crate::generator::Balancer;
-
-/// Each request in flight holds a socket. Past this a request waits for one, and that is part of
-/// its wait.
-const MAX_IN_FLIGHT: usize = 16_384;
 
 pub(super) struct Worker {
     shared: Arc<Shared>,
@@ -33,7 +29,7 @@ pub(super) struct Worker {
     schedule: Schedule,
     measurements: Mutex<Measurements>,
     tasks: TaskTracker,
-    sockets: Semaphore,
+    sockets: Sockets,
 }
 
 impl Worker {
@@ -45,7 +41,7 @@ impl Worker {
     ) -> io::Result<Measurements> {
         let balancer = shared.balancer.with_own_connections();
         let worker = Arc::new(Self {
-            sockets: Semaphore::new(MAX_IN_FLIGHT / shared.load.threads),
+            sockets: Sockets::new(shared.load.threads),
             shared,
             balancer,
             schedule,
@@ -109,7 +105,7 @@ impl Worker {
     async fn request(self: Arc<Self>, index: usize, mut intent: Intent, due: Instant) {
         let Shared { load, machines, picker, .. } = &*self.shared;
         let machine = &machines[index];
-        let Some(_socket) = self.socket(due).await else {
+        let Some(place) = self.sockets.place(due + load.timeout).await else {
             picker.lock().finished(index, false, Instant::now());
             self.shared.timeline.get().inspect(|it| it.note(due, "generator:full", due.elapsed()));
             let unsent = Attempts { first_sent: due, refusals: Vec::new(), served: None };
@@ -121,7 +117,7 @@ impl Worker {
             intent = Intent::VolumeWrite;
         }
         let owner = machine.state.lock().owner.clone();
-        let through = (&self.balancer, &self.tasks);
+        let through = (&self.balancer, &self.tasks, Some(place));
         let attempts = machine.send(plan, through, due, load.timeout, load.retry_pause).await;
         if let Some(timeline) = self.shared.timeline.get() {
             timeline.tell(&machine.name, owner.as_deref(), due, &attempts);
@@ -138,15 +134,6 @@ impl Worker {
             measurements.awake_s += awake.as_secs_f64();
         }
         self.record(machine, intent, due, owner, &attempts);
-    }
-
-    /// None if the request's timeout runs out first.
-    async fn socket(&self, due: Instant) -> Option<SemaphorePermit<'_>> {
-        if let Ok(socket) = self.sockets.try_acquire() {
-            return Some(socket);
-        }
-        let give_up_at = due + self.shared.load.timeout;
-        tokio::time::timeout_at(give_up_at.into(), self.sockets.acquire()).await.ok()?.ok()
     }
 
     fn record(
