@@ -113,3 +113,7 @@ The load now [dates an arrival by the kernel's acknowledgement](../decisions/che
 | --- | --- | --- | --- |
 | Packets to one host take 45 s, and none is lost. | 2 | 8,189 | 0 |
 | That host is stopped for 35 s. | 165 | 8,842 | 0 |
+
+A host was then stopped while requests lay in its kernel, to see whether it dates any of them wrongly. Over
+plain HTTP, which the load uses, it did not. Over HTTPS it took pipelined requests for new ones. That was
+[a real breach](../bugs.md), and is fixed.
