@@ -36,6 +36,26 @@ fn in_an_even_split_a_request_for_the_other_side_is_refused_at_once_and_without_
     });
 }
 
+/// A request that had been sent into the cut used to wait out its 9 s, so its client's retry came too
+/// late. Those for the minority's own machines did too, if they were sent to a taker beyond the cut.
+#[test]
+fn a_host_that_is_cut_off_holds_no_request_for_long_once_it_knows() {
+    scenario_times(4, Setup { hiccup_percent: 0, ..hosts(8) }, async |world| {
+        let names = populate(world, "m", 32, 0).await;
+        let hosts = world.hosts();
+        let (few, many) = hosts.split_at(2);
+        traffic(world, few, &names, seconds(1)).await;
+        let _cut = split(world, few, many);
+        let ask = async |(nth, name): (u64, _)| {
+            world.pass_ms(200 * nth).await;
+            let sent = world.now();
+            drop(count_at(world, &few[nth as usize % 2], name).await);
+            assert!(world.now() - sent < seconds(6), "{name}: {:?}", world.now() - sent);
+        };
+        join_all((0..).zip(&names).map(ask)).await;
+    });
+}
+
 /// From one host, this looks just like an even split until the leases end.
 #[test]
 fn when_half_of_the_hosts_die_requests_for_their_machines_are_held_and_served() {

@@ -67,7 +67,14 @@ async fn attempt<C: RoutedCall>(
     call: &mut C,
 ) -> Result<C::Output, RouteError> {
     let Some(route) = hop.route() else { return call.here().await };
-    let outcome = local.detector.unless_ended(route.incarnation, call.there(route)).await;
+    let outcome = tokio::select! {
+        biased;
+        outcome = local.detector.unless_ended(route.incarnation, call.there(route)) => outcome,
+        // The other side keeps its leases, so nothing else would end this wait before its deadline.
+        () = local.host.roll_caller.await_cut_from(route.via.unwrap_or(route.owner)) => {
+            Err(RouteError::Unanswered)
+        }
+    };
     search::note(local, route, &outcome);
     outcome
 }

@@ -28,7 +28,8 @@ pub trait RoutedCall: Send {
     /// Does it on this host.
     fn here(&mut self) -> impl Future<Output = Result<Self::Output, RouteError>> + Send;
 
-    /// Has another host do it. The future is dropped if that host's lease ends meanwhile.
+    /// Has another host do it. The future is dropped if that host's lease ends meanwhile, or if
+    /// this host finds itself cut off from it.
     fn there(
         &mut self,
         route: Route,

@@ -5,6 +5,7 @@
 //! takes to run is also the measure of the host's pace.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -135,6 +136,20 @@ impl RollCaller {
     /// Tells of each change in this host's standing.
     pub fn subscribe(&self) -> watch::Receiver<Standing> {
         self.standing.subscribe()
+    }
+
+    /// Returns if this host comes to be cut off, with the host at `peer` on the other side. If it is
+    /// cut off already, its roll call may be older than the way by which it has reached that host.
+    pub async fn await_cut_from(&self, peer: SocketAddr) {
+        if self.standing() != Standing::CutOff {
+            // Nearly every call is over before this, and so never touches the channel.
+            self.env.sleep(ROUND).await;
+            drop(self.subscribe().wait_for(|it| *it == Standing::CutOff).await);
+            if !self.state.lock().roll_call.reaches(peer) {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Answers a datagram, if it is one of the roll call's.

@@ -211,6 +211,11 @@ impl RollCall {
         size > self.group() && relays * RELAYS_ONE_IN < size
     }
 
+    /// Whether the host at `address` has answered one of the last few calls.
+    pub fn reaches(&self, address: SocketAddr) -> bool {
+        self.answers.contains_key(&address)
+    }
+
     /// The hosts that have not answered, in the order in which they would call the roll.
     pub fn unreached(&self) -> Vec<IncarnationId> {
         let silent = self.roll.iter().filter(|(address, _)| !self.answers.contains_key(address));
