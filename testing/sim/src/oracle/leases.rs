@@ -83,6 +83,7 @@ impl Oracle {
                 self.count("leases ended by observers");
             }
         } else if state == LeaseState::Ended {
+            tracing::info!(%host, %incarnation, "a lease is resigned");
             self.count("leases resigned");
         }
         let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_node::HostStatus;
-use roost_sim::{Host, NetworkFault, Trouble, World, name, ways};
-use roost_types::Name;
+use roost_sim::{BucketFault, Host, NetworkFault, Symptom, Trouble, World, name, ways};
+use roost_types::{Code, Name};
 
 use crate::script::*;
 
@@ -92,6 +92,31 @@ fn a_host_that_is_reached_again_before_it_could_resign_carries_on() {
         world.call(roost_sim::Ask::Suspend.of(machine)).await.expect("it has paused");
         count(world, machine).await.expect("its host wakes machines again");
         assert!(is_on(world, machine, &owner) && leases_given_up(world) == 0);
+    });
+}
+
+/// The host used to end its lease at once. Another then took the machine before the tombstone had
+/// landed, and it lived on with its older memory.
+#[test]
+fn a_delete_that_kills_a_guest_holds_up_the_resignation_until_it_is_in_the_bucket() {
+    scenario(hosts(3), async |world| {
+        let machine = &populate(world, "m", 1, 0).await[0];
+        let (guest, _busy) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        let (owner, others) = owner_and_others(world, machine);
+        guest.keep_busy(seconds(40));
+        let _cut = split(world, std::slice::from_ref(&owner), &others);
+        world.pass_ms(8000).await;
+        let away = BucketFault { spares_leases: true, ..bucket(Some(&owner), Symptom::Busy) };
+        let away = world.break_bucket(away);
+        let delete = world.call_at(&owner, roost_sim::Ask::Delete.of(machine));
+        let (_, _) = futures::join!(
+            delete,
+            traffic(world, &others, std::slice::from_ref(machine), seconds(12))
+        );
+        assert!(!guest.is_alive() && leases_given_up(world) == 0);
+        drop(away);
+        world.pass_ms(10_000).await;
+        assert_eq!(code(&count_at(world, &owner, machine).await), Some(Code::NotFound));
     });
 }
 

@@ -72,15 +72,9 @@ async fn hand_over_all(local: &Arc<LocalIncarnation>) {
     }
 }
 
-/// Waits for the machines that are being created, taken over, released or deleted, so that their
-/// callers are answered. Each of those holds a slot, but is not counted as owned.
+/// Lets the callers of creates, takeovers, releases and deletes be answered.
 async fn await_transfers(local: &LocalIncarnation) {
-    let transfers = async {
-        while local.machines.summary().machines as usize > local.machines.owned().len() {
-            local.env.sleep(SHORT_PAUSE).await;
-        }
-    };
-    let _ = local.env.timeout(LEAVE_STEP_FOR, transfers).await;
+    let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_transfers()).await;
 }
 
 /// Suspends every machine, for however long a guest is busy or the bucket is away. Breaks if the

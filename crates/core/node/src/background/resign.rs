@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use roost_types::Name;
-use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL, SHORT_PAUSE};
+use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL};
 use tokio::sync::{Semaphore, watch};
 
 use crate::calls::{Answer, Command};
@@ -76,10 +76,7 @@ async fn try_to_resign(
 /// Returns once every machine is in the bucket, whole. No guest starts while the host is resigning,
 /// so a machine that has been suspended once stays so.
 async fn save_all(local: &Arc<LocalIncarnation>) {
-    // A machine that holds a slot and is not owned is being created, taken over or deleted.
-    while local.machines.summary().machines as usize > local.machines.owned().len() {
-        local.env.sleep(SHORT_PAUSE).await;
-    }
+    local.machines.await_transfers().await;
     let save = async |(name, ..): (Name, _, _)| {
         while local.machines.has_state_of(&name) && !give(local, &name, Command::Suspend).await {
             local.env.sleep(RETRY_INTERVAL).await;
@@ -93,6 +90,9 @@ async fn save_all(local: &Arc<LocalIncarnation>) {
     for batch in asleep.chunks(RELEASES_AT_ONCE) {
         join_all(batch.iter().cloned().map(&save)).await;
     }
+    // A delete may have killed a guest meanwhile. Unless its tombstone lands before another host's
+    // claim, the machine would live on without that guest's state.
+    local.machines.await_transfers().await;
 }
 
 /// Releases the sleeping machines, if some guest is slow to pause. It never returns.

@@ -9,6 +9,7 @@ use roost_fence::Fence;
 use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_gossip::{Gossip, Summary};
+use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Life, LogName, Name};
 
 use super::gate::RequestGate;
@@ -347,6 +348,14 @@ impl Machines {
             Some((name.clone(), record, status.is_awake()))
         });
         owned.collect()
+    }
+
+    /// Waits for the machines that are being created, taken over, released or deleted. Each of those
+    /// holds a slot, but is not counted as owned.
+    pub async fn await_transfers(&self) {
+        while self.summary().machines as usize > self.owned().len() {
+            self.env.sleep(SHORT_PAUSE).await;
+        }
     }
 
     /// The machines whose guests are frozen.
