@@ -104,6 +104,8 @@ fn run(mut arguments: Vec<String>) -> anyhow::Result<Infallible> {
         thread::set_thread_res_uid(user, user, user)?;
     }
     thread::set_no_new_privs(true)?;
+    // Huge pages would round up each of QEMU's many small mappings, in every guest that is paused.
+    thread::disable_transparent_huge_pages(true)?;
     sys::confine_signals();
     // The death signal is set only now, since a change of user clears it.
     process::set_parent_process_death_signal(Some(Signal::KILL))?;

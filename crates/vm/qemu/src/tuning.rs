@@ -1,5 +1,6 @@
 //! The durations and limits of this crate.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use roost_types::tuning::{fraction, is_shorter};
@@ -60,6 +61,11 @@ pub const CLOCK_TOLERANCE: u32 = 500;
 pub const BATCH_PAGES: u64 = 64;
 /// How many entries of `pagemap` are read in one call.
 pub const PAGEMAP_BATCH: u64 = 8192;
+/// Reading this many entries that are not wanted costs about as much as another call.
+pub const PAGEMAP_GAP: u64 = 256;
+/// A guest that has faulted on the first number of pages in a row is taken to be sweeping. Each
+/// fault then brings as many as it has passed, up to the second.
+pub const SWEEP_PAGES: Range<u64> = 4..BATCH_PAGES;
 /// A thread that installs a working set gets at least this many pages: a millisecond or two of
 /// work.
 pub const PAGES_PER_INSTALLER: usize = 256;
@@ -70,16 +76,22 @@ pub const MAX_PARALLEL_READS: usize = 16;
 
 // What a frozen guest keeps. `memory::residency` explains the terms.
 
-/// A guest may keep this many pages (12 MiB) without showing that it uses them.
-pub const KEPT_PAGES: usize = 3072;
+/// A guest may keep this many pages (8 MiB) without showing that it uses them.
+pub const KEPT_PAGES: usize = 2048;
 /// A page that is used within this many captures of its last use, or of being given back, earns a
 /// term.
 pub const REUSE_CAPTURES: u32 = 2;
 /// The least lengths of a page's first term, its second, and all later ones.
 pub const TERM_CAPTURES: [u32; 3] = [4, 16, 64];
+/// The captures of a resumed guest at which the terms of its working set end. Half of those pages
+/// are used at every wake and will be missed, so they go slowly.
+pub const EXPECTED_DATA_CAPTURES: Range<u32> = 2..48;
+/// The same for code that has been translated. The first few wakes still find new paths through it,
+/// and later ones miss a twentieth.
+pub const EXPECTED_CODE_CAPTURES: Range<u32> = 2..6;
 /// How many private copies (4 MiB) QEMU may have besides the pages that are kept. To be rid of them
 /// takes installing all of those again.
-pub const MAX_IDLE_COPIES: usize = KEPT_PAGES / 3;
+pub const MAX_IDLE_COPIES: usize = KEPT_PAGES / 2;
 
 // The network.
 

@@ -18,6 +18,7 @@ use roost_types::PAGE_BYTES;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use super::page_cache::PageCache;
 use crate::boot::Boot;
 use crate::jail;
 use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, MAX_PARALLEL_READS, PAGES_PER_INSTALLER};
@@ -48,10 +49,7 @@ pub struct FuseFiles {
     pub source: Mutex<Option<Space>>,
     pub boot: Mutex<Boot>,
     pub state: Mutex<Vec<u8>>,
-    /// The pages of memory that have been given to the kernel, and not taken back.
-    cached: Mutex<PageSet>,
-    /// Those that it has asked for since the last capture.
-    faults: Mutex<PageSet>,
+    cache: Mutex<PageCache>,
     /// Shared from the read of pages until they are stored. What was read before a capture must
     /// not be stored after a truncation, when no private copy would hide it.
     storing: tokio::sync::RwLock<()>,
@@ -76,8 +74,7 @@ impl FuseFiles {
             source: Mutex::default(),
             boot: Mutex::new(boot),
             state: Mutex::default(),
-            cached: Mutex::default(),
-            faults: Mutex::default(),
+            cache: Mutex::default(),
             storing: Default::default(),
             notifier: OnceLock::new(),
             stop,
@@ -114,13 +111,11 @@ impl FuseFiles {
     }
 
     fn store(&self, runs: &[PageRun]) {
-        let (Some(source), Some(notifier)) = (self.source.lock().clone(), self.notifier.get())
-        else {
-            return;
-        };
+        let Some(notifier) = self.notifier.get() else { return };
         let mut buffer = Vec::new();
         for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
             let _storing = self.storing.blocking_read();
+            let Some(source) = self.source.lock().clone() else { return };
             buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
             if !source.read_cached(group, &mut buffer) {
                 continue;
@@ -129,23 +124,28 @@ impl FuseFiles {
             for run in group {
                 let pages;
                 (pages, rest) = rest.split_at(run.count as usize * PAGE_BYTES);
+                self.cache.lock().give(run.pages());
                 // What is not installed is read on demand.
                 let _ = notifier.store(MEMORY.0, run.first * PAGE_BYTES as u64, pages);
-                self.cached.lock().insert(run.pages());
             }
         }
     }
 
-    /// The pages that have been read on demand since the last call.
-    pub fn take_faults(&self) -> PageSet {
-        std::mem::take(&mut self.faults.lock())
+    /// The pages that QEMU may have mapped.
+    pub fn given(&self) -> PageSet {
+        self.cache.lock().given.clone()
+    }
+
+    /// The pages that faults have shown to be used since the last call.
+    pub fn take_used(&self) -> PageSet {
+        std::mem::take(&mut self.cache.lock().used)
     }
 
     /// Takes every page but the `needed` ones out of the kernel's cache. This blocks.
     pub fn drop_all_but(&self, needed: &PageSet) {
         let Some(notifier) = self.notifier.get() else { return };
         let dropped = {
-            let mut cached = self.cached.lock();
+            let cached = &mut self.cache.lock().cached;
             let dropped = cached.without(needed);
             *cached = cached.without(&dropped);
             dropped
@@ -163,7 +163,7 @@ impl FuseFiles {
         let notifier = self.notifier.get().ok_or(io::ErrorKind::NotConnected)?;
         let _storing = self.storing.write().await;
         truncate.await?;
-        *self.cached.lock() = PageSet::default();
+        *self.cache.lock() = PageCache::default();
         // Only a store of some bytes makes a file longer, so it has a spare page after the memory.
         notifier.store(MEMORY.0, self.memory_pages * PAGE_BYTES as u64, &[0; PAGE_BYTES])
     }
@@ -171,10 +171,10 @@ impl FuseFiles {
     /// Installs pages in the emptied file, and returns those that could be had. This blocks.
     pub fn refill(&self, pages: &PageSet) -> PageSet {
         self.store(&Vec::from_iter(PageRun::split(pages.runs(), BATCH_PAGES)));
-        self.cached.lock().clone()
+        self.given()
     }
 
-    fn read_memory(&self, offset: u64, size: u32, reply: ReplyData) {
+    fn read_memory(self: &Arc<Self>, offset: u64, size: u32, reply: ReplyData) {
         let first = offset / PAGE_BYTES as u64;
         let count =
             (u64::from(size) / PAGE_BYTES as u64).min(self.memory_pages.saturating_sub(first));
@@ -192,10 +192,18 @@ impl FuseFiles {
         };
         metrics::counter!("roost_linux_faults_total").increment(1);
         let run = PageRun { first, count: count as u32 };
-        [&self.cached, &self.faults].iter().for_each(|set| set.lock().insert(run.pages()));
+        let ahead = self.cache.lock().fault(run.pages(), self.memory_pages);
         let mut pages = vec![0; count as usize * PAGE_BYTES];
         if source.read_cached(&[run], &mut pages) {
-            return reply.data(&pages);
+            if ahead.is_empty() {
+                return reply.data(&pages);
+            }
+            // The guest waits for the whole run, or it would fault on each page as that was stored.
+            let files = self.clone();
+            return drop(self.runtime.spawn_blocking(move || {
+                files.store(&Vec::from_iter(PageRun::split([ahead], BATCH_PAGES)));
+                reply.data(&pages);
+            }));
         }
         let stop = self.stop.clone();
         // QEMU cannot die while it waits for a reply, so it always gets one.

@@ -3,11 +3,10 @@
 use std::io;
 
 use roost_chunks::{Hash, PageSet, Space, hash_pages};
-use roost_types::PAGE_BYTES;
 
 use super::residency::Residency;
 use super::{FuseFiles, Mapping};
-use crate::tuning::{BATCH_PAGES, MAX_IDLE_COPIES};
+use crate::tuning::{EXPECTED_CODE_CAPTURES, EXPECTED_DATA_CAPTURES, MAX_IDLE_COPIES};
 
 #[derive(Default)]
 pub struct Ledger {
@@ -41,24 +40,23 @@ impl Ledger {
 
     /// Writes the pages that the paused guest has changed into `space`. This blocks.
     pub fn save(&mut self, mapping: &Mapping, files: &FuseFiles, space: &Space) -> io::Result<()> {
-        let (mapped, copied) = mapping.scan()?;
-        let (copied, mut used) = (Vec::from_iter(copied.iter()), files.take_faults());
-        let mut buffer = vec![[0; PAGE_BYTES]; BATCH_PAGES as usize];
-        let mut saved = Vec::with_capacity(copied.len());
-        for pages in copied.chunks(buffer.len()) {
-            let contents = &mut buffer[..pages.len()];
-            mapping.read(pages, contents)?;
-            for ((&page, bytes), hash) in pages.iter().zip(&*contents).zip(hash_pages(&*contents)) {
+        let (mapped, copied) = mapping.scan(&files.given())?;
+        let (mut saved, mut used) = (Vec::with_capacity(copied.len()), files.take_used());
+        mapping.read(&copied, |pages, contents| {
+            for ((&page, bytes), hash) in pages.iter().zip(contents).zip(hash_pages(contents)) {
                 if self.saved.binary_search(&(page, hash)).is_err() {
                     space.write(page, bytes);
                     used.insert(page..page + 1);
                 }
                 saved.push((page, hash));
             }
-        }
+        })?;
         mapping.check_alive()?;
         if let Some(expected) = self.expected.take() {
-            self.residency.expect(&expected.without(&expected.without(&mapped)));
+            let needed = expected.without(&expected.without(&mapped));
+            let code = translated(mapping, &needed.without(&copied))?;
+            self.residency.expect(&needed.without(&code), EXPECTED_DATA_CAPTURES);
+            self.residency.expect(&code, EXPECTED_CODE_CAPTURES);
             self.first_wake = mapped.clone();
         }
         self.residency.note(used);
@@ -86,6 +84,22 @@ impl Ledger {
         }
         Trim { kept, copied, drops_copies }
     }
+}
+
+/// Those of the `pages` that an emulator has probably translated, and so will seldom read again.
+/// This blocks.
+fn translated(mapping: &Mapping, pages: &PageSet) -> io::Result<PageSet> {
+    // A prefix, two moves, a call and an escape make up a sixth of x86-64 code, and 2% of noise.
+    let is_telling = |byte: &&u8| matches!(byte, 0x48 | 0x89 | 0x8b | 0xe8 | 0x0f);
+    let is_code = |bytes: &[u8]| 10 * bytes.iter().filter(is_telling).count() > bytes.len();
+    let mut code = Vec::new();
+    if mapping.is_emulated() {
+        mapping.read(pages, |pages, contents| {
+            let samples = pages.iter().zip(contents).map(|(page, bytes)| (*page, &bytes[..1024]));
+            code.extend(samples.filter(|(_, sample)| is_code(sample)).map(|(page, _)| page));
+        })?;
+    }
+    Ok(PageSet::from_iter(code))
 }
 
 impl Trim {

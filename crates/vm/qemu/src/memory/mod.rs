@@ -9,6 +9,7 @@
 
 mod fuse;
 mod ledger;
+mod page_cache;
 mod pagemap;
 mod residency;
 

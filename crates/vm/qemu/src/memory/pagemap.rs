@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use roost_chunks::{PageSet, runs_of};
+use roost_chunks::{PageRun, PageSet, runs_of};
 use roost_types::PAGE_BYTES;
 
 use super::fuse::MEMORY;
-use crate::tuning::{BATCH_PAGES, PAGEMAP_BATCH, WAKE_TRANSLATION_BYTES};
+use crate::tuning::{BATCH_PAGES, PAGEMAP_BATCH, PAGEMAP_GAP, WAKE_TRANSLATION_BYTES};
 
 /// Bits of an entry of `pagemap`.
 const PRESENT: u64 = 1 << 63;
@@ -16,6 +16,8 @@ const SWAPPED: u64 = 1 << 62;
 const FROM_FILE: u64 = 1 << 61;
 /// At a fault, Linux maps whatever is installed of an aligned group of 16 pages.
 const FAULT_AROUND_BITS: u32 = 4;
+
+type Page = [u8; PAGE_BYTES];
 
 /// The files stay tied to the process that they were opened for, even if its id is used again.
 pub struct Mapping {
@@ -83,14 +85,24 @@ impl Mapping {
         address.ok_or_else(|| io::ErrorKind::InvalidInput.into())
     }
 
-    /// Reads ascending pages. This blocks.
-    pub fn read(&self, pages: &[u64], mut out: &mut [[u8; PAGE_BYTES]]) -> io::Result<()> {
-        for run in runs_of(pages.iter().copied()) {
-            let filled;
-            (filled, out) = out.split_at_mut(run.count as usize);
-            self.contents.read_exact_at(filled.as_flattened_mut(), self.address_of(run.first)?)?;
+    /// Reads pages, and shows them to `visit` a batch at a time. This blocks.
+    pub fn read(&self, pages: &PageSet, mut visit: impl FnMut(&[u64], &[Page])) -> io::Result<()> {
+        let mut buffer = vec![[0; PAGE_BYTES]; BATCH_PAGES as usize];
+        for batch in Vec::from_iter(pages.iter()).chunks(buffer.len()) {
+            let mut filled = 0;
+            for run in runs_of(batch.iter().copied()) {
+                let out = buffer[filled..][..run.count as usize].as_flattened_mut();
+                self.contents.read_exact_at(out, self.address_of(run.first)?)?;
+                filled += run.count as usize;
+            }
+            visit(batch, &buffer[..filled]);
         }
         Ok(())
+    }
+
+    /// Whether QEMU translates the guest's code, rather than running it.
+    pub fn is_emulated(&self) -> bool {
+        self.translations.is_some()
     }
 
     /// Puts installed pages into the page tables, so that the guest need not. This blocks.
@@ -106,24 +118,25 @@ impl Mapping {
         self.page_table.read_exact_at(&mut [0; 8], 0)
     }
 
-    /// The pages in the page tables, and those of them that are QEMU's own copies. This blocks.
-    pub fn scan(&self) -> io::Result<(PageSet, PageSet)> {
-        let (mut used, mut written) = (PageSet::default(), PageSet::default());
+    /// The pages near the `possible` ones that are in the page tables, and those of them that are
+    /// QEMU's own copies. This blocks.
+    pub fn scan(&self, possible: &PageSet) -> io::Result<(PageSet, PageSet)> {
+        let (mut mapped, mut copied) = (Vec::new(), Vec::new());
         let mut entries = vec![[0; 8]; PAGEMAP_BATCH as usize];
-        for first in (0..self.pages).step_by(PAGEMAP_BATCH as usize) {
-            let entries = &mut entries[..PAGEMAP_BATCH.min(self.pages - first) as usize];
-            let offset = (self.address / PAGE_BYTES as u64 + first) * 8;
+        for run in PageRun::split(possible.spans(PAGEMAP_GAP), PAGEMAP_BATCH) {
+            let entries = &mut entries[..run.count as usize];
+            let offset = (self.address / PAGE_BYTES as u64 + run.first) * 8;
             self.page_table.read_exact_at(entries.as_flattened_mut(), offset)?;
-            for (page, entry) in (first..).zip(entries.iter().copied().map(u64::from_le_bytes)) {
+            for (page, entry) in run.pages().zip(entries.iter().copied().map(u64::from_le_bytes)) {
                 if entry & (PRESENT | SWAPPED) != 0 {
-                    used.insert(page..page + 1);
+                    mapped.push(page);
                     if entry & FROM_FILE == 0 {
-                        written.insert(page..page + 1);
+                        copied.push(page);
                     }
                 }
             }
         }
-        Ok((used, written))
+        Ok((PageSet::from_iter(mapped), PageSet::from_iter(copied)))
     }
 }
 

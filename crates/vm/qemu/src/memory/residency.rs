@@ -7,6 +7,7 @@
 //! that were used once, however many, cost no memory.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use roost_chunks::PageSet;
 
@@ -29,10 +30,9 @@ struct Term {
 }
 
 impl Residency {
-    /// Gives terms to the pages of a working set. Many of them are code, which an emulator reads
-    /// only to translate it, so the terms end one after another from the next capture on.
-    pub fn expect(&mut self, pages: &PageSet) {
-        let ends = || self.captures + 2 + rand::random_range(0..2 * TERM_CAPTURES[1]);
+    /// Gives terms to pages of a working set, which end one after another over these `captures`.
+    pub fn expect(&mut self, pages: &PageSet, captures: Range<u32>) {
+        let ends = || self.captures + rand::random_range(captures.clone());
         self.terms.extend(pages.iter().map(|page| (page, Term { level: 0, ends: ends() })));
     }
 
