@@ -187,7 +187,10 @@ impl FuseFiles {
             // them.
             return match self.boot.lock().kernel.is_empty() {
                 true => reply.error(Errno::EIO),
-                false => reply.data(&vec![0; count as usize * PAGE_BYTES]),
+                false => {
+                    self.cache.lock().give(first..first + count);
+                    reply.data(&vec![0; count as usize * PAGE_BYTES])
+                }
             };
         };
         metrics::counter!("roost_linux_faults_total").increment(1);
