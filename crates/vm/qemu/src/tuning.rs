@@ -66,6 +66,8 @@ pub const PAGEMAP_GAP: u64 = 256;
 /// A guest that has faulted on the first number of pages in a row is taken to be sweeping. Each
 /// fault then brings as many as it has passed, up to the second.
 pub const SWEEP_PAGES: Range<u64> = 4..BATCH_PAGES;
+/// How long a faulting guest shares a core with the thread that serves it: about one request.
+pub const PIN_TIME: Duration = Duration::from_millis(20);
 /// A thread that installs a working set gets at least this many pages: a millisecond or two of
 /// work.
 pub const PAGES_PER_INSTALLER: usize = 256;

@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::page_cache::PageCache;
+use super::pinning::Pinning;
 use crate::boot::Boot;
 use crate::jail;
 use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, MAX_PARALLEL_READS, PAGES_PER_INSTALLER};
@@ -49,6 +50,7 @@ pub struct FuseFiles {
     pub source: Mutex<Option<Space>>,
     pub boot: Mutex<Boot>,
     pub state: Mutex<Vec<u8>>,
+    pub pinning: Pinning,
     cache: Mutex<PageCache>,
     /// Shared from the read of pages until they are stored. What was read before a capture must
     /// not be stored after a truncation, when no private copy would hide it.
@@ -74,6 +76,7 @@ impl FuseFiles {
             source: Mutex::default(),
             boot: Mutex::new(boot),
             state: Mutex::default(),
+            pinning: Pinning::default(),
             cache: Mutex::default(),
             storing: Default::default(),
             notifier: OnceLock::new(),
@@ -203,10 +206,12 @@ impl FuseFiles {
             }
             // The guest waits for the whole run, or it would fault on each page as that was stored.
             let files = self.clone();
-            return drop(self.runtime.spawn_blocking(move || {
+            let serve = move || {
                 files.store(&Vec::from_iter(PageRun::split([ahead], BATCH_PAGES)));
                 reply.data(&pages);
-            }));
+            };
+            // This thread may be pinned, and so must start no other.
+            return drop(self.runtime.spawn(async { drop(tokio::task::spawn_blocking(serve)) }));
         }
         let stop = self.stop.clone();
         // QEMU cannot die while it waits for a reply, so it always gets one.
@@ -294,7 +299,7 @@ impl fuser::Filesystem for Server {
 
     fn read(
         &self,
-        _: &Request,
+        asker: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -304,6 +309,7 @@ impl fuser::Filesystem for Server {
         reply: ReplyData,
     ) {
         if inode == MEMORY.0 {
+            self.0.pinning.on_fault(asker.pid(), &self.0.runtime);
             return self.0.read_memory(offset, size, reply);
         }
         let contents = self.0.contents(inode);

@@ -11,6 +11,7 @@ mod fuse;
 mod ledger;
 mod page_cache;
 mod pagemap;
+mod pinning;
 mod residency;
 
 pub use self::fuse::{FuseFiles, INITRD, KERNEL, MEMORY, STATE};

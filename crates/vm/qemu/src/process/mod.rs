@@ -113,11 +113,14 @@ impl Qemu {
             }
             servers.spawn(network.clone().serve(register(ends.network)?));
             drop(hand_over.send(servers));
-            let qmp = Qmp::open(qmp).await?.into();
+            let mut qmp = Qmp::open(qmp).await?;
+            if let [only] = qmp.processor_threads().await?[..] {
+                files.pinning.processor.get_or_init(|| only);
+            }
             let mapping = Mapping::find(pid, config.memory_pages)?.into();
             let (lifecycle, _stop_when_dropped) = (lifecycle.clone(), stop_when_dropped);
             io::Result::Ok(Self {
-                qmp,
+                qmp: qmp.into(),
                 files,
                 mapping,
                 network,

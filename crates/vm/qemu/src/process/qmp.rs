@@ -3,6 +3,7 @@
 use std::io;
 
 use futures::{SinkExt, StreamExt};
+use rustix::process::Pid;
 use serde_json::{Value, json};
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LinesCodec};
@@ -37,6 +38,13 @@ impl Qmp {
                 return message.get("return").cloned().ok_or_else(|| io::Error::other(failed()));
             }
         }
+    }
+
+    /// The threads that run the guest's processors.
+    pub async fn processor_threads(&mut self) -> io::Result<Vec<Pid>> {
+        let processors = self.call("query-cpus-fast", json!({})).await?;
+        let thread = |it: &Value| Pid::from_raw(it["thread-id"].as_u64()?.try_into().ok()?);
+        Ok(processors.as_array().into_iter().flatten().filter_map(thread).collect())
     }
 
     /// Lets the guest run, and waits until it does: its state may still be loading.
