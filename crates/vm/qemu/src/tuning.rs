@@ -78,20 +78,17 @@ pub const MAX_PARALLEL_READS: usize = 16;
 
 // What a frozen guest keeps. `memory::residency` explains the terms.
 
-/// A guest may keep this many pages (8 MiB) without showing that it uses them.
-pub const KEPT_PAGES: usize = 2048;
+/// A guest may keep this many pages (4 MiB) without showing that it uses them.
+pub const KEPT_PAGES: usize = 1024;
 /// A page that is used within this many captures of its last use, or of being given back, earns a
 /// term.
 pub const REUSE_CAPTURES: u32 = 2;
 /// The least lengths of a page's first term, its second, and all later ones.
 pub const TERM_CAPTURES: [u32; 3] = [4, 16, 64];
-/// The captures of a resumed guest at which the terms of its working set end. Half of those pages
-/// are used at every wake and will be missed, so they go slowly.
-pub const EXPECTED_DATA_CAPTURES: Range<u32> = 2..48;
-/// The same for code that has been translated. The first few wakes still find new paths through it,
-/// and later ones miss a twentieth.
-pub const EXPECTED_CODE_CAPTURES: Range<u32> = 2..6;
-/// How many private copies (4 MiB) QEMU may have besides the pages that are kept. To be rid of them
+/// The captures of a resumed guest at which the terms of its working set end. The pages that are
+/// still in use are then missed once, and so they go a part at a time.
+pub const EXPECTED_CAPTURES: Range<u32> = 2..5;
+/// How many private copies (2 MiB) QEMU may have besides the pages that are kept. To be rid of them
 /// takes installing all of those again.
 pub const MAX_IDLE_COPIES: usize = KEPT_PAGES / 2;
 

@@ -6,7 +6,7 @@ use roost_chunks::{Hash, PageSet, Space, hash_pages};
 
 use super::residency::Residency;
 use super::{FuseFiles, Mapping};
-use crate::tuning::{EXPECTED_CODE_CAPTURES, EXPECTED_DATA_CAPTURES, MAX_IDLE_COPIES};
+use crate::tuning::MAX_IDLE_COPIES;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -53,10 +53,7 @@ impl Ledger {
         })?;
         mapping.check_alive()?;
         if let Some(expected) = self.expected.take() {
-            let needed = expected.without(&expected.without(&mapped));
-            let code = translated(mapping, &needed.without(&copied))?;
-            self.residency.expect(&needed.without(&code), EXPECTED_DATA_CAPTURES);
-            self.residency.expect(&code, EXPECTED_CODE_CAPTURES);
+            self.residency.expect(&expected.without(&expected.without(&mapped)));
             self.first_wake = mapped.clone();
         }
         self.residency.note(used);
@@ -84,22 +81,6 @@ impl Ledger {
         }
         Trim { kept, copied, drops_copies }
     }
-}
-
-/// Those of the `pages` that an emulator has probably translated, and so will seldom read again.
-/// This blocks.
-fn translated(mapping: &Mapping, pages: &PageSet) -> io::Result<PageSet> {
-    // A prefix, two moves, a call and an escape make up a sixth of x86-64 code, and 2% of noise.
-    let is_telling = |byte: &&u8| matches!(byte, 0x48 | 0x89 | 0x8b | 0xe8 | 0x0f);
-    let is_code = |bytes: &[u8]| 10 * bytes.iter().filter(is_telling).count() > bytes.len();
-    let mut code = Vec::new();
-    if mapping.is_emulated() {
-        mapping.read(pages, |pages, contents| {
-            let samples = pages.iter().zip(contents).map(|(page, bytes)| (*page, &bytes[..1024]));
-            code.extend(samples.filter(|(_, sample)| is_code(sample)).map(|(page, _)| page));
-        })?;
-    }
-    Ok(PageSet::from_iter(code))
 }
 
 impl Trim {

@@ -100,11 +100,6 @@ impl Mapping {
         Ok(())
     }
 
-    /// Whether QEMU translates the guest's code, rather than running it.
-    pub fn is_emulated(&self) -> bool {
-        self.translations.is_some()
-    }
-
     /// Puts installed pages into the page tables, so that the guest need not. This blocks.
     pub fn touch(&self, pages: &PageSet) -> io::Result<()> {
         let mut pages = Vec::from_iter(pages.iter());

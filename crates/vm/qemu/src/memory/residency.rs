@@ -7,11 +7,10 @@
 //! that were used once, however many, cost no memory.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 
 use roost_chunks::PageSet;
 
-use crate::tuning::{KEPT_PAGES, REUSE_CAPTURES, TERM_CAPTURES};
+use crate::tuning::{EXPECTED_CAPTURES, KEPT_PAGES, REUSE_CAPTURES, TERM_CAPTURES};
 
 #[derive(Default)]
 pub struct Residency {
@@ -30,9 +29,10 @@ struct Term {
 }
 
 impl Residency {
-    /// Gives terms to pages of a working set, which end one after another over these `captures`.
-    pub fn expect(&mut self, pages: &PageSet, captures: Range<u32>) {
-        let ends = || self.captures + rand::random_range(captures.clone());
+    /// Gives short terms to the pages of a working set. Most of them are never read again: they are
+    /// code that has now been translated, or data that one wake chanced on.
+    pub fn expect(&mut self, pages: &PageSet) {
+        let ends = || self.captures + rand::random_range(EXPECTED_CAPTURES);
         self.terms.extend(pages.iter().map(|page| (page, Term { level: 0, ends: ends() })));
     }
 
