@@ -27,6 +27,13 @@ pub(super) enum Pace {
     Resigning { machines: u32, incarnation: IncarnationId },
 }
 
+impl Pace {
+    /// The incarnation that is resigning, if this pace says that one is.
+    pub fn resigner(self) -> Option<IncarnationId> {
+        if let Self::Resigning { incarnation, .. } = self { Some(incarnation) } else { None }
+    }
+}
+
 /// The sum of the paces in a group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Room {

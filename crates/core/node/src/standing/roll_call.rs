@@ -30,7 +30,7 @@ pub(super) enum Message {
         /// How many hosts the caller knows of. While hosts resign, each knows of a different few.
         fleet: u32,
         room: Room,
-        /// The hosts that have told the caller that they are resigning for being slow.
+        /// The hosts that are resigning for being slow, of the caller and those that answered it.
         resigning: Vec<IncarnationId>,
     },
     Answer {
@@ -147,7 +147,8 @@ impl RollCall {
         self.answers.retain(|_, answer| self.calls - answer.call < WINDOW);
         (self.calls, self.called_in) = (self.calls + 1, self.round);
         let (from, caller, room) = (self.address, self.me, self.own_room(pace));
-        let resigning: Vec<_> = self.own_resigning().take(MAX_NAMED_RESIGNING).collect();
+        let resigning = pace.resigner().into_iter().chain(self.own_resigning());
+        let resigning: Vec<_> = resigning.take(MAX_NAMED_RESIGNING).collect();
         let call = |&to| {
             let group = if self.answers.contains_key(&to) { self.own_group() } else { 0 };
             let resigning = resigning.clone();
@@ -225,10 +226,7 @@ impl RollCall {
     }
 
     fn own_resigning(&self) -> impl Iterator<Item = IncarnationId> {
-        self.answers.values().filter_map(|answer| match answer.pace {
-            Pace::Resigning { incarnation, .. } => Some(incarnation),
-            _ => None,
-        })
+        self.answers.values().filter_map(|answer| answer.pace.resigner())
     }
 
     /// The hosts that are resigning for being slow, by their own word or by that of a caller.

@@ -21,6 +21,7 @@ struct Host {
     roll_call: RollCall,
     cut_off: CutOff,
     lease: Option<Group>,
+    pace: Pace,
     resignations: u32,
 }
 
@@ -44,7 +45,8 @@ impl Fleet {
         let host = |number| {
             let mut roll_call = RollCall::new(address(number), IncarnationId(number as u64));
             roll_call.set_roll(IncarnationId(number as u64), roll.clone());
-            Host { roll_call, cut_off: CutOff::default(), lease: None, resignations: 0 }
+            let (cut_off, pace) = (CutOff::default(), Pace::Middling);
+            Host { roll_call, cut_off, lease: None, pace, resignations: 0 }
         };
         let hosts = (0..size).map(host).collect();
         let mut fleet = Self { hosts, now: Instant::default(), datagrams: 0, reads: 0 };
@@ -64,7 +66,7 @@ impl Fleet {
     fn take_turn(&mut self, me: usize, carries: &impl Fn(usize, usize) -> bool) {
         let host = &mut self.hosts[me];
         let was_cut_off = host.cut_off.standing() == Standing::CutOff;
-        let turn = host.roll_call.tick(Pace::Middling);
+        let turn = host.roll_call.tick(host.pace);
         host.cut_off.on_round(self.now, &host.roll_call);
         let (calls, group, is_news) = match turn {
             Turn::Follow => return host.lease = None,
@@ -78,8 +80,9 @@ impl Fleet {
         self.datagrams += calls.len();
         for (to, call) in calls {
             let peer = usize::from(to.port());
+            let pace = self.hosts[peer].pace;
             if carries(me, peer)
-                && let Some((_, answer)) = self.hosts[peer].roll_call.receive(call, Pace::Middling)
+                && let Some((_, answer)) = self.hosts[peer].roll_call.receive(call, pace)
                 && carries(peer, me)
             {
                 self.hosts[me].roll_call.receive(answer, Pace::Middling);
@@ -211,6 +214,23 @@ fn one_relay_will_do_in_a_small_fleet_but_not_in_a_large_one() {
         let (mut fleet, last) = (Fleet::new(size), size - 1);
         fleet.run(SETTLES_IN, |from, to| from.max(to) < last || from.min(to) == 1);
         assert_eq!(fleet.have_resigned(), resigned);
+    }
+}
+
+#[test]
+fn every_peer_soon_knows_that_a_host_is_resigning_or_has_stopped_even_if_it_calls_the_roll() {
+    for slow in [0, 3] {
+        let (mut fleet, incarnation) = (Fleet::new(5), IncarnationId(slow as u64));
+        let peers: Vec<_> = (0..5).filter(|&host| host != slow).collect();
+        let mut who_knows_of = |pace| {
+            fleet.hosts[slow].pace = pace;
+            fleet.run(2, |_, _| true);
+            let mut hosts = fleet.those(|host| host.roll_call.resigning().contains(&incarnation));
+            hosts.retain(|&host| host != slow);
+            hosts
+        };
+        assert_eq!(who_knows_of(Pace::Resigning { machines: 1, incarnation }), peers);
+        assert_eq!(who_knows_of(Pace::Middling), NOBODY);
     }
 }
 
