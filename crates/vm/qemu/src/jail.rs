@@ -142,10 +142,7 @@ fn change_root(user: u32, group: u32) -> anyhow::Result<File> {
     }
     let files = format!("{STAGE}{FILES}");
     fs::create_dir(&files)?;
-    let options = format!(
-        "fd={},rootmode=40000,user_id={user},group_id={group},allow_other",
-        fuse.as_raw_fd()
-    );
+    let options = format!("fd={},rootmode=40000,user_id={user},group_id={group}", fuse.as_raw_fd());
     let options = std::ffi::CString::new(options)?;
     mount::mount("roost", &files, "fuse", inert | MountFlags::NOEXEC, options.as_c_str())
         .context("cannot mount FUSE")?;

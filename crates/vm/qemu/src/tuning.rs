@@ -88,6 +88,9 @@ pub const TERM_CAPTURES: [u32; 3] = [4, 16, 64];
 /// The captures of a resumed guest at which the terms of its working set end. The pages that are
 /// still in use are then missed once, and so they go a part at a time.
 pub const EXPECTED_CAPTURES: Range<u32> = 2..5;
+/// How many private copies (2 MiB) QEMU may have besides the pages that are kept. To be rid of them
+/// takes installing all of those again.
+pub const MAX_IDLE_COPIES: usize = KEPT_PAGES / 2;
 
 // The network.
 

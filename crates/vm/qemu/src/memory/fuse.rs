@@ -52,8 +52,9 @@ pub struct FuseFiles {
     pub state: Mutex<Vec<u8>>,
     pub pinning: Pinning,
     cache: Mutex<PageCache>,
-    /// The pages that the kernel has written back since the last capture, which it may do at any time.
-    pub written: Mutex<std::collections::BTreeMap<u64, Vec<u8>>>,
+    /// Shared from the read of pages until they are stored. What was read before a capture must
+    /// not be stored after a truncation, when no private copy would hide it.
+    storing: tokio::sync::RwLock<()>,
     notifier: OnceLock<Notifier>,
     stop: CancellationToken,
     runtime: Handle,
@@ -77,7 +78,7 @@ impl FuseFiles {
             state: Mutex::default(),
             pinning: Pinning::default(),
             cache: Mutex::default(),
-            written: Mutex::default(),
+            storing: Default::default(),
             notifier: OnceLock::new(),
             stop,
             runtime: Handle::current(),
@@ -96,9 +97,9 @@ impl FuseFiles {
         Ok(files)
     }
 
-    /// Puts cached pages where the guest finds them without asking. The guest must not run
-    /// meanwhile, since this would overwrite what it wrote.
-    pub async fn install(self: &Arc<Self>, runs: &[PageRun]) {
+    /// Starts to put cached pages where the guest finds them without asking. This may go on while
+    /// the guest runs: it cannot touch a page that the guest has written.
+    pub fn install(self: &Arc<Self>, runs: &[PageRun]) {
         let runs: Vec<_> = PageRun::split(runs.iter().map(PageRun::pages), BATCH_PAGES).collect();
         let pages: usize = runs.iter().map(|run| run.count as usize).sum();
         metrics::counter!("roost_guest_pages_prefetched_total").increment(pages as u64);
@@ -106,17 +107,17 @@ impl FuseFiles {
             (pages / PAGES_PER_INSTALLER).clamp(1, MAX_INSTALLERS.min(crate::platform::cores()));
         // This runs on other threads, because a store waits for any read of its page that is under
         // way.
-        let shares = runs.chunks(runs.len().div_ceil(threads).max(1)).map(|share| {
+        for share in runs.chunks(runs.len().div_ceil(threads).max(1)) {
             let (files, share) = (self.clone(), share.to_vec());
-            self.runtime.spawn_blocking(move || files.store(&share))
-        });
-        futures::future::join_all(shares).await;
+            self.runtime.spawn_blocking(move || files.store(&share));
+        }
     }
 
     fn store(&self, runs: &[PageRun]) {
         let Some(notifier) = self.notifier.get() else { return };
         let mut buffer = Vec::new();
         for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
+            let _storing = self.storing.blocking_read();
             let Some(source) = self.source.lock().clone() else { return };
             buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
             if !source.read_cached(group, &mut buffer) {
@@ -159,13 +160,21 @@ impl FuseFiles {
         }
     }
 
-    /// Puts what was written back over the `pages` that were read from the source.
-    fn overlay<'a>(&self, first: u64, pages: &'a mut [u8]) -> &'a [u8] {
-        let written = self.written.lock();
-        for (page, out) in (first..).zip(pages.chunks_mut(PAGE_BYTES)) {
-            written.get(&page).into_iter().for_each(|bytes| out.copy_from_slice(bytes));
-        }
-        pages
+    /// Has QEMU `truncate` the memory file, and gives that its size back. Every page is then read
+    /// from the source again, so the guest must not have run since its capture.
+    pub async fn empty(&self, truncate: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let notifier = self.notifier.get().ok_or(io::ErrorKind::NotConnected)?;
+        let _storing = self.storing.write().await;
+        truncate.await?;
+        *self.cache.lock() = PageCache::default();
+        // Only a store of some bytes makes a file longer, so it has a spare page after the memory.
+        notifier.store(MEMORY.0, self.memory_pages * PAGE_BYTES as u64, &[0; PAGE_BYTES])
+    }
+
+    /// Installs pages in the emptied file, and returns those that could be had. This blocks.
+    pub fn refill(&self, pages: &PageSet) -> PageSet {
+        self.store(&Vec::from_iter(PageRun::split(pages.runs(), BATCH_PAGES)));
+        self.given()
     }
 
     fn read_memory(self: &Arc<Self>, offset: u64, size: u32, reply: ReplyData) {
@@ -189,17 +198,26 @@ impl FuseFiles {
         };
         metrics::counter!("roost_linux_faults_total").increment(1);
         let run = PageRun { first, count: count as u32 };
-        self.cache.lock().fault(run.pages(), self.memory_pages);
+        let ahead = self.cache.lock().fault(run.pages(), self.memory_pages);
         let mut pages = vec![0; count as usize * PAGE_BYTES];
         if source.read_cached(&[run], &mut pages) {
-            return reply.data(self.overlay(first, &mut pages));
+            if ahead.is_empty() {
+                return reply.data(&pages);
+            }
+            // The guest waits for the whole run, or it would fault on each page as that was stored.
+            let files = self.clone();
+            let serve = move || {
+                files.store(&Vec::from_iter(PageRun::split([ahead], BATCH_PAGES)));
+                reply.data(&pages);
+            };
+            // This thread may be pinned, and so must start no other.
+            return drop(self.runtime.spawn(async { drop(tokio::task::spawn_blocking(serve)) }));
         }
-        let files = self.clone();
         let stop = self.stop.clone();
         // QEMU cannot die while it waits for a reply, so it always gets one.
         self.runtime.spawn(async move {
             match stop.run_until_cancelled(source.read_or_stall(&[run], &mut pages)).await {
-                Some(Ok(())) => return reply.data(files.overlay(first, &mut pages)),
+                Some(Ok(())) => return reply.data(&pages),
                 Some(Err(error)) => tracing::error!(%error, "a guest's page cannot be had"),
                 None => {}
             }
@@ -266,19 +284,6 @@ impl fuser::Filesystem for Server {
         }
     }
 
-    /// The kernel writes a mapped file's times back with its pages.
-    fn setattr(
-        &self,
-        asker: &Request,
-        inode: INodeNo,
-        _: fuser::SetAttr,
-        _: Option<FileHandle>,
-        _: bool,
-        reply: ReplyAttr,
-    ) {
-        reply.attr(&ATTRIBUTE_TTL, &self.0.attributes(inode, asker));
-    }
-
     fn getattr(&self, asker: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         reply.attr(&ATTRIBUTE_TTL, &self.0.attributes(inode, asker));
     }
@@ -324,15 +329,6 @@ impl fuser::Filesystem for Server {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        if inode == MEMORY.0 {
-            let first = offset / PAGE_BYTES as u64;
-            let is_whole = (offset | data.len() as u64).is_multiple_of(PAGE_BYTES as u64);
-            if !is_whole || first + (data.len() / PAGE_BYTES) as u64 > self.0.memory_pages {
-                return reply.error(Errno::EPERM);
-            }
-            self.0.written.lock().extend((first..).zip(data.chunks(PAGE_BYTES).map(Vec::from)));
-            return reply.written(data.len() as u32);
-        }
         let mut state = self.0.state.lock();
         let is_append = inode == STATE.0 && offset == state.len() as u64;
         if !is_append || state.len() + data.len() > FuseFiles::MAX_STATE_BYTES {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use roost_chunks::{PageRun, PageSet};
+use roost_chunks::{PageRun, PageSet, runs_of};
 use roost_types::PAGE_BYTES;
 
 use super::fuse::MEMORY;
@@ -13,13 +13,17 @@ use crate::tuning::{BATCH_PAGES, PAGEMAP_BATCH, PAGEMAP_GAP, WAKE_TRANSLATION_BY
 /// Bits of an entry of `pagemap`.
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
+const FROM_FILE: u64 = 1 << 61;
+/// At a fault, Linux maps whatever is installed of an aligned group of 16 pages.
+const FAULT_AROUND_BITS: u32 = 4;
+
+type Page = [u8; PAGE_BYTES];
 
 /// The files stay tied to the process that they were opened for, even if its id is used again.
 pub struct Mapping {
     page_table: File,
     contents: File,
     status: File,
-    file: File,
     address: u64,
     pages: u64,
     /// Where translated code goes; nowhere under KVM.
@@ -36,16 +40,7 @@ impl Mapping {
         let page_table = File::open(format!("/proc/{pid}/pagemap"))?;
         let contents = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
         let status = File::open(format!("/proc/{pid}/status"))?;
-        let file = File::open(format!("/proc/{pid}/root{}", MEMORY.path()))?;
-        Ok(Self {
-            page_table,
-            contents,
-            status,
-            file,
-            address,
-            pages,
-            translations: translations(&maps),
-        })
+        Ok(Self { page_table, contents, status, address, pages, translations: translations(&maps) })
     }
 
     /// Has the kernel provide the memory that a wake's translated code will fill, by writing back
@@ -72,11 +67,6 @@ impl Mapping {
         Ok(String::from_utf8_lossy(&text[..length]).lines().filter_map(kib).sum::<u64>() << 10)
     }
 
-    /// Has the kernel send every page that was written since the last call. This blocks.
-    pub fn write_back(&self) -> io::Result<()> {
-        self.file.sync_data()
-    }
-
     /// Reads the first eight bytes of a page. This blocks.
     pub fn first_word(&self, page: u64) -> io::Result<u64> {
         let mut word = [0; 8];
@@ -95,15 +85,38 @@ impl Mapping {
         address.ok_or_else(|| io::ErrorKind::InvalidInput.into())
     }
 
+    /// Reads pages, and shows them to `visit` a batch at a time. This blocks.
+    pub fn read(&self, pages: &PageSet, mut visit: impl FnMut(&[u64], &[Page])) -> io::Result<()> {
+        let mut buffer = vec![[0; PAGE_BYTES]; BATCH_PAGES as usize];
+        for batch in Vec::from_iter(pages.iter()).chunks(buffer.len()) {
+            let mut filled = 0;
+            for run in runs_of(batch.iter().copied()) {
+                let out = buffer[filled..][..run.count as usize].as_flattened_mut();
+                self.contents.read_exact_at(out, self.address_of(run.first)?)?;
+                filled += run.count as usize;
+            }
+            visit(batch, &buffer[..filled]);
+        }
+        Ok(())
+    }
+
+    /// Puts installed pages into the page tables, so that the guest need not. This blocks.
+    pub fn touch(&self, pages: &PageSet) -> io::Result<()> {
+        let mut pages = Vec::from_iter(pages.iter());
+        pages.dedup_by_key(|page| (self.address / PAGE_BYTES as u64 + *page) >> FAULT_AROUND_BITS);
+        pages.into_iter().try_for_each(|page| self.first_word(page).map(drop))
+    }
+
     /// Fails if what has been read may be wrong. A dying process's pages vanish one by one, but
     /// only after this begins to fail.
     pub fn check_alive(&self) -> io::Result<()> {
         self.page_table.read_exact_at(&mut [0; 8], 0)
     }
 
-    /// The pages near the `possible` ones that are in the page tables. This blocks.
-    pub fn scan(&self, possible: &PageSet) -> io::Result<PageSet> {
-        let mut mapped = Vec::new();
+    /// The pages near the `possible` ones that are in the page tables, and those of them that are
+    /// QEMU's own copies. This blocks.
+    pub fn scan(&self, possible: &PageSet) -> io::Result<(PageSet, PageSet)> {
+        let (mut mapped, mut copied) = (Vec::new(), Vec::new());
         let mut entries = vec![[0; 8]; PAGEMAP_BATCH as usize];
         for run in PageRun::split(possible.spans(PAGEMAP_GAP), PAGEMAP_BATCH) {
             let entries = &mut entries[..run.count as usize];
@@ -112,10 +125,13 @@ impl Mapping {
             for (page, entry) in run.pages().zip(entries.iter().copied().map(u64::from_le_bytes)) {
                 if entry & (PRESENT | SWAPPED) != 0 {
                     mapped.push(page);
+                    if entry & FROM_FILE == 0 {
+                        copied.push(page);
+                    }
                 }
             }
         }
-        Ok(PageSet::from_iter(mapped))
+        Ok((PageSet::from_iter(mapped), PageSet::from_iter(copied)))
     }
 }
 

@@ -44,7 +44,7 @@ impl VmConfig {
             "-S -nodefaults -no-user-config -no-reboot -display none {processor} -smp {cpus}
              -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny
              -machine microvm,memory-backend=ram,rtc=on,suppress-vmdesc=on,mem-merge=off -m {mib}
-             -object memory-backend-file,id=ram,size={mib}M,mem-path={},share=on
+             -object memory-backend-file,id=ram,size={mib}M,mem-path={},share=off
              -global migration.send-configuration=off -global virtio-mmio.force-legacy=false
              -chardev socket,id=monitor,fd=0 -mon monitor,mode=control
              -chardev socket,id=console,fd=1 -serial chardev:console

@@ -99,7 +99,7 @@ impl Vm {
         *self.qemu.files.state.lock() = self.saved.devices()?;
         let Self { qemu, memory, saved, .. } = &self;
         let set = WorkingSet::load(&memory.working_set(), &saved.history, memory.pages());
-        qemu.files.install(&set.plan_unstaged()).await;
+        qemu.files.install(&set.plan_unstaged());
 
         let deadline = tokio::time::Instant::now() + RESUME_TIMEOUT;
         let loaded = async {
