@@ -12,6 +12,7 @@ mod server;
 mod setup;
 mod sys;
 mod tuning;
+mod volume;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::OwnedFd;

@@ -2,23 +2,21 @@
 
 use std::ffi::CStr;
 use std::fs::{self, File, Permissions};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use roost_types::PAGE_BYTES;
 use rustix::mount::MountFlags;
 
 use crate::protocol::{GUEST, HOST};
-use crate::sys;
+use crate::{sys, volume};
 
 /// While any process holds a `flock` on this, the machine does not count as idle.
 pub const AWAKE_LOCK: &str = "/run/roost/awake";
 const HOSTS: &str = "/run/roost/hosts";
 const ROOT_DEVICE: &str = "/dev/vda";
-const VOLUME_DEVICE: &str = "/dev/vdb";
-const VOLUME: &str = "/volume";
 /// The account that commands run as, unless they ask for another.
 pub const USER: &str = "user";
 const FIRST_USER_ID: u32 = 1000;
@@ -72,7 +70,7 @@ pub fn system() -> anyhow::Result<()> {
     write_hosts("localhost")?;
 
     // A machine whose disk is full or damaged must still boot, so that it can be put right.
-    for step in [grow_root, prepare_image, mount_volume] {
+    for step in [grow_root, prepare_image, volume::format_and_mount] {
         step().unwrap_or_else(|error| eprintln!("roost-init: {error:#}"));
     }
     Ok(())
@@ -84,7 +82,13 @@ pub fn write_hosts(name: &str) -> io::Result<()> {
     fs::write(HOSTS, format!("127.0.0.1 localhost {name}\n"))
 }
 
-fn mount(from: &str, kind: &str, at: &str, flags: MountFlags, data: &CStr) -> anyhow::Result<()> {
+pub(crate) fn mount(
+    from: &str,
+    kind: &str,
+    at: &str,
+    flags: MountFlags,
+    data: &CStr,
+) -> anyhow::Result<()> {
     let mounted = fs::create_dir_all(at)
         .and_then(|()| Ok(rustix::mount::mount(from, at, kind, flags, data)?));
     mounted.with_context(|| format!("cannot mount {at}"))
@@ -102,7 +106,7 @@ fn prepare_image() -> anyhow::Result<()> {
     if done.exists() {
         return Ok(());
     }
-    for directory in ["/etc/sudoers.d", "/root", "/tmp", VOLUME] {
+    for directory in ["/etc/sudoers.d", "/root", "/tmp", volume::MOUNT_POINT] {
         fs::create_dir_all(directory).context(directory)?;
     }
     fs::set_permissions("/tmp", Permissions::from_mode(0o1777))?;
@@ -137,24 +141,4 @@ fn add_accounts() -> io::Result<()> {
 
 fn append(path: &str, line: &str) -> io::Result<()> {
     File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())
-}
-
-/// Mounts the volume, after making a filesystem on it if it is blank.
-fn mount_volume() -> anyhow::Result<()> {
-    let Ok(mut device) = File::open(VOLUME_DEVICE) else { return Ok(()) };
-    // Should the rest fail, writes must fail too, and not land on the root disk as if they were
-    // safe.
-    mount("tmpfs", "tmpfs", VOLUME, MountFlags::RDONLY, c"")?;
-    // The superblock is here, and is the last thing that mke2fs writes.
-    let mut first = [0; PAGE_BYTES];
-    device.read_exact(&mut first)?;
-    let is_blank = first == [0; PAGE_BYTES];
-    if is_blank {
-        let lazily = "nodiscard,lazy_itable_init=1,lazy_journal_init=1";
-        let mut format = crate::own_program("mke2fs");
-        format.args(["-q", "-t", "ext4", "-b", "4096", "-m", "0", "-E", lazily, VOLUME_DEVICE]);
-        ensure!(format.status()?.success(), "cannot make a filesystem on the volume");
-    }
-    mount(VOLUME_DEVICE, "ext4", VOLUME, MountFlags::NOATIME, c"noinit_itable")?;
-    Ok(fs::set_permissions(VOLUME, Permissions::from_mode(0o1777))?)
 }

@@ -13,6 +13,7 @@ const OWN: &str = "A fleet that it starts";
 const GIVEN: &str = "A fleet that is running";
 const LOAD: &str = "The load";
 const EVENTS: &str = "Events";
+const SQLITE: &str = "SQLite";
 const SHARDS: &str = "Several generators";
 
 const QEMU: &str = "qemu-system-x86_64";
@@ -151,6 +152,13 @@ pub struct Args {
     /// How those hosts die
     #[arg(long, env = "ROOST_DEATH", help_heading = EVENTS, default_value = "family")]
     pub(super) death: Death,
+
+    /// In place of the reference load, time the commits of SQLite on a Linux machine's volume
+    #[arg(long, env = "ROOST_SQLITE", help_heading = SQLITE, conflicts_with = "addresses")]
+    pub(super) sqlite: bool,
+    /// Then kill its host this many times while it commits, and check every row after each
+    #[arg(long, env = "ROOST_SQLITE_CRASHES", default_value_t = 1, help_heading = SQLITE)]
+    pub(super) sqlite_crashes: usize,
 
     /// Be generator I of N, from 0, with that part of the machines and the rate. All N start
     /// together

@@ -8,6 +8,7 @@ mod memory;
 mod progress;
 mod record;
 mod report;
+mod sqlite;
 mod table;
 mod target;
 #[cfg(test)]
@@ -49,6 +50,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(path) = &args.timeline {
         return block_on(timeline::run(&args, path));
     }
+    if args.sqlite {
+        return block_on(interruptible(sqlite::run(&args)));
+    }
     let mut wrong = 0;
     let mut publish = |mut record: Record| {
         record.killed.extend(args.killed.iter().cloned());
@@ -67,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         saved
     };
     if args.merge.is_empty() {
-        block_on(interruptible(&args, &mut publish))?;
+        block_on(interruptible(run_load(&args, &mut publish)))?;
     } else {
         publish(merge(&args)?)?;
     }
@@ -103,9 +107,17 @@ fn merge(args: &Args) -> anyhow::Result<Record> {
 type Publish<'a> = &'a mut dyn FnMut(Record) -> anyhow::Result<()>;
 
 /// On a signal, the fleet and its gigabytes go with the future that is dropped.
-async fn interruptible(args: &Args, publish: Publish<'_>) -> anyhow::Result<()> {
+async fn interruptible<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        outcome = work => outcome,
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    }
+}
+
+async fn run_load(args: &Args, publish: Publish<'_>) -> anyhow::Result<()> {
     let progress = Arc::new(Progress::default());
     let work = async {
         let load = workload(args)?;
@@ -127,8 +139,6 @@ async fn interruptible(args: &Args, publish: Publish<'_>) -> anyhow::Result<()> 
     tokio::select! {
         outcome = work => outcome,
         never = progress::show(progress.clone()) => match never {},
-        _ = interrupt.recv() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
     }
 }
 

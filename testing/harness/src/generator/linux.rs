@@ -12,7 +12,7 @@ chmod +x /etc/rc.local; sync; /etc/rc.local </dev/null
 until curl -s 127.0.0.1:8080 >/dev/null; do sleep 0.5; done"#;
 
 /// A program that serves HTTP on port 8080.
-pub(super) struct Service {
+pub struct Service {
     /// Its name in the root folder.
     pub file: &'static str,
     pub source: &'static str,

@@ -11,3 +11,4 @@ mod linux;
 pub mod open_loop;
 
 pub use balancer::{Balancer, HostState};
+pub use linux::Service;

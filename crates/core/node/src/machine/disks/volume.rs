@@ -136,8 +136,9 @@ impl Volume {
                 tracing::error!(volume = %writer.log().name().name, %error, "cannot commit");
                 return;
             }
-            let Progress { written, durable, .. } = *self.progress.lock();
-            if written > durable {
+            // A write that nobody waits for, such as a kernel's own writeback, is no reason to hurry.
+            let Progress { wanted, durable, .. } = *self.progress.lock();
+            if wanted > durable {
                 hurry_until = self.env.now() + HURRY_FOR;
             }
         }
