@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::frames::Frames;
 use crate::hash::Hash;
-use crate::pack::{Chunk, Extent, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::pack::{Chunk, Extent, MAX_PACK_CHUNKS, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
 use crate::references::References;
 use crate::{PackId, ReadError};
 
@@ -24,9 +24,29 @@ impl Manifest {
 
     /// How much it holds: pages that are not zero, and its map.
     pub fn live_bytes(&self) -> u64 {
-        let chunks: u64 = self.0.packs.values().map(|pack| u64::from(pack.live())).sum();
-        chunks * PAGE_BYTES as u64
+        bytes_of(self.0.packs.values().map(Pack::live))
     }
+
+    /// How much of that lies in the packs of `log`, and so is not shared with an ancestor.
+    pub fn live_bytes_in(&self, log: &LogName) -> u64 {
+        bytes_of(self.0.packs.values().filter(|pack| pack.id.log == *log).map(Pack::live))
+    }
+
+    /// How much these spaces keep of the packs of `log`, live or not, before compression. It leaves
+    /// out the end of a pack if that belongs to a space which has since moved out.
+    pub fn stored_bytes_in(spaces: &[&Self], log: &LogName) -> u64 {
+        let mut ends: BTreeMap<&PackId, u32> = BTreeMap::new();
+        for pack in spaces.iter().flat_map(|it| it.0.packs.values()).filter(|it| it.id.log == *log)
+        {
+            let end = ends.entry(&pack.id).or_default();
+            *end = (pack.start + pack.count).max(*end);
+        }
+        bytes_of(ends.into_values())
+    }
+}
+
+fn bytes_of(chunks: impl Iterator<Item = u32>) -> u64 {
+    chunks.map(u64::from).sum::<u64>() * PAGE_BYTES as u64
 }
 
 /// What a [`Manifest`] says.
@@ -79,7 +99,7 @@ impl Layout {
             let pack = self.packs.get(&extent.pack);
             extent.count > 0 && pack.is_some_and(|pack| extent.indexes().end <= pack.count)
         };
-        self.packs.values().all(|pack| pack.count <= SIDE_PACK_CHUNKS && pack.start < 1 << 24)
+        self.packs.values().all(|pack| pack.count <= MAX_PACK_CHUNKS && pack.start < 1 << 24)
             && self.packs.values().all(|pack| pack.frames.iter().all(|it| it.fit(pack.count)))
             && self.layers.iter().all(|it| !it.extents.is_empty() && it.extents.iter().all(holds))
             && self.working_set.iter().all(|chunk| self.pack(chunk.place).is_ok())

@@ -13,8 +13,11 @@ use crate::hash::Hash;
 use crate::references::References;
 use crate::tuning::{BULK_GAP_CHUNKS, READ_CHUNKS};
 
-/// A commit's chunks beyond this many (4 MiB) go ahead of it, in side packs of this size. The
-/// encoding of manifests depends on it.
+/// The most chunks that one space puts in an entry (16 MiB). A manifest with a larger pack cannot be
+/// decoded.
+pub(crate) const MAX_PACK_CHUNKS: u32 = 4096;
+/// A commit that does not fit in its entry goes ahead of it, in side packs of this size (4 MiB).
+/// The encoding of manifests depends on it.
 pub(crate) const SIDE_PACK_CHUNKS: u32 = 1024;
 
 /// Names a pack: a log's entry, or a side pack written ahead of that entry.

@@ -38,6 +38,9 @@ pub const BULK_GAP_CHUNKS: u32 = READ_CHUNKS / 4;
 pub const PARALLEL_READS: usize = 128;
 /// How many whole packs one commit or one verification has in memory and in flight.
 pub const PARALLEL_PACKS: usize = 8;
+/// A commit of more than one page in this many of a space is a bulk write, which arrives sooner as
+/// side packs that are written in parallel. Any other is one bucket write, if a pack can hold it.
+pub const BULK_WRITE_ONE_IN: u64 = 16;
 /// A read is hedged after the host's median time to the first byte. The estimate starts here.
 pub const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// The estimate never falls below this.
@@ -120,19 +123,30 @@ pub const DISK_FULL_INSERTS: u32 = 1024;
 pub const WAKE_READS: usize = 12;
 /// The wake rule leaves alone a read that brings this many of an ancestor's chunks.
 pub const SHARED_READ_CHUNKS: usize = 64;
-/// Each 100 changed chunks earn this much credit for writing maps and for the wake rule.
-pub const CREDIT_PERCENT: i64 = 135;
+/// A wake's reads span one unwanted chunk at a time for each so many that it wants, within the
+/// bounds of [`GAP_CHUNKS`] and [`BULK_GAP_CHUNKS`].
+pub const PLACES_PER_GAP_CHUNK: u32 = 64;
+/// Each 100 changed chunks earn this much credit for writing maps and for moving chunks. It is below
+/// 100, so that the wake rule never takes large commits to twice what they changed.
+pub const CREDIT_PERCENT: u64 = 80;
+/// The first few chunks of a commit earn more, because even the smallest must write a map and the
+/// working set's list.
+pub const FIRST_CREDIT_PERCENT: u64 = 135;
+/// How many chunks those are.
+pub const FIRST_CHANGED_CHUNKS: u64 = 32;
 /// No more credit than this can be saved up.
 pub const MAX_CREDIT_CHUNKS: i64 = 256;
 /// The space rule starts when packs hold the upper number of chunks for each 100 live ones, and
 /// stops at the lower. It ignores garbage that is no larger than a read's gap.
 pub const SPACE_PERCENT: Range<u64> = 155..175;
+/// Beyond this many, compaction takes what room it needs even if that costs more bucket writes.
+pub const URGENT_SPACE_PERCENT: u64 = 200;
 /// The count rule's tiers of packs, in live chunks. A larger pack is left alone.
 pub const TIERS: [Range<u32>; 3] = [0..4, 4..32, 32..256];
 /// The count rule starts when the tiers have this many packs in all.
 pub const MAX_SMALL_PACKS: usize = 36;
-/// The space and count rules move at most this much in one commit, or twice what changed. That
-/// bounds how long a commit takes, and lets a small one remain one bucket write.
+/// Compaction moves at most this much in one commit (3 MiB), or twice what changed. That bounds how
+/// long a commit takes.
 pub const MAX_MOVED_CHUNKS: u64 = 768;
 /// A layer of the map is merged into the next once the next has at most this many times its
 /// entries.

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
+use roost_chunks::Manifest;
 use roost_fence::Fence;
 use roost_fence::gc::DeleteQueue;
 use roost_fence::lease::Lease;
@@ -109,6 +110,21 @@ impl Node {
     /// Whether it holds a lease, and has caught up with its peers' rows or else the bucket's.
     pub fn is_ready(&self) -> bool {
         self.local().lease.is_live() && self.host.gossip.is_caught_up()
+    }
+
+    /// Brings up to date the gauges of what this host's machines hold in the bucket.
+    pub fn measure_storage(&self) {
+        let (mut live, mut stored) = (0, 0);
+        for (name, record, _) in self.local().machines.owned() {
+            let (Some(machine), log) = (record.machine(), LogName::machine(&name)) else {
+                continue;
+            };
+            let spaces = [&machine.saved.memory, &machine.saved.devices, &machine.saved.disk];
+            live += spaces.iter().map(|space| space.live_bytes_in(&log)).sum::<u64>();
+            stored += Manifest::stored_bytes_in(&spaces, &log);
+        }
+        metrics::gauge!("roost_chunks_live_bytes").set(live as f64);
+        metrics::gauge!("roost_chunks_stored_bytes").set(stored as f64);
     }
 
     /// Whether the replica says that a `port` of `name` needs no token. Its owner checks again.

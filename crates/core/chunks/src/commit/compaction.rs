@@ -9,7 +9,8 @@
 //! 3. **Count.** When there are too many small packs, those of the commonest size are emptied.
 //!
 //! The first could cost any amount if the working set keeps moving, so it runs only while the
-//! space has credit. The others pay for themselves, and touch only the log's own packs.
+//! space has credit. The others pay for themselves, and touch only the log's own packs. All
+//! three share one limit on what a commit moves, so no commit writes much more than it changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,8 +21,10 @@ use crate::manifest::{Layer, Layout};
 use crate::map::FANOUT;
 use crate::pack::{Extent, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
 use crate::tuning::{
-    CREDIT_PERCENT, GAP_CHUNKS, LAYER_RATIO, MAX_CREDIT_CHUNKS, MAX_MOVED_CHUNKS, MAX_SMALL_PACKS,
-    READ_CHUNKS, SHARED_READ_CHUNKS, SPACE_PERCENT, TIERS, WAKE_INNER_NODES, WAKE_READS,
+    BULK_GAP_CHUNKS, CREDIT_PERCENT, FIRST_CHANGED_CHUNKS, FIRST_CREDIT_PERCENT, GAP_CHUNKS,
+    LAYER_RATIO, MAX_CREDIT_CHUNKS, MAX_MOVED_CHUNKS, MAX_SMALL_PACKS, PLACES_PER_GAP_CHUNK,
+    READ_CHUNKS, SHARED_READ_CHUNKS, SPACE_PERCENT, TIERS, URGENT_SPACE_PERCENT, WAKE_INNER_NODES,
+    WAKE_READS,
 };
 
 // A small commit and what it moves must fit in the entry, or it would take two bucket writes.
@@ -36,6 +39,8 @@ pub(super) struct Plan {
     pub gathered: Vec<Extent>,
     /// How many of the top layers must be written anew, because they lie in those.
     pub layers: usize,
+    /// The most pages that move. A pack with more than that is emptied over several commits.
+    pub max_pages: usize,
 }
 
 impl Plan {
@@ -55,6 +60,8 @@ pub(super) struct Planner<'a> {
     pub shared: BTreeSet<&'a PackId>,
     /// How many chunks the commit writes in any case.
     pub fresh: u64,
+    /// How many chunks fit in the entry.
+    pub capacity: u64,
     /// How many pages are hot, and where the unchanged ones are.
     pub hot_pages: usize,
     pub hot_places: Vec<Place>,
@@ -62,10 +69,12 @@ pub(super) struct Planner<'a> {
 
 impl Planner<'_> {
     pub fn plan(self) -> Plan {
-        let mut plan = Plan::default();
-        let mut room = MAX_MOVED_CHUNKS.max(2 * self.fresh);
-        let gathered =
-            if self.layout.credit >= 0 { self.gather(&mut plan) } else { Default::default() };
+        let mut room = self.room();
+        let mut plan = Plan { max_pages: room as usize, ..Plan::default() };
+        let gathered = match self.layout.credit {
+            0.. => self.gather(&mut plan, &mut room),
+            _ => BTreeMap::new(),
+        };
         self.reclaim_space(&gathered, &mut plan, &mut room);
         self.limit_small_packs(&mut plan, room);
         let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
@@ -73,6 +82,21 @@ impl Planner<'_> {
         let emptied = self.layers_through(|extent| plan.emptied.contains(&extent.pack));
         plan.layers = emptied.max(deepest.map_or(0, |depth| depth + 1));
         plan
+    }
+
+    /// How many chunks the commit may move, by all three rules together. A commit that would fit in
+    /// its entry should still do so, or it would take several bucket writes. But garbage must not
+    /// pile up behind commits that all nearly fill theirs.
+    fn room(&self) -> u64 {
+        let room = MAX_MOVED_CHUNKS.max(2 * self.fresh);
+        let live: u64 = self.own_packs().map(|(_, pack)| u64::from(pack.live())).sum();
+        let weight: u64 = self.own_packs().map(|(_, pack)| self.weight(pack)).sum();
+        let is_urgent = (weight + self.fresh) * 100 > (live + self.fresh) * URGENT_SPACE_PERCENT;
+        // An eighth of the entry is left for the map.
+        match (self.capacity * 7 / 8).checked_sub(self.fresh) {
+            Some(left) if !is_urgent => room.min(left),
+            _ => room,
+        }
     }
 
     fn own_packs(&self) -> impl Iterator<Item = (PackNumber, &Pack)> {
@@ -102,7 +126,7 @@ impl Planner<'_> {
     }
 
     /// Returns how many chunks it takes out of each pack.
-    fn gather(&self, plan: &mut Plan) -> BTreeMap<PackNumber, u64> {
+    fn gather(&self, plan: &mut Plan, room: &mut u64) -> BTreeMap<PackNumber, u64> {
         let mut gathered = BTreeMap::new();
         if self.hot_places.is_empty() {
             return gathered;
@@ -119,15 +143,21 @@ impl Planner<'_> {
         let left_alone = reads.extract_if(.., is_shared).count();
         let limit = limit.saturating_sub(left_alone).max(WAKE_READS);
         for (extent, count) in least_useful(reads, limit, self.fresh) {
+            let Some(left) = room.checked_sub(count as u64) else { break };
+            *room = left;
             plan.gathered.push(extent);
             *gathered.entry(extent.pack).or_default() += count as u64;
         }
         plan.gathered.sort_unstable_by_key(|extent| (extent.pack, extent.first));
         // A few cold chunks come along, rather than keep a whole pack in the bucket.
-        let is_spent = |(number, pack): &(PackNumber, &Pack)| {
-            gathered.get(number).is_some_and(|count| self.cost(*number, pack) <= 2 * count)
-        };
-        plan.emptied.extend(self.own_packs().filter(is_spent).map(|(number, _)| number));
+        for (number, pack) in self.own_packs() {
+            let Some(&hot) = gathered.get(&number) else { continue };
+            let cold = self.cost(number, pack).saturating_sub(hot);
+            if cold <= hot.min(*room) {
+                plan.emptied.insert(number);
+                *room -= cold;
+            }
+        }
         gathered
     }
 
@@ -150,11 +180,13 @@ impl Planner<'_> {
         }
         packs.retain(|(cost, weight, _)| cost * 3 <= weight * 2);
         packs.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
+        // A pack that no commit has room for is begun by one that moves nothing else.
+        let all_the_room = self.room().max(MAX_MOVED_CHUNKS);
         for (cost, pack_weight, number) in packs {
-            if weight > limit(SPACE_PERCENT.start) && cost <= *room {
+            if weight > limit(SPACE_PERCENT.start) && cost.min(all_the_room) <= *room {
                 plan.emptied.insert(number);
                 weight -= pack_weight - cost;
-                *room -= cost;
+                *room = room.saturating_sub(cost);
             }
         }
     }
@@ -198,13 +230,15 @@ fn least_useful(mut reads: Vec<(Extent, usize)>, limit: usize, fresh: u64) -> Ve
     reads
 }
 
-/// The reads that fetch these places. A small pack is never worth two reads.
+/// The reads that fetch these places. A small pack is never worth two reads. The more places there
+/// are, the less a few unwanted chunks add, and so the wider are the gaps that a read spans.
 fn cover(layout: &Layout, mut places: Vec<Place>) -> Vec<(Extent, usize)> {
     places.sort_unstable();
     places.dedup();
+    let gap = (places.len() as u32 / PLACES_PER_GAP_CHUNK).clamp(GAP_CHUNKS, BULK_GAP_CHUNKS);
     Extent::cover(places, READ_CHUNKS, |number| match layout.packs.get(&number) {
         Some(pack) if pack.count <= READ_CHUNKS => READ_CHUNKS,
-        _ => GAP_CHUNKS,
+        _ => gap,
     })
 }
 
@@ -226,7 +260,9 @@ pub(super) fn should_merge(entries: usize, below: &Layer) -> bool {
 
 /// The credit after a commit that changed so many chunks and wrote so many in all.
 pub(super) fn next_credit(credit: i64, changed: u64, written: u64, hot_pages: usize) -> i64 {
-    let earned = changed as i64 * (100 + CREDIT_PERCENT) / 100 - written as i64;
+    let first = changed.min(FIRST_CHANGED_CHUNKS);
+    let percent = first * FIRST_CREDIT_PERCENT + (changed - first) * CREDIT_PERCENT;
+    let earned = (changed + percent / 100) as i64 - written as i64;
     // Debt beyond one gathering is forgiven, or a bad spell would leave wakes slow for long after.
     credit.saturating_add(earned).clamp(-2 * hot_pages as i64, MAX_CREDIT_CHUNKS)
 }

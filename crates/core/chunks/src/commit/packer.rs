@@ -6,8 +6,9 @@ use super::writer::{Batch, PackWriter};
 use crate::hash::{Hash, hash_pages};
 use crate::manifest::{Layer, Layout};
 use crate::map::{Entry, FANOUT, Node};
-use crate::pack::{Chunk, Extent, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::pack::{Chunk, Extent, MAX_PACK_CHUNKS, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
 use crate::references::References;
+use crate::tuning::BULK_WRITE_ONE_IN;
 use crate::{DraftError, Page};
 
 pub(super) struct Packer<'a> {
@@ -21,28 +22,36 @@ pub(super) struct Packer<'a> {
     /// The pack being filled. It is taken for the entry itself until it overflows.
     open: PackNumber,
     batch: Batch,
+    /// How many chunks the open pack may take.
+    pub capacity: usize,
 }
 
 impl<'a> Packer<'a> {
-    pub fn new(writer: &'a mut PackWriter, old: &Layout) -> Self {
+    pub fn new(writer: &'a mut PackWriter, old: &Layout, space_pages: u64) -> Self {
         let (pushed, released, batch) = Default::default();
-        Self { writer, layout: old.clone(), pushed, released, open: 0, batch }
+        let (least, most) = (SIDE_PACK_CHUNKS.into(), MAX_PACK_CHUNKS.into());
+        let capacity = (space_pages / BULK_WRITE_ONE_IN).clamp(least, most) as usize;
+        Self { writer, layout: old.clone(), pushed, released, open: 0, batch, capacity }
     }
 
-    /// Makes room for about this many chunks, and a little map.
+    /// Makes room for about this many chunks, and a little map. It comes before the first push.
     pub fn reserve(&mut self, chunks: usize) {
-        self.batch.pages.reserve_exact((chunks + 8).min(SIDE_PACK_CHUNKS as usize));
+        let expected = chunks + chunks / 16 + 8;
+        if expected > self.capacity {
+            self.capacity = SIDE_PACK_CHUNKS as usize;
+        }
+        self.batch.pages.reserve_exact(expected.min(self.capacity));
     }
 
     /// Stores a chunk, with one reference to it.
     pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
-        if self.batch.pages.len() == SIDE_PACK_CHUNKS as usize {
+        if self.batch.pages.len() == self.capacity {
             let (id, frames) = self.writer.upload(std::mem::take(&mut self.batch)).await?;
             self.layout
                 .packs
                 .entry(self.open)
                 .and_modify(|pack| (pack.id, pack.frames) = (id, frames));
-            self.reserve(SIDE_PACK_CHUNKS as usize);
+            self.reserve(MAX_PACK_CHUNKS as usize);
         }
         while self.batch.pages.is_empty() && self.layout.packs.contains_key(&self.open) {
             self.open += 1;

@@ -97,7 +97,7 @@ pub(super) async fn prepare(
         seen: Vec::new(),
         delta: BTreeMap::new(),
         superseded: Vec::new(),
-        packer: Packer::new(writer, &base.0),
+        packer: Packer::new(writer, &base.0, frozen.space.pages()),
     };
     let mut items = commit.compare(frozen, working_set.hot_pages(frozen.space.pages())).await?;
     let (changed, fresh) = (commit.delta.len(), items.len());
@@ -196,7 +196,8 @@ impl Commit<'_> {
     fn plan(&self, fresh: usize, shared: BTreeSet<&PackId>) -> Plan {
         let (layout, log) = (&self.packer.layout, &self.packer.writer.entry.log);
         let (hot_pages, hot_places) = (self.hot.len(), self.hot_places());
-        Planner { layout, log, shared, fresh: fresh as u64, hot_pages, hot_places }.plan()
+        let (fresh, capacity) = (fresh as u64, self.packer.capacity as u64);
+        Planner { layout, log, shared, fresh, capacity, hot_pages, hot_places }.plan()
     }
 
     /// The unchanged pages that the plan moves.
@@ -236,7 +237,7 @@ impl Commit<'_> {
     /// commit that someone waits for does not ask the bucket for them.
     async fn load_moving(&self, plan: &Plan) -> Result<Moving, ReadError> {
         let (pages, chunks): (Vec<u64>, Vec<Chunk>) =
-            self.pages_to_move(plan).await?.into_iter().unzip();
+            self.pages_to_move(plan).await?.into_iter().take(plan.max_pages).unzip();
         let (mut bytes, missed) = self.source.take_cached(&chunks).await;
         let mut missed = BTreeSet::from_iter(missed);
         if self.source.class != Class::Waiting {

@@ -12,12 +12,11 @@ use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, Space};
 use roost_store::Class;
 use roost_types::PAGE_BYTES;
 
-use crate::rig::{READ_TIME, Rig, fill, one, page, read, run};
+use crate::rig::{READ_TIME, Rig, SPACE_PAGES, cold_wake, fill, one, page, read, run};
 
 const RUN_PAGES: u64 = 8;
 /// A run slides within a plot, all of which holds data.
 const PLOT_PAGES: u64 = 12;
-const SPACE_PAGES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 struct Workload {
@@ -104,18 +103,6 @@ struct Costs {
     cold_kib: f64,
     /// Serial rounds of reads, if the guest asks for each run of its working set in turn.
     cold_rounds: f64,
-}
-
-/// Wakes on an empty cache, and gives the reads, the bytes read and the rounds.
-async fn cold_wake(rig: &Rig, manifest: Manifest, runs: &[PageRun]) -> (u64, u64, u64) {
-    let space = Space::open(&rig.host(), manifest, SPACE_PAGES);
-    let (read_bytes, start) = (rig.meter().read_bytes, rig.env.now());
-    space.prefetch().await.unwrap();
-    for run in runs {
-        read(&space, &[*run]).await;
-    }
-    let rounds = (rig.env.now() - start).as_millis() / READ_TIME.as_millis();
-    (space.fetches(), rig.meter().read_bytes - read_bytes, rounds as u64)
 }
 
 async fn measure(load: Workload) -> Costs {

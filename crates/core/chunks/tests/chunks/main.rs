@@ -5,6 +5,7 @@
 mod cache;
 mod costs;
 mod faults;
+mod linux;
 mod model;
 mod readahead;
 mod recovery;

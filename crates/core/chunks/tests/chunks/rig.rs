@@ -21,6 +21,9 @@ use roost_types::{Env, LogName, PAGE_BYTES, Position, TokioTimeRuntime};
 /// How long every read takes on the paused clock, so that time counts rounds of reads.
 pub const READ_TIME: Duration = Duration::from_millis(25);
 
+/// The size of the spaces whose costs are measured.
+pub const SPACE_PAGES: u64 = 1 << 20;
+
 /// Runs a test on a paused clock.
 pub fn run<T>(test: impl Future<Output = T>) -> T {
     let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -201,6 +204,18 @@ impl Rig {
         let position = Position { generation: 1, index: self.entries };
         PackId { log: log(name), position, side: None }
     }
+}
+
+/// Wakes on an empty cache, and gives the reads, the bytes read and the rounds.
+pub async fn cold_wake(rig: &Rig, manifest: Manifest, runs: &[PageRun]) -> (u64, u64, u64) {
+    let space = Space::open(&rig.host(), manifest, SPACE_PAGES);
+    let (read_bytes, start) = (rig.meter().read_bytes, rig.env.now());
+    space.prefetch().await.unwrap();
+    for run in runs {
+        read(&space, &[*run]).await;
+    }
+    let rounds = (rig.env.now() - start).as_millis() / READ_TIME.as_millis();
+    (space.fetches(), rig.meter().read_bytes - read_bytes, rounds as u64)
 }
 
 pub fn log(name: &str) -> LogName {

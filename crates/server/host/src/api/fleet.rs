@@ -131,6 +131,7 @@ pub async fn health(State(api): State<Arc<Api>>, _: WithinDeadline) -> Reply<&'s
     responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
     crate::metrics::read_process();
+    api.node.get().into_iter().for_each(Node::measure_storage);
     let is_ready = !api.is_leaving.load(Relaxed) && api.node.get().is_some_and(Node::is_ready);
     metrics::gauge!("roost_ready").set(u8::from(is_ready));
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], api.metrics.render())

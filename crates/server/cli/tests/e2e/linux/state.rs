@@ -317,3 +317,23 @@ async fn megabytes_cross_the_network_and_the_disk_unharmed() {
     succeeds(&mut lab.cli("cp vole:/tmp/file back")).await;
     assert!(std::fs::read(lab.dir().join("back")).unwrap() == bytes);
 }
+
+#[tokio::test]
+async fn an_fsync_that_makes_a_file_longer_costs_one_bucket_write() {
+    const FSYNCS: f64 = 100.0;
+    let lab = Lab::with_linux(1).await;
+    lab.client(0).create_volume("data", 64).await.unwrap();
+    lab.create_linux("vole", "--volume data").await;
+    retried(async || lab.client(0).wake("vole").await).await;
+    let commits = async || {
+        let metrics = lab.client(0).metrics().await.unwrap();
+        metrics.sum("roost_commits_total", "of=\"volume\"").unwrap_or(0.0)
+    };
+    lab.sh("vole", "sync /volume").await;
+    let before = commits().await;
+    // Each write commits the journal, since it changes the file's size.
+    lab.sh("vole", &format!("dd if=/dev/urandom of=/volume/log bs=5000 count={FSYNCS} oflag=sync"))
+        .await;
+    let per_fsync = (commits().await - before) / FSYNCS;
+    assert!((1.0..1.5).contains(&per_fsync), "an fsync took {per_fsync} bucket writes");
+}
