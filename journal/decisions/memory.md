@@ -77,8 +77,34 @@ At ten times the load for each host, jemalloc took 51 to 53 MiB where mimalloc t
 against 5.3 to 6.2. Those runs were too noisy to compare waits. So was a try on a machine of its own, where the one
 usable run with jemalloc cost 5% more than the two with mimalloc. A cost of that size cannot be ruled out. The build now needs `make`.
 
+## Idle connections
+
+With the bucket frozen for 90 s, one of 400 hosts took 228 MB, although it held almost no requests. Clients that retry for 30 s keep 2,250 requests going for each host,
+and each keeps a connection open between its attempts. hyper keeps its buffers for as long as a connection lives.
+
+| | | |
+| --- | --- | --- |
+| close the connection after a refusal | not built | Every retry would then cost an accept, and with TLS a handshake, just when the host is short of time. |
+| limit the idle connections | not built | The same, past the limit. And a client cannot tell whether a request that crossed the close had an effect. |
+| **drop hyper's state between requests** | e213116 | The client sees no difference. |
+
+Only hyper knows where a request ends. It polls its timeout for the next head there and nowhere else, so it is given a timer that expires at once, and then asked for its socket back.
+That leans on how hyper works, so a test pauses a pipeline of requests at every byte. HTTP/2 keeps its state, since one connection carries all of a client's requests.
+
+We opened 2,000 connections to one host, sent one request on each, and read its anonymous resident memory. Then we sent another on each, with the owner and the bucket stopped.
+The last row is from `roost-test bench --hosts 2 --machines 600 --load 20 --seconds 8`, three times in turn on eight cores of their own.
+
+| | before | after |
+| --- | --- | --- |
+| an idle connection | 19.6 kB | 2.7 kB |
+| one with a request that is held | 22.8 kB | 18.3 kB |
+| the hosts' CPU for a wake and nine other requests | 4.85, 4.75, 4.84 ms | 4.71, 4.84, 5.06 ms |
+
+We feared the cost of making that state for every request. The runs overlap, and their means differ by 1%. Nine hosts at the reference load went from 50 MB to at most 69 in a freeze of 90 s,
+and from 49 to 90 in one of 45 s that they rode out, when they also hold their deferred sleeps. In the first of those the generator could not keep up with its own retries.
+
 ## What is left
 
 - **Many suspends that are asked for at once** each hold their pages twice until the bucket has them. Filling and suspending the machines at the start of a run takes a
   host to 135 MB for a moment, and took a full host in the large fleet to 267. We did not make them wait: the pages would only stay in their guests.
-- **Held requests** are bounded at 16,384, so that a herd fits. At 35 to 40 kB each, that is far over 150 MB. The target holds for the reference load, and is no bound.
+- **Held requests** are bounded at 16,384, so that a herd fits. At 18 kB each, that is far over 150 MB. The target holds for the reference load, and is no bound.

@@ -79,6 +79,41 @@ work kept at 100%. So they say something about lost state, and little about wait
 Nothing limits how many hosts resign at once, beyond the prompt majority. Whether the stricter measure
 of promptness keeps a large fleet that is overloaded as a whole from resigning has not been tried.
 
+## Leaving a slow host alone
+
+On 400 real hosts [the starved ones kept their leases](../runs/faults-at-peak.md), but took most of the
+minute to save, and refused requests up to 61 s late. Shedding spared them only the requests that
+entered there. Their 387 peers went on sending them requests for their machines, searching for them,
+and relaying pings, and all that shared one queue with the saving.
+
+| | |
+| --- | --- |
+| the slow host refuses its peers' requests | Not built. A refusal waits in the same queue, and a quick one brings the client back 0.5 s later, so the host would get more work and not less. |
+| it tells its peers by gossip | Not built. Gossip runs on the threads that are slow. |
+| **it says so when it answers the roll** | 1d89a78. The liveness thread answers, and the next call names it to everyone, so all know within a second. |
+
+Peers hold the requests for a host that is named, as for one that is cut off, and do not even search
+for it. Commands still go, since one may be needed to end a guest that has hung. The slow host refuses
+all that enters it, and what it was holding. It no longer releases its sleeping machines one by one,
+unless a guest has not paused in 9 s: that had been the way to take requests off it.
+
+At first a caller named only those that had answered it. So a slow host that called the roll itself was
+not left alone, which a review found (7d7933d).
+
+| `starved`, 100 hosts | resigned | never served | slowest refusal | victims' p99 | wakes 15 s after |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before, seed 1 | 13 | 0 | 9.2 s | 6.1 s | |
+| 1d89a78, seed 1 | 13 | 0 | 9.2 s | 8.3 s | 8 ms |
+| 7d7933d, seed 2 | 13 | 0 | 4.6 s | 5.2 s | 8 ms |
+
+So at 100 hosts the simulator shows no gain. It had not shown the miss either.
+
+**`two-cores` now serves every request.** A host that has heard that a suspect is renewing asks one
+observer and not three, for as long as that one answers (0f3ad14). We did not measure that change apart
+from the one above. Over seeds 1 to 4, on each of the two builds, no request went unserved, where 328 had,
+and the slowest refusal took 9.4 to 9.9 s. The p99 of wakes 15 s after was 66 to 104 ms, where it had been
+565. That is 1.0 to 2.2 times the calm figure, so one run in eight missed the target of 2.
+
 ## What the seeds showed
 
 Eight of the first 17,000 or so seeds failed, and two more with the changes above.
