@@ -3,7 +3,7 @@
 //! | module | decides | scarce thing |
 //! | --- | --- | --- |
 //! | `request` | whether a request's token lets it reach a machine | |
-//! | `wake_queue` | when a guest may start, and which requests an overloaded host sheds | CPU |
+//! | `wake_queue` | when a guest may start, thaw or go to sleep, and which requests an overloaded host sheds | CPU |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
 //! | `commit_queue` | when a machine may queue another save, and when a sleep is uploaded | memory |
 //!
@@ -19,4 +19,4 @@ pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPerm
 pub(crate) use guest_memory::{GuestMemory, PausedGuest};
 pub use request::{Access, Credential};
 pub(crate) use wake_history::WakeHistory;
-pub(crate) use wake_queue::WakeQueue;
+pub(crate) use wake_queue::{ExpiringPermit, WakeQueue};

@@ -6,14 +6,19 @@
 //! requests to busy machines, which would otherwise leave no time for any wake.
 //!
 //! All kinds of guest share the queue. A probe's start keeps one of the host's own few threads busy
-//! and a microVM's one of the computer's cores, so each takes its own share of the capacity. A thaw
-//! costs about as much as a request, and does not queue.
+//! and a microVM's one of the computer's cores, so each takes its own share of the capacity.
+//!
+//! A microVM's thaws and idle sleeps have a second queue of this kind, so that they never wait
+//! behind boots and cold wakes, which take seconds. Most of what its wake costs comes after it has
+//! begun to run, so it keeps its permit until its first answer.
 //! `journal/decisions/overload.md` gives the reasons.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_types::{Code, Drivers, Env, Instant, Result};
+use roost_types::{Code, Drivers, Env, Instant, Result, Task};
 use tokio::sync::oneshot;
 
 use crate::rate_limit::RateLimit;
@@ -55,16 +60,21 @@ struct Trend {
 }
 
 /// The right to start a guest, or a place in the queue for it. Either is passed on when dropped.
-pub(crate) struct StartPermit<'a> {
-    wake_queue: &'a WakeQueue,
-    env: &'a Env,
+pub(crate) struct StartPermit {
+    wake_queue: Arc<WakeQueue>,
+    env: Env,
     share: usize,
     awaited: Option<oneshot::Receiver<()>>,
 }
 
+/// A permit that is passed on when it is dropped, or else after a time.
+pub(crate) struct ExpiringPermit {
+    _holder: Task,
+}
+
 impl WakeQueue {
     /// A queue that lets so many probes start at once, or so many Linux guests, or a mix.
-    pub fn new(starts_at_once: usize, linux_starts_at_once: usize) -> Self {
+    pub fn new(starts_at_once: usize, linux_starts_at_once: usize) -> Arc<Self> {
         let state = State {
             free_capacity: starts_at_once * linux_starts_at_once,
             queue: VecDeque::new(),
@@ -74,40 +84,45 @@ impl WakeQueue {
             requests_due: 0.0,
         };
         let exempt_per_s = EXEMPT_REQUESTS_PER_S_PER_PERMIT * starts_at_once as u32;
-        Self {
+        Arc::new(Self {
             state: Mutex::new(state),
             exempt_requests: RateLimit::new(exempt_per_s, SHEDDING_WINDOW),
             probe_share: linux_starts_at_once,
             linux_share: starts_at_once,
-        }
+        })
     }
 
     /// Waits for a permit to start a guest, unless the host is overloaded.
-    pub async fn admit<'a>(&'a self, env: &'a Env, needs: Drivers) -> Result<StartPermit<'a>> {
-        let share = if needs == Drivers::NONE { self.probe_share } else { self.linux_share };
-        let refused = || {
+    pub async fn admit(self: &Arc<Self>, env: &Env, needs: Drivers) -> Result<StartPermit> {
+        let is_refused = self.state.lock().refuses(env.now());
+        let permit = if is_refused { None } else { self.wait(env, needs).await };
+        permit.ok_or_else(|| {
             metrics::counter!("roost_wakes_refused_total").increment(1);
             Code::Overloaded.because("this host has too many machines to wake")
-        };
+        })
+    }
+
+    /// Waits for a permit even on an overloaded host, which then refuses more wakes. None means
+    /// that the queue's backlog was dropped.
+    pub async fn wait(self: &Arc<Self>, env: &Env, needs: Drivers) -> Option<StartPermit> {
+        let share = if needs == Drivers::NONE { self.probe_share } else { self.linux_share };
         let mut awaited = None;
         {
-            let (mut state, now) = (self.state.lock(), env.now());
-            if state.refuses(now) {
-                return Err(refused());
-            } else if state.queue.is_empty() && state.free_capacity >= share {
+            let mut state = self.state.lock();
+            if state.queue.is_empty() && state.free_capacity >= share {
                 state.free_capacity -= share;
             } else {
                 let (admitted, permit) = oneshot::channel();
-                state.queue.push_back(Waiter { admitted, since: now, share });
+                state.queue.push_back(Waiter { admitted, since: env.now(), share });
                 awaited = Some(permit);
             }
         }
-        let mut permit = StartPermit { wake_queue: self, env, share, awaited };
+        let mut permit = StartPermit { wake_queue: self.clone(), env: env.clone(), share, awaited };
         if let Some(awaited) = &mut permit.awaited {
-            awaited.await.map_err(|_| refused())?;
+            awaited.await.ok()?;
             permit.awaited = None;
         }
-        Ok(permit)
+        Some(permit)
     }
 
     /// Decides whether a request may go to a running machine. A request for a machine that
@@ -185,7 +200,20 @@ impl Trend {
     }
 }
 
-impl Drop for StartPermit<'_> {
+impl StartPermit {
+    /// Limits how long a guest keeps the permit, since one that is slow may be using no CPU.
+    pub fn expiring_after(self, limit: Duration) -> ExpiringPermit {
+        let env = self.env.clone();
+        ExpiringPermit {
+            _holder: env.spawn_owned(async move {
+                self.env.sleep(limit).await;
+                drop(self)
+            }),
+        }
+    }
+}
+
+impl Drop for StartPermit {
     fn drop(&mut self) {
         let mut state = self.wake_queue.state.lock();
         // While the lock is held, no permit can be on its way to this waiter.
@@ -198,8 +226,6 @@ impl Drop for StartPermit<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
     use futures::future::join_all;
     use roost_types::TokioTimeRuntime;
@@ -207,7 +233,7 @@ mod tests {
     use super::*;
 
     /// A host whose starts take 8 ms each, so that it can do 1,000 a second.
-    struct Host(Env, WakeQueue);
+    struct Host(Env, Arc<WakeQueue>);
 
     impl Host {
         fn new() -> Self {
@@ -290,6 +316,18 @@ mod tests {
         assert!((&mut later).now_or_never().is_none());
         drop(probe);
         assert!(later.now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_guest_that_never_answers_keeps_its_permit_only_until_that_expires() {
+        let (env, wake_queue) = (Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(1, 1));
+        let admit = async || wake_queue.admit(&env, Drivers::LINUX).await.unwrap();
+        let (began, limit) = (env.now(), Duration::from_secs(1));
+        let _silent = admit().await.expiring_after(limit);
+        drop(admit().await.expiring_after(limit));
+        assert_eq!(env.now() - began, limit);
+        admit().await;
+        assert_eq!(env.now() - began, limit);
     }
 
     #[tokio::test]

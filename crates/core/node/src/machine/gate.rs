@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::disks::Spaces;
 use super::ownership::{Claim, Ownership};
-use crate::admission::Access;
+use crate::admission::{Access, ExpiringPermit};
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;
 use crate::tuning::machine::{
@@ -85,6 +85,8 @@ struct Activity {
     /// How many of the permits may never end by themselves, such as a WebSocket's.
     long_lived: u32,
     last: Instant,
+    /// What admission control gave the wake, until the guest has done what it was woken for.
+    wake_permit: Option<ExpiringPermit>,
 }
 
 impl RequestGate {
@@ -93,6 +95,7 @@ impl RequestGate {
         ownership: Arc<Ownership>,
         spaces: Spaces,
         start: Start,
+        wake_permit: Option<ExpiringPermit>,
     ) -> Arc<Self> {
         let opened = ownership.env.now();
         Arc::new(Self {
@@ -108,6 +111,7 @@ impl RequestGate {
                 permits: 0,
                 long_lived: 0,
                 last: opened,
+                wake_permit,
             }),
             drained: Notify::new(),
             closed: CancellationToken::new(),
@@ -150,23 +154,24 @@ impl RequestGate {
 
     /// Restarts the idle timeout.
     pub fn touch(&self) {
-        self.activity.lock().last = self.ownership.env.now();
+        self.change_activity(|_| {});
+    }
+
+    /// When the guest will have been idle for `timeout`, unless it has been already.
+    pub fn check_idle(&self, timeout: Duration) -> Result<(), Instant> {
+        self.activity.lock().check_idle(timeout, self.ownership.env.now())
     }
 
     /// Closes the gate if nothing has happened for `timeout`, or else says when that could next be.
     /// A guest that says that it is busy is asked again later.
     pub async fn close_if_idle(&self, timeout: Duration) -> Result<(), Instant> {
         let now = self.ownership.env.now();
-        let check = |activity: &Activity| {
-            let idle_at = if activity.permits > 0 { now } else { activity.last } + timeout;
-            if idle_at > now || activity.permits > 0 { Err(idle_at) } else { Ok(()) }
-        };
-        check(&self.activity.lock())?;
+        self.activity.lock().check_idle(timeout, now)?;
         if self.guest.is_busy().await {
             return Err(now + BUSY_GUEST_INTERVAL);
         }
         let mut activity = self.activity.lock();
-        check(&activity)?;
+        activity.check_idle(timeout, now)?;
         activity.is_open = false;
         Ok(())
     }
@@ -207,6 +212,7 @@ impl RequestGate {
     fn change_activity(&self, change: impl FnOnce(&mut Activity)) {
         let mut activity = self.activity.lock();
         change(&mut activity);
+        activity.wake_permit = None;
         activity.last = self.ownership.env.now();
         if !activity.is_open && activity.is_drained() {
             self.drained.notify_waiters();
@@ -215,6 +221,11 @@ impl RequestGate {
 }
 
 impl Activity {
+    fn check_idle(&self, timeout: Duration, now: Instant) -> Result<(), Instant> {
+        let idle_at = if self.permits > 0 { now } else { self.last } + timeout;
+        if idle_at > now || self.permits > 0 { Err(idle_at) } else { Ok(()) }
+    }
+
     fn is_drained(&self) -> bool {
         self.permits == self.long_lived
     }
@@ -364,6 +375,7 @@ impl Permit {
         let late = |_| Code::Interrupted.because("the machine's host cannot reach the bucket");
         env.timeout_at(deadline, wait).await.map_err(late)??;
         if !self.gate.has_answered.swap(true, SeqCst) {
+            self.gate.activity.lock().wake_permit = None;
             metrics::counter!("roost_cold_wake_used_bytes_total")
                 .increment(spaces.take_used_bytes());
         }

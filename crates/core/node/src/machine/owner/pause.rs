@@ -8,11 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use roost_fence::record::Resume;
+use roost_types::Drivers;
 
 use super::roll_back::Loss;
 use super::{Guest, Owner};
+use crate::admission::ExpiringPermit;
 use crate::calls::{Priority, RouteError};
 use crate::machine::gate::{RequestGate, Start};
+use crate::tuning::admission::THAW_PERMIT_TIME;
 use crate::tuning::machine::{FREEZE_TIMEOUT, START_TIMEOUT, THAW_TIMEOUT};
 
 impl Owner<'_> {
@@ -38,6 +41,9 @@ impl Owner<'_> {
     /// Thaws the paused guest, if there is one. If that fails the machine is left asleep.
     pub(super) async fn thaw(&mut self) -> Result<Option<Arc<RequestGate>>, RouteError> {
         let Guest::Paused { paused, .. } = &self.guest else { return Ok(None) };
+        let permit = self.unless_preempted(Priority::Ordinary, self.admit_thaw()).await??;
+        // The machine counts as asleep during that wait, so its host may have gone on to leave.
+        self.check_may_wake()?;
         if !paused.withdraw() {
             self.drop_paused_guest().await;
             return Ok(None);
@@ -58,7 +64,7 @@ impl Owner<'_> {
         };
         let has_thawed = self.unless_preempted(Priority::Ordinary, thawing).await;
         if matches!(has_thawed, Ok(true)) {
-            let gate = self.open_gate(guest, Start::Thawed);
+            let gate = self.open_gate(guest, Start::Thawed, permit);
             self.context.status.is_frozen.store(false, SeqCst);
             return Ok(Some(gate));
         }
@@ -72,6 +78,16 @@ impl Owner<'_> {
             return Err(RouteError::Moved(None));
         }
         Ok(None)
+    }
+
+    /// Waits until admission control allows a thaw. A probe's costs no more than a request.
+    async fn admit_thaw(&self) -> Result<Option<ExpiringPermit>, RouteError> {
+        let (machines, needs) = (&self.context.machines, self.settings().needs());
+        if needs == Drivers::NONE {
+            return Ok(None);
+        }
+        let permit = machines.thaw_queue.admit(&machines.env, needs).await;
+        Ok(Some(permit.map_err(RouteError::Failed)?.expiring_after(THAW_PERMIT_TIME)))
     }
 
     /// Ends the paused guest, if there is one, and so leaves the machine asleep.

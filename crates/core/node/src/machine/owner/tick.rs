@@ -1,11 +1,18 @@
 //! What an owner does by itself for a running guest: putting it to sleep, and flushing its disk.
 
 use std::ops::ControlFlow::Continue;
+use std::time::Duration;
+
+use roost_types::{Drivers, Instant};
 
 use super::capture::Uncaptured;
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step};
+use crate::admission::ExpiringPermit;
+use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Contents, Edit};
+use crate::machine::table::Machines;
+use crate::tuning::admission::SLEEP_PERMIT_TIME;
 use crate::tuning::machine::{
     BUSY_GUEST_INTERVAL, IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
 };
@@ -14,7 +21,7 @@ impl Owner<'_> {
     /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
     pub(super) async fn tick(&mut self) -> Step {
         let machines = &self.context.machines;
-        let idle_timeout = self.settings().idle_timeout();
+        let (idle_timeout, needs) = (self.settings().idle_timeout(), self.settings().needs());
         let Guest::Running { gate, tick_at, .. } = &mut self.guest else { return Continue(()) };
         let now = machines.env.now();
         *tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
@@ -24,8 +31,8 @@ impl Owner<'_> {
             && self.context.status.commits.admits_idle_sleep(now)
             && !self.spaces.is_volume_stalled();
         match self.timer.idle_timeout(idle_timeout, gate.opened, now) {
-            Some(timeout) if can_sleep => match gate.close_if_idle(timeout).await {
-                Ok(()) => return self.sleep_for_idleness().await,
+            Some(timeout) if can_sleep => match admit_sleep(machines, gate, timeout, needs).await {
+                Ok(_permit) => return self.sleep_for_idleness().await,
                 Err(idle_at) => *tick_at = idle_at.clamp(now + MIN_TICK_INTERVAL, *tick_at),
             },
             Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
@@ -93,4 +100,22 @@ impl Owner<'_> {
             }
         }
     }
+}
+
+/// Closes the gate of a guest that has been idle for `timeout`, or else says when to try again. A
+/// microVM's capture costs more than its thaw, so it first waits for a permit, and answers requests
+/// meanwhile.
+async fn admit_sleep(
+    machines: &Machines,
+    gate: &RequestGate,
+    timeout: Duration,
+    needs: Drivers,
+) -> Result<Option<ExpiringPermit>, Instant> {
+    let (env, mut permit) = (&machines.env, None);
+    if needs != Drivers::NONE {
+        gate.check_idle(timeout)?;
+        let waited = env.timeout(SLEEP_PERMIT_TIME, machines.thaw_queue.wait(env, needs)).await;
+        permit = Some(waited.ok().flatten().ok_or(env.now())?.expiring_after(SLEEP_PERMIT_TIME));
+    }
+    gate.close_if_idle(timeout).await.map(|()| permit)
 }

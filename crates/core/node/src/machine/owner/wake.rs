@@ -11,12 +11,13 @@ use roost_types::{Code, Drivers, Error, Instant};
 
 use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
-use crate::admission::Access;
+use crate::admission::{Access, ExpiringPermit};
 use crate::calls::{Priority, RouteError};
 use crate::machine::disks::{Loan, Volume};
 use crate::machine::gate::{Permit, RequestGate, Start};
 use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::ownership::EgressGate;
+use crate::tuning::admission::START_PERMIT_TIME;
 use crate::tuning::machine::{MAX_TICK_INTERVAL, START_TIMEOUT};
 
 impl Owner<'_> {
@@ -77,7 +78,8 @@ impl Owner<'_> {
             // write.
             loan.returned().await;
         }
-        let gate = started.map(|guest| guest.map(|guest| self.open_gate(guest, start)));
+        let gate =
+            started.map(|guest| guest.map(|(guest, permit)| self.open_gate(guest, start, permit)));
         self.context.status.is_starting.store(false, SeqCst);
         // The guest ran before it failed, and its disks no longer go with the saved memory.
         if gate.is_err() && resume.is_some() && disk_writes != self.spaces.disk_writes() {
@@ -96,7 +98,7 @@ impl Owner<'_> {
         Ok(gate)
     }
 
-    fn check_may_wake(&self) -> Result<(), RouteError> {
+    pub(super) fn check_may_wake(&self) -> Result<(), RouteError> {
         let why = match &self.context.machines {
             machines if machines.is_closing() => "its host is shutting down",
             machines if machines.is_resigning() => {
@@ -112,8 +114,10 @@ impl Owner<'_> {
         &mut self,
         guest: Arc<dyn roost_driver::Guest>,
         start: Start,
+        permit: Option<ExpiringPermit>,
     ) -> Arc<RequestGate> {
-        let gate = RequestGate::open(guest, self.ownership.clone(), self.spaces.clone(), start);
+        let (ownership, spaces) = (self.ownership.clone(), self.spaces.clone());
+        let gate = RequestGate::open(guest, ownership, spaces, start, permit);
         self.context.machines.set_gate(&self.context.status, Some(gate.clone()));
         self.context.status.is_starting.store(false, SeqCst);
         self.history.note_wake(gate.opened);
@@ -131,7 +135,7 @@ impl Owner<'_> {
         &self,
         resume: Option<&Resume>,
         loan: &Loan,
-    ) -> Result<Option<Arc<dyn roost_driver::Guest>>, RouteError> {
+    ) -> Result<Option<(Arc<dyn roost_driver::Guest>, Option<ExpiringPermit>)>, RouteError> {
         let (machines, needs) = (&self.context.machines, self.settings().needs());
         let mut permit = Some(
             machines.wake_queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)?,
@@ -139,12 +143,14 @@ impl Owner<'_> {
         machines.guest_memory.admit_start(&self.settings()).map_err(RouteError::Failed)?;
         let fetches = self.spaces.fetches();
         let mut starting = std::pin::pin!(self.start_guest(resume, loan));
-        std::future::poll_fn(|context| {
+        let started = std::future::poll_fn(|context| {
             let progress = starting.as_mut().poll(context);
             permit.take_if(|_| needs == Drivers::NONE && self.spaces.fetches() != fetches);
             progress
         })
-        .await
+        .await?;
+        let permit = permit.filter(|_| needs != Drivers::NONE);
+        Ok(started.map(|guest| (guest, permit.map(|it| it.expiring_after(START_PERMIT_TIME)))))
     }
 
     /// Starts the guest. Returns None if the saved memory cannot be resumed on this host.
