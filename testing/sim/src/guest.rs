@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::PageRun;
 use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream};
-use roost_types::{Env, PAGE_BYTES};
+use roost_types::{Env, PAGE_BYTES, Platform};
 use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
 
 use crate::costs;
@@ -76,6 +76,10 @@ pub struct SimDriver {
 
 #[async_trait]
 impl Driver for SimDriver {
+    fn platform(&self) -> Option<Platform> {
+        self.world.platforms.lock().get(&self.address).copied()
+    }
+
     fn memory(&self) -> Option<HostMemory> {
         self.world.memory.lock().get(&self.address).copied()
     }
@@ -399,6 +403,10 @@ impl Guest for SimGuest {
     async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError> {
         // Requests come by `handle`: HTTP is not under simulation.
         Err(GuestError::NoSuchPort(port.unwrap_or(80)))
+    }
+
+    fn platform(&self) -> Option<Platform> {
+        self.io.world.platforms.lock().get(&self.io.address).copied()
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {

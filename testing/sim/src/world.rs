@@ -157,6 +157,8 @@ pub struct Shared {
     pub(crate) guests: Mutex<Guests>,
     /// The memory that each host finds, by its address. The others have no limit.
     pub memory: Mutex<BTreeMap<SocketAddr, roost_driver::HostMemory>>,
+    /// What each host runs guests on, by its address. The others' guests can be resumed anywhere.
+    pub platforms: Mutex<BTreeMap<SocketAddr, roost_types::Platform>>,
     pub(crate) equipment: Equipment,
     oracle: Mutex<Oracle>,
     /// Runs clients, faults, and whatever is between hosts.
@@ -212,6 +214,7 @@ impl World {
             next_start_lingers: Mutex::default(),
             guests: Mutex::default(),
             memory: Mutex::default(),
+            platforms: Mutex::default(),
             oracle: Mutex::new(oracle),
             hosts: Mutex::default(),
         }));

@@ -376,7 +376,8 @@ impl Writer {
     ) -> Result<Vec<PackId>, Fenced> {
         let position = self.last.next();
         let is_updated = matches!((&self.last.state, &state),
-            (State::Machine(old), State::Machine(new)) if old.settings != new.settings);
+            (State::Machine(old), State::Machine(new))
+                if old.settings != new.settings || old.saved.platform != new.saved.platform);
         let stamp =
             if epoch == self.last.epoch && !is_updated { self.last.stamp } else { position };
         let nonce = self.log.fence.env.random();

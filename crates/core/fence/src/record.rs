@@ -8,8 +8,8 @@ use bytes::Bytes;
 use roost_chunks::{Manifest, PackId};
 use roost_types::codec::Format;
 use roost_types::{
-    Epoch, HostName, Incarnation, Life, LogName, MachineRow, Name, Position, Profile, Row,
-    Settings, Shape, Value,
+    Epoch, HostName, Incarnation, Life, LogName, MachineRow, Name, Platform, Position, Profile,
+    Row, Settings, Shape, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ pub struct Base {
 
 impl Format for Record {
     const NAME: &'static str = "a log entry";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// What a log holds as of one entry.
@@ -135,6 +135,9 @@ pub struct Snapshot {
     pub disk: Manifest,
     /// Present while `disk` is the very disk that `memory` was saved with.
     pub resume: Option<Resume>,
+    /// What `memory` was saved on. It is in the machine's row, so it stays when `resume` is
+    /// withdrawn: otherwise every flush and every sleep would cost a row.
+    pub platform: Option<Platform>,
 }
 
 /// The terms on which a snapshot's memory may be resumed.
@@ -364,6 +367,7 @@ impl Record {
                 epoch: self.epoch,
                 owner: machine.owner.as_ref().map(|incarnation| incarnation.id),
                 settings: machine.settings.clone(),
+                platform: machine.saved.platform,
             }),
             State::Volume(volume) => Value::Volume { size_mib: volume.size_mib },
             State::Image(_) => Value::Image,

@@ -22,7 +22,7 @@ pub struct ShardSnapshot(pub Vec<Row>);
 
 impl Format for ShardSnapshot {
     const NAME: &'static str = "a shard snapshot";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 impl ShardSnapshot {

@@ -34,13 +34,15 @@ pub struct Summary {
     pub spare_mib: u32,
     /// Its guest drivers, one bit each.
     pub drivers: roost_types::Drivers,
+    /// What it runs Linux guests on, which says whose memory it can resume.
+    pub platform: Option<roost_types::Platform>,
 }
 
 impl Summary {
     /// The parts that others place machines by, and so must hear of soon.
     pub(crate) fn urgent(&self) -> impl PartialEq + use<> {
         let is_full = self.machines >= self.slots;
-        (self.slots, is_full, self.draining, self.spare_mib, self.drivers)
+        (self.slots, is_full, self.draining, self.spare_mib, self.drivers, self.platform)
     }
 }
 

@@ -44,7 +44,7 @@ pub struct Datagram {
 
 impl Format for Datagram {
     const NAME: &'static str = "a gossip datagram";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// The version of a datagram that holds only another, under LZ4. Rows have most of their bytes in
@@ -149,7 +149,7 @@ pub enum Request {
 
 impl Format for Request {
     const NAME: &'static str = "a gossip request";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// The answer to a [`Request`].
@@ -199,7 +199,7 @@ impl Reply {
 
 impl Format for Reply {
     const NAME: &'static str = "a gossip reply";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// Who is in the fleet, and who has been.

@@ -4,7 +4,9 @@
 //! won.
 
 use roost_gossip::{Gossip, Member, Status, Summary};
-use roost_types::{Drivers, Incarnation, IncarnationId, Instant, LogName, Name, Settings};
+use roost_types::{
+    Drivers, Incarnation, IncarnationId, Instant, LogName, Name, Platform, Row, Settings,
+};
 
 use crate::liveness::FailureDetector;
 use crate::machine::Machines;
@@ -20,21 +22,25 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// The hosts that seem able to take the machine `name`, best first. Those whose memory it does
-    /// not fit in come last.
+    /// The hosts that seem able to take the machine `name`, best first. Those that it fits less well
+    /// come last.
     pub fn takers(self, name: &Name) -> impl Iterator<Item = Member> {
-        let settings = self.settings_of(name);
+        let (settings, platform) = self.describe(name);
         let (needs, memory_mib) = (settings.needs(), settings.memory_mib);
-        [Fit::Whole, Fit::Partly, Fit::Not].into_iter().flat_map(move |fit| {
-            self.eligible_with(name, needs).filter(move |Member { summary, .. }| {
-                has_room(summary) && Fit::of(memory_mib, summary) == fit
-            })
-        })
+        let fit = move |member: &Member| Fit::of(memory_mib, platform, &member.summary);
+        let roomy = move || self.eligible_with(name, needs).filter(|it| has_room(&it.summary));
+        // Nearly every caller stops at the first, and so the whole fleet is seldom ranked.
+        let worse = std::iter::once_with(move || {
+            let mut worse = Vec::from_iter(roomy().filter(|member| fit(member) != Fit::BEST));
+            worse.sort_by_key(fit);
+            worse
+        });
+        roomy().filter(move |member| fit(member) == Fit::BEST).chain(worse.flatten())
     }
 
     /// The hosts that could run the machine `name` if they had room, best first.
     pub fn eligible(self, name: &Name) -> impl Iterator<Item = Member> {
-        self.eligible_with(name, self.settings_of(name).needs())
+        self.eligible_with(name, self.describe(name).0.needs())
     }
 
     /// The hosts that seem alive, are not draining and have these drivers, best for `name` first.
@@ -65,7 +71,7 @@ impl Ranking<'_> {
         {
             self.why_out_of_reach()
         } else {
-            self.why_no_room(self.settings_of(name).needs())
+            self.why_no_room(self.describe(name).0.needs())
         }
     }
 
@@ -95,29 +101,48 @@ impl Ranking<'_> {
         }
     }
 
-    /// The settings of the machine `name`, going by the replica.
-    fn settings_of(self, name: &Name) -> Settings {
+    /// The settings of the machine `name` and what its memory depends on, going by the replica.
+    pub fn describe(self, name: &Name) -> (Settings, Option<Platform>) {
         let row = self.gossip.get(&LogName::machine(name));
-        row.and_then(|row| Some(row.machine()?.settings.clone())).unwrap_or_default()
+        let Some(machine) = row.as_ref().and_then(Row::machine) else { return Default::default() };
+        // A guest that has booted here, and has not been saved yet, will be saved as it leaves.
+        let is_ours = machine.owner == Some(self.me) && machine.settings.needs() != Drivers::NONE;
+        let ours = || is_ours.then(|| self.machines.summary().platform).flatten();
+        (machine.settings.clone(), machine.platform.or_else(ours))
     }
 }
 
-/// How a machine fits in the memory that a host has to spare. A guest takes memory only as it
-/// touches it, and none while it sleeps, so a poor fit puts a host last and never rules it out.
+/// How well a machine suits a host, the best first. A poor fit puts a host last and never rules it
+/// out: it is better to boot a machine than to leave it with no owner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Fit {
+pub(crate) struct Fit {
+    /// Whether the host could not resume the machine's memory. This counts for more than room,
+    /// because a shortage passes and lost memory does not come back.
+    pub loses_memory: bool,
+    pub room: Room,
+}
+
+/// How a machine fits in the memory that a host has to spare. A guest takes memory only as it
+/// touches it, and none while it sleeps.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Room {
     Whole,
     Partly,
     Not,
 }
 
 impl Fit {
-    pub fn of(memory_mib: u32, host: &Summary) -> Self {
-        match host.spare_mib {
-            0 => Self::Not,
-            spare_mib if spare_mib < memory_mib => Self::Partly,
-            _ => Self::Whole,
-        }
+    const BEST: Self = Self { loses_memory: false, room: Room::Whole };
+
+    pub fn of(memory_mib: u32, saved_on: Option<Platform>, host: &Summary) -> Self {
+        let loses_memory = saved_on
+            .is_some_and(|saved| host.platform.is_none_or(|host| saved.conflict(&host).is_some()));
+        let room = match host.spare_mib {
+            0 => Room::Not,
+            spare_mib if spare_mib < memory_mib => Room::Partly,
+            _ => Room::Whole,
+        };
+        Self { loses_memory, room }
     }
 }
 

@@ -8,6 +8,7 @@ mod formats;
 mod ids;
 mod name;
 mod network;
+mod platform;
 mod profile;
 mod row;
 mod runtime;
@@ -21,6 +22,7 @@ pub use formats::{FleetFormat, Formats};
 pub use ids::{Epoch, Incarnation, IncarnationId, Kind, Life, LogName, Position};
 pub use name::{HostName, Name};
 pub use network::{CallError, MAX_DATAGRAM_BYTES, Network, Service};
+pub use platform::{Conflict, Platform};
 pub use profile::{OnTimeout, Pairs, Profile, Purpose, Sketch};
 pub use row::{MachineRow, Row, Value};
 #[cfg(feature = "test-hooks")]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, IncarnationId, LogName, Name, Position, Settings};
+use crate::{Epoch, IncarnationId, LogName, Name, Platform, Position, Settings};
 
 /// A whole record of what one log said at one position. It is a hint of where to look, and only the
 /// bucket decides. Rows form a last-write-wins map, which is a CRDT.
@@ -47,6 +47,8 @@ pub struct MachineRow {
     pub owner: Option<IncarnationId>,
     /// Its settings.
     pub settings: Settings,
+    /// What its memory was last saved on, which says where it can be resumed.
+    pub platform: Option<Platform>,
 }
 
 impl Row {

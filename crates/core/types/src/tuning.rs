@@ -22,6 +22,9 @@ pub const TICK: Duration = Duration::from_millis(200);
 pub const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How soon a task tries again after the bucket, a peer or a guest could not serve it just then.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// An emulated guest's clock runs off the host's counter, at the rate that it was told at boot. It
+/// is resumed only where the rate differs by at most one part in this many.
+pub const CLOCK_TOLERANCE: u16 = 500;
 
 // A request that arrives as its machine's host dies must be able to wait out that host's lease.
 const _: () = assert!(is_shorter(fraction(LEASE_TERM, 2, 1), REQUEST_DEADLINE));

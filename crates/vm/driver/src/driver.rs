@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use roost_chunks::{PageRun, ReadError, Space};
-use roost_types::{Drivers, Name, Settings};
+use roost_types::{Drivers, Name, Platform, Settings};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::Console;
@@ -91,6 +91,11 @@ pub trait Driver: Send + Sync + 'static {
         Drivers::NONE
     }
 
+    /// What it would boot a Linux guest on. This is asked often, so it must not block.
+    fn platform(&self) -> Option<Platform> {
+        None
+    }
+
     /// The memory that guests run in, if that is known. This takes some microseconds.
     fn memory(&self) -> Option<HostMemory> {
         None
@@ -123,6 +128,11 @@ pub type Stream = Box<dyn Io>;
 pub trait Guest: Any + Send + Sync {
     /// Connects to a port, or to the image's default one. Many connections may be kept open.
     async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError>;
+
+    /// What it booted on, unless its memory can be resumed anywhere.
+    fn platform(&self) -> Option<Platform> {
+        None
+    }
 
     /// How long a connection may be kept with nothing to do, unless that is for ever.
     fn idle_connection_limit(&self) -> Option<Duration> {

@@ -99,6 +99,7 @@ impl Builder {
             ran.context("its agent does not answer")??;
             guest.hang_up();
             devices = Some(guest.capture().await?);
+            self.image.snapshot.platform = guest.platform();
             guest.kill().await;
             if wake == 0 {
                 step = progress.step("Saving a snapshot");

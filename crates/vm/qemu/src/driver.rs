@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use roost_chunks::Space;
 use roost_driver::{Driver, Guest, GuestError, Launch};
-use roost_types::{Drivers, PAGES_PER_MIB};
+use roost_types::{Drivers, PAGES_PER_MIB, Platform};
 use tokio::runtime::Runtime;
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
@@ -74,6 +74,10 @@ impl Driver for QemuDriver {
         Drivers::LINUX
     }
 
+    fn platform(&self) -> Option<Platform> {
+        Some(self.0.platform())
+    }
+
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
         if launch.disk.pages() <= boot::AREA_PAGES {
             return Err(GuestError::Unsupported("its root disk is too small".into()));
@@ -90,6 +94,14 @@ impl Driver for QemuDriver {
 }
 
 impl Shared {
+    /// Until its first boot has tried KVM, a host that may have it is taken to have it.
+    fn platform(&self) -> Platform {
+        self.installed.platform(match self.accel {
+            Accel::Auto => self.installed.may_have_kvm && self.kvm_boots.get() != Some(&false),
+            accel => accel == Accel::Kvm,
+        })
+    }
+
     async fn boot(self: &Arc<Self>, launch: Launch) -> Result<Vm, GuestError> {
         let boot = Boot::read(&*launch.disk).await?;
         let under_kvm = match self.accel {
@@ -103,7 +115,7 @@ impl Shared {
         let qemu = Qemu::start(&self.installed, config, Some(boot))
             .await
             .map_err(GuestError::unavailable)?;
-        let saved = DeviceState::for_boot(self.installed.platform.clone(), under_kvm);
+        let saved = DeviceState::for_boot(self.installed.platform(under_kvm));
         let booted =
             Vm::new(qemu, saved, launch.memory.clone()).assign(launch, &self.policy).boot();
         let vm = tokio::select! {
@@ -119,19 +131,12 @@ impl Shared {
         saved: DeviceState,
         launch: Launch,
     ) -> Result<Vm, GuestError> {
-        let has_kvm = match self.accel {
-            Accel::Auto => self.installed.may_have_kvm && self.kvm_boots.get() != Some(&false),
-            accel => accel == Accel::Kvm,
-        };
-        if saved.under_kvm && !has_kvm {
-            return Err(GuestError::CannotResume("it was saved under KVM".into()));
+        if let Some(conflict) = saved.platform.conflict(&self.platform()) {
+            return Err(GuestError::CannotResume(conflict.to_string()));
         }
-        if let Some(conflict) = saved.platform.conflict(saved.under_kvm, &self.installed.platform) {
-            return Err(GuestError::CannotResume(conflict));
-        }
-        let config = config_of(&launch, saved.under_kvm);
+        let config = config_of(&launch, saved.platform.has_kvm());
         // A warm guest saves only translation, and under KVM there is none.
-        let Some(image) = saved.image.filter(|_| !saved.under_kvm) else {
+        let Some(image) = saved.image.filter(|_| !config.under_kvm) else {
             return self.wake(config, saved, launch.memory.clone(), Some(launch)).await;
         };
         let images_memory = launch.memory.as_committed();

@@ -4,14 +4,14 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use roost_types::Platform;
 use serde::{Deserialize, Serialize};
 
 use crate::sys::timestamp_counter;
-use crate::tuning::CLOCK_TOLERANCE;
 
 const PROGRAM: &str = "qemu-system-x86_64";
 /// The first that can take `/dev/kvm` as a descriptor.
-const OLDEST_MAJOR: u32 = 9;
+const OLDEST_MAJOR: u16 = 9;
 
 /// How guests' instructions are run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -24,20 +24,13 @@ pub enum Accel {
     Tcg,
 }
 
-/// All that saved memory depends on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Platform {
-    /// QEMU's major and minor version. Its `microvm` promises nothing from one to the next.
-    qemu: (u32, u32),
-    /// A hash of the processor's model and features.
-    processor: [u8; 8],
-    pub counter_khz: u32,
-}
-
 /// What is installed here.
 pub struct Installed {
     pub program: PathBuf,
-    pub platform: Platform,
+    qemu: (u16, u16),
+    /// A hash of the processor's model and features.
+    processor: [u8; 4],
+    pub counter_khz: u32,
     /// Whether KVM is worth a try.
     pub may_have_kvm: bool,
 }
@@ -65,24 +58,16 @@ impl Installed {
         let processor = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         let may_have_kvm = line("flags").split(' ').any(|flag| matches!(flag, "vmx" | "svm"))
             && std::fs::File::options().read(true).write(true).open("/dev/kvm").is_ok();
-        let platform = Platform { qemu, processor, counter_khz: counter_khz as u32 };
-        Ok(Self { program, platform, may_have_kvm })
+        Ok(Self { program, qemu, processor, counter_khz: counter_khz as u32, may_have_kvm })
     }
-}
 
-impl Platform {
-    /// Why memory that was saved on `self`, under KVM or not, cannot be resumed `here`.
-    pub fn conflict(&self, under_kvm: bool, here: &Self) -> Option<String> {
-        let [(major, minor), (our_major, our_minor)] = [self.qemu, here.qemu];
-        let (theirs, ours) = (self.counter_khz, here.counter_khz);
-        if self.qemu != here.qemu {
-            Some(format!("it was saved by QEMU {major}.{minor}, not {our_major}.{our_minor}"))
-        } else if under_kvm && self.processor != here.processor {
-            Some("it was saved on another kind of processor".into())
-        } else if theirs.abs_diff(ours) > ours / CLOCK_TOLERANCE {
-            Some(format!("it was saved on a processor of {theirs} kHz, not {ours}"))
-        } else {
-            None
+    /// What a guest that boots here runs on.
+    pub fn platform(&self, under_kvm: bool) -> Platform {
+        let counter_mhz = ((self.counter_khz + 500) / 1000) as u16;
+        Platform {
+            qemu: self.qemu,
+            kvm_processor: under_kvm.then_some(self.processor),
+            counter_mhz,
         }
     }
 }
@@ -108,23 +93,7 @@ fn read_clocks() -> Option<(Instant, u64)> {
     tries.min()?.map(|(_, time, counter)| (time, counter))
 }
 
-fn parse_version(text: &str) -> Option<(u32, u32)> {
+fn parse_version(text: &str) -> Option<(u16, u16)> {
     let mut numbers = text.strip_prefix("QEMU emulator version ")?.split('.');
     Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn memory_moves_only_between_hosts_that_are_alike_where_it_matters() {
-        let here = Platform { qemu: (10, 0), processor: [1; 8], counter_khz: 2_300_000 };
-        let fits = |saved: Platform, under_kvm| saved.conflict(under_kvm, &here).is_none();
-        assert!(fits(Platform { counter_khz: 2_300_040, ..here }, true));
-        assert!(fits(Platform { processor: [2; 8], ..here }, false));
-        assert!(!fits(Platform { processor: [2; 8], ..here }, true));
-        assert!(!fits(Platform { counter_khz: 2_500_000, ..here }, false));
-        assert!(!fits(Platform { qemu: (10, 1), ..here }, false));
-    }
 }

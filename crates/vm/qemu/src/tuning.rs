@@ -51,9 +51,6 @@ pub const INIT_RESEND_INTERVAL: Duration = fraction(INIT_CALL_TIMEOUT, 1, 4);
 pub const MAILBOX_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// A refresh that took longer than this has left the guest's clock behind, and is made again.
 pub const CLOCK_SLACK: Duration = Duration::from_millis(100);
-/// An emulated guest's clock runs off the host's counter, at the rate that it was told at boot. It
-/// is resumed only where the rate differs by at most one part in this many.
-pub const CLOCK_TOLERANCE: u32 = 500;
 
 // Memory and disks.
 

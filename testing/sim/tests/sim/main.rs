@@ -12,6 +12,7 @@ mod outages;
 mod paused;
 mod peak;
 mod placement;
+mod platforms;
 mod refusals;
 mod regressions;
 mod resigning;

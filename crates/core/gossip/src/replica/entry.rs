@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use roost_types::{
-    Epoch, IncarnationId, Kind, LogName, MachineRow, Name, Ports, Position, Row, Settings, Sketch,
-    Value,
+    Epoch, IncarnationId, Kind, LogName, MachineRow, Name, Platform, Ports, Position, Row,
+    Settings, Sketch, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,7 @@ enum Encoded {
         idle_timeout_ms: u64,
         volume: Option<Name>,
         public: bool,
+        platform: Option<Platform>,
     },
 }
 
@@ -71,7 +72,7 @@ impl Entry {
                     Row {
                         key: LogName { kind: Kind::Machine, name },
                         stamp,
-                        value: Value::Machine(MachineRow { epoch, owner, settings }),
+                        value: Value::Machine(MachineRow { epoch, owner, settings, platform }),
                     },
                 reissue: 0,
             } if owner == Some(author) && fits_short_form(&settings) => Encoded::Owned {
@@ -85,6 +86,7 @@ impl Entry {
                 idle_timeout_ms: settings.idle_timeout_ms,
                 volume: settings.volume,
                 public: settings.public,
+                platform,
             },
             Self::Row { row, reissue } => Encoded::Row { row, reissue },
         };
@@ -109,6 +111,7 @@ impl Entry {
                 idle_timeout_ms,
                 volume,
                 public,
+                platform,
             } => {
                 let image = image.or_else(|| Settings::PROBE_IMAGE.parse().ok())?;
                 let settings = Settings {
@@ -125,7 +128,8 @@ impl Entry {
                     outbound: false,
                     sketch: Sketch::default(),
                 };
-                let value = Value::Machine(MachineRow { epoch, owner: Some(author), settings });
+                let value =
+                    Value::Machine(MachineRow { epoch, owner: Some(author), settings, platform });
                 let key = LogName { kind: Kind::Machine, name };
                 Self::Row { row: Row { key, stamp, value }, reissue: 0 }
             }

@@ -284,8 +284,12 @@ mod tests {
             idle_timeout_ms: number() % 50,
             ..Settings::default()
         };
-        let machine =
-            MachineRow { epoch: Epoch(number()), owner: Some(IncarnationId(1)), settings };
+        let machine = MachineRow {
+            epoch: Epoch(number()),
+            owner: Some(IncarnationId(1)),
+            settings,
+            platform: None,
+        };
         let (kind, value) = match number() % 8 {
             0 => (Kind::Machine, Value::Gone),
             1 => (Kind::Volume, Value::Volume { size_mib: number() as u32 }),

@@ -280,6 +280,7 @@ pub fn machine(number: usize, generation: u32, owner: &Host) -> Row {
     let key = key(number);
     let volume = number.is_multiple_of(10).then(|| key.name.clone());
     let machine = MachineRow {
+        platform: None,
         epoch: Epoch(generation.into()),
         owner: Some(owner.incarnation.id),
         settings: Settings { volume, ..Settings::default() },

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::record::Receipt;
+use roost_gossip::Member;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{
-    Code, Incarnation, IncarnationId, Instant, LogName, Name, Position, Result, Settings,
+    Code, Incarnation, IncarnationId, Instant, Kind, LogName, Name, Position, Result, Settings,
 };
 
 use super::Node;
@@ -77,7 +78,7 @@ impl Placement<'_> {
             .ranking()
             .eligible_with(self.name, needs)
             .partition(|member| has_room(&member.summary));
-        likely.sort_by_key(|member| Fit::of(self.create.settings.memory_mib, &member.summary));
+        self.sort_by_fit(&mut likely);
         // A slot may have come free, and even a full host can say whether the name is taken.
         likely.extend(full.into_iter().take(FULL_HOSTS_ASKED));
         match self.offer(local, likely.into_iter().map(|member| member.incarnation).collect()).await
@@ -105,6 +106,17 @@ impl Placement<'_> {
                 Err(RouteError::Later(Code::Unavailable.because(why)))
             }
             outcome => outcome,
+        }
+    }
+
+    fn sort_by_fit(&self, hosts: &mut [Member]) {
+        let Create { settings, forked, .. } = self.create;
+        let platform = forked.as_ref().and_then(|forked| forked.snapshot.platform);
+        hosts.sort_by_key(|host| Fit::of(settings.memory_mib, platform, &host.summary));
+        // An image's memory saves only a boot, which is not worth crowding the hosts that are like
+        // its builder.
+        if forked.as_ref().is_some_and(|forked| forked.origin.parent.kind == Kind::Image) {
+            hosts.sort_by_key(|host| Fit::of(settings.memory_mib, platform, &host.summary).room);
         }
     }
 

@@ -99,15 +99,15 @@ impl Balancer {
         let (mut owned, own) = (local.machines.owned(), local.machines.summary());
         owned.sort_by_key(|(_, record, is_awake)| (*is_awake, record.position.index));
         let (mut moves, mut is_fruitless) = (Vec::new(), true);
-        for (name, record, is_awake) in owned {
+        for (name, _, is_awake) in owned {
             let Some(first) = local.ranking().eligible(&name).next() else { continue };
             let Some(taker) = needy.get_mut(&first.incarnation.id) else { continue };
             let has = f64::from(taker.summary.machines);
             let is_starved = has < share(taker) / 2.0 && age(taker) > SETTLE_FOR.end;
             is_fruitless = false;
-            let memory_mib = record.machine().map_or(0, |machine| machine.settings.memory_mib);
-            let fits = Fit::of(memory_mib, &taker.summary) <= Fit::of(memory_mib, &own);
-            if fits && has < share(taker) && (!is_awake || is_starved) {
+            let (settings, platform) = local.ranking().describe(&name);
+            let fit = |host| Fit::of(settings.memory_mib, platform, host);
+            if fit(&taker.summary) <= fit(&own) && has < share(taker) && (!is_awake || is_starved) {
                 taker.summary.machines += 1;
                 moves.push(Move { name, taker: first, even_if_awake: is_starved });
             }

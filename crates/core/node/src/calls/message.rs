@@ -122,12 +122,12 @@ pub(crate) struct Response(pub Result<Answer, RouteError>);
 
 impl Format for Request {
     const NAME: &'static str = "a call between hosts";
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
 }
 
 impl Format for Response {
     const NAME: &'static str = "an answer between hosts";
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 }
 
 #[cfg(test)]
@@ -144,8 +144,12 @@ mod tests {
     /// The largest call and the largest answer.
     fn samples() -> [Vec<u8>; 2] {
         let (name, settings, epoch) = ("vole".parse().unwrap(), Settings::default(), Epoch(3));
-        let machine =
-            MachineRow { epoch, owner: Some(IncarnationId(7)), settings: settings.clone() };
+        let machine = MachineRow {
+            epoch,
+            owner: Some(IncarnationId(7)),
+            settings: settings.clone(),
+            platform: None,
+        };
         let (key, value) = (LogName::machine(&name), Value::Machine(machine));
         let row = Row { key, stamp: Position::default(), value };
         let detail = Detail::Profile(Arc::default());

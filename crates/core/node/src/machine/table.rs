@@ -228,6 +228,7 @@ impl Machines {
             draining: inner.draining || !self.is_in_good_standing(),
             spare_mib: self.guest_memory.spare_mib(),
             drivers: self.drivers,
+            platform: self.host.parts.driver.platform(),
         }
     }
 

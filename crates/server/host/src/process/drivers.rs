@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use roost_driver::{Driver, Guest, GuestError, HostMemory, Launch, ProbeDriver};
 use roost_qemu::{Policy, QemuDriver};
-use roost_types::Drivers;
+use roost_types::{Drivers, Platform};
 
 use super::args::Args;
 use super::memory::MemoryGauge;
@@ -34,6 +34,10 @@ impl HostDrivers {
 impl Driver for HostDrivers {
     fn drivers(&self) -> Drivers {
         self.linux.as_ref().map_or(Drivers::NONE, Driver::drivers)
+    }
+
+    fn platform(&self) -> Option<Platform> {
+        self.linux.as_ref()?.platform()
     }
 
     fn memory(&self) -> Option<HostMemory> {

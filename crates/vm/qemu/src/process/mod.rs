@@ -82,7 +82,7 @@ impl Qemu {
         let child = Command::new("/proc/self/exe")
             .arg0(jail::NAME)
             .arg(&installed.program)
-            .args(config.arguments(boot.as_ref().map(|_| installed.platform.counter_khz)))
+            .args(config.arguments(boot.as_ref().map(|_| installed.counter_khz)))
             .env_clear()
             .process_group(0)
             .stdin(Stdio::from(OwnedFd::from(qemus_qmp)))

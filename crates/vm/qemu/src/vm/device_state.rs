@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use roost_chunks::prefetch::History;
 use roost_driver::GuestError;
+use roost_types::Platform;
 use roost_types::codec::Format;
 use serde::{Deserialize, Serialize};
 
 use super::parking::Mailbox;
 use crate::memory::FuseFiles;
 use crate::net::NetworkState;
-use crate::platform::Platform;
 
 /// Tells one image's snapshot from every other.
 pub type ImageId = u128;
@@ -18,7 +18,6 @@ pub type ImageId = u128;
 pub struct DeviceState {
     /// Where the guest booted.
     pub platform: Platform,
-    pub under_kvm: bool,
     /// QEMU's state of the processor and the devices, compressed: it is mostly zeros.
     devices: Bytes,
     pub network: NetworkState,
@@ -33,7 +32,7 @@ pub struct DeviceState {
 
 impl Format for DeviceState {
     const NAME: &'static str = "a Linux guest's device state";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 /// Marks a capture's device state as that of an image, from which many machines will start.
@@ -43,18 +42,9 @@ pub fn as_image(state: &[u8]) -> Result<Bytes, GuestError> {
 
 impl DeviceState {
     /// For a guest that is about to boot.
-    pub fn for_boot(platform: Platform, under_kvm: bool) -> Self {
+    pub fn for_boot(platform: Platform) -> Self {
         let (devices, network, history) = Default::default();
-        Self {
-            platform,
-            under_kvm,
-            devices,
-            network,
-            history,
-            parks: false,
-            mailbox: None,
-            image: None,
-        }
+        Self { platform, devices, network, history, parks: false, mailbox: None, image: None }
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, GuestError> {
@@ -85,8 +75,8 @@ mod tests {
     proptest! {
         #[test]
         fn damaged_state_is_refused_or_bounded(devices: Vec<u8>, at: prop::sample::Index, flip: u8) {
-            let platform = serde_json::json!({"qemu": [10, 0], "processor": vec![0; 8], "counter_khz": 1});
-            let mut saved = DeviceState::for_boot(serde_json::from_value(platform).unwrap(), false);
+            let platform = Platform { qemu: (10, 0), kvm_processor: None, counter_mhz: 1 };
+            let mut saved = DeviceState::for_boot(platform);
             saved.set_devices(&devices);
             let mut bytes = saved.encode();
             prop_assert_eq!(DeviceState::read(&bytes).unwrap().devices().unwrap(), devices);

@@ -17,8 +17,8 @@ use roost_chunks::prefetch::WorkingSet;
 use roost_chunks::{PageRun, Space};
 use roost_driver::{Guest, GuestError, Launch, Stream};
 use roost_init::protocol::{Call, PARKS, Refresh, mailbox};
-use roost_types::Name;
 use roost_types::codec::Format;
+use roost_types::{Name, Platform};
 use serde_json::json;
 use tokio::time::{timeout, timeout_at};
 
@@ -243,6 +243,10 @@ async fn refresh(qemu: &Qemu, name: &Name) -> Result<(), GuestError> {
 impl Guest for Vm {
     async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError> {
         Ok(Box::new(self.qemu.network.connect(port.unwrap_or(self.default_port)).await?))
+    }
+
+    fn platform(&self) -> Option<Platform> {
+        Some(self.saved.platform)
     }
 
     fn idle_connection_limit(&self) -> Option<Duration> {

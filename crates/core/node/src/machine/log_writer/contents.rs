@@ -2,6 +2,7 @@
 
 use roost_chunks::{Added, Frozen};
 use roost_fence::record::{Resume, Snapshot};
+use roost_types::Platform;
 
 use crate::machine::disks::{FrozenDisk, Spaces};
 
@@ -18,6 +19,7 @@ pub struct Capture {
     devices: Frozen,
     disk: FrozenDisk,
     pub resume: Resume,
+    platform: Option<Platform>,
     pub(super) spaces: Spaces,
     /// Whether this is the first capture since the guest booted.
     pub(super) is_first: bool,
@@ -27,7 +29,12 @@ pub struct Capture {
 }
 
 impl Capture {
-    pub fn new(spaces: &Spaces, resume: Resume, is_first: bool) -> Box<Self> {
+    pub fn new(
+        spaces: &Spaces,
+        resume: Resume,
+        platform: Option<Platform>,
+        is_first: bool,
+    ) -> Box<Self> {
         let (memory, devices) = (spaces.memory.freeze(), spaces.devices.freeze());
         let disk = spaces.disk.freeze();
         Box::new(Self {
@@ -35,6 +42,7 @@ impl Capture {
             devices,
             disk,
             resume,
+            platform,
             spaces: spaces.clone(),
             is_first,
             is_sleep: false,
@@ -67,7 +75,7 @@ impl Contents {
     pub(super) fn apply(&self, saved: &mut Snapshot, added: Vec<Added>) {
         let mut added = added.into_iter();
         if let Self::All(capture) = self {
-            saved.resume = Some(capture.resume.clone());
+            (saved.resume, saved.platform) = (Some(capture.resume.clone()), capture.platform);
             for (manifest, added) in
                 [&mut saved.memory, &mut saved.devices, &mut saved.disk].into_iter().zip(added)
             {

@@ -142,7 +142,8 @@ impl Owner<'_> {
                 };
                 let (volume_writes, shape) = (self.spaces.volume_writes(), self.spaces.shape);
                 let resume = Resume { devices, volume_writes, shape };
-                let capture = Capture::new(&self.spaces, resume, std::mem::take(has_new_memory));
+                let is_first = std::mem::take(has_new_memory);
+                let capture = Capture::new(&self.spaces, resume, gate.guest.platform(), is_first);
                 Ok((capture, pause.expect("the guest is paused")))
             }
             Err(why) => {

@@ -3,16 +3,6 @@
 use super::*;
 use crate::harness::processes::fails;
 
-/// Makes `root.tar` in the fleet's directory: this computer's `sh`, and whatever `more` adds.
-async fn make_tar(lab: &Lab, more: &str) {
-    let script = format!(
-        "rm -rf root && mkdir root && cp -L --parents /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*') root &&
-         cd root && {more} && tar --owner 7 --group 7 -cf ../root.tar ."
-    );
-    let mut shell = tokio::process::Command::new("sh");
-    succeeds(shell.args(["-c", &script]).current_dir(lab.dir())).await;
-}
-
 async fn image_bytes(lab: &Lab) -> u64 {
     lab.objects("images/").await.iter().map(|(_, size)| size).sum()
 }

@@ -45,6 +45,25 @@ async fn ask(client: &Client, name: &str, method: Method) -> (Counter, Answer) {
     (answer.json().unwrap(), answer)
 }
 
+/// Makes `root.tar` in the fleet's directory: this computer's `sh`, and whatever `more` adds.
+async fn make_tar(lab: &Lab, more: &str) {
+    let script = format!(
+        "rm -rf root && mkdir root && cp -L --parents /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*') root &&
+         cd root && {more} && tar --owner 7 --group 7 -cf ../root.tar ."
+    );
+    let mut shell = tokio::process::Command::new("sh");
+    succeeds(shell.args(["-c", &script]).current_dir(lab.dir())).await;
+}
+
+async fn until_paused(client: &Client, name: &str) {
+    until("it is paused", async || client.machine(name).await.unwrap().state == "paused").await;
+}
+
+async fn until_moved(client: &Client, name: &str, from: &str) {
+    let host = async || client.machine(name).await.unwrap().host;
+    until("it has moved", async || host().await.is_some_and(|host| host != from)).await;
+}
+
 /// The QEMU processes of a host, spares included.
 fn qemus(lab: &Lab, host: usize) -> Vec<u32> {
     let name = |pid| std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();

@@ -31,7 +31,7 @@ async fn each_processor_has_a_thread_of_its_own_and_works_on_after_a_pause_and_a
     client.suspend("vole").await.unwrap();
     client.wake("vole").await.unwrap();
     succeeds(&mut lab.cli("update vole --idle-timeout-ms 100")).await;
-    until("it is paused", async || client.machine("vole").await.unwrap().state == "paused").await;
+    until_paused(&client, "vole").await;
     succeeds(&mut lab.cli("update vole --idle-timeout-ms 0")).await;
 
     // This process was resumed and did not boot, so its threads have had little else to do.

@@ -64,14 +64,8 @@ async fn a_guest_carries_on_after_its_host_was_stopped_past_its_lease() {
     assert!(lines().await > at_claim, "a line that was synced after the second claim is lost");
 }
 
-#[tokio::test]
-async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epoch() {
-    let lab = Lab::with_linux(1).await;
-    lab.create_linux("vole", "").await;
-    lab.sh("vole", "echo disk >file; echo memory >/dev/shm/file").await;
-    lab.client(0).suspend("vole").await.unwrap();
-
-    // A host on which the same QEMU gives another version.
+/// Adds a host on which the same QEMU gives another version.
+async fn add_host_with_another_qemu(lab: &Lab) -> usize {
     let qemu = "/usr/local/bin/qemu-system-x86_64";
     let wrapper = r#"#!/usr/bin/sh
         [ "$1" = --version ] && exec echo QEMU emulator version 99.0.0
@@ -81,7 +75,41 @@ async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epo
          PATH=/usr/local/bin:$PATH exec \"$@\""
     );
     let prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, wrapper];
-    let other = add_host(&lab, |host| host.prefix = prefix.map(String::from).into()).await;
+    add_host(lab, |host| host.prefix = prefix.map(String::from).into()).await
+}
+
+#[tokio::test]
+async fn a_host_that_would_get_memory_from_another_qemu_is_passed_over() {
+    let lab = Lab::with_linux(2).await;
+    let client = lab.client(0);
+    // This one boots, and so has no saved memory to go by.
+    lab.create_linux("vole", "--memory-mib 192").await;
+    retried(async || client.wake("vole").await).await;
+    lab.sh("vole", "echo kept >/dev/shm/file").await;
+    for _ in 0..3 {
+        add_host_with_another_qemu(&lab).await;
+    }
+    lab.acquainted().await;
+    for name in ["one", "two", "three", "four"] {
+        lab.create_linux(name, "").await;
+        assert!(lab.owner(name).await < 2);
+    }
+
+    let first = lab.name(lab.owner("vole").await);
+    client.drain(&first).await.unwrap();
+    until_moved(&client, "vole", &first).await;
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(lab.sh("vole", "cat /dev/shm/file").await, "kept");
+}
+
+#[tokio::test]
+async fn memory_from_another_qemu_is_reported_and_the_machine_boots_in_a_new_epoch() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "echo disk >file; echo memory >/dev/shm/file").await;
+    lab.client(0).suspend("vole").await.unwrap();
+
+    let other = add_host_with_another_qemu(&lab).await;
     lab.kill(0).await;
     retried(async || lab.client(other).wake("vole").await).await;
     assert_eq!(lab.sh("vole", "cat file; ls /dev/shm").await, "disk");

@@ -1,0 +1,85 @@
+//! Fleets in which only some hosts can resume a machine's memory.
+
+use std::sync::Arc;
+
+use roost_sim::{Ask, Host, World, name};
+use roost_types::{LogName, Name, Platform};
+
+use crate::script::*;
+
+const OLD: Platform = Platform { qemu: (9, 2), kvm_processor: None, counter_mhz: 2300 };
+const NEW: Platform = Platform { qemu: (10, 0), ..OLD };
+
+/// Gives the first three hosts the old QEMU and the rest the new one, and has machines sleep on
+/// each. Returns the old hosts and their machines.
+async fn mid_upgrade(world: &World) -> (Vec<Arc<Host>>, Vec<Name>) {
+    let mut hosts = world.hosts();
+    for (number, host) in hosts.iter().enumerate() {
+        world.platforms.lock().insert(host.address(), if number < 3 { OLD } else { NEW });
+    }
+    let names = populate(world, "m", 60, 100).await;
+    world.executor.sleep(seconds(5)).await;
+    hosts.truncate(3);
+    let theirs = owned_by_any(world, &names, &hosts);
+    (hosts, theirs)
+}
+
+#[test]
+fn forks_moves_and_failovers_go_to_the_hosts_that_can_resume_the_memory() {
+    scenario(hosts(6), async |world| {
+        let (old, mut names) = mid_upgrade(world).await;
+        for number in 0..10 {
+            let child = name(format!("fork{number}"));
+            let fork = Ask::Fork { child: child.clone(), checkpoint: None };
+            world.call(fork.of(&names[0])).await.expect("all is well");
+            names.push(child);
+        }
+        assert_eq!(owned_by_any(world, &names, &old), names);
+
+        world.drain(&old[0], true).await;
+        world.executor.sleep(seconds(20)).await;
+        assert_eq!(owned_by_any(world, &names, &old[1..]), names);
+
+        // Half of them are asked for, and the rest are taken over in the background.
+        world.kill(&old[1]);
+        for name in names.iter().step_by(2) {
+            count(world, name).await.expect("it fails over");
+        }
+        world.executor.sleep(seconds(120)).await;
+        assert_eq!(owned_by(world, &names, &old[2]), names);
+
+        world.kill(&old[2]);
+        for name in &names {
+            count(world, name).await.expect("any host is better than none");
+        }
+    });
+}
+
+#[test]
+fn the_balancer_moves_no_machine_to_a_host_that_cannot_resume_its_memory() {
+    scenario(hosts(3), async |world| {
+        let (_, names) = mid_upgrade(world).await;
+        let newcomers = [OLD, NEW].map(|platform| {
+            let host = world.add_host();
+            world.platforms.lock().insert(host.address(), platform);
+            host
+        });
+        world.executor.sleep(seconds(120)).await;
+        let has_any = |host: Arc<Host>| names.iter().any(|name| is_on(world, name, &host));
+        assert_eq!(newcomers.map(has_any), [true, false]);
+    });
+}
+
+#[test]
+fn only_the_first_sleep_after_a_boot_costs_a_row() {
+    scenario(hosts(3), async |world| {
+        let name = &mid_upgrade(world).await.1[0];
+        let tail = || world.oracle().tail(&LogName::machine(name)).expect("it exists").clone();
+        let before = tail();
+        assert_eq!(before.machine().expect("it lives").saved.platform, Some(OLD));
+        world.call(Ask::Request(roost_sim::Work::Disk).of(name)).await.expect("all is well");
+        world.call(Ask::Flush.of(name)).await.expect("all is well");
+        world.call(Ask::Suspend.of(name)).await.expect("all is well");
+        assert!(tail().position > before.position && tail().stamp == before.stamp);
+    });
+}
