@@ -21,7 +21,7 @@ host whose lease was wrongly ended, and those come one by one, as the machines a
 
 **One queue admits every start.** A probe takes a quarter of its capacity, and a Linux guest one part
 in twice the cores. Those are the two old limits, so a host with one kind of guest starts as many at
-once as before. A thaw does not queue.
+once as before. At first a thaw did not queue, but [now it does](admission.md#linux-guests-under-too-much-load).
 
 **Memory** is read twice a second, from `MemAvailable` and from the limits of control groups (version 2
 only). The reserve is a sixteenth of it, up to 2 GiB. Below two reserves the host evicts paused guests.

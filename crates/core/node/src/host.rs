@@ -28,8 +28,7 @@ pub struct Config {
     pub slots: u32,
     /// How many probes may be starting at once, apart from those that wait for the bucket.
     pub starts_at_once: usize,
-    /// How many Linux guests may be starting instead. As many again may be thawing, or going to
-    /// sleep.
+    /// How many Linux guests may be starting, thawing or going to sleep instead.
     pub linux_starts_at_once: usize,
     /// The most memory that its paused guests may keep.
     pub paused_bytes: u64,

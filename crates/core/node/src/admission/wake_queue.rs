@@ -8,10 +8,10 @@
 //! All kinds of guest share the queue. A probe's start keeps one of the host's own few threads busy
 //! and a microVM's one of the computer's cores, so each takes its own share of the capacity.
 //!
-//! A microVM's thaws and idle sleeps have a second queue of this kind, so that they never wait
-//! behind boots and cold wakes, which take seconds. Most of what its wake costs comes after it has
-//! begun to run, so it keeps its permit until its first answer.
-//! `journal/decisions/overload.md` gives the reasons.
+//! A microVM's thaws and idle sleeps queue too. Most of what its wake costs comes after it has begun
+//! to run, so it keeps its permit until its first answer. That permit also expires, so that a boot,
+//! or a start that is waiting for the bucket, does not keep thaws waiting for seconds.
+//! `journal/decisions/overload.md` and `journal/decisions/admission.md` give the reasons.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -42,8 +42,9 @@ pub(crate) struct Machines {
     /// The last incarnation that saved its machines and resigned.
     given_up: Mutex<Option<IncarnationId>>,
     pub(super) wake_queue: Arc<WakeQueue>,
-    /// For Linux guests' thaws and idle sleeps.
-    pub(super) thaw_queue: Arc<WakeQueue>,
+    /// Bounds the Linux starts that are under way, which may outlast their permits from the queue
+    /// of wakes.
+    pub(super) linux_starts: Arc<WakeQueue>,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
     /// Tells a host that is leaving to wait no longer for its busy guests.
@@ -126,7 +127,7 @@ impl Machines {
                 host.config.starts_at_once,
                 host.config.linux_starts_at_once,
             ),
-            thaw_queue: WakeQueue::new(1, host.config.linux_starts_at_once),
+            linux_starts: WakeQueue::new(1, host.config.linux_starts_at_once),
             guest_memory: GuestMemory::new(host.parts.env.clone(), host.config.paused_bytes),
             host,
         }

@@ -86,7 +86,7 @@ impl Owner<'_> {
         if needs == Drivers::NONE {
             return Ok(None);
         }
-        let permit = machines.thaw_queue.admit(&machines.env, needs).await;
+        let permit = machines.wake_queue.admit(&machines.env, needs).await;
         Ok(Some(permit.map_err(RouteError::Failed)?.expiring_after(THAW_PERMIT_TIME)))
     }
 

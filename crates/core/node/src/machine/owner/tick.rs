@@ -114,7 +114,7 @@ async fn admit_sleep(
     let (env, mut permit) = (&machines.env, None);
     if needs != Drivers::NONE {
         gate.check_idle(timeout)?;
-        let waited = env.timeout(SLEEP_PERMIT_TIME, machines.thaw_queue.wait(env, needs)).await;
+        let waited = env.timeout(SLEEP_PERMIT_TIME, machines.wake_queue.wait(env, needs)).await;
         permit = Some(waited.ok().flatten().ok_or(env.now())?.expiring_after(SLEEP_PERMIT_TIME));
     }
     gate.close_if_idle(timeout).await.map(|()| permit)

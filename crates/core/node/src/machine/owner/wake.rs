@@ -11,7 +11,7 @@ use roost_types::{Code, Drivers, Error, Instant};
 
 use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
-use crate::admission::{Access, ExpiringPermit};
+use crate::admission::{Access, ExpiringPermit, WakeQueue};
 use crate::calls::{Priority, RouteError};
 use crate::machine::disks::{Loan, Volume};
 use crate::machine::gate::{Permit, RequestGate, Start};
@@ -137,20 +137,25 @@ impl Owner<'_> {
         loan: &Loan,
     ) -> Result<Option<(Arc<dyn roost_driver::Guest>, Option<ExpiringPermit>)>, RouteError> {
         let (machines, needs) = (&self.context.machines, self.settings().needs());
-        let mut permit = Some(
-            machines.wake_queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)?,
-        );
+        let admit = async |queue: &Arc<WakeQueue>| {
+            queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)
+        };
+        let (_under_way, mut probes_permit, linux_permit) = if needs == Drivers::NONE {
+            (None, Some(admit(&machines.wake_queue).await?), None)
+        } else {
+            let under_way = admit(&machines.linux_starts).await?;
+            let permit = admit(&machines.wake_queue).await?.expiring_after(START_PERMIT_TIME);
+            (Some(under_way), None, Some(permit))
+        };
         machines.guest_memory.admit_start(&self.settings()).map_err(RouteError::Failed)?;
         let fetches = self.spaces.fetches();
         let mut starting = std::pin::pin!(self.start_guest(resume, loan));
         let started = std::future::poll_fn(|context| {
             let progress = starting.as_mut().poll(context);
-            permit.take_if(|_| needs == Drivers::NONE && self.spaces.fetches() != fetches);
+            probes_permit.take_if(|_| self.spaces.fetches() != fetches);
             progress
-        })
-        .await?;
-        let permit = permit.filter(|_| needs != Drivers::NONE);
-        Ok(started.map(|guest| (guest, permit.map(|it| it.expiring_after(START_PERMIT_TIME)))))
+        });
+        Ok(started.await?.map(|guest| (guest, linux_permit)))
     }
 
     /// Starts the guest. Returns None if the saved memory cannot be resumed on this host.
