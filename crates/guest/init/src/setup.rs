@@ -34,7 +34,7 @@ const FILESYSTEMS: [(&str, &str, &CStr); 7] = [
     ("tmpfs", "/run", c"mode=755,size=10%"),
 ];
 
-const KERNEL_SETTINGS: [(&str, &str); 6] = [
+const KERNEL_SETTINGS: [(&str, &str); 8] = [
     // The host connects to 127.0.0.1, and so reaches servers that listen only there.
     ("net/ipv4/conf/all/route_localnet", "1"),
     ("net/ipv4/ip_unprivileged_port_start", "0"),
@@ -45,7 +45,14 @@ const KERNEL_SETTINGS: [(&str, &str); 6] = [
     ("kernel/sched_rt_runtime_us", "-1"),
     // Listing every process on the console would stall the guest for seconds at each kill.
     ("vm/oom_dump_tasks", "0"),
+    // These two would otherwise run within a second of every wake.
+    ("vm/compaction_proactiveness", "0"),
+    ("vm/stat_interval", "60"),
 ];
+
+/// The host queues the root disk's requests, so the guest need not sort or throttle them. An emulated
+/// guest would translate the code for that again at every sleep.
+const DISK_SETTINGS: [(&str, &str); 2] = [("scheduler", "none"), ("wbt_lat_usec", "0")];
 
 /// Makes the system ready for its first process.
 pub fn system() -> anyhow::Result<()> {
@@ -62,6 +69,9 @@ pub fn system() -> anyhow::Result<()> {
     }
     // Keeps the network card's IPv6 timers out of every wake. `::1` still works.
     let _ = fs::write("/proc/sys/net/ipv6/conf/eth0/disable_ipv6", "1");
+    for (setting, value) in DISK_SETTINGS {
+        let _ = fs::write(format!("/sys/block/vda/queue/{setting}"), value);
+    }
     sys::bring_up("lo", None).context("cannot bring up lo")?;
     sys::bring_up("eth0", Some(GUEST)).context("cannot bring up eth0")?;
     sys::add_default_route(HOST).context("cannot add a route")?;

@@ -27,7 +27,7 @@ const _: () = assert!(is_shorter(RESUME_TIMEOUT, BOOT_TIMEOUT));
 /// and gets twice this.
 pub const TRANSLATION_MIB: u32 = 64;
 /// About how much code one wake of an emulated guest translates.
-pub const WAKE_TRANSLATION_BYTES: u64 = 8 << 20;
+pub const WAKE_TRANSLATION_BYTES: u64 = 14 << 20;
 /// A guest's priority is lowered once it has used this much processor time in one wake, which is
 /// more than an emulated boot and a small server take.
 pub const FULL_PRIORITY_CPU_TIME: Duration = Duration::from_secs(10);

@@ -13,10 +13,12 @@ use crate::tuning::TRANSLATION_MIB;
 /// without. With `arat` the kernel trusts its timer, and stops its tick while it is idle.
 const EMULATED_CPU: &str = "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt,+arat";
 /// A panic or a reboot ends QEMU at once. The rest saves time, or keeps the kernel from doubting a
-/// clock that stops whenever the host is busy.
+/// clock that stops whenever the host is busy. A security module that has no policy still runs its
+/// hooks, so only those are named that programs use by themselves.
 const KERNEL_ARGUMENTS: &str = "console=ttyS0 quiet panic=-1 oops=panic reboot=t pci=off \
     tsc=reliable no_timer_check nowatchdog rcupdate.rcu_cpu_stall_suppress=1 cryptomgr.notests \
-    8250.nr_uarts=1 i8042.noaux i8042.nokbd transparent_hugepage=never audit=0 psi=0 apparmor=0";
+    8250.nr_uarts=1 i8042.noaux i8042.nokbd transparent_hugepage=never audit=0 psi=0 \
+    lsm=landlock,yama";
 
 /// All that QEMU must know before it starts. Machines that agree on it can use the same pooled
 /// process.
