@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::frames::Frames;
 use crate::hash::Hash;
 use crate::references::References;
-use crate::tuning::{BULK_GAP_CHUNKS, READ_CHUNKS};
+use crate::tuning::{BULK_GAP_CHUNKS, LONG_READ_CHUNKS, READ_CHUNKS, WAKE_READS};
 
 /// The most chunks that one space puts in an entry (16 MiB). A manifest with a larger pack cannot be
 /// decoded.
@@ -148,13 +148,17 @@ impl Extent {
         self.indexes().map(move |index| Place { pack, index })
     }
 
-    /// The bucket reads that bring `places` in bulk.
+    /// The bucket reads that bring `places` in bulk. If they are many, their number counts for more
+    /// than the time that one takes, and they are longer.
     pub fn bulk_reads(mut places: Vec<Place>) -> Vec<Self> {
         places.sort_unstable();
-        Self::cover(places, READ_CHUNKS, |_| BULK_GAP_CHUNKS)
-            .into_iter()
-            .map(|(extent, _)| extent)
-            .collect()
+        let cover = |longest: u32| -> Vec<Self> {
+            let gap = if longest == READ_CHUNKS { BULK_GAP_CHUNKS } else { longest / 2 };
+            let reads = Self::cover(places.iter().copied(), longest, |_| gap);
+            reads.into_iter().map(|(extent, _)| extent).collect()
+        };
+        let reads = cover(READ_CHUNKS);
+        if reads.len() <= 2 * WAKE_READS { reads } else { cover(LONG_READ_CHUNKS) }
     }
 
     /// Covers sorted places with extents of at most `longest` chunks, which bridge up to

@@ -108,7 +108,7 @@ impl Space {
         self.0.chunks.0.cache.reset_if_lost();
         loop {
             let Remainder { manifest, pages, buffers } = self.read_unsaved(runs, out)?;
-            let source = self.source(&manifest);
+            let source = Source { margin: self.0.background.margin(), ..self.source(&manifest) };
             let outcome = async {
                 let found = MapReader::new(source, &self.0.node_cache).find(&pages).await?;
                 let (chunks, mut buffers) = fill_zeros(found, buffers);
@@ -217,10 +217,11 @@ impl Space {
         }
     }
 
-    /// Fetches the rest of the space in the background if there is room. It is for a guest that is
-    /// sure to need more than its working set.
-    pub fn expect_misses(&self) {
-        self.0.background.expect_misses(&self.manifest());
+    /// Says how often the guest is likely to need more than its working set, so that readahead is
+    /// bolder until it next sleeps. Call it after [`Space::prefetch`].
+    pub fn expect_misses(&self, count: u64) {
+        let was_cold = !self.0.state.lock().fetched.is_empty();
+        self.0.background.expect_misses(count, was_cold, &self.manifest());
     }
 
     /// How many bucket reads its readers have waited for.
@@ -278,8 +279,7 @@ impl Space {
 
     /// The chunks of `manifest`, for a reader that is waiting.
     fn source<'a>(&'a self, manifest: &'a Manifest) -> Source<'a> {
-        let class = Class::Waiting;
-        Source { chunks: &self.0.chunks, layout: &manifest.0, class, fetches: &self.0.fetches }
+        Source::new(&self.0.chunks, &manifest.0, Class::Waiting, &self.0.fetches)
     }
 
     /// Whether a read failed only because a later commit let one of its packs be collected.

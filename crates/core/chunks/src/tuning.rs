@@ -22,6 +22,8 @@ const _: () = assert!(BATCH_PAGES <= 1024);
 /// arrives sooner as several reads. It is also the most that a guest's first miss may set off in
 /// the background.
 pub const READ_CHUNKS: u32 = 512;
+/// The longest read of a wake that has many to make, or that nobody waits for: a whole side pack.
+pub const LONG_READ_CHUNKS: u32 = crate::pack::SIDE_PACK_CHUNKS;
 /// A read up to this size is cheap. It is hashed and cached without a change of thread, and the
 /// slower copy of a hedged one runs to its end, because cancelling it would close its connection.
 pub const SMALL_READ_CHUNKS: usize = 32;
@@ -36,6 +38,8 @@ pub const GAP_CHUNKS: u32 = 2 * NEIGHBOUR_PAGES;
 pub const BULK_GAP_CHUNKS: u32 = READ_CHUNKS / 4;
 /// How many reads one caller has in flight.
 pub const PARALLEL_READS: usize = 128;
+/// The same for readahead. With 8, a cold Linux guest overtook the fetch of its memory.
+pub const PARALLEL_BULK_READS: usize = 32;
 /// How many whole packs one commit or one verification has in memory and in flight.
 pub const PARALLEL_PACKS: usize = 8;
 /// A commit of more than one page in this many of a space is a bulk write, which arrives sooner as
@@ -61,12 +65,18 @@ pub const MAX_HELD_BYTES: u64 = 16 << 20;
 pub const MAX_WORKING_SET_PAGES: usize = 16_384;
 /// How many pages on each side of a run are kept cached with it, because working sets drift.
 pub const MARGIN_PAGES: u64 = 1;
+/// A shorter run has no margins. Most of a Linux guest's are, and theirs would nearly double what
+/// its cold wake reads.
+pub const MIN_DRIFTING_PAGES: u32 = 3;
 /// A trusted page is sampled, by being staged, at one wake in this many.
 pub const SAMPLE_PERIOD_WAKES: u64 = 4;
-/// Where nothing can be staged, a trusted page is sampled, by being left out, at one wake in this
-/// many. A page that then goes unused is kept for as long again: a kernel's timers use some pages
-/// only now and then, and each that a cold wake lacks costs a round trip.
-pub const UNSTAGED_SAMPLE_PERIOD_WAKES: u64 = 16;
+/// Where nothing can be staged, a page that has faulted only once is sampled, by being left out, at
+/// one wake in this many. A page that has gone unused is kept for up to as long.
+pub const UNPROVEN_SAMPLE_PERIOD_WAKES: u64 = 16;
+/// The same for a page that has faulted twice. Each sample costs a fault through FUSE.
+pub const PROVEN_SAMPLE_PERIOD_WAKES: u64 = 4 * UNPROVEN_SAMPLE_PERIOD_WAKES;
+/// There, a page joins the set if it faults twice within this many wakes.
+pub const CANDIDATE_WAKES: usize = 4;
 /// A wake that uses less than one in this many of the staged pages says little about them.
 pub const QUIET_ONE_IN: usize = 8;
 /// Neighbours are worth staging if one in this many gets used, since a fault costs that much more.
@@ -81,8 +91,12 @@ pub const DRIFT_MEMORY_WAKES: u8 = 4;
 pub const SMALL_SPACE_CHUNKS: u32 = 2048;
 /// It does not if that adds less than this to what it reads anyway, for the rest is mostly garbage.
 pub const MIN_REMAINDER_CHUNKS: u32 = 128;
+/// A cold wake reads a whole map with a working set that is at least this many times as large.
+pub const SET_TO_MAP_RATIO: u64 = 2;
 /// A host remembers the hashes at up to twice this many places that it has read (2 MiB of memory).
 pub const RECENT_PLACES: usize = 131_072;
+/// How many pages on each side of a miss are read with it, for a guest that misses in clumps.
+pub const CLUMP_PAGES: u32 = READ_CHUNKS / 4;
 /// A miss this close to an area of misses belongs to it. One miss can bring in as many: a whole
 /// compressed frame.
 pub const NEAR_PAGES: u64 = 64;

@@ -182,13 +182,8 @@ impl Shared {
                 None => Qemu::start(&self.installed, config, None).await,
             }
         };
-        let fetches = memory.fetches();
         let (qemu, prefetched) = tokio::join!(qemu, memory.prefetch());
         prefetched?;
-        if memory.fetches() > fetches {
-            // Linux hands out pages that it has not used lately, at every wake.
-            memory.expect_misses();
-        }
         let vm = Vm::new(qemu.map_err(GuestError::unavailable)?, saved, memory);
         let Some(launch) = launch else { return vm.wake().await };
         let vm = vm.assign(launch, &self.policy).wake().await;

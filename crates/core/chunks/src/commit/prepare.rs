@@ -72,8 +72,7 @@ pub(super) async fn prepare(
         return Ok(unchanged);
     }
     let (chunks, fetches) = (writer.chunks.clone(), AtomicU64::new(0));
-    let source =
-        Source { chunks: &chunks, layout: &base.0, class: writer.class, fetches: &fetches };
+    let source = Source::new(&chunks, &base.0, writer.class, &fetches);
 
     let working_set = match &frozen.working_set {
         Some(set) => set.clone(),

@@ -232,9 +232,20 @@ pub(crate) struct Source<'a> {
     pub class: Class,
     /// Counts the bucket reads waited for.
     pub fetches: &'a AtomicU64,
+    /// How many chunks on each side of those that are wanted come along with them.
+    pub margin: u32,
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    pub fn new(
+        chunks: &'a Chunks,
+        layout: &'a Layout,
+        class: Class,
+        fetches: &'a AtomicU64,
+    ) -> Self {
+        Self { chunks, layout, class, fetches, margin: NEIGHBOUR_PAGES }
+    }
+
     /// Fills pages from the cache alone, and returns the indexes of those that it could not.
     pub fn load_cached(&self, chunks: &[Chunk], pages: &mut [&mut Page]) -> Vec<usize> {
         let hashes: Vec<Hash> = chunks.iter().map(|chunk| chunk.hash).collect();
@@ -305,7 +316,7 @@ impl Source<'_> {
             })
             .collect();
         let reads = stream::iter(plan).map(|(extent, members)| {
-            self.read(extent, NEIGHBOUR_PAGES, Segment::Probationary)
+            self.read(extent, self.margin, Segment::Probationary)
                 .map(move |fetched| (fetched, extent, members))
         });
         let mut reads = reads.buffer_unordered(PARALLEL_READS);

@@ -4,19 +4,19 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use roost_store::{Class, Speculative};
 use roost_types::PAGE_BYTES;
+use roost_types::tuning::RETRY_INTERVAL;
 
 use super::readahead::{Coverage, Readahead};
 use crate::cache::Segment;
 use crate::fetch::Source;
 use crate::map::{MapReader, NodeCache, overlay};
 use crate::pack::{Chunk, Extent};
-use crate::tuning::{
-    EVICTION_PAUSE, MAX_PREFETCH_CHUNKS, MAX_READAHEADS, PREFETCH_CHUNKS_PER_MISS,
-};
+use crate::tuning::{EVICTION_PAUSE, MAX_READAHEADS, PARALLEL_BULK_READS};
 use crate::{Chunks, Manifest, PageRun, ReadError};
 
 /// One space's background prefetching.
@@ -39,14 +39,22 @@ impl Background {
         *self.readahead.lock() = Readahead::default();
     }
 
-    /// Acts as if there had been enough misses to pay for the largest prefetch.
-    pub fn expect_misses(&self, manifest: &Manifest) {
-        self.count_misses(MAX_PREFETCH_CHUNKS.div_ceil(PREFETCH_CHUNKS_PER_MISS), manifest);
+    /// See [`Readahead::expected_misses`]. A wake that `was_cold` need not wait for the first.
+    pub fn expect_misses(&self, count: u64, was_cold: bool, manifest: &Manifest) {
+        self.readahead.lock().expected_misses = Some(count);
+        if was_cold {
+            self.count_misses(0, manifest);
+        }
+    }
+
+    /// See [`Readahead::margin`].
+    pub fn margin(&self) -> u32 {
+        self.readahead.lock().margin()
     }
 
     /// Notes a read that waits for the bucket, and begins to fetch whatever should follow from it.
     pub fn note_miss(&self, runs: &[PageRun], manifest: &Manifest) {
-        let fetches_everything = self.count_misses(1, manifest) == Some(Coverage::Everything);
+        let fetches_everything = self.count_misses(1, manifest) >= Some(Coverage::Written);
         let under_way = Arc::strong_count(&self.readaheads) - 1;
         // A read of several runs follows a plan of its own, and shows nothing of where a guest goes.
         let ([missed], false) = (runs, fetches_everything || under_way >= MAX_READAHEADS) else {
@@ -73,6 +81,10 @@ impl Background {
         let (limiter, bytes) = (self.chunks.0.bucket.limiter(), size * PAGE_BYTES as u64);
         let permit = limiter.try_admit(Speculative::Prefetch, bytes)?;
         readahead.requested = coverage;
+        if coverage == Coverage::Written {
+            // Only the misses that come after this say that the image's pages are needed too.
+            readahead.misses = 0;
+        }
         counter!("roost_chunks_background_prefetches_total").increment(1);
         let env = self.chunks.0.env.clone();
         self.spawn(manifest.clone(), Target::Space(coverage), async move {
@@ -130,7 +142,7 @@ enum Target {
 
 async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<(), ReadError> {
     let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
-    let source = Source { chunks, layout, class: Class::Background, fetches };
+    let source = Source::new(chunks, layout, Class::Background, fetches);
     match target {
         Target::Pages(pages) => {
             // The guest is about to wait for these reads, and may join only those of its own class.
@@ -160,24 +172,36 @@ impl Source<'_> {
             leaves.extend(map.leaves(layer).await?);
         }
         self.warm_probationary(leaves).await?;
-        if coverage < Coverage::Everything {
+        if coverage == Coverage::Map {
             return Ok(());
         }
         let mut view = Vec::new();
         for layer in &self.layout.layers {
             view = overlay(view, map.entries(layer).await?.0);
         }
-        self.warm_probationary(view.into_iter().filter_map(|(_, chunk)| chunk).collect()).await
+        let is_covered =
+            |it: &Chunk| self.layout.pack(it.place).is_ok_and(|it| coverage.includes(it));
+        let chunks = view.into_iter().filter_map(|(_, chunk)| chunk).filter(is_covered);
+        self.warm_probationary(chunks.collect()).await
     }
 
     /// Like [`Source::warm`], for many chunks that may never be read: those that are cached do not
     /// count as used.
     async fn warm_probationary(&self, chunks: Vec<Chunk>) -> Result<(), ReadError> {
         let (cache, count) = (self.chunks.0.cache.clone(), chunks.len());
+        let is_background = self.class == Class::Background;
         let plan = move || {
             let absent = chunks.into_iter().filter(|chunk| !cache.holds(chunk.hash));
             Extent::bulk_reads(absent.map(|chunk| chunk.place).collect())
         };
-        self.warm_extents(&self.chunks.compute(count, plan).await, Segment::Probationary).await
+        let read = |extent| async move {
+            // Cold wakes come first, since their reads share the link and the cores with these.
+            while is_background && !self.chunks.has_headroom() {
+                self.chunks.0.env.sleep(RETRY_INTERVAL).await;
+            }
+            self.warm_extents(&[extent], Segment::Probationary).await
+        };
+        let extents = stream::iter(self.chunks.compute(count, plan).await).map(Ok);
+        extents.try_for_each_concurrent(PARALLEL_BULK_READS, read).await
     }
 }

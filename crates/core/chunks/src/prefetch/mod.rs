@@ -26,4 +26,4 @@ pub(crate) use self::background::Background;
 pub use self::boot::for_boot;
 pub(crate) use self::page_list::PageList;
 pub(crate) use self::wake::for_wake;
-pub use self::working_set::{History, Placement, WorkingSet};
+pub use self::working_set::{History, Placement, Surprises, WorkingSet};

@@ -1,6 +1,6 @@
 //! The list of a working set's pages, as a space keeps and stores it.
 
-use crate::tuning::{MARGIN_PAGES, MAX_WORKING_SET_PAGES};
+use crate::tuning::{MARGIN_PAGES, MAX_WORKING_SET_PAGES, MIN_DRIFTING_PAGES};
 use crate::{Page, PageRun, ReadError, ZERO_PAGE};
 
 /// A stored list is cut off here (256 MiB), which bounds what a damaged one can ask for.
@@ -45,8 +45,9 @@ impl PageList {
         let mut pages: Vec<u64> = Vec::new();
         for run in &self.0 {
             let next = pages.last().map_or(0, |last| last + 1);
-            let first = run.first.saturating_sub(MARGIN_PAGES).max(next);
-            pages.extend(first..run.end().saturating_add(MARGIN_PAGES).min(space_pages));
+            let margin = if run.count >= MIN_DRIFTING_PAGES { MARGIN_PAGES } else { 0 };
+            let first = run.first.saturating_sub(margin).max(next);
+            pages.extend(first..run.end().saturating_add(margin).min(space_pages));
         }
         pages
     }

@@ -8,18 +8,19 @@
 //!    random reads of one file or one part of a heap.
 //! 2. **Misses that lie anywhere** cannot be foreseen. But a round trip is time enough to move many
 //!    mebibytes. So every miss earns that many, and once they add up to the page map, or to the
-//!    whole space, that is fetched.
+//!    whole space, that is fetched. The misses that a guest's history foretells earn it at once.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use roost_types::PAGE_BYTES;
+use roost_types::Kind;
 
 use crate::Manifest;
 use crate::manifest::Layer;
+use crate::pack::Pack;
 use crate::tuning::{
-    MAX_AREAS, MAX_PREFETCH_CHUNKS, NEAR_PAGES, PREFETCH_CHUNKS_PER_MISS, READ_CHUNKS,
-    READAHEAD_PAGES,
+    CLUMP_PAGES, MAX_AREAS, MAX_PREFETCH_CHUNKS, NEAR_PAGES, NEIGHBOUR_PAGES,
+    PREFETCH_CHUNKS_PER_MISS, READ_CHUNKS, READAHEAD_PAGES,
 };
 
 /// How much of a whole space is fetched.
@@ -28,13 +29,25 @@ pub(super) enum Coverage {
     #[default]
     Nothing,
     Map,
+    /// All but the pages that are still its image's. Its own programs seldom use those, and a host
+    /// that has run others of the image has the ones that they do use.
+    Written,
     Everything,
+}
+
+impl Coverage {
+    pub fn includes(self, pack: &Pack) -> bool {
+        self == Self::Everything || self == Self::Written && pack.id.log.kind != Kind::Image
+    }
 }
 
 /// What one space's misses have shown since its machine woke.
 #[derive(Default)]
 pub(super) struct Readahead {
     pub misses: u64,
+    /// How many its history foretells. A guest that has such a history misses in clumps, as its
+    /// kernel's allocator hands out memory.
+    pub expected_misses: Option<u64>,
     /// What those misses have set off by the second rule.
     pub requested: Coverage,
     /// The pages that have been missed or read ahead. The area that grew last comes first.
@@ -42,6 +55,11 @@ pub(super) struct Readahead {
 }
 
 impl Readahead {
+    /// How many chunks to read on each side of a miss, in the same read.
+    pub fn margin(&self) -> u32 {
+        if self.expected_misses.is_some() { CLUMP_PAGES } else { NEIGHBOUR_PAGES }
+    }
+
     /// The first rule: the pages to fetch beside the `missed` ones, with `room` for so many.
     ///
     /// A miss inside an area means nothing while that may be `on_its_way`. Otherwise the cache has
@@ -53,6 +71,7 @@ impl Readahead {
         let gap = |area: &Range<u64>| {
             missed.start.saturating_sub(area.end).max(area.start.saturating_sub(missed.end))
         };
+        let margin = u64::from(self.margin());
         let near = self.areas.iter().position(|area| gap(area) <= NEAR_PAGES);
         let (area, ahead) = match near.and_then(|at| self.areas.remove(at)) {
             Some(area) if missed.end > area.end => {
@@ -64,7 +83,7 @@ impl Readahead {
                 (start..area.end, start..area.start)
             }
             Some(area) if on_its_way => (area, 0..0),
-            _ => (missed, 0..0),
+            _ => (missed.start.saturating_sub(margin)..missed.end + margin, 0..0),
         };
         self.areas.push_front(area);
         self.areas.truncate(MAX_AREAS);
@@ -74,16 +93,26 @@ impl Readahead {
     /// The second rule: what the misses have paid for and has not been requested, with its size in
     /// chunks.
     pub fn earned(&self, manifest: &Manifest, room: u64) -> Option<(Coverage, u64)> {
-        let earned = match self.misses {
+        let earned = |misses: u64| match misses {
             // One miss is no pattern, and pays for one read only.
-            1 => READ_CHUNKS.into(),
+            0 | 1 => READ_CHUNKS.into(),
             misses => misses * PREFETCH_CHUNKS_PER_MISS,
         };
+        let with_expected = earned(self.misses + self.expected_misses.unwrap_or(0));
+        let live = |coverage: Coverage| -> u64 {
+            let packs = manifest.0.packs.values().filter(|pack| coverage.includes(pack));
+            packs.map(|pack| u64::from(pack.live())).sum()
+        };
+        let (all, map) =
+            (live(Coverage::Everything), manifest.0.layers.iter().map(Layer::nodes).sum());
         let sizes = [
-            (Coverage::Everything, manifest.live_bytes() / PAGE_BYTES as u64),
-            (Coverage::Map, manifest.0.layers.iter().map(Layer::nodes).sum()),
+            (Coverage::Everything, all, earned(self.misses)),
+            (Coverage::Written, all.min(live(Coverage::Written) + map), with_expected),
+            (Coverage::Map, map, with_expected),
         ];
-        let affordable = |(_, size): &(_, u64)| *size <= earned.min(MAX_PREFETCH_CHUNKS).min(room);
-        sizes.into_iter().find(affordable).filter(|(coverage, _)| *coverage > self.requested)
+        let affordable = |&(coverage, size, earned): &(_, u64, u64)| {
+            (size <= earned.min(MAX_PREFETCH_CHUNKS).min(room)).then_some((coverage, size))
+        };
+        sizes.iter().find_map(affordable).filter(|(coverage, _)| *coverage > self.requested)
     }
 }

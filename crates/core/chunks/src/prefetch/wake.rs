@@ -14,10 +14,10 @@ use roost_types::PAGE_BYTES;
 use super::page_list::PageList;
 use crate::cache::Segment;
 use crate::fetch::{STOPPING, SharedRead, Source};
-use crate::manifest::Layout;
+use crate::manifest::{Layer, Layout};
 use crate::map::{MapReader, NodeCache};
 use crate::pack::{Chunk, Extent, Place};
-use crate::tuning::{MIN_REMAINDER_CHUNKS, SMALL_SPACE_CHUNKS};
+use crate::tuning::{MIN_REMAINDER_CHUNKS, SET_TO_MAP_RATIO, SMALL_SPACE_CHUNKS};
 use crate::{Page, PageSet, ReadError};
 
 /// What a wake's reads come to on this host, just now.
@@ -124,21 +124,27 @@ impl Source<'_> {
     }
 
     /// A small space is read whole, if the bucket has room: that costs less than a single miss
-    /// would.
+    /// would. So is a map that adds little to a large wake, since every miss would first wait
+    /// for a leaf of it.
     fn extents_for_wake(&self) -> Vec<Extent> {
-        let Layout { packs, wake_reads, working_set, .. } = self.layout;
+        let Layout { packs, wake_reads, working_set, layers, .. } = self.layout;
         let whole: u32 = packs.values().map(|pack| pack.count).sum();
         let hinted: u32 = wake_reads.iter().map(|extent| extent.count).sum();
         let is_worth_it = (hinted + MIN_REMAINDER_CHUNKS..=SMALL_SPACE_CHUNKS).contains(&whole);
         if is_worth_it && !working_set.is_empty() && self.chunks.has_headroom() {
             packs.iter().map(|(&pack, it)| Extent { pack, first: 0, count: it.count }).collect()
         } else {
-            wake_reads.clone()
+            let nodes: u64 = layers.iter().map(Layer::nodes).sum();
+            let adds_little =
+                hinted > SMALL_SPACE_CHUNKS && nodes * SET_TO_MAP_RATIO <= hinted.into();
+            let map = layers.iter().filter(|_| adds_little);
+            wake_reads.iter().chain(map.flat_map(|layer| &layer.extents)).copied().collect()
         }
     }
 
     fn wanted_for_wake(&self) -> Result<WakeReads, ReadError> {
         let (host, mut wanted) = (&self.chunks.0, WakeReads::default());
+        let mut absent = Vec::new();
         for extent in &self.extents_for_wake() {
             let pack = self.layout.pack(Place { pack: extent.pack, index: extent.first })?;
             let in_object = |place: &Place| pack.start + place.index;
@@ -154,8 +160,9 @@ impl Source<'_> {
             let keys = recent.keys(&pack.id);
             let key = |place: &Place| keys.get(in_object(place) as usize).copied().unwrap_or(0);
             host.cache.retain_absent_keys(&mut places, key);
-            wanted.reads.extend(Extent::bulk_reads(places));
+            absent.extend(places);
         }
+        wanted.reads = Extent::bulk_reads(absent);
         Ok(wanted)
     }
 }

@@ -5,18 +5,18 @@
 //! themselves are mapped, and all others are staged. At each wake a different quarter of the
 //! mapped pages is *sampled*: it is staged instead, to see whether it is still used.
 //!
-//! For Linux under QEMU nothing can be staged. There the kernel maps a page's installed neighbours
-//! along with it, so they all seem used. Only a page that is left out gives a true sign, at the
-//! price of a slow fault. It is still fetched with the rest, so leaving it out costs no trip to the
-//! bucket.
+//! For Linux under QEMU nothing can be staged, and `unstaged` learns its sets.
+
+mod unstaged;
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::unstaged::Surprises;
 use crate::tuning::{
     DRIFT_MEMORY_WAKES, DRIFT_ONE_IN, MAX_WORKING_SET_PAGES, NEIGHBOUR_PAGES, QUIET_ONE_IN,
-    SAMPLE_PERIOD_WAKES, UNSTAGED_SAMPLE_PERIOD_WAKES,
+    SAMPLE_PERIOD_WAKES,
 };
 use crate::{PageRun, PageSet, runs_of};
 
@@ -111,12 +111,20 @@ impl WorkingSet {
 
     /// The set for the next wake, given the pages that were seen to be `used` at this one.
     pub fn learn(&self, used: &PageSet, memory_pages: u64) -> Self {
-        let mut pages = self.survivors(used);
-        let believed = self.pages.iter().filter(|(_, level)| *level != Confidence::Guess);
-        let believed: PageSet = believed.map(|(page, _)| *page).collect();
-        let mut fresh = used.clone();
-        fresh.subtract(&believed);
-        let mut fresh = fresh.runs();
+        let staged = || self.plan().filter(|(_, placement)| *placement == Placement::Staged);
+        let hits = staged().filter(|(page, _)| used.contains(*page)).count();
+        // A health check between two real wakes must not make the machine forget its set.
+        let quiet = hits * QUIET_ONE_IN < staged().count();
+        let mut pages = self.survivors(|page, level| match level {
+            // A guess that was used comes back as new.
+            Confidence::Guess => None,
+            _ if used.contains(page) => Some(Confidence::Trusted),
+            Confidence::Trusted if self.is_sampled(page) => Some(Confidence::Doubted),
+            Confidence::Trusted => Some(Confidence::Trusted),
+            Confidence::Doubted if quiet && !self.is_sampled(page) => Some(Confidence::Doubted),
+            Confidence::Doubted | Confidence::New => None,
+        });
+        let (believed, fresh) = self.unforeseen(used);
 
         let beside = |run: &&Range<u64>| {
             believed.contains(run.end) || believed.contains(run.start.wrapping_sub(1))
@@ -129,13 +137,7 @@ impl WorkingSet {
             (false, false) => self.drift_wakes.saturating_sub(1),
         };
 
-        // Long runs are the first to be left out: reading ahead brings them in at little cost.
-        fresh.sort_by_key(|run| run.end - run.start);
-        for run in fresh {
-            if pages.len() as u64 + (run.end - run.start) <= MAX_WORKING_SET_PAGES as u64 {
-                pages.extend(run.map(|page| (page, Confidence::New)));
-            }
-        }
+        add_new(&mut pages, fresh);
         if drift_wakes > 0 {
             add_neighbours(&mut pages, memory_pages);
         }
@@ -143,46 +145,21 @@ impl WorkingSet {
         Self { pages, wakes: self.wakes.wrapping_add(1), drift_wakes }
     }
 
-    /// The pages to install in a guest for which nothing can be staged.
-    pub fn plan_unstaged(&self) -> Vec<PageRun> {
-        let installed = self.pages.iter().filter(|&&(page, level)| match level {
-            Confidence::Guess | Confidence::Doubted => false,
-            Confidence::New | Confidence::Trusted => {
-                !self.is_due(page, UNSTAGED_SAMPLE_PERIOD_WAKES, 0)
-            }
-        });
-        runs_of(installed.map(|(page, _)| *page))
-    }
-
-    /// Such a guest's set for the next wake, given the pages that seemed to be `used` at this one.
-    pub fn learn_unstaged(&self, used: &PageSet) -> Self {
-        let used_pages = used.runs().into_iter().flatten().map(|page| (page, Confidence::Trusted));
-        // An unused page is dropped at the wake before its next sample. That is as long as possible
-        // after the sample that made it doubted.
-        let is_kept =
-            |page| !used.contains(page) && !self.is_due(page, UNSTAGED_SAMPLE_PERIOD_WAKES, 1);
-        let unused = self.pages.iter().filter(|(page, _)| is_kept(*page));
-        let doubted = unused.map(|&(page, _)| (page, Confidence::Doubted));
-        let mut pages: Vec<_> = used_pages.chain(doubted).take(MAX_WORKING_SET_PAGES).collect();
-        pages.sort_unstable_by_key(|(page, _)| *page);
-        Self { pages, wakes: self.wakes.wrapping_add(1), drift_wakes: 0 }
-    }
-
-    /// The pages that stay, with their new levels. A guess that was used comes back as new.
-    fn survivors(&self, used: &PageSet) -> Vec<(u64, Confidence)> {
-        let staged = || self.plan().filter(|(_, placement)| *placement == Placement::Staged);
-        let hits = staged().filter(|(page, _)| used.contains(*page)).count();
-        // A health check between two real wakes must not make the machine forget its set.
-        let quiet = hits * QUIET_ONE_IN < staged().count();
-        let next = |page, level| match level {
-            Confidence::Guess => None,
-            _ if used.contains(page) => Some(Confidence::Trusted),
-            Confidence::Trusted if self.is_sampled(page) => Some(Confidence::Doubted),
-            Confidence::Trusted => Some(Confidence::Trusted),
-            Confidence::Doubted if quiet && !self.is_sampled(page) => Some(Confidence::Doubted),
-            Confidence::Doubted | Confidence::New => None,
-        };
+    /// The pages that stay, with their `next` levels.
+    fn survivors(
+        &self,
+        next: impl Fn(u64, Confidence) -> Option<Confidence>,
+    ) -> Vec<(u64, Confidence)> {
         self.pages.iter().filter_map(|&(page, was)| Some((page, next(page, was)?))).collect()
+    }
+
+    /// The pages of the set that are more than guesses, and the `used` ones outside those.
+    fn unforeseen(&self, used: &PageSet) -> (PageSet, Vec<Range<u64>>) {
+        let believed = self.pages.iter().filter(|(_, level)| *level != Confidence::Guess);
+        let believed: PageSet = believed.map(|(page, _)| *page).collect();
+        let mut fresh = used.clone();
+        fresh.subtract(&believed);
+        (believed, fresh.runs())
     }
 
     fn placement(&self, page: u64, level: Confidence) -> Placement {
@@ -200,6 +177,17 @@ impl WorkingSet {
         // set with a regular stride would be sampled all at once.
         let phase = scatter(page / u64::from(NEIGHBOUR_PAGES)) >> 40;
         (phase + u64::from(self.wakes) + ahead).is_multiple_of(every)
+    }
+}
+
+/// Adds as many runs as fit. Long ones are the first to be left out: reading ahead brings them in
+/// at little cost.
+fn add_new(pages: &mut Vec<(u64, Confidence)>, mut runs: Vec<Range<u64>>) {
+    runs.sort_by_key(|run| run.end - run.start);
+    for run in runs {
+        if pages.len() as u64 + (run.end - run.start) <= MAX_WORKING_SET_PAGES as u64 {
+            pages.extend(run.map(|page| (page, Confidence::New)));
+        }
     }
 }
 

@@ -4,7 +4,8 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, Space};
+use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, Space};
+use roost_store::Work;
 use roost_types::{PAGE_BYTES, PAGES_PER_MIB};
 
 use crate::rig::{READ_TIME, Rig, fill, one, page, read, run};
@@ -17,6 +18,7 @@ async fn stored() -> (Rig, Manifest) {
     let host = rig.host();
     let space = Space::open(&host, Manifest::default(), PAGES);
     fill(&space, 0..PAGES, 1);
+    space.set_working_set(vec![PageRun { first: 0, count: 16 }]);
     let manifest = rig.commit(&host, "vole", &space).await.manifest;
     (rig, manifest)
 }
@@ -77,5 +79,30 @@ fn random_reads_soon_bring_the_whole_space_where_it_fits() {
         let space = Space::open(&rig.host(), manifest, PAGES);
         let pages: Vec<u64> = (0..1000).map(|_| rng.random_range(0..PAGES)).collect();
         assert!(cost(&rig, &space, "at random", &pages).await.0 <= 10);
+    });
+}
+
+#[test]
+fn a_guest_that_is_sure_to_miss_gets_its_whole_memory_but_only_once_no_cold_wake_queues() {
+    run(async {
+        let (rig, manifest) = stored().await;
+        let space = Space::open(&rig.host(), manifest, PAGES);
+        // A wake prefetches once while it reads its device state, and again in its driver.
+        space.prefetch().await.unwrap();
+        space.prefetch().await.unwrap();
+        space.expect_misses(10);
+
+        // Two wakes are always admitted, and the third has to queue.
+        let admit = || Box::pin(rig.bucket.limiter().admit(Work::Wake, 1 << 30));
+        let (admitted, mut queued) = ([admit().await, admit().await], admit());
+        assert!(futures::poll!(&mut queued).is_pending());
+        let before = rig.meter().gets;
+        rig.env.sleep(4 * READ_TIME).await;
+        assert_eq!(rig.meter().gets, before);
+
+        drop((queued, admitted));
+        rig.env.sleep(12 * READ_TIME).await;
+        assert!(rig.meter().gets - before <= 40, "most reads are of a whole side pack");
+        assert_eq!(cost(&rig, &space, "afterwards", &[9000, 20_000, 30_000]).await.0, 0);
     });
 }

@@ -1,7 +1,7 @@
 //! What is saved of a guest besides its memory and disks.
 
 use bytes::Bytes;
-use roost_chunks::prefetch::History;
+use roost_chunks::prefetch::{History, Surprises};
 use roost_driver::GuestError;
 use roost_types::Platform;
 use roost_types::codec::Format;
@@ -22,6 +22,7 @@ pub struct DeviceState {
     devices: Bytes,
     pub network: NetworkState,
     pub history: History,
+    pub surprises: Surprises,
     /// Whether its init can be asked to park.
     pub parks: bool,
     /// Where it waits, if it was saved while parked.
@@ -32,7 +33,7 @@ pub struct DeviceState {
 
 impl Format for DeviceState {
     const NAME: &'static str = "a Linux guest's device state";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// Marks a capture's device state as that of an image, from which many machines will start.
@@ -43,8 +44,17 @@ pub fn as_image(state: &[u8]) -> Result<Bytes, GuestError> {
 impl DeviceState {
     /// For a guest that is about to boot.
     pub fn for_boot(platform: Platform) -> Self {
-        let (devices, network, history) = Default::default();
-        Self { platform, devices, network, history, parks: false, mailbox: None, image: None }
+        let (devices, network, history, surprises) = Default::default();
+        Self {
+            platform,
+            devices,
+            network,
+            history,
+            surprises,
+            parks: false,
+            mailbox: None,
+            image: None,
+        }
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, GuestError> {

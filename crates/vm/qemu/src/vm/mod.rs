@@ -100,6 +100,7 @@ impl Vm {
         let Self { qemu, memory, saved, .. } = &self;
         let set = WorkingSet::load(&memory.working_set(), &saved.history, memory.pages());
         qemu.files.install(&set.plan_unstaged());
+        memory.expect_misses(saved.surprises.expected_misses());
 
         let deadline = tokio::time::Instant::now() + RESUME_TIMEOUT;
         let loaded = async {
@@ -293,8 +294,9 @@ impl Guest for Vm {
         saved.mailbox = mailbox;
         saved.set_devices(&std::mem::take(&mut *self.qemu.files.state.lock()));
         saved.network = self.qemu.network.state();
-        let runs;
-        (runs, saved.history) = self.working_set.learn_unstaged(&used).save();
+        let (set, runs);
+        (set, saved.surprises) = self.working_set.learn_unstaged(&used, &saved.surprises);
+        (runs, saved.history) = set.save();
         self.memory.set_working_set(runs);
         Ok(saved.encode().into())
     }

@@ -130,30 +130,63 @@ proptest! {
     }
 }
 
+#[derive(Default)]
+struct Unstaged {
+    set: WorkingSet,
+    surprises: Surprises,
+}
+
 /// Returns how many pages were installed, how many more were read, and how many of those were
 /// not even fetched.
-fn wake_unstaged(set: &mut WorkingSet, reads: &BTreeSet<u64>) -> (usize, usize, usize) {
+fn wake_unstaged(guest: &mut Unstaged, reads: &BTreeSet<u64>) -> (usize, usize, usize) {
+    let Unstaged { set, surprises } = guest;
     let installed: BTreeSet<u64> = set.plan_unstaged().iter().flat_map(PageRun::pages).collect();
     let fetched = set.plan().map(|(page, _)| page).collect();
     let around = |page: &u64| installed.range(page / 16 * 16..page / 16 * 16 + 16);
     let seen = reads.iter().flat_map(around).chain(reads).copied().collect();
-    let (runs, history) = set.learn_unstaged(&seen).save();
+    (*set, *surprises) = set.learn_unstaged(&seen, surprises);
+    let (runs, history) = set.save();
     *set = WorkingSet::load(&runs, &history, 1 << 20);
     (installed.len(), (reads - &installed).len(), (reads - &fetched).len())
 }
 
 #[test]
 fn neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are_kept() {
-    let (mut set, all) = (WorkingSet::default(), (0..8000).collect());
+    let (mut guest, all) = (Unstaged::default(), (0..8000).collect());
     let often: BTreeSet<u64> = (0..8000).step_by(10).collect();
     let seldom = &often | &(9000..9100).collect();
-    wake_unstaged(&mut set, &(&all | &seldom));
+    wake_unstaged(&mut guest, &(&all | &seldom));
     let wakes: Vec<_> = (1..=160)
-        .map(|n| wake_unstaged(&mut set, if n % 4 == 0 { &seldom } else { &often }))
+        .map(|n| wake_unstaged(&mut guest, if n % 4 == 0 { &seldom } else { &often }))
         .collect();
     for &(installed, faults, _) in &wakes[20..] {
         assert!(installed <= 900 && faults <= 200, "{installed}, {faults}");
     }
-    assert!(set.plan().count() <= 900);
+    assert!(guest.set.plan().count() <= 900);
     assert!(wakes[20..].iter().map(|wake| wake.2).sum::<usize>() <= 35 * 100 / 4);
+}
+
+#[test]
+fn what_only_a_servers_start_used_is_forgotten_at_the_next_wake() {
+    let (mut guest, often) = (Unstaged::default(), BTreeSet::from_iter(60_000..61_000));
+    wake_unstaged(&mut guest, &often);
+    wake_unstaged(&mut guest, &(&often | &(0..12_000).collect()));
+    wake_unstaged(&mut guest, &often);
+    assert!(guest.set.plan().map(|(page, _)| page).eq(often));
+}
+
+#[test]
+fn pages_that_are_used_once_never_join_a_settled_set_and_foretell_misses() {
+    let (mut guest, mut often) = (Unstaged::default(), BTreeSet::from_iter((0..8000).step_by(4)));
+    wake_unstaged(&mut guest, &often);
+    for wake in 0..20 {
+        // Some lie between pages of the set, where they would seem used at every later wake.
+        let once = (0..50).flat_map(|it| [4 * (50 * wake + it) + 1, 10_000 + 1000 * it + wake]);
+        wake_unstaged(&mut guest, &(&often | &once.collect()));
+        assert!(guest.set.plan().map(|(page, _)| page).eq(often.iter().copied()));
+        assert!(guest.surprises.expected_misses() >= 50);
+    }
+    often.insert(9000);
+    let unfetched = [(); 3].map(|()| wake_unstaged(&mut guest, &often).2);
+    assert_eq!((unfetched, guest.surprises.expected_misses()), ([1, 1, 0], 0));
 }

@@ -94,8 +94,9 @@ impl Spaces {
         };
         let runs = [PageRun { first: 0, count: length.div_ceil(PAGE_BYTES) as u32 }];
         let mut pages = vec![0; length.next_multiple_of(PAGE_BYTES)];
-        // The driver would fetch the working set next, so that is fetched at the same time.
-        futures::join!(self.devices.read_or_stall(&runs, &mut pages), self.memory.prefetch()).0?;
+        // The working set and the disks' maps are needed next, so they are fetched at the same time.
+        let devices = self.devices.read_or_stall(&runs, &mut pages);
+        futures::join!(devices, self.memory.prefetch(), self.prefetch_disks()).0?;
         pages.truncate(length);
         Ok(pages.into())
     }

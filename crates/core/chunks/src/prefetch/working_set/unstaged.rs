@@ -1,0 +1,104 @@
+//! The working set of a guest for which nothing can be staged, as for Linux under QEMU.
+//!
+//! There the kernel maps a page's installed neighbours along with it, so they all seem used. Only a
+//! page that is left out gives a true sign, at the price of a slow fault. So a page is hard to get
+//! rid of once it is in the set, and has to earn its place: it is a *candidate* until it faults a
+//! second time. That keeps out the objects of a heap that requests use at random, each of which
+//! would cost a cold wake a read.
+//!
+//! A page of the set that is left out to be sampled is still fetched with the rest, so sampling
+//! costs no trip to the bucket.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Confidence, WorkingSet, add_new};
+use crate::tuning::{
+    CANDIDATE_WAKES, CLUMP_PAGES, MAX_WORKING_SET_PAGES, PROVEN_SAMPLE_PERIOD_WAKES,
+    UNPROVEN_SAMPLE_PERIOD_WAKES,
+};
+use crate::{PageRun, PageSet, runs_of};
+
+/// What a guest has lately used outside its set. It is only ever a hint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Surprises {
+    /// In how many places of its memory the last wake did so.
+    clumps: u32,
+    /// The candidates of each of the last wakes, newest first. Each page is given by its distance
+    /// from the one before.
+    candidates: Vec<Vec<u64>>,
+}
+
+impl Surprises {
+    /// How often the guest would miss, if its next wake were cold and went like its last.
+    pub fn expected_misses(&self) -> u64 {
+        self.clumps.into()
+    }
+
+    fn candidates(&self) -> PageSet {
+        let pages = self.candidates.iter().flat_map(|steps| {
+            steps.iter().scan(0u64, |page, step| {
+                *page = page.checked_add(*step).filter(|page| *page < u64::MAX)?;
+                Some(*page)
+            })
+        });
+        pages.collect()
+    }
+
+    fn after(&self, unforeseen: &PageSet, candidates: &PageSet) -> Self {
+        let mut last = 0;
+        let newest = candidates.iter().map(|page| page - std::mem::replace(&mut last, page));
+        let newest = newest.take(MAX_WORKING_SET_PAGES / CANDIDATE_WAKES).collect();
+        let older = self.candidates.iter().take(CANDIDATE_WAKES - 1).cloned();
+        let mut clumps =
+            Vec::from_iter(unforeseen.iter().map(|it| it / u64::from(2 * CLUMP_PAGES)));
+        clumps.dedup();
+        Self {
+            clumps: clumps.len() as u32,
+            candidates: [newest].into_iter().chain(older).collect(),
+        }
+    }
+}
+
+impl WorkingSet {
+    /// The pages to install in a guest for which nothing can be staged.
+    pub fn plan_unstaged(&self) -> Vec<PageRun> {
+        let installed = self.pages.iter().filter(|&&(page, level)| !self.is_left_out(page, level));
+        runs_of(installed.map(|(page, _)| *page))
+    }
+
+    /// Such a guest's set for the next wake, given the pages that seemed to be `used` at this one.
+    pub fn learn_unstaged(&self, used: &PageSet, surprises: &Surprises) -> (Self, Surprises) {
+        let mut pages = self.survivors(|page, level| match level {
+            Confidence::Guess => None,
+            _ if used.contains(page) && self.is_left_out(page, level) => Some(Confidence::Trusted),
+            _ if used.contains(page) => Some(level),
+            Confidence::New => None,
+            // A kernel's timers use some pages only now and then, so these go one by one.
+            _ if self.is_due(page, UNPROVEN_SAMPLE_PERIOD_WAKES, 1) => None,
+            _ => Some(Confidence::Doubted),
+        });
+        let unforeseen = used.without(&self.pages.iter().map(|(page, _)| *page).collect());
+        let mut candidates = unforeseen.without(&surprises.candidates());
+        let proven = unforeseen.without(&candidates).iter().map(|it| (it, Confidence::Trusted));
+        pages.extend(proven.take(MAX_WORKING_SET_PAGES - pages.len()));
+        // So many at once are a new kind of work, whose next wake should not fault on them all.
+        if 2 * candidates.len() >= pages.len() {
+            add_new(&mut pages, std::mem::take(&mut candidates).runs());
+        }
+        pages.sort_unstable_by_key(|(page, _)| *page);
+
+        let kept: PageSet = pages.iter().map(|(page, _)| *page).collect();
+        let once_proven = self.pages.iter().filter(|(_, level)| *level != Confidence::New);
+        candidates.add(&once_proven.map(|(page, _)| *page).collect::<PageSet>().without(&kept));
+        let set = Self { pages, wakes: self.wakes.wrapping_add(1), drift_wakes: 0 };
+        (set, surprises.after(&unforeseen, &candidates))
+    }
+
+    fn is_left_out(&self, page: u64, level: Confidence) -> bool {
+        match level {
+            Confidence::Guess | Confidence::Doubted => true,
+            Confidence::New => self.is_due(page, UNPROVEN_SAMPLE_PERIOD_WAKES, 0),
+            Confidence::Trusted => self.is_due(page, PROVEN_SAMPLE_PERIOD_WAKES, 0),
+        }
+    }
+}
