@@ -106,6 +106,7 @@ impl Driver for SimDriver {
             shortages: Mutex::default(),
             copy_per_page: Mutex::default(),
             thaw_delay: Mutex::default(),
+            steps_behind: Mutex::default(),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
             let io = &guest.io;
@@ -149,6 +150,7 @@ pub struct SimGuest {
     copy_per_page: Mutex<Option<Duration>>,
     /// Set until the slow thaw is over.
     thaw_delay: Mutex<Option<Duration>>,
+    steps_behind: Mutex<u64>,
 }
 
 /// The guests that exist.
@@ -379,6 +381,11 @@ impl SimGuest {
         *self.thaw_delay.lock() = Some(delay);
     }
 
+    /// Has it seem to have changed so much memory that this many steps must be staged first.
+    pub fn fall_behind(&self, steps: u64) {
+        *self.steps_behind.lock() = steps;
+    }
+
     /// Has it do nothing more, after what it has already been asked. This excuses no loss of state.
     pub fn hang(&self) {
         self.occupy(std::future::pending());
@@ -444,6 +451,26 @@ impl Guest for SimGuest {
         world.oracle().count("captures");
         *self.pause.lock() = Some(state);
         Ok(devices)
+    }
+
+    fn flushes_memory(&self) -> bool {
+        self.io.world.setup.flushes_memory
+    }
+
+    /// This leaves the memory with pages of two moments, as a real guest's does.
+    async fn copy_ahead(&self, _: usize) -> Result<bool, GuestError> {
+        let GuestIo { world, launch, .. } = &*self.io;
+        if let Ok(mut state) = self.state.try_lock() {
+            let skips_some = world.chance.percent(50);
+            for (page, word) in state.dirty.extract_if(.., |page, _| !skips_some || page % 2 == 1) {
+                launch.memory.write(page, &page_of(word));
+            }
+        }
+        let mut behind = self.steps_behind.lock();
+        let is_done = *behind == 0 && world.chance.percent(60);
+        *behind = behind.saturating_sub(1);
+        world.oracle().count(if is_done { "last steps of staging" } else { "steps of staging" });
+        Ok(is_done)
     }
 
     async fn resume(&self) -> Result<(), GuestError> {

@@ -63,6 +63,8 @@ pub struct Setup {
     pub ride_out: Duration,
     /// How many paused guests each host has room for.
     pub paused_guests: u64,
+    /// Whether flushes save the guests' memory, as they do a Linux guest's.
+    pub flushes_memory: bool,
     /// A planted bug.
     pub removed: Option<Safeguard>,
 }
@@ -83,6 +85,7 @@ impl Default for Setup {
             timeout_s: None,
             ride_out: roost_types::tuning::DEFAULT_RIDE_OUT,
             paused_guests: 1000,
+            flushes_memory: false,
             removed: None,
         }
     }

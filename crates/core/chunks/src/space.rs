@@ -58,6 +58,13 @@ pub struct Frozen {
     pub(crate) working_set: Option<Arc<PageList>>,
 }
 
+impl Frozen {
+    /// How many of its pages had not been committed when it was made.
+    pub fn unsaved_pages(&self) -> usize {
+        self.unsaved.len()
+    }
+}
+
 /// The part of a read that unsaved writes do not answer.
 struct Remainder<'a> {
     manifest: Manifest,

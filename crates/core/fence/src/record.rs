@@ -138,6 +138,9 @@ pub struct Snapshot {
     /// What `memory` was saved on. It is in the machine's row, so it stays when `resume` is
     /// withdrawn: otherwise every flush and every sleep would cost a row.
     pub platform: Option<Platform>,
+    /// `memory` with pages that a running guest has changed since. They are of no one moment, and
+    /// are here only so that the next capture has less to upload.
+    pub staged: Manifest,
 }
 
 /// The terms on which a snapshot's memory may be resumed.
@@ -435,12 +438,17 @@ impl Machine {
 impl Snapshot {
     /// Every pack needed to read it.
     pub fn packs(&self) -> impl Iterator<Item = PackId> {
-        self.memory.packs().chain(self.devices.packs()).chain(self.disk.packs())
+        [&self.memory, &self.devices, &self.disk, &self.staged]
+            .into_iter()
+            .flat_map(Manifest::packs)
     }
 
     /// As much of it as a new guest could use.
     pub fn usable(&self) -> Self {
-        if self.resume.is_some() { self.clone() } else { self.without_memory() }
+        match self.resume {
+            Some(_) => Self { staged: Manifest::default(), ..self.clone() },
+            None => self.without_memory(),
+        }
     }
 
     /// The root disk alone, to boot from.

@@ -10,7 +10,7 @@ use crate::{Code, Name, Result};
 /// Names and their values.
 pub type Pairs = BTreeMap<String, String>;
 
-/// A machine's labels, environment and timeout. They are in every entry of its log.
+/// A machine's labels, environment, timeout and service. They are in every entry of its log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     /// What it was made for.
@@ -25,6 +25,8 @@ pub struct Profile {
     pub timeout_unix_ms: Option<u64>,
     /// What happens at its timeout.
     pub on_timeout: OnTimeout,
+    /// A shell command that a Linux guest runs at every boot, and again whenever it fails.
+    pub service: Option<String>,
 }
 
 /// What a machine was made for.
@@ -52,9 +54,22 @@ pub enum OnTimeout {
 impl Profile {
     /// The most that labels may hold, and the most that an environment may.
     const MAX_PAIRS_BYTES: usize = 16 << 10;
+    /// The most characters in a service's command.
+    pub const MAX_SERVICE_CHARS: usize = 1024;
+
+    /// Refuses a service's command that is too long, or that no shell could be given.
+    pub fn validate_service(command: &str) -> Result<()> {
+        let most = Self::MAX_SERVICE_CHARS;
+        if (1..=most).contains(&command.chars().count()) && !command.contains('\0') {
+            return Ok(());
+        }
+        let why = format!("a service's command must have 1 to {most} characters, and no NUL");
+        Err(Code::BadRequest.because(why))
+    }
 
     /// Refuses what is too large to be written at every sleep, or could not be given to a command.
     pub fn validate(&self) -> Result<()> {
+        self.service.as_deref().map_or(Ok(()), Self::validate_service)?;
         for (what, pairs) in [("metadata", &self.labels), ("the environment", &self.environment)] {
             let bytes: usize = pairs.iter().map(|(name, value)| name.len() + value.len() + 2).sum();
             if bytes > Self::MAX_PAIRS_BYTES {

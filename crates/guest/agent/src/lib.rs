@@ -7,12 +7,10 @@
 //! | `server` | takes connections, and sorts their requests |
 //! | `commands` | starts processes and terminals, and keeps their output for whoever attaches |
 //! | `files` | reads, writes, lists and watches |
-//! | `accounts` | the guest's users |
 //!
 //! It checks no token: the host does, and the agent takes connections from nobody else. It has
 //! no timer while nobody is attached, so an idle guest changes no memory on its account.
 
-mod accounts;
 mod commands;
 mod files;
 pub mod protocol;

@@ -25,7 +25,6 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, timeout_at};
 
-use crate::accounts::{Accounts, User};
 use crate::commands::Commands;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
@@ -36,6 +35,7 @@ use crate::protocol::{
     envelope, last_envelope, parse,
 };
 use crate::tuning::KEEPALIVE_S;
+use roost_init::accounts::{Accounts, User};
 
 type Answer = Response<UnsyncBoxBody<Bytes, io::Error>>;
 
@@ -178,7 +178,7 @@ async fn move_file(head: &Parts, body: Incoming) -> Result<Answer, RpcError> {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let Transfer { path, username, mode } =
         query.map_err(|error| Code::InvalidArgument.because(error))?;
-    let user = Accounts::read().user(username.as_deref())?;
+    let user = user_named(username.as_deref())?;
     if head.method == Method::POST {
         let written =
             transfer::upload(&user, path.as_deref(), mode, &head.headers, body.into_data_stream());
@@ -200,7 +200,12 @@ fn user(headers: &HeaderMap) -> Result<User, RpcError> {
         headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Basic "));
     let login = basic.map(|basic| BASE64.decode(basic).unwrap_or_default());
     let login = login.as_deref().map(String::from_utf8_lossy);
-    Accounts::read().user(login.as_ref().and_then(|login| login.split(':').next()))
+    user_named(login.as_ref().and_then(|login| login.split(':').next()))
+}
+
+fn user_named(name: Option<&str>) -> Result<User, RpcError> {
+    let unknown = || Code::Unauthenticated.because(format!("no user {:?}", name.unwrap_or("")));
+    Accounts::read().user(name).ok_or_else(unknown)
 }
 
 fn environment(headers: &HeaderMap) -> Pairs {

@@ -6,6 +6,7 @@
 //!     agent
 //!     commands       that, less a reserve for the agent
 //!       0, 1, …      one for each command, with a share of the processor and of the processes
+//!       service      the same for the machine's service
 //! ```
 //!
 //! A process stays in its command's cgroup when it leaves its session or outlives its parent, so a
@@ -29,6 +30,7 @@ use crate::tuning::{
 pub(crate) const MACHINE: &str = "/sys/fs/cgroup/machine";
 const AGENT: &str = "/sys/fs/cgroup/machine/agent";
 pub(crate) const COMMANDS: &str = "/sys/fs/cgroup/machine/commands";
+pub(crate) const SERVICE: &str = "/sys/fs/cgroup/machine/commands/service";
 
 /// The highest process id that the kernel allows, so that the cgroups' limits are the ones that
 /// count.
@@ -116,12 +118,17 @@ pub fn confine(command: &mut Command) -> io::Result<()> {
     let mut names = (0..).map(|number: u32| Path::new(COMMANDS).join(number.to_string()));
     let cgroup =
         names.find(|name| !in_use.contains(name)).expect("there are more names than cgroups");
-    fs::create_dir(&cgroup)?;
+    confine_to(command, &cgroup)
+}
+
+/// Makes `command` start in this cgroup, which is made if need be.
+pub(crate) fn confine_to(command: &mut Command, cgroup: &Path) -> io::Result<()> {
+    fs::create_dir_all(cgroup)?;
     // Root may have lifted the limit, and then the file says "max".
     if let Ok(tasks) = fs::read_to_string(format!("{COMMANDS}/pids.max"))?.trim().parse::<u64>() {
         fs::write(cgroup.join("pids.max"), (tasks / FULL_COMMANDS).to_string())?;
     }
-    enter_on_exec(command, &cgroup, FOR_COMMAND)
+    enter_on_exec(command, cgroup, FOR_COMMAND)
 }
 
 #[allow(unsafe_code)]

@@ -1,14 +1,16 @@
-//! The first process of a Linux guest. It sets the system up, keeps the agent running, and answers
-//! the few [`protocol`] calls that the host makes around a sleep.
+//! The first process of a Linux guest. It sets the system up, keeps the agent and the machine's
+//! service running, and answers the few [`protocol`] calls that the host makes.
 //!
 //! It is the `roost` binary itself, which every image carries in [`HOME`] with the libraries that
 //! it needs, so it asks nothing of the image's own files.
 
+pub mod accounts;
 pub mod cgroups;
 mod oom;
 mod parking;
 pub mod protocol;
 mod server;
+mod service;
 mod setup;
 mod sys;
 mod tuning;
@@ -21,10 +23,11 @@ use std::process::Command;
 
 use anyhow::Context;
 use roost_types::Settings;
-use rustix::process::{Pid, WaitOptions};
+use rustix::process::Pid;
 
+use self::service::Supervisor;
 pub use self::setup::{AWAKE_LOCK, USER};
-pub use self::sys::keep_code_resident;
+pub use self::sys::{become_on_exec, keep_code_resident};
 use crate::tuning::{AGENT_BACKLOG, AGENT_RESTART_DELAY};
 
 /// The directory in every image that holds Roost's own programs.
@@ -34,7 +37,7 @@ pub const LOADER: &str = "ld.so";
 /// The first argument that makes `roost` a guest's init.
 pub const ARGUMENT: &str = "guest-init";
 
-/// Run after every boot, if it is there, so that a machine's servers come back after a crash.
+/// Run after every boot, if it is there.
 const START_SCRIPT: &str = "/etc/rc.local";
 /// The `PATH` of every program that is started in a guest.
 pub const SEARCH_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -62,11 +65,11 @@ fn run() -> anyhow::Result<std::convert::Infallible> {
     // The script starts before the agent, so that the two never make cgroups for commands at once.
     run_start_script();
     let mut agent = start_agent(&listener)?;
-    server::serve(calls).context("cannot answer the host")?;
+    let service = Supervisor::start().context("cannot supervise a service")?;
+    server::serve(calls, service.clone()).context("cannot answer the host")?;
     loop {
         // Every orphan in the machine is reaped here.
-        let ended = rustix::process::wait(WaitOptions::empty());
-        if ended.is_ok_and(|ended| ended.is_some_and(|(pid, _)| pid == agent)) {
+        if service.reap_a_child() == Some(agent) {
             agent = loop {
                 std::thread::sleep(AGENT_RESTART_DELAY);
                 if let Ok(agent) = start_agent(&listener) {

@@ -47,6 +47,8 @@ pub enum Call {
         /// is.
         nonce: u64,
     },
+    /// Keeps this shell command running, in place of any other.
+    Service(Option<String>),
 }
 
 /// What a guest cannot know after a sleep.

@@ -11,7 +11,9 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::time::{ClockId, Timespec};
 
 use crate::protocol::{BOOTED, Call, GUEST, HOST, PARKS, PORT, Refresh, Reply, Request};
+use crate::service::Supervisor;
 use crate::setup::AWAKE_LOCK;
+use crate::tuning::MAX_CALL_BYTES;
 use crate::{parking, sys};
 
 /// Takes init's port, on which only the host is heard.
@@ -23,7 +25,7 @@ pub fn listen() -> io::Result<UdpSocket> {
 }
 
 /// Starts to answer, and tells the host that the guest has booted.
-pub fn serve(socket: UdpSocket) -> io::Result<()> {
+pub fn serve(socket: UdpSocket, service: Supervisor) -> io::Result<()> {
     let (random, awake) = (File::open("/dev/urandom")?, File::open(AWAKE_LOCK)?);
 
     // A sync may take long, and must not hold up the refresh after a sleep that cut it short.
@@ -45,7 +47,7 @@ pub fn serve(socket: UdpSocket) -> io::Result<()> {
         let holders = parking::claim_processors();
         reply(&socket, BOOTED, if holders.is_ok() { PARKS } else { 1 });
         let holders = holders.unwrap_or_default();
-        let (mut datagram, mut last_nonce) = ([0; 256], None);
+        let (mut datagram, mut last_nonce) = ([0; MAX_CALL_BYTES], None);
         loop {
             let Ok(length) = socket.recv(&mut datagram) else { continue };
             let Ok(Request { number, call }) = Request::decode(&datagram[..length]) else {
@@ -54,6 +56,10 @@ pub fn serve(socket: UdpSocket) -> io::Result<()> {
             match call {
                 Call::Refresh(it) => reply(&socket, number, refresher.apply(it).is_ok().into()),
                 Call::Sync => drop(syncs.try_send(number)),
+                Call::Service(command) => {
+                    service.declare(command);
+                    reply(&socket, number, 1);
+                }
                 Call::IsBusy => reply(&socket, number, is_locked(&awake).into()),
                 // A repeated call is read only after the wake, and must not park the guest again.
                 Call::Park { nonce } if last_nonce.replace(nonce) == Some(nonce) => {}

@@ -6,9 +6,13 @@ use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{Gid, Pid, PidfdFlags, Signal, Uid, pidfd_open, pidfd_send_signal};
 use rustix::thread::{CpuSet, sched_setaffinity};
+
+use crate::accounts::User;
 
 const RNDADDENTROPY: libc::Ioctl = 0x4008_5203;
 const RNDRESEEDCRNG: libc::Ioctl = 0x5207;
@@ -51,6 +55,19 @@ pub fn run_realtime_on(processor: usize) -> io::Result<()> {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// Has `command` run as `user`, once the earlier steps before its `exec` are done.
+pub fn become_on_exec(command: &mut Command, user: &User) {
+    let (uid, gid) = (Uid::from_raw(user.uid), Gid::from_raw(user.gid));
+    let groups: Vec<_> = user.groups.iter().copied().map(Gid::from_raw).chain([gid]).collect();
+    let become_user = move || {
+        rustix::thread::set_thread_groups(&groups)?;
+        rustix::thread::set_thread_gid(gid)?;
+        Ok(rustix::thread::set_thread_uid(uid)?)
+    };
+    // SAFETY: between fork and exec this only makes system calls: it allocates and locks nothing.
+    unsafe { command.pre_exec(become_user) };
 }
 
 /// Keeps each page of this process in memory once it has been used.

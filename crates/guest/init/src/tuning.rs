@@ -12,6 +12,19 @@ pub const AGENT_BACKLOG: i32 = 1024;
 /// The pause before an agent that has died is started again.
 pub const AGENT_RESTART_DELAY: Duration = Duration::from_millis(200);
 
+// The machine's service.
+
+/// The longest call from the host, which is one that declares a service.
+pub const MAX_CALL_BYTES: usize = 4 * roost_types::Profile::MAX_SERVICE_CHARS + 64;
+/// The pause before a service that has failed is started again. It doubles at each failure, until
+/// the service has run for as long as the longest pause.
+pub const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
+pub const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
+/// How long a service that is no longer wanted has between SIGTERM and SIGKILL.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often init looks whether such a service has ended.
+pub const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
 // Parking.
 
 /// How long the host has to stop a parked guest. The guest's clock stands still from then on.

@@ -315,6 +315,7 @@ fn manifests(record: &Record) -> Vec<(String, &Manifest)> {
                     ("memory", &snapshot.memory),
                     ("devices", &snapshot.devices),
                     ("disk", &snapshot.disk),
+                    ("staged memory", &snapshot.staged),
                 ]
                 .map(|(space, manifest)| (format!("{what} {space}"), manifest))
             });

@@ -60,7 +60,8 @@ pub struct Launch {
     pub name: Name,
     /// Its settings, with the shape that this guest is to have.
     pub settings: Settings,
-    /// Its memory. The driver reads it at any time, and writes it only in [`Guest::capture`].
+    /// Its memory. The driver reads it at any time, and writes it only in a capture and in
+    /// [`Guest::copy_ahead`].
     pub memory: Space,
     /// Its root disk.
     pub disk: Arc<dyn Disk>,
@@ -139,6 +140,10 @@ pub trait Guest: Any + Send + Sync {
         None
     }
 
+    /// Has the guest keep this shell command running from now on, in place of any other. This is
+    /// called at every wake, so it must cost next to nothing if the guest knows already.
+    fn declare_service(&self, _command: Option<&str>) {}
+
     /// Whether the guest has asked not to be taken for idle. This takes a short, bounded time.
     async fn is_busy(&self) -> bool {
         false
@@ -164,6 +169,26 @@ pub trait Guest: Any + Send + Sync {
     /// dropped, the memory may hold pages of two moments, and must not be saved until another has
     /// succeeded.
     async fn capture(&self) -> Result<Bytes, GuestError>;
+
+    /// Whether a flush of its root disk should save its memory too. A guest that writes to its disk
+    /// unasked could otherwise never be resumed after a crash.
+    fn flushes_memory(&self) -> bool {
+        false
+    }
+
+    /// Writes about `max_pages` at most of the pages that have changed into its memory, while the
+    /// guest runs. Returns whether a capture would now find no more than that. The memory is then
+    /// of no one moment, as after a capture that failed.
+    async fn copy_ahead(&self, _max_pages: usize) -> Result<bool, GuestError> {
+        Ok(true)
+    }
+
+    /// A [`Guest::capture`] that nobody has asked for, of a guest that will run on. It does nothing
+    /// that can be left out. It fails rather than save a state whose copy would draw the random
+    /// numbers that this guest is about to.
+    async fn capture_briefly(&self) -> Result<Bytes, GuestError> {
+        self.capture().await
+    }
 
     /// Lets the guest run on after a capture. It does nothing to one that is not paused.
     async fn resume(&self) -> Result<(), GuestError>;

@@ -72,6 +72,17 @@ pub const PAGES_PER_INSTALLER: usize = 256;
 pub const MAX_INSTALLERS: usize = 4;
 /// How many runs of pages a prefetch reads at once.
 pub const MAX_PARALLEL_READS: usize = 16;
+/// A thread that looks for changed pages during a capture gets at least this many (16 MiB).
+pub const PAGES_PER_SAVER: usize = 4096;
+/// The most threads that one capture uses.
+pub const MAX_SAVERS: usize = 4;
+
+// Flushes of a running guest's memory. A capture reads all of QEMU's private copies, changed or not.
+
+/// A guest that has more copies than this (256 MiB) after a flush is rid of them.
+pub const MAX_RUNNING_COPIES: usize = 1 << 16;
+/// A guest that has more than this (4 GiB) would pause for too long, and its memory is not flushed.
+pub const MAX_FLUSHED_COPIES: usize = 1 << 20;
 
 // What a frozen guest keeps. `memory::residency` explains the terms.
 

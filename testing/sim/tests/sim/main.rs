@@ -3,6 +3,7 @@
 mod breakages;
 mod clocks;
 mod collection;
+mod flushing;
 mod guests;
 mod hosts;
 mod itself;

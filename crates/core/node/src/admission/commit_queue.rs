@@ -142,6 +142,11 @@ impl CommitQueue {
         !is_host_full && self.has_room(true) && self.machine.lock().sleeps < MAX_MACHINE_SLEEPS
     }
 
+    /// Whether a running guest's memory may be queued with its root disk.
+    pub fn admits_memory_flush(&self, now: Instant) -> bool {
+        self.has_room(false) && !self.host.counts.lock().is_bucket_behind(now)
+    }
+
     /// Whether so many commits are waiting that ordinary commands must be refused.
     pub fn is_full(&self) -> bool {
         self.machine.lock().commits >= MAX_MACHINE_COMMITS

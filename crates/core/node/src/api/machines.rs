@@ -1,7 +1,7 @@
 //! The calls that change a machine. Each is a command that the machine's owner carries out.
 
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, LogName, Result, Update};
+use roost_types::{Code, Epoch, LogName, Profile, Result, Update};
 
 use super::command::strange_answer;
 use super::status::{MachineInfo, from_report};
@@ -92,6 +92,12 @@ impl Node {
     /// Changes a machine's timeout, durably. This wakes nothing, and writes no row.
     pub async fn set_timeout(&self, target: Target<'_>, timeout: Timeout) -> Result<()> {
         self.command(target, Command::SetTimeout(timeout)).await.map(drop)
+    }
+
+    /// Replaces or removes a machine's service, durably. This wakes nothing, and writes no row.
+    pub async fn set_service(&self, target: Target<'_>, command: Option<String>) -> Result<Epoch> {
+        command.as_deref().map_or(Ok(()), Profile::validate_service)?;
+        Ok(self.command(target, Command::SetService(command)).await?.epoch)
     }
 
     async fn command_and_describe(

@@ -5,8 +5,8 @@ use serde::Serialize;
 
 use crate::calls::Timeout;
 
-/// What a new machine is to have besides its settings. A fork keeps its parent's labels and
-/// environment unless told otherwise, and never its timeout.
+/// What a new machine is to have besides its settings. A fork keeps its parent's labels,
+/// environment and service unless told otherwise, and never its timeout.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Extras {
     /// What it is for.
@@ -19,6 +19,8 @@ pub struct Extras {
     pub timeout_s: Option<u32>,
     /// Replaces what a parent does at its timeout.
     pub on_timeout: Option<OnTimeout>,
+    /// Replaces a parent's service.
+    pub service: Option<String>,
     /// Makes every port public, or none, as E2B does.
     pub public: Option<bool>,
     /// Replaces [`Settings::outbound`].
@@ -46,6 +48,7 @@ impl Extras {
             environment,
             timeout_unix_ms: self.timeout_s.and_then(|s| Timeout::In(s).apply(None, now_unix_ms)),
             on_timeout: self.on_timeout.unwrap_or(parent.on_timeout),
+            service: self.service.clone().or_else(|| parent.service.clone()),
         };
         settings.sketch = profile.sketch();
         if let Some(public) = self.public {

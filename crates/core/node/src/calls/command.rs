@@ -44,6 +44,7 @@ pub(crate) enum Command {
     /// End the guest, if there is one, as if it had crashed. Its host is about to exit.
     Kill,
     Update(Box<Update>),
+    SetService(Option<String>),
 }
 
 /// A command goes ahead of every message of lower priority, and preempts the actor if that is
@@ -101,7 +102,7 @@ impl Command {
             self,
             Self::Delete | Self::Reboot | Self::Restore { .. } | Self::DropCheckpoint { .. }
             // A repeat could undo another caller's update that came between.
-            | Self::Update(_)
+            | Self::Update(_) | Self::SetService(_)
         )
     }
 

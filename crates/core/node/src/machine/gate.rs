@@ -1,6 +1,7 @@
 //! How requests get to a running guest, and how its answers get out.
 
 use std::any::Any;
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
@@ -74,16 +75,18 @@ pub(super) struct RequestGate {
     start: Start,
     has_answered: AtomicBool,
     activity: Mutex<Activity>,
-    drained: Notify,
+    /// Notified, while the gate is closed, when there is one request less to wait for.
+    left: Notify,
     closed: CancellationToken,
     attachment: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
 struct Activity {
     is_open: bool,
-    permits: u32,
+    /// When each request that is inside was let in, in that order.
+    permits: VecDeque<Instant>,
     /// How many of the permits may never end by themselves, such as a WebSocket's.
-    long_lived: u32,
+    long_lived: usize,
     last: Instant,
     /// What admission control gave the wake, until the guest has done what it was woken for.
     wake_permit: Option<ExpiringPermit>,
@@ -108,12 +111,12 @@ impl RequestGate {
             has_answered: AtomicBool::new(false),
             activity: Mutex::new(Activity {
                 is_open: true,
-                permits: 0,
+                permits: VecDeque::new(),
                 long_lived: 0,
                 last: opened,
                 wake_permit,
             }),
-            drained: Notify::new(),
+            left: Notify::new(),
             closed: CancellationToken::new(),
             attachment: OnceLock::new(),
         })
@@ -131,11 +134,13 @@ impl RequestGate {
         }
         let mut activity = self.activity.lock();
         activity.is_open.then(|| {
-            activity.permits += 1;
+            let entered = self.ownership.env.now();
+            activity.permits.push_back(entered);
             let deadline = access.deadline;
             Ok(Permit {
                 gate: self.clone(),
                 claim: self.ownership.claim(),
+                entered,
                 deadline,
                 waited,
                 is_long_lived: AtomicBool::new(false),
@@ -181,17 +186,30 @@ impl RequestGate {
         self.activity.lock().is_open = false;
         let quiet = async {
             loop {
-                let drained = self.drained.notified();
+                let left = self.left.notified();
                 if self.activity.lock().is_drained() {
                     break;
                 }
-                drained.await;
+                left.await;
             }
         };
         let _ = self.ownership.env.timeout(grace, quiet).await;
     }
 
-    /// Lets requests in again, after a sleep that was abandoned.
+    /// Closes the gate, and waits until each request inside has finished or been there for `age`.
+    pub async fn close_until_all_are(&self, age: Duration) {
+        let env = &self.ownership.env;
+        self.activity.lock().is_open = false;
+        loop {
+            let left = self.left.notified();
+            let Some(youngest) = self.activity.lock().permits.back().copied() else { return };
+            if env.timeout_at(youngest + age, left).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Lets requests in again, after a flush, or a sleep that was abandoned.
     pub fn reopen(&self) {
         let mut activity = self.activity.lock();
         activity.is_open = !self.closed.is_cancelled();
@@ -199,7 +217,7 @@ impl RequestGate {
 
     /// Whether any request is inside.
     pub fn is_in_use(&self) -> bool {
-        self.activity.lock().permits > 0
+        !self.activity.lock().permits.is_empty()
     }
 
     /// Ends the guest and everything that is talking to it.
@@ -214,20 +232,21 @@ impl RequestGate {
         change(&mut activity);
         activity.wake_permit = None;
         activity.last = self.ownership.env.now();
-        if !activity.is_open && activity.is_drained() {
-            self.drained.notify_waiters();
+        if !activity.is_open {
+            self.left.notify_waiters();
         }
     }
 }
 
 impl Activity {
     fn check_idle(&self, timeout: Duration, now: Instant) -> Result<(), Instant> {
-        let idle_at = if self.permits > 0 { now } else { self.last } + timeout;
-        if idle_at > now || self.permits > 0 { Err(idle_at) } else { Ok(()) }
+        let is_in_use = !self.permits.is_empty();
+        let idle_at = if is_in_use { now } else { self.last } + timeout;
+        if idle_at > now || is_in_use { Err(idle_at) } else { Ok(()) }
     }
 
     fn is_drained(&self) -> bool {
-        self.permits == self.long_lived
+        self.permits.len() == self.long_lived
     }
 }
 
@@ -236,6 +255,7 @@ pub struct Permit {
     gate: Arc<RequestGate>,
     /// The claim when the request was let in. Its answer leaves under that one, or never.
     claim: Claim,
+    entered: Instant,
     deadline: Instant,
     waited: Option<Duration>,
     is_long_lived: AtomicBool,
@@ -396,8 +416,9 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let was_long_lived = *self.is_long_lived.get_mut();
         self.gate.change_activity(|activity| {
-            activity.permits -= 1;
-            activity.long_lived -= u32::from(was_long_lived);
+            let own = activity.permits.partition_point(|entered| *entered < self.entered);
+            activity.permits.remove(own);
+            activity.long_lived -= usize::from(was_long_lived);
         });
     }
 }

@@ -20,7 +20,7 @@ pub(super) type LastCommit = Arc<Mutex<Option<Arc<Record>>>>;
 /// What an actor shows to the rest of the host.
 pub(super) struct MachineStatus {
     pub record: LastCommit,
-    /// Notified when a commit has changed the machine's settings.
+    /// Notified when a commit has changed the machine's settings or its service.
     pub updated: Notify,
     pub gate: Mutex<Option<Arc<RequestGate>>>,
     pub commits: CommitQueue,

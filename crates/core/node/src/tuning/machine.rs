@@ -79,6 +79,36 @@ pub const HURRY_FOR: Duration = Duration::from_secs(1);
 const _: () = assert!(is_shorter(OVERDUE_AFTER, PROMISED_DISK_AGE));
 const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), OVERDUE_AFTER));
 
+// Flushes that save memory too. `journal/decisions/flushing-memory.md` has the measurements.
+
+/// How old saved memory may get before a flush begins, even if the root disk has not changed.
+pub const FLUSH_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
+/// A root disk waits for the memory until its oldest unflushed write is this old, or until this
+/// many of its pages are unflushed. It is then flushed alone.
+pub const FLUSH_ALONE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
+pub const FLUSH_ALONE_AT_PAGES: usize = 2 * COMMIT_AT_PAGES;
+/// About the most memory in one entry, and so the most that a flush of the disk can be stuck behind.
+pub const MEMORY_STEP_PAGES: usize = COMMIT_AT_PAGES;
+/// About the most memory in a flush that a client has asked for.
+pub const MAX_ASKED_FLUSH_PAGES: usize = MAX_UNSAVED_PAGES;
+/// How much of one machine's memory is flushed in a second, in the long run.
+pub const FLUSHED_PAGES_PER_S: u32 = 16 * PAGES_PER_MIB as u32;
+/// What a machine has not used of that rate in this long, it may use at once.
+pub const FLUSH_BURST: Duration = Duration::from_secs(16);
+/// How long memory is left alone after it has changed faster than it could be flushed.
+pub const OUTRUN_REST: Duration = PROMISED_DISK_AGE;
+/// Memory is saved only once the volume has had no write for this long. The next one voids it.
+pub const VOLUME_QUIET_FOR: Duration = Duration::from_secs(2);
+/// A flush lets each request that is in the guest finish, unless it has been there for this long.
+pub const FLUSH_GRACE: Duration = Duration::from_millis(250);
+/// How long a guest has to pause for a flush. New requests wait meanwhile.
+pub const FLUSH_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 4);
+
+const _: () = assert!(is_shorter(FLUSH_AFTER, FLUSH_ALONE_AFTER));
+const _: () =
+    assert!(is_shorter(FLUSH_ALONE_AFTER.saturating_add(IDLE_PAUSE_TIMEOUT), OVERDUE_AFTER));
+const _: () = assert!(FLUSH_ALONE_AT_PAGES < MAX_UNSAVED_PAGES);
+
 // A machine's record, which is written whole at every sleep.
 
 pub const MAX_CHECKPOINTS: usize = 256;

@@ -24,13 +24,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::output_log::{Channel, OutputLog, Reader};
 use self::spawn::{Pipe, spawn};
-use crate::accounts::User;
 use crate::protocol::process::{
     Attach, End, Event, EventMessage, Input, KEEP_AWAKE, Listed, Resize, Running, SendSignal,
     Signal, Start, Which,
 };
 use crate::protocol::{Code, Empty, RpcError};
 use crate::tuning::{DRAIN_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, PIPE_READ_BYTES};
+use roost_init::accounts::User;
 
 /// The commands that the agent knows of, oldest first.
 #[derive(Default)]

@@ -14,9 +14,9 @@ use tokio::io::unix::AsyncFd;
 use tokio::process::{Child, Command};
 
 use super::output_log::Channel;
-use crate::accounts::User;
 use crate::protocol::process::{Output, Size, Start};
 use crate::protocol::{Code, RpcError};
+use roost_init::accounts::User;
 
 /// The agent's end of a pipe or a terminal.
 #[derive(Clone)]
@@ -73,9 +73,7 @@ pub fn spawn(start: &Start, user: &User, environment: &Pairs) -> Result<(Child, 
     }
     let mut command = Command::new(&program.cmd);
     command.args(&program.args).current_dir(directory).env_clear();
-    command.env("PATH", roost_init::SEARCH_PATH).env("HOME", &user.home).env("SHELL", &user.shell);
-    command.env("USER", &user.name).env("LOGNAME", &user.name).env("LANG", "C.UTF-8");
-    command.envs(environment).envs(&program.envs);
+    command.envs(user.environment()).envs(environment).envs(&program.envs);
     roost_init::cgroups::confine(command.as_std_mut())
         .map_err(|error| RpcError::of("cannot make a command's cgroup", error))?;
     become_on_exec(&mut command, user, start.pty.is_some());
@@ -118,10 +116,9 @@ fn on_terminal(command: &mut Command, size: Size, user: &User) -> io::Result<Pip
 
 #[allow(unsafe_code)]
 fn become_on_exec(command: &mut Command, user: &User, has_terminal: bool) {
-    use rustix::{process, stdio, thread};
+    use rustix::{process, stdio};
     let (uid, gid) = (Uid::from_raw(user.uid), Gid::from_raw(user.gid));
-    let groups: Vec<_> = user.groups.iter().copied().map(Gid::from_raw).chain([gid]).collect();
-    let become_user = move || {
+    let begin_session = move || {
         // A signal that the agent was started ignoring would stay ignored, and Ctrl-C do nothing.
         for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT] {
             // SAFETY: the default action runs none of our code.
@@ -136,10 +133,9 @@ fn become_on_exec(command: &mut Command, user: &User, has_terminal: bool) {
             rustix::fs::fchown(stdio::stdout(), Some(uid), Some(gid))?;
             rustix::fs::fchown(stdio::stderr(), Some(uid), Some(gid))?;
         }
-        thread::set_thread_groups(&groups)?;
-        thread::set_thread_gid(gid)?;
-        Ok(thread::set_thread_uid(uid)?)
+        Ok(())
     };
     // SAFETY: between fork and exec this only makes system calls: it allocates and locks nothing.
-    unsafe { command.pre_exec(become_user) };
+    unsafe { command.pre_exec(begin_session) };
+    roost_init::become_on_exec(command.as_std_mut(), user);
 }

@@ -9,8 +9,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use roost_types::Pairs;
 use rustix::fs::{FileType, XattrFlags, fremovexattr, fsetxattr, getxattr, listxattr};
 
-use crate::accounts::Accounts;
 use crate::protocol::filesystem::{Entry, Kind};
+use roost_init::accounts::Accounts;
 
 const ATTRIBUTE_PREFIX: &str = "user.e2b.";
 /// All of a file's attributes fit in one block of its file system.

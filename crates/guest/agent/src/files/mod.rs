@@ -9,10 +9,10 @@ use std::path::Path;
 use std::{fs, io};
 
 use self::entry::describe;
-use crate::accounts::{Accounts, User};
 use crate::protocol::filesystem::{At, Entry, Found, Kind, Listing, Move};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::tuning::MAX_LISTED;
+use roost_init::accounts::{Accounts, User};
 
 /// Does `work` on another thread. A disk may wait for the bucket, and commands should not.
 pub async fn in_thread_pool<T: Send + 'static>(

@@ -19,10 +19,10 @@ use tokio_util::io::ReaderStream;
 
 use super::entry::{name_of, set_metadata};
 use super::{at, in_thread_pool, make_directories};
-use crate::accounts::User;
 use crate::protocol::filesystem::Written;
 use crate::protocol::{Code, RpcError};
 use crate::tuning::{PIECE_BYTES, PIECES_AHEAD};
+use roost_init::accounts::User;
 
 const METADATA_HEADER_PREFIX: &str = "x-metadata-";
 

@@ -16,10 +16,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::entry::describe;
 use super::{at, in_thread_pool};
-use crate::accounts::{Accounts, User};
 use crate::protocol::filesystem::{Change, Changes, Watch, Watched, Watcher};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::tuning::{MAX_POLLED_WATCHERS, MAX_UNREAD_CHANGES};
+use roost_init::accounts::{Accounts, User};
 
 const CREATE: &str = "EVENT_TYPE_CREATE";
 const KINDS: [(ReadFlags, &str); 5] = [

@@ -37,6 +37,9 @@ pub struct Create {
     /// The port that its plain address reaches [default: 8080]
     #[arg(long, env = "ROOST_DEFAULT_PORT", value_name = "N")]
     default_port: Option<u16>,
+    /// A shell command to run at every boot, and again whenever it fails
+    #[arg(long, env = "ROOST_SERVICE", value_name = "COMMAND")]
+    service: Option<String>,
 }
 
 /// The settings that both `roost create` and `roost update` take.
@@ -74,6 +77,29 @@ fn ports(text: &str) -> Result<BTreeSet<u16>, std::num::ParseIntError> {
     text.split(',').filter(|_| text != "none").map(str::parse).collect()
 }
 
+/// What `roost service` can do.
+#[derive(clap::Subcommand)]
+pub enum Service {
+    /// Have a machine run a command now, at every boot, and again whenever it fails
+    Set {
+        /// The machine's name
+        machine: Name,
+        /// A shell command, in quotes. It replaces the one that the machine has
+        command: String,
+    },
+    /// Print a machine's service
+    Show {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Stop a machine's service, and start it no more
+    #[command(alias = "delete")]
+    Rm {
+        /// The machine's name
+        machine: Name,
+    },
+}
+
 /// What `roost checkpoint` can do.
 #[derive(clap::Subcommand)]
 pub enum Checkpoint {
@@ -102,6 +128,7 @@ pub async fn create(api: &Api, output: Output, create: Create) -> anyhow::Result
     let mut body = json!(create.settings);
     (body["name"], body["image"]) = (json!(create.name), json!(create.image));
     (body["volume"], body["port"]) = (json!(create.volume), json!(create.default_port));
+    body["service"] = json!(create.service);
     output.fields(&api.call(Method::POST, "/v1/machines", Some(without_nulls(body))).await?)
 }
 
@@ -156,6 +183,17 @@ pub async fn remove(api: &Api, output: Output, names: &[Name]) -> anyhow::Result
         output.say(&json!({"deleted": name}), format_args!("{name} is deleted"))?;
     }
     Ok(())
+}
+
+pub async fn service(api: &Api, output: Output, command: Service) -> anyhow::Result<()> {
+    let (method, machine, body) = match command {
+        Service::Set { machine, command } => {
+            (Method::PUT, machine, Some(json!({"command": command})))
+        }
+        Service::Show { machine } => (Method::GET, machine, None),
+        Service::Rm { machine } => (Method::DELETE, machine, None),
+    };
+    output.fields(&api.call(method, &format!("/v1/machines/{machine}/service"), body).await?)
 }
 
 pub async fn checkpoint(api: &Api, output: Output, command: Checkpoint) -> anyhow::Result<()> {

@@ -98,6 +98,9 @@ enum Command {
         #[arg(required = true)]
         machines: Vec<Name>,
     },
+    /// Set, show and remove the command that a Linux machine keeps running
+    #[command(subcommand)]
+    Service(machines::Service),
     /// Create, list and delete a machine's checkpoints
     #[command(subcommand)]
     Checkpoint(machines::Checkpoint),
@@ -211,6 +214,7 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
             machines::act(api, output, &machine, "reboot", "will boot at its next request").await
         }
         Command::Rm { machines } => machines::remove(api, output, &machines).await,
+        Command::Service(command) => machines::service(api, output, command).await,
         Command::Checkpoint(command) => machines::checkpoint(api, output, command).await,
         Command::Restore { machine, checkpoint } => {
             machines::restore(api, output, &machine, &checkpoint).await

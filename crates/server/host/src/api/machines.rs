@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::StatusCode;
-use roost_node::{MachineInfo, MachineState};
+use roost_node::{Extras, MachineInfo, MachineState};
 use roost_types::{Epoch, Name, Ports, Settings, Update};
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
@@ -59,6 +59,9 @@ pub struct NewMachine {
     /// Whether its guest may open connections to the internet.
     #[schema(default = false)]
     outbound: Option<bool>,
+    /// A shell command that it runs at every boot, and again whenever that fails. A probe runs none.
+    #[schema(min_length = 1, max_length = 1024, pattern = r"^[^\x00]*$")]
+    service: Option<String>,
 }
 
 /// What to change. What is left out stays as it is.
@@ -228,7 +231,8 @@ pub async fn create(
         Some(image) => call.node.default_settings(image).await?,
         None => Settings::default(),
     });
-    let machine = call.node.create(new.name, settings, key.as_deref()).await?;
+    let extras = Extras { service: new.service, ..Extras::default() };
+    let machine = call.node.create_with(new.name, settings, &extras, key.as_deref()).await?;
     Ok(api.present(StatusCode::CREATED, machine))
 }
 

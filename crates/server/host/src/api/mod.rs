@@ -8,6 +8,7 @@ mod extract;
 mod fleet;
 mod images;
 mod machines;
+mod services;
 mod tokens;
 mod volumes;
 
@@ -62,6 +63,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(machines::flush))
         .routes(routes!(machines::reboot))
         .routes(routes!(machines::console))
+        .routes(routes!(services::show, services::set, services::delete))
         .routes(routes!(checkpoints::create, checkpoints::list))
         .routes(routes!(checkpoints::delete))
         .routes(routes!(checkpoints::restore))

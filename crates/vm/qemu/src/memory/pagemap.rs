@@ -86,9 +86,9 @@ impl Mapping {
     }
 
     /// Reads pages, and shows them to `visit` a batch at a time. This blocks.
-    pub fn read(&self, pages: &PageSet, mut visit: impl FnMut(&[u64], &[Page])) -> io::Result<()> {
+    pub fn read(&self, pages: &[u64], mut visit: impl FnMut(&[u64], &[Page])) -> io::Result<()> {
         let mut buffer = vec![[0; PAGE_BYTES]; BATCH_PAGES as usize];
-        for batch in Vec::from_iter(pages.iter()).chunks(buffer.len()) {
+        for batch in pages.chunks(buffer.len()) {
             let mut filled = 0;
             for run in runs_of(batch.iter().copied()) {
                 let out = buffer[filled..][..run.count as usize].as_flattened_mut();

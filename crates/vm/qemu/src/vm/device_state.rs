@@ -8,6 +8,7 @@ use roost_types::codec::Format;
 use serde::{Deserialize, Serialize};
 
 use super::parking::Mailbox;
+use super::service::Known;
 use crate::memory::FuseFiles;
 use crate::net::NetworkState;
 
@@ -27,6 +28,7 @@ pub struct DeviceState {
     pub parks: bool,
     /// Where it waits, if it was saved while parked.
     pub mailbox: Option<Mailbox>,
+    pub service: Known,
     /// Set while it is an image's snapshot, which no machine has changed.
     pub image: Option<ImageId>,
 }
@@ -53,6 +55,7 @@ impl DeviceState {
             surprises,
             parks: false,
             mailbox: None,
+            service: Known::Nothing,
             image: None,
         }
     }

@@ -1,7 +1,9 @@
 //! A Linux guest from its start to its end.
 
 mod device_state;
+mod flushing;
 mod parking;
+mod service;
 mod trimming;
 
 use std::io;
@@ -20,10 +22,12 @@ use roost_init::protocol::{Call, PARKS, Refresh, mailbox};
 use roost_types::codec::Format;
 use roost_types::{Name, Platform};
 use serde_json::json;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
 
 pub use self::device_state::{DeviceState, ImageId, as_image};
 use self::parking::Mailbox;
+use self::service::Declaration;
 use crate::boot::Boot;
 use crate::memory::{Ledger, STATE};
 use crate::net::Policy;
@@ -45,6 +49,7 @@ pub struct Vm {
     /// Locked while pages are being saved or given back, which goes on even if the call is dropped.
     ledger: Arc<tokio::sync::Mutex<Ledger>>,
     frozen_bytes: AtomicU64,
+    service: Declaration,
 }
 
 impl Vm {
@@ -56,6 +61,7 @@ impl Vm {
             name: "localhost".parse().expect("it is a DNS label"),
             default_port: 0,
             memory,
+            service: Declaration::new(saved.service.clone()),
             saved,
             working_set: WorkingSet::default(),
             mailbox: Mutex::default(),
@@ -162,13 +168,50 @@ impl Vm {
 
     /// Parks the guest if it can, and stops it once its disk requests are done.
     async fn pause(&self) -> io::Result<Option<Mailbox>> {
-        let parked = self.park().await;
+        self.stop(self.park().await).await
+    }
+
+    /// Stops the guest, and says where it waits if it is still `parked`.
+    async fn stop(&self, parked: Option<(u64, u64)>) -> io::Result<Option<Mailbox>> {
         self.qemu.qmp.lock().await.call("stop", json!({})).await?;
         let mapping = self.qemu.mapping.clone();
         let find = move || parked.and_then(|(page, nonce)| Mailbox::find(&mapping, page, nonce));
         let mailbox = tokio::task::spawn_blocking(find).await?;
         *self.mailbox.lock() = mailbox;
         Ok(mailbox)
+    }
+
+    /// Saves the memory of a guest that has been stopped, and returns its device state.
+    async fn save(
+        &self,
+        mut ledger: OwnedMutexGuard<Ledger>,
+        mailbox: Option<Mailbox>,
+    ) -> Result<Bytes, GuestError> {
+        let captured = async {
+            self.qemu.files.state.lock().clear();
+            // For all its name, this is QEMU's one way to save all but memory.
+            let to = json!({"filename": STATE.path(), "live": false});
+            self.qemu.qmp.lock().await.call("xen-save-devices-state", to).await?;
+            let (qemu, memory) = (self.qemu.clone(), self.memory.clone());
+            let save = move || {
+                ledger.save(&qemu.mapping, &qemu.files, &memory).map(|()| ledger.working_set())
+            };
+            tokio::task::spawn_blocking(save).await?
+        };
+        let used = captured.await.map_err(|error| self.lost(error))?;
+
+        if mailbox.is_none() {
+            metrics::counter!("roost_linux_unparked_captures_total").increment(1);
+        }
+        let mut saved = self.saved.clone();
+        (saved.mailbox, saved.service) = (mailbox, self.service.known());
+        saved.set_devices(&std::mem::take(&mut *self.qemu.files.state.lock()));
+        saved.network = self.qemu.network.state();
+        let (set, runs);
+        (set, saved.surprises) = self.working_set.learn_unstaged(&used, &saved.surprises);
+        (runs, saved.history) = set.save();
+        self.memory.set_working_set(runs);
+        Ok(saved.encode().into())
     }
 
     /// Lets the guest run, after posting a refresh if it is parked. Returns the time of that
@@ -254,6 +297,10 @@ impl Guest for Vm {
         Some(IDLE_CONNECTION_LIMIT)
     }
 
+    fn declare_service(&self, command: Option<&str>) {
+        self.service.declare(&self.qemu.network, command);
+    }
+
     async fn is_busy(&self) -> bool {
         timeout(INIT_CALL_TIMEOUT, self.qemu.network.call(|| Call::IsBusy)).await == Ok(1)
     }
@@ -272,33 +319,21 @@ impl Guest for Vm {
         // The guest flushes first, so that its disks are worth having even if this memory is never
         // resumed.
         let _ = timeout(INIT_CALL_TIMEOUT, self.flush_caches()).await;
-        let mut ledger = self.ledger.clone().lock_owned().await;
-        let captured = async {
-            let mailbox = self.pause().await?;
-            self.qemu.files.state.lock().clear();
-            // For all its name, this is QEMU's one way to save all but memory.
-            let to = json!({"filename": STATE.path(), "live": false});
-            self.qemu.qmp.lock().await.call("xen-save-devices-state", to).await?;
-            let (qemu, memory) = (self.qemu.clone(), self.memory.clone());
-            let save = move || {
-                ledger.save(&qemu.mapping, &qemu.files, &memory).map(|()| ledger.working_set())
-            };
-            Ok((tokio::task::spawn_blocking(save).await??, mailbox))
-        };
-        let (used, mailbox) = captured.await.map_err(|error| self.lost(error))?;
+        let ledger = self.ledger.clone().lock_owned().await;
+        let mailbox = self.pause().await.map_err(|error| self.lost(error))?;
+        self.save(ledger, mailbox).await
+    }
 
-        if mailbox.is_none() {
-            metrics::counter!("roost_linux_unparked_captures_total").increment(1);
-        }
-        let mut saved = self.saved.clone();
-        saved.mailbox = mailbox;
-        saved.set_devices(&std::mem::take(&mut *self.qemu.files.state.lock()));
-        saved.network = self.qemu.network.state();
-        let (set, runs);
-        (set, saved.surprises) = self.working_set.learn_unstaged(&used, &saved.surprises);
-        (runs, saved.history) = set.save();
-        self.memory.set_working_set(runs);
-        Ok(saved.encode().into())
+    fn flushes_memory(&self) -> bool {
+        self.saved.parks
+    }
+
+    async fn copy_ahead(&self, max_pages: usize) -> Result<bool, GuestError> {
+        self.copy_while_running(max_pages).await
+    }
+
+    async fn capture_briefly(&self) -> Result<Bytes, GuestError> {
+        self.capture_if_parked().await
     }
 
     async fn resume(&self) -> Result<(), GuestError> {
@@ -318,6 +353,7 @@ impl Guest for Vm {
 
     async fn freeze(&self) -> Result<(), GuestError> {
         let (qemu, mut ledger) = (self.qemu.clone(), self.ledger.clone().lock_owned().await);
+        self.service.give_up();
         let trim = ledger.plan_trim();
         let bytes = trimming::bytes_left(&qemu, &trim).map_err(GuestError::unavailable)?;
         self.frozen_bytes.store(bytes, Relaxed);

@@ -25,11 +25,17 @@ pub async fn carry_out(qemu: Arc<Qemu>, trim: Trim) -> io::Result<()> {
         let needed = trim.kept.without(&trim.copied);
         return Ok(spawn_blocking(move || qemu.files.drop_all_but(&needed)).await?);
     }
+    drop_copies(&qemu).await?;
+    spawn_blocking(move || qemu.mapping.touch(&qemu.files.refill(&trim.kept))).await?
+}
+
+/// Drops every page, private or not. The same holds for this as for [`carry_out`].
+pub async fn drop_copies(qemu: &Qemu) -> io::Result<()> {
     // No other process can drop QEMU's private pages, and QEMU has no command for it. But saving no
     // bytes to the file truncates it, and the kernel then drops every page that came from it.
     let nothing = json!({"val": 0, "size": 0, "filename": MEMORY.path()});
     let truncate = async { qemu.qmp.lock().await.call("pmemsave", nothing).await.map(drop) };
     qemu.files.empty(truncate).await?;
     metrics::counter!("roost_linux_refills_total").increment(1);
-    spawn_blocking(move || qemu.mapping.touch(&qemu.files.refill(&trim.kept))).await?
+    Ok(())
 }

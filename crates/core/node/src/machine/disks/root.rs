@@ -1,6 +1,7 @@
 //! The root disk, and how much of it a crash would lose.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -9,7 +10,10 @@ use roost_driver::{Disk, DiskError};
 use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
-use crate::tuning::machine::{COMMIT_AT_PAGES, FLUSH_AFTER, MAX_UNSAVED_PAGES, OVERDUE_AFTER};
+use crate::tuning::machine::{
+    COMMIT_AT_PAGES, FLUSH_AFTER, FLUSH_ALONE_AFTER, FLUSH_ALONE_AT_PAGES, MAX_UNSAVED_PAGES,
+    OVERDUE_AFTER,
+};
 
 /// The root disk. Writes are acknowledged at once, and become durable with the next commit.
 pub struct RootDisk {
@@ -58,10 +62,17 @@ impl RootDisk {
     }
 
     pub fn needs_flush(&self, now: Instant) -> bool {
+        self.has_unflushed(now, FLUSH_AFTER, COMMIT_AT_PAGES)
+    }
+
+    /// Whether its flush can no longer wait for the guest's memory.
+    pub fn needs_flush_at_once(&self, now: Instant) -> bool {
+        self.has_unflushed(now, FLUSH_ALONE_AFTER, FLUSH_ALONE_AT_PAGES)
+    }
+
+    fn has_unflushed(&self, now: Instant, age: Duration, pages: usize) -> bool {
         let since = self.unflushed.lock().since;
-        since.is_some_and(|since| {
-            now - since >= FLUSH_AFTER || self.space.unsaved_pages() >= COMMIT_AT_PAGES
-        })
+        since.is_some_and(|since| now - since >= age || self.space.unsaved_pages() >= pages)
     }
 
     /// Completes once the oldest write that is unflushed now is due to be flushed, if there is one.

@@ -1,6 +1,6 @@
 //! The pages that an entry of a machine's log saves.
 
-use roost_chunks::{Added, Frozen};
+use roost_chunks::{Added, Frozen, Manifest};
 use roost_fence::record::{Resume, Snapshot};
 use roost_types::Platform;
 
@@ -10,6 +10,8 @@ use crate::machine::disks::{FrozenDisk, Spaces};
 pub enum Contents {
     None,
     Disk(FrozenDisk),
+    /// Pages of a running guest's memory, uploaded ahead of its next capture.
+    Staged(Frozen),
     All(Box<Capture>),
 }
 
@@ -56,16 +58,22 @@ impl Contents {
         match self {
             Self::None => 0,
             Self::Disk(disk) => disk.unsaved_pages(),
+            Self::Staged(memory) => memory.unsaved_pages(),
             Self::All(capture) => capture.spaces.unsaved_pages(),
         }
     }
 
     /// The spaces to pack. A sleep is packed even if it has no new page, to save its working set.
-    /// So is the first capture after a boot, which must replace the old memory.
-    pub(super) fn to_pack(&self) -> Vec<&Frozen> {
+    /// So is the first capture after a boot, which must replace the old memory, and one whose pages
+    /// have all been staged in `saved` already.
+    pub(super) fn to_pack(&self, saved: &Snapshot) -> Vec<&Frozen> {
+        let has_staged = saved.staged != Manifest::default();
         match self {
+            Self::Staged(memory) => vec![memory],
             Self::Disk(disk) if disk.unsaved_pages() > 0 => vec![&disk.frozen],
-            Self::All(all) if all.is_sleep || all.is_first || all.spaces.unsaved_pages() > 0 => {
+            Self::All(all)
+                if all.is_sleep || all.is_first || has_staged || all.spaces.unsaved_pages() > 0 =>
+            {
                 vec![&all.memory, &all.devices, &all.disk.frozen]
             }
             _ => Vec::new(),
@@ -76,11 +84,14 @@ impl Contents {
         let mut added = added.into_iter();
         if let Self::All(capture) = self {
             (saved.resume, saved.platform) = (Some(capture.resume.clone()), capture.platform);
+            saved.staged = Manifest::default();
             for (manifest, added) in
                 [&mut saved.memory, &mut saved.devices, &mut saved.disk].into_iter().zip(added)
             {
                 *manifest = added.manifest;
             }
+        } else if let Self::Staged(_) = self {
+            saved.staged = added.next().expect("staged pages are always packed").manifest;
         } else if let Some(disk) = added.next() {
             saved.disk = disk.manifest;
             saved.resume.take_if(|_| disk.changed);
@@ -91,6 +102,7 @@ impl Contents {
         match self {
             Self::None => "record",
             Self::Disk(_) => "flush",
+            Self::Staged(_) => "staging",
             Self::All(capture) if capture.is_sleep => "sleep",
             Self::All(_) => "snapshot",
         }
@@ -98,7 +110,7 @@ impl Contents {
 
     pub(super) fn mark_durable(&self) {
         match self {
-            Self::None => {}
+            Self::None | Self::Staged(_) => {}
             Self::Disk(disk) => disk.mark_durable(),
             Self::All(capture) => {
                 capture.disk.mark_durable();

@@ -21,6 +21,7 @@ pub enum Edit {
     ForkCleanup(ForkCleanup),
     Timeout(Option<u64>),
     Update(Box<Update>),
+    Service(Option<String>),
     /// Begin a new epoch, from a checkpoint or else from the saved state.
     RollBack(Option<String>),
     /// Begin a new epoch from the saved root disk alone.
@@ -75,6 +76,7 @@ impl Edit {
                 machine.origin.take_if(|_| machine.birth.position == *birth);
             }
             Self::Timeout(at) => Arc::make_mut(&mut machine.profile).timeout_unix_ms = *at,
+            Self::Service(command) => Arc::make_mut(&mut machine.profile).service = command.clone(),
             Self::Update(update) => {
                 let new = update.apply(&machine.settings)?;
                 if new != machine.settings {

@@ -238,7 +238,8 @@ impl WriterTask {
                 self.unless_deleted(volume.until_durable(capture.resume.volume_writes)).await??;
             }
         }
-        let frozen = contents.to_pack();
+        let before = writer.last().machine().expect("a machine's writer holds a machine");
+        let frozen = contents.to_pack(&before.saved);
         let (added, pack, staged) = match frozen.is_empty() {
             true => (Vec::new(), Vec::new(), None),
             false => {
@@ -249,7 +250,6 @@ impl WriterTask {
             }
         };
 
-        let before = writer.last().machine().expect("a machine's writer holds a machine");
         let mut machine = before.clone();
         contents.apply(&mut machine.saved, added);
         let detail =
@@ -261,6 +261,9 @@ impl WriterTask {
             staged.into_iter().for_each(roost_chunks::Staged::committed);
             self.machines.host.delete_queue.discard(dropped);
             self.publish(writer.last(), is_new_epoch);
+            if matches!(edit, Edit::Service(_)) {
+                self.status.updated.notify_one();
+            }
             metrics::counter!("roost_commits_total", "of" => contents.label()).increment(1);
         }
         contents.mark_durable();

@@ -29,8 +29,16 @@ pub(super) enum Uncaptured {
     Crashed,
 }
 
+/// Why a guest is captured.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    /// For a sleep, a checkpoint or a fork.
+    Save,
+    Flush,
+}
+
 /// Held from before a guest is asked to pause until it has been resumed.
-type Pause = OwnedMutexGuard<()>;
+pub(super) type Pause = OwnedMutexGuard<()>;
 
 impl Owner<'_> {
     /// Ends the guest, if there is one and it pauses `by` then, and queues its state.
@@ -54,15 +62,16 @@ impl Owner<'_> {
             return Err(Uncaptured::Refused(preempted));
         }
         let has_cut_clients_off = gate.is_in_use() & gate.guest.hang_up();
-        let (mut capture, _pause) = self.capture(&gate, by).await.map_err(|why| {
-            gate.reopen();
-            match why {
-                Uncaptured::Refused(RouteError::Failed(error)) if has_cut_clients_off => {
-                    Uncaptured::Refused(RouteError::Failed(error.after_possible_effect()))
+        let (mut capture, _pause) =
+            self.capture(&gate, by, Purpose::Save).await.map_err(|why| {
+                gate.reopen();
+                match why {
+                    Uncaptured::Refused(RouteError::Failed(error)) if has_cut_clients_off => {
+                        Uncaptured::Refused(RouteError::Failed(error.after_possible_effect()))
+                    }
+                    why => why,
                 }
-                why => why,
-            }
-        })?;
+            })?;
         gate.close(NETWORK_DELAY).await;
         capture.is_sleep = true;
         self.history.note_sleep(machines.env.now());
@@ -84,7 +93,7 @@ impl Owner<'_> {
             return Continue(());
         };
         let (gate, began) = (gate.clone(), self.context.machines.env.now());
-        let (capture, pause) = match self.capture(&gate, by).await {
+        let (capture, pause) = match self.capture(&gate, by, Purpose::Save).await {
             Ok(captured) => captured,
             Err(why) => return self.fail_to_save(why, reply).await,
         };
@@ -125,13 +134,14 @@ impl Owner<'_> {
     }
 
     /// Pauses the guest and takes its state. The guest stays paused only if this succeeds.
-    async fn capture(
+    pub(super) async fn capture(
         &mut self,
         gate: &Arc<RequestGate>,
         by: Instant,
+        purpose: Purpose,
     ) -> Result<(Box<Capture>, Pause), Uncaptured> {
         let mut pause = None;
-        let capturing = self.while_flushing(self.pause_and_copy(gate, &mut pause, by));
+        let capturing = self.while_flushing(self.pause_and_copy(gate, &mut pause, by, purpose));
         let devices = self.unless_preempted(Priority::Ordinary, capturing).await;
         let devices = devices.unwrap_or_else(|preempted| Err(Uncaptured::Refused(preempted)));
         let too_large = || Uncaptured::Refused(self.not_saved("its device state is too large"));
@@ -162,12 +172,17 @@ impl Owner<'_> {
         gate: &RequestGate,
         pause: &mut Option<Pause>,
         by: Instant,
+        purpose: Purpose,
     ) -> Result<Bytes, Uncaptured> {
         let (env, copied) = (&self.context.machines.env, self.spaces.memory.writes());
         let mut capturing = std::pin::pin!(async {
             *pause = Some(gate.pauses.clone().lock_owned().await);
             loop {
-                match gate.guest.capture().await {
+                let captured = match purpose {
+                    Purpose::Save => gate.guest.capture().await,
+                    Purpose::Flush => gate.guest.capture_briefly().await,
+                };
+                match captured {
                     Err(error) if error.is_retryable() && env.now() < by => {
                         env.sleep(SHORT_PAUSE).await;
                     }
@@ -181,14 +196,18 @@ impl Owner<'_> {
             Err(_) if self.spaces.memory.writes() != copied => capturing.await,
             Err(_) => return Err(Uncaptured::Refused(self.too_busy())),
         };
-        captured.map_err(|error| match error {
+        captured.map_err(|error| self.uncaptured(error))
+    }
+
+    pub(super) fn uncaptured(&self, error: GuestError) -> Uncaptured {
+        match error {
             GuestError::Gone => Uncaptured::Crashed,
             error => Uncaptured::Refused(self.not_saved(error)),
-        })
+        }
     }
 
     /// Lets the guest run on. The actor does not wait, since a guest may be slow at this too.
-    fn resume(&self, gate: &RequestGate, pause: Pause) {
+    pub(super) fn resume(&self, gate: &RequestGate, pause: Pause) {
         let guest = gate.guest.clone();
         self.context.machines.env.spawn(async move {
             tokio::select! {

@@ -74,6 +74,7 @@ impl Owner<'_> {
             Command::ForkCleanup(step) => Edit::ForkCleanup(step),
             Command::SetTimeout(timeout) => self.set_timeout(timeout),
             Command::Update(update) => Edit::Update(update),
+            Command::SetService(command) => Edit::Service(command),
         };
         self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
@@ -150,22 +151,6 @@ impl Owner<'_> {
         Edit::Timeout(self.timer.unix_ms)
     }
 
-    async fn flush(&mut self, by: Instant, reply: Reply<Report>) -> Step {
-        if let Guest::Running { gate, .. } = &self.guest {
-            let writing = self.context.machines.env.timeout_at(by, gate.guest.flush_caches());
-            let written =
-                self.unless_preempted(Priority::Ordinary, self.while_flushing(writing)).await;
-            match written {
-                Ok(Ok(Ok(()))) => {}
-                Ok(Ok(Err(_gone))) => return self.fail_to_save(Uncaptured::Crashed, reply).await,
-                Ok(Err(_late)) => return answer(reply, Err(self.too_busy())),
-                Err(preempted) => return answer(reply, Err(preempted)),
-            }
-        }
-        self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, Some(reply));
-        Continue(())
-    }
-
     async fn reboot(&mut self, reply: Reply<Report>) -> Step {
         if let Guest::Running { gate, .. } = &self.guest {
             // The reboot goes ahead whether or not the guest writes its caches out.
@@ -221,7 +206,7 @@ impl Owner<'_> {
     }
 }
 
-fn answer(reply: Reply<Report>, outcome: Result<Report, RouteError>) -> Step {
+pub(super) fn answer(reply: Reply<Report>, outcome: Result<Report, RouteError>) -> Step {
     drop(reply.send(outcome));
     Continue(())
 }

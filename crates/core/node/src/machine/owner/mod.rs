@@ -2,6 +2,8 @@
 
 mod capture;
 mod execute;
+mod flush;
+mod flush_schedule;
 mod pause;
 mod reclaim;
 mod roll_back;
@@ -21,6 +23,7 @@ use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Instant, Settings, Task};
 
+use self::flush_schedule::FlushSchedule;
 use self::roll_back::Loss;
 use self::timer::Timer;
 use super::context::ActorContext;
@@ -55,14 +58,12 @@ enum Guest {
     /// The machine is asleep. It has memory to resume unless this is None.
     Gone(Option<Resume>),
     /// The guest is frozen at the capture that `resume` is from. It is only a cache of that.
-    Paused {
-        resume: Resume,
-        paused: PausedGuest,
-    },
+    Paused { resume: Resume, paused: PausedGuest },
     Running {
         gate: Arc<RequestGate>,
         tick_at: Instant,
         has_new_memory: bool,
+        flushes: FlushSchedule,
     },
 }
 

@@ -1,4 +1,4 @@
-//! What an owner does by itself for a running guest: putting it to sleep, and flushing its disk.
+//! What an owner does by itself for a running guest: putting it to sleep, and flushing it.
 
 use std::ops::ControlFlow::Continue;
 use std::time::Duration;
@@ -7,18 +7,15 @@ use roost_types::{Drivers, Instant};
 
 use super::capture::Uncaptured;
 use super::roll_back::Loss;
-use super::{Guest, Owner, Step};
+use super::{Guest, Owner, Step, machine_of};
 use crate::admission::ExpiringPermit;
 use crate::machine::gate::RequestGate;
-use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::table::Machines;
 use crate::tuning::admission::SLEEP_PERMIT_TIME;
-use crate::tuning::machine::{
-    BUSY_GUEST_INTERVAL, IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
-};
+use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL};
 
 impl Owner<'_> {
-    /// Puts a running machine to sleep if it is idle, and flushes its root disk if that is due.
+    /// Puts a running machine to sleep if it is idle, and flushes it if that is due.
     pub(super) async fn tick(&mut self) -> Step {
         let machines = &self.context.machines;
         let (idle_timeout, needs) = (self.settings().idle_timeout(), self.settings().needs());
@@ -38,20 +35,23 @@ impl Owner<'_> {
             Some(_) => *tick_at = now + MAX_TICK_INTERVAL / 16,
             None => {}
         }
-        // If the bucket delays one flush, the next may be overdue as soon as that one lands.
-        if self.spaces.disk.needs_flush(now) {
-            *tick_at = (*tick_at).min(now + MAX_TICK_INTERVAL / 32);
-        }
-        self.flush_if_due();
-        Continue(())
+        self.flush_if_due().await
     }
 
-    /// Acts on a new `pause` or idle timeout. The other settings are read where they are used.
+    /// Acts on a new `pause`, idle timeout or service. The rest is read where it is used.
     pub(super) async fn follow_settings(&mut self) -> Step {
         if !self.may_pause() {
             self.drop_paused_guest().await;
         }
+        self.declare_service();
         self.tick().await
+    }
+
+    /// Tells a running guest which service it is to have.
+    pub(super) fn declare_service(&self) {
+        if let Guest::Running { gate, .. } = &self.guest {
+            gate.guest.declare_service(machine_of(&self.record()).profile.service.as_deref());
+        }
     }
 
     async fn sleep_for_idleness(&mut self) -> Step {
@@ -68,37 +68,6 @@ impl Owner<'_> {
             }
         }
         Continue(())
-    }
-
-    fn flush_if_due(&self) {
-        if self.spaces.disk.needs_flush(self.context.machines.env.now()) {
-            self.start_flush();
-        }
-    }
-
-    fn start_flush(&self) {
-        if !self.context.status.commits.has_urgent_pages() {
-            self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
-        }
-    }
-
-    /// Waits for the guest to do `work`, for which it may first need room on its root disk.
-    pub(super) async fn while_flushing<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = std::pin::pin!(work);
-        loop {
-            tokio::select! {
-                biased;
-                done = &mut work => return done,
-                () = self.spaces.disk.filling() => {}
-                () = self.context.machines.env.sleep(BUSY_GUEST_INTERVAL) => {}
-            }
-            // A host that is leaving may be killed while it waits, and should then lose least.
-            if self.context.machines.is_leaving() && self.spaces.disk.is_dirty() {
-                self.start_flush();
-            } else {
-                self.flush_if_due();
-            }
-        }
     }
 }
 

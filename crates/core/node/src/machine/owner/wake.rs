@@ -9,6 +9,7 @@ use roost_fence::record::Resume;
 use roost_store::Class;
 use roost_types::{Code, Drivers, Error, Instant};
 
+use super::flush_schedule::FlushSchedule;
 use super::roll_back::Loss;
 use super::{Guest, Owner, machine_of};
 use crate::admission::{Access, ExpiringPermit, WakeQueue};
@@ -125,7 +126,9 @@ impl Owner<'_> {
             self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
-        self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory };
+        let flushes = FlushSchedule::new(gate.opened, self.spaces.volume_writes());
+        self.guest = Guest::Running { gate: gate.clone(), tick_at, has_new_memory, flushes };
+        self.declare_service();
         gate
     }
 

@@ -3,9 +3,11 @@
 mod console;
 mod e2b;
 mod exhaustion;
+mod flushing;
 mod images;
 mod isolation;
 mod reboot;
+mod service;
 mod sizes;
 mod state;
 mod thawing;

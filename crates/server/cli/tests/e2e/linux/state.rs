@@ -275,6 +275,8 @@ async fn a_flush_saves_what_the_guest_has_not_synced_and_a_boot_starts_its_serve
     lab.sh("vole", script).await;
     lab.client(0).flush("vole").await.unwrap();
     let client = lab.destroy_owner("vole").await;
+    // The flush has saved the memory too, and so the guest's cache. Only the disk may have the file.
+    retried(async || client.call(&post("/v1/machines/vole/reboot")).await).await;
     let file = retried(async || client.call(&Request::machine("vole", Method::GET, "/file")).await);
     assert_eq!(file.await.body, "kept\n");
     assert_eq!(

@@ -95,6 +95,7 @@ impl NewSandbox {
             public: Some(
                 self.network.as_ref().and_then(|net| net.allow_public_traffic) == Some(true),
             ),
+            service: None,
             outbound: Some(self.outbound.unwrap_or(true)),
             life: None,
         }

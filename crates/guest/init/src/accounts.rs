@@ -1,12 +1,12 @@
-//! The guest's users and groups, read from its files. The C library is not asked: the agent brings
+//! The guest's users and groups, read from its files. The C library is not asked: Roost brings
 //! its own, which may not fit the image's plug-ins.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
-use crate::protocol::{Code, RpcError};
-
-/// Who a request acts for.
+/// Who a request acts for, or a command runs as.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the fields are those of `/etc/passwd` and `/etc/group`")]
 pub struct User {
     pub name: String,
     pub uid: u32,
@@ -21,6 +21,18 @@ impl User {
     pub fn resolve(&self, path: &str) -> PathBuf {
         let path = Path::new(path);
         self.home.join(path.strip_prefix("~").unwrap_or(path)).components().collect()
+    }
+
+    /// The variables that its commands start with.
+    pub fn environment(&self) -> [(&'static str, &OsStr); 6] {
+        [
+            ("PATH", crate::SEARCH_PATH.as_ref()),
+            ("HOME", self.home.as_ref()),
+            ("SHELL", self.shell.as_ref()),
+            ("USER", self.name.as_ref()),
+            ("LOGNAME", self.name.as_ref()),
+            ("LANG", "C.UTF-8".as_ref()),
+        ]
     }
 }
 
@@ -44,16 +56,17 @@ fn name_in(file: &str, id: u32) -> String {
 }
 
 impl Accounts {
+    /// Reads both. A file that cannot be read counts as empty.
     pub fn read() -> Self {
         let read = |path| String::from_utf8_lossy(&std::fs::read(path).unwrap_or_default()).into();
         Self { passwd: read("/etc/passwd"), group: read("/etc/group") }
     }
 
     /// The user of this name, or the usual one. There is always a root.
-    pub fn user(&self, name: Option<&str>) -> Result<User, RpcError> {
-        match (self.find(name.unwrap_or(roost_init::USER)), name) {
-            (Some(user), _) => Ok(user),
-            (None, None | Some("root")) => Ok(self.find("root").unwrap_or_else(|| User {
+    pub fn user(&self, name: Option<&str>) -> Option<User> {
+        match (self.find(name.unwrap_or(crate::USER)), name) {
+            (Some(user), _) => Some(user),
+            (None, None | Some("root")) => Some(self.find("root").unwrap_or_else(|| User {
                 name: "root".into(),
                 uid: 0,
                 gid: 0,
@@ -61,7 +74,7 @@ impl Accounts {
                 home: "/".into(),
                 shell: "/bin/sh".into(),
             })),
-            (None, Some(name)) => Err(Code::Unauthenticated.because(format!("no user {name:?}"))),
+            (None, Some(_)) => None,
         }
     }
 
@@ -74,10 +87,12 @@ impl Accounts {
         Some(User { name: name.into(), uid, gid, groups, home: home.into(), shell: shell.into() })
     }
 
+    /// The name of a user, or else its number.
     pub fn user_name(&self, uid: u32) -> String {
         name_in(&self.passwd, uid)
     }
 
+    /// The name of a group, or else its number.
     pub fn group_name(&self, gid: u32) -> String {
         name_in(&self.group, gid)
     }
@@ -100,7 +115,7 @@ mod tests {
         for (path, meant) in [("", "/home/user"), ("~/a", "/home/user/a"), ("/b/./c/", "/b/c")] {
             assert_eq!(user.resolve(path).to_str(), Some(meant));
         }
-        assert_eq!(accounts.user(Some("nobody")).unwrap_err().code, Code::Unauthenticated);
+        assert_eq!(accounts.user(Some("nobody")), None);
     }
 
     proptest! {

@@ -1,0 +1,129 @@
+//! Keeps the machine's service running: the shell command that its user has declared.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
+
+use crate::accounts::Accounts;
+use crate::cgroups::{self, SERVICE};
+use crate::tuning::{MAX_RESTART_DELAY, MIN_RESTART_DELAY, STOP_CHECK_INTERVAL, STOP_TIMEOUT};
+
+/// The handle of the thread that starts and stops the service.
+#[derive(Clone)]
+pub struct Supervisor {
+    events: Sender<Event>,
+    /// The service's first process. This is locked while one is started, because the standard
+    /// library panics if another thread reaps a child whose `exec` has failed.
+    leader: Arc<Mutex<Option<Pid>>>,
+}
+
+enum Event {
+    Declared(Option<String>),
+    Ended(WaitStatus, Pid),
+}
+
+impl Supervisor {
+    pub fn start() -> io::Result<Self> {
+        let (events, arriving) = mpsc::channel();
+        let supervisor = Self { events, leader: Arc::default() };
+        let own = supervisor.clone();
+        std::thread::Builder::new().spawn(move || own.supervise(&arriving))?;
+        Ok(supervisor)
+    }
+
+    /// Replaces the service, unless it is this one already. This does not wait.
+    pub fn declare(&self, command: Option<String>) {
+        let _ = self.events.send(Event::Declared(command));
+    }
+
+    /// Waits until any child of init has ended, and reaps it.
+    pub fn reap_a_child(&self) -> Option<Pid> {
+        let _ = rustix::process::waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
+        let mut leader = self.leader.lock().ok()?;
+        let (pid, status) = rustix::process::wait(WaitOptions::NOHANG).ok()??;
+        if leader.take_if(|leader| *leader == pid).is_some() {
+            let _ = self.events.send(Event::Ended(status, pid));
+        }
+        Some(pid)
+    }
+
+    fn supervise(&self, events: &Receiver<Event>) {
+        let (mut wanted, mut running, mut start_at) = (None, None, None);
+        let mut delay = MIN_RESTART_DELAY;
+        loop {
+            let wait = start_at.map_or(Duration::MAX, |at: Instant| at - Instant::now());
+            let failure = match (events.recv_timeout(wait), running) {
+                (Ok(Event::Declared(command)), _) if command != wanted => {
+                    stop(running.take().map(|(leader, _)| leader));
+                    start_at = command.is_some().then(Instant::now);
+                    (wanted, delay) = (command, MIN_RESTART_DELAY);
+                    continue;
+                }
+                (Ok(Event::Ended(status, pid)), Some((leader, began))) if pid == leader => {
+                    running = None;
+                    if Instant::now() - began >= MAX_RESTART_DELAY {
+                        delay = MIN_RESTART_DELAY;
+                    }
+                    match (status.exit_status(), status.terminating_signal()) {
+                        (Some(0), _) => continue,
+                        (Some(code), _) => format!("exited with {code}"),
+                        (None, signal) => format!("got signal {}", signal.unwrap_or_default()),
+                    }
+                }
+                (Ok(_), _) => continue,
+                (Err(RecvTimeoutError::Timeout), _) => {
+                    match self.spawn(wanted.as_deref().unwrap_or_default()) {
+                        Ok(leader) => {
+                            (running, start_at) = (Some((leader, Instant::now())), None);
+                            continue;
+                        }
+                        Err(error) => format!("cannot start: {error}"),
+                    }
+                }
+                (Err(RecvTimeoutError::Disconnected), _) => return,
+            };
+            eprintln!("roost-init: the service {failure}; it starts again in {delay:?}");
+            stop(None);
+            start_at = Some(Instant::now() + delay);
+            delay = MAX_RESTART_DELAY.min(2 * delay);
+        }
+    }
+
+    fn spawn(&self, script: &str) -> io::Result<Pid> {
+        let user = Accounts::read().user(None).ok_or(io::ErrorKind::NotFound)?;
+        let mut command = crate::command("/bin/sh");
+        command.args(["-c", script]).envs(user.environment()).stdin(Stdio::null());
+        command.current_dir(if user.home.is_dir() { &user.home } else { Path::new("/") });
+        // If the agent removes the cgroup while it is still empty, this fails and is tried again.
+        cgroups::confine_to(&mut command, SERVICE.as_ref())?;
+        crate::become_on_exec(&mut command, &user);
+        let mut leader = self.leader.lock().map_err(|_| io::ErrorKind::Other)?;
+        Ok(*leader.insert(Pid::from_child(&command.spawn()?)))
+    }
+}
+
+/// Ends all the service's processes, so that none keeps its port. If it still has its `leader`,
+/// they are asked first.
+fn stop(leader: Option<Pid>) {
+    let await_their_end = || {
+        let has_any = || {
+            let events = fs::read_to_string(format!("{SERVICE}/cgroup.events"));
+            events.is_ok_and(|events| cgroups::field(&events, "populated") == Some(1))
+        };
+        let began = Instant::now();
+        while has_any() && began.elapsed() < STOP_TIMEOUT {
+            std::thread::sleep(STOP_CHECK_INTERVAL);
+        }
+    };
+    if leader.is_some_and(|it| rustix::process::kill_process_group(it, Signal::TERM).is_ok()) {
+        await_their_end();
+    }
+    // This fails if the cgroup is gone, and then so are they.
+    let _ = fs::write(format!("{SERVICE}/cgroup.kill"), "1");
+    await_their_end();
+}

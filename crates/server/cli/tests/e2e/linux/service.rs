@@ -1,0 +1,48 @@
+//! The command that a machine keeps running.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+async fn identity(client: &Client, name: &str) -> String {
+    let request = Request::machine(name, Method::GET, "/");
+    retried(async || client.call(&request).await).await.json::<Counter>().unwrap().identity
+}
+
+#[tokio::test]
+async fn a_service_comes_back_after_a_failure_and_a_boot_until_it_is_replaced_or_removed() {
+    let lab = Lab::with_linux(2).await;
+    let client = lab.client(0);
+    std::fs::write(lab.dir().join("counter.py"), include_str!("counter.py")).unwrap();
+    // It fails until its program is there, and its shell is not the process that has the port.
+    let service = "python3 counter.py & wait $!";
+    let mut create = lab.cli("create vole --image base --idle-timeout-ms 0 --service");
+    succeeds(create.arg(service)).await;
+    assert!(succeeds(&mut lab.cli("service show vole")).await.contains(service));
+    succeeds(&mut lab.cli("cp counter.py vole:counter.py")).await;
+    let first = identity(&client, "vole").await;
+
+    client.suspend("vole").await.unwrap();
+    client.fork("vole", "pup", None).await.unwrap();
+    assert_eq!(identity(&client, "vole").await, first);
+    assert!(succeeds(&mut lab.cli("service show pup")).await.contains(service));
+
+    lab.sh("vole", "kill -9 $(ps -o ppid= -C python3)").await;
+    until("it is started again", async || identity(&client, "vole").await != first).await;
+    let mut identities = BTreeSet::from([first, identity(&client, "vole").await]);
+    assert!(succeeds(&mut lab.cli("logs vole")).await.contains("the service got signal 9"));
+
+    client.flush("vole").await.unwrap();
+    let client = lab.destroy_owner("vole").await;
+    retried(async || client.call(&post("/v1/machines/vole/reboot")).await).await;
+    assert!(identities.insert(identity(&client, "vole").await));
+
+    let prints = async |script: &str, text: &str| {
+        until(script, async || lab.sh("vole", script).await == text).await;
+    };
+    succeeds(lab.cli("service set vole").arg("echo $USER >>runs; exec sleep 1000")).await;
+    prints("cat runs; pgrep -c python3; true", "user\n0").await;
+    client.suspend("vole").await.unwrap();
+    succeeds(&mut lab.cli("service rm vole")).await;
+    prints("cat runs; pgrep -c sleep; true", "user\n0").await;
+}

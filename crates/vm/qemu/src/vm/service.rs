@@ -1,0 +1,66 @@
+//! Tells a guest's init which service to keep running.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_init::protocol::Call;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::net::Network;
+
+/// Which service a guest has. This is saved with it, so that a wake need not tell it again.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub enum Known {
+    #[default]
+    Nothing,
+    Service(String),
+    /// It has been told of a change, and has not replied.
+    Unsure,
+}
+
+pub struct Declaration {
+    runtime: Handle,
+    known: Arc<Mutex<Known>>,
+    call: Mutex<Option<AbortOnDropHandle<()>>>,
+}
+
+impl Declaration {
+    pub fn new(known: Known) -> Self {
+        Self { runtime: Handle::current(), known: Arc::new(known.into()), call: Mutex::default() }
+    }
+
+    pub fn known(&self) -> Known {
+        self.known.lock().clone()
+    }
+
+    /// Calls init until it replies, unless it has this service already.
+    pub fn declare(&self, network: &Network, command: Option<&str>) {
+        let command = command.map(String::from);
+        let wanted = command.clone().map_or(Known::Nothing, Known::Service);
+        if self.known() == wanted {
+            return;
+        }
+        let mut call = self.call.lock();
+        let earlier = call.take();
+        let (network, known) = (network.clone(), self.known.clone());
+        let tell = async move {
+            // The earlier call must neither be sent again after this one, nor be noted.
+            if let Some(earlier) = earlier {
+                earlier.abort();
+                let _ = earlier.await;
+            }
+            *known.lock() = Known::Unsure;
+            network.call(|| Call::Service(command.clone())).await;
+            *known.lock() = wanted;
+        };
+        *self.known.lock() = Known::Unsure;
+        *call = Some(AbortOnDropHandle::new(self.runtime.spawn(tell)));
+    }
+
+    /// Stops calling a guest that is frozen. It is told again when it is thawed.
+    pub fn give_up(&self) {
+        self.call.lock().iter().for_each(AbortOnDropHandle::abort);
+    }
+}

@@ -1,0 +1,109 @@
+//! Guests whose flushes save their memory: what a crash leaves of them, and what the root disk is
+//! promised when their memory cannot be kept up with.
+
+use roost_sim::{Ask, Setup, Work, World};
+use roost_types::Name;
+
+use crate::script::*;
+
+fn fleet() -> Setup {
+    Setup { flushes_memory: true, ..hosts(3) }
+}
+
+/// Has a machine do `work` every second. No request may be refused, nor wait for long.
+async fn keep_at(world: &World, name: &Name, work: Work, length_s: u64) {
+    for _ in 0..length_s {
+        let began = world.now();
+        world.call(Ask::Request(work).of(name)).await.expect("all is well");
+        assert!(world.now() - began < seconds(1));
+        world.executor.sleep(seconds(1)).await;
+    }
+}
+
+/// Kills a machine's host, and says whether its memory is then resumed. The oracle checks that it
+/// is whole, and of the same moment as the disks.
+async fn outlives_its_host(world: &World, name: &Name) -> bool {
+    let boots = world.oracle().counted("boots");
+    world.kill(&owner_and_others(world, name).0);
+    while world.call(Ask::Request(Work::ReadAll).of(name)).await.is_err() {
+        world.executor.sleep(seconds(1)).await;
+    }
+    world.oracle().counted("boots") == boots
+}
+
+#[test]
+fn a_machine_is_resumed_after_a_crash_whenever_that_comes_and_whatever_it_wrote() {
+    for work in [Work::Disk, Work::Count] {
+        scenario(fleet(), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            keep_at(world, name, work, 40).await;
+            let (mut captures, mut captured_at) = (0, world.now());
+            for _ in 0..world.chance.within(60..150) {
+                keep_at(world, name, work, 1).await;
+                let now = world.oracle().counted("captures");
+                if std::mem::replace(&mut captures, now) != now {
+                    captured_at = world.now();
+                }
+                assert!(world.now() - captured_at < seconds(40));
+            }
+            assert!(outlives_its_host(world, name).await);
+            world.settle(true).await;
+        });
+    }
+}
+
+#[test]
+fn staging_leaves_the_saved_memory_whole() {
+    scenario(fleet(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        keep_at(world, name, Work::Count, 40).await;
+        let staged = world.oracle().counted("steps of staging");
+        world.guests()[0].fall_behind(u64::MAX);
+        keep_at(world, name, Work::Count, 40).await;
+        assert!(world.oracle().counted("steps of staging") > staged);
+        assert!(outlives_its_host(world, name).await);
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn the_root_disk_goes_alone_for_as_long_as_the_memory_cannot_be_saved() {
+    for calms_down in [false, true] {
+        scenario(fleet(), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            world.guests()[0].fall_behind(u64::MAX);
+            keep_at(world, name, Work::Disk, 150).await;
+            if calms_down {
+                world.guests()[0].fall_behind(0);
+                keep_at(world, name, Work::Disk, 100).await;
+            }
+            assert_eq!(outlives_its_host(world, name).await, calms_down);
+            world.settle(true).await;
+        });
+    }
+}
+
+#[test]
+fn a_machine_whose_volume_is_busy_is_not_paused_until_that_is_quiet() {
+    scenario(fleet(), async |world| {
+        let name = &create_with_volume(world).await;
+        keep_at(world, name, Work::Volume, 70).await;
+        assert_eq!(world.oracle().counted("captures"), 0);
+        keep_at(world, name, Work::Disk, 15).await;
+        assert!(outlives_its_host(world, name).await);
+        keep_at(world, name, Work::Volume, 1).await;
+        assert!(!outlives_its_host(world, name).await);
+        world.settle(true).await;
+    });
+}
+
+#[test]
+fn a_flush_that_is_asked_for_succeeds_without_the_memory_of_a_busy_guest() {
+    scenario(fleet(), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        world.guests()[0].keep_busy(seconds(20));
+        world.call(Ask::Flush.of(name)).await.expect("the root disk needs no pause");
+        assert!(!outlives_its_host(world, name).await);
+        world.settle(true).await;
+    });
+}
