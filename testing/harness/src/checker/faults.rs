@@ -101,6 +101,15 @@ impl<'r> Faults<'r> {
             && kinds().all(|kind| matches!(kind, KillGuest | StopGuest | Drain))
     }
 
+    /// The time from which, until `to_us`, no fault can have kept a Linux machine's memory from
+    /// being flushed, nor have ended its guest alone, which leaves the disks newer than the memory.
+    pub fn memory_flushed_from_us(&self, to_us: u64) -> u64 {
+        use FaultKind::{Drain, Kill, Partition, Terminate};
+        let hinders = |fault: &&Fault| !matches!(fault.kind, Kill | Terminate | Drain | Partition);
+        let ends = self.during(0, to_us).filter(hinders).map(|fault| fault.end_us);
+        ends.max().map_or(0, |end_us| end_us.saturating_add(AFTERMATH_US))
+    }
+
     /// Whether `host` may have been restarted, and so be a new host with an old name.
     pub fn may_restart(&self, host: &str, from_us: u64, to_us: u64) -> bool {
         self.during(from_us, to_us).any(|fault| match fault.kind {

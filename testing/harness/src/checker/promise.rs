@@ -27,6 +27,13 @@ macro_rules! promises {
     };
 }
 
+impl Promise {
+    /// Whether a computer that is too slow for its emulated guests can break it.
+    pub fn rests_on_speed(self) -> bool {
+        matches!(self, Self::AnswerInTime | Self::Failover | Self::AllAnswer | Self::LinuxCrash)
+    }
+}
+
 promises! {
     OneHost "one-host" "one epoch has one host",
     EpochOrder "epoch-order" "once an epoch has answered, no lower one does",
@@ -41,6 +48,7 @@ promises! {
     DiskMinute "disk-minute" "the root disk is at most 60 s older than the last answer",
     MemoryResumed "memory-resumed" "saved memory is resumed if its disks are unchanged",
     MemoryWithDisks "memory-with-disks" "memory is resumed only with the disks it was saved with",
+    LinuxCrash "linux-crash" "a running Linux machine is resumed after its host's crash, at most 60 s old",
     AtMostOnce "at-most-once" "a request that changes something is delivered at most once",
     PutWhole "put-whole" "no page of a PUT tears, and its pages are seen together",
     Delivery "delivery" "a request reaches the guest within 10 s or never",

@@ -41,6 +41,12 @@ pub struct Args {
     /// Limit `mixed` or `linux` to these faults
     #[arg(long, env = "ROOST_FAULTS", value_enum, value_delimiter = ',')]
     faults: Vec<Harm>,
+    /// How many Linux machines `linux` begins with. Each keeps half a core busy, and is forked
+    #[arg(long, env = "ROOST_LINUX_MACHINES", default_value_t = 8)]
+    linux_machines: usize,
+    /// Report the promises that a slow computer can break, but do not fail for them
+    #[arg(long, env = "ROOST_HOWEVER_SLOW")]
+    however_slow: bool,
     /// How long `busy-cpus` and a trial on given addresses last
     #[arg(long, env = "ROOST_SECONDS", default_value_t = 3600)]
     seconds: u64,
@@ -72,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(path) = &args.check {
         let text =
             fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))?;
-        return judge(&History::parse(&text)?, path, &args.expect);
+        return judge(&History::parse(&text)?, path, &args);
     }
     ensure!((0.01..=100.0).contains(&args.scale), "--scale must be from 0.01 to 100");
     // An image is made of packages from the network, which the trial's namespaces do not have.
@@ -91,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let ran = runtime.block_on(scenarios::run(&args, seed, &out, namespaces, &recorder));
     drop(runtime);
     // A trial that was cut short may have seen why.
-    let verdict = judge(&recorder.finish()?, &path, &args.expect);
+    let verdict = judge(&recorder.finish()?, &path, &args);
     ran.with_context(|| format!("the trial was cut short; its logs are in {}", out.display()))?;
     if verdict.is_ok() {
         // What is left of a good run is the history and the logs.
@@ -102,7 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     verdict
 }
 
-fn judge(history: &History, path: &Path, expected: &[Promise]) -> anyhow::Result<()> {
+fn judge(history: &History, path: &Path, args: &Args) -> anyhow::Result<()> {
     let report = crate::checker::check(history);
     let page = path.with_extension("html");
     fs::write(&page, timeline::draw(history, &report))?;
@@ -114,7 +120,9 @@ fn judge(history: &History, path: &Path, expected: &[Promise]) -> anyhow::Result
     println!("\nhistory:  {} ({requests} requests, {faults} faults)", path.display());
     println!("timeline: {}", page.display());
 
-    let broken = report.broken();
+    let expected = &args.expect;
+    let (excused, broken): (Vec<_>, Vec<_>) =
+        report.broken().into_iter().partition(|it| args.however_slow && it.rests_on_speed());
     let ids =
         |promises: &[Promise]| promises.iter().map(|it| it.id()).collect::<Vec<_>>().join(", ");
     if broken.iter().any(|promise| expected.contains(promise)) {
@@ -131,6 +139,8 @@ fn judge(history: &History, path: &Path, expected: &[Promise]) -> anyhow::Result
              what the faults were, write them into it and check it again",
             report.unreplayed.len()
         );
+    } else if !excused.is_empty() {
+        println!("broken, perhaps by a slow computer: {}; the rest held", ids(&excused));
     } else {
         println!("every promise that was put to the test held");
     }

@@ -4,6 +4,7 @@
 mod api;
 mod checkpoints;
 mod guests;
+mod linux;
 mod load;
 mod puts;
 mod script;

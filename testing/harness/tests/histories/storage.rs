@@ -287,20 +287,6 @@ fn after_a_suspend_the_guest_is_gone() {
 }
 
 #[test]
-fn linux_may_boot_though_no_client_changed_its_disks() {
-    tells_apart(Promise::MemoryResumed, |bad| {
-        let mut s = Script::empty(Role::Sequential);
-        s.image = if bad { "probe" } else { "base" };
-        s.create("m", None);
-        s.work(DISK);
-        s.call("suspend");
-        s.crashes(s.booted(&s.guest));
-        s.work(&[]);
-        s
-    });
-}
-
-#[test]
 fn the_death_of_a_hosts_children_excuses_only_that_hosts_machines() {
     tells_apart(Promise::BackOnlyOnCrash, |bad| {
         let mut s = sequential();

@@ -112,7 +112,7 @@ impl<'a, 'h> Replay<'a, 'h> {
         let mut replay = Self {
             life,
             faults,
-            moments: Moments::new(life.is_linux()),
+            moments: Moments::default(),
             worlds: Vec::new(),
             pending: Vec::new(),
             captures: BTreeMap::new(),
@@ -155,7 +155,9 @@ impl<'a, 'h> Replay<'a, 'h> {
         match &op.call {
             Call::Work(_) | Call::Restore { .. } if !op.is_done() => self.pending.push(op),
             Call::Look | Call::Work(_) | Call::Read(..) if acted => return self.look(op, report),
-            Call::Flush if acted => self.worlds.iter_mut().for_each(|w| self.moments.flush(w)),
+            Call::Flush if acted => {
+                self.worlds.iter_mut().for_each(|world| self.moments.flush_as_asked(world, op))
+            }
             Call::Suspend if acted => self.save(op),
             Call::Status if self.fell_asleep(op) => self.save(op),
             Call::Checkpoint => {
@@ -224,6 +226,7 @@ impl<'a, 'h> Replay<'a, 'h> {
         let risen = self.epoch.map_or(u64::MAX, |last| epoch.saturating_sub(last));
         let testing = self.epoch.is_some() && self.at_stake.is_empty();
         let keeps_disk = faults.hit_only_guests(since_us, op.done_us());
+        let calm_us = self.life.is_linux().then(|| faults.memory_flushed_from_us(op.done_us()));
         for _ in 0..risen.min(1 + self.pending.len() as u64) {
             let mut next = Vec::new();
             for restore in self.pending.clone() {
@@ -235,7 +238,7 @@ impl<'a, 'h> Replay<'a, 'h> {
                     self.moments.flush(&mut world);
                 }
                 match world.charge {
-                    None => next.extend(self.moments.crash(&world, since_us, self.volume)),
+                    None => next.extend(self.moments.crash(&world, since_us, self.volume, calm_us)),
                     Some(_) => next.push(world),
                 }
             }
@@ -247,6 +250,13 @@ impl<'a, 'h> Replay<'a, 'h> {
         if risen > 0 && testing {
             self.at_stake.extend(worlds.iter().filter_map(|world| Some(world.charge?.0)));
             self.at_stake.insert(Promise::DiskMoment);
+        }
+        // Linux writes to its volume as it boots.
+        let may_boot = |world: &World| {
+            world.charge.is_none() && !matches!(self.moments.state(world).boot, Boot::Id(_))
+        };
+        if self.life.is_linux() && self.life.volume().is_some() && worlds.iter().any(may_boot) {
+            self.volume.possible_us = self.volume.possible_us.max(Some(op.done_us()));
         }
         worlds
     }

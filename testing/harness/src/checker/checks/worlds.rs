@@ -74,6 +74,9 @@ pub(super) const WRONGLY_RESUMED: Charge =
 const OLD_MEMORY: Charge = (Promise::MemoryResumed, "memory is older than its acknowledged save");
 const UNFLUSHED: Charge = (Promise::DiskFlushed, "the root disk lacks a write that was saved");
 const TOO_OLD: Charge = (Promise::DiskMinute, "the root disk lacks a write over 60 s old");
+const BOOTED: Charge = (Promise::LinuxCrash, "it booted, though its volume had not changed");
+const STALE_MEMORY: Charge =
+    (Promise::LinuxCrash, "memory lacks a change that was flushed, or is over 60 s old");
 
 /// A state that a machine passed through, and the one before it.
 struct Moment {
@@ -93,6 +96,8 @@ pub(super) struct World {
     flushed_depth: usize,
     /// The moment of the last acknowledged save of memory, and when that was asked for.
     saved: Option<(usize, u64)>,
+    /// The same, with flushes too. Those of a Linux machine save its memory.
+    flushed: (usize, u64),
     /// The requests of unknown fate that were handled in this world, by when they were sent.
     pub handled: BTreeSet<u64>,
     pub charge: Option<Charge>,
@@ -118,17 +123,21 @@ impl VolumeWrites {
 }
 
 /// The moments of all of one machine's worlds.
+#[derive(Default)]
 pub(super) struct Moments {
     all: Vec<Moment>,
-    /// Whether the guest writes to its disks unasked, so that no client knows them to be unchanged.
-    writes_unasked: bool,
+}
+
+/// What a crash must leave of a machine's memory.
+#[derive(Default)]
+struct Demands {
+    /// The charge if it boots with this root disk, or with any if that is none.
+    boot: Option<(Charge, Option<BTreeMap<u64, u64>>)>,
+    /// The least depth that a Linux machine may be resumed at.
+    depth: usize,
 }
 
 impl Moments {
-    pub fn new(writes_unasked: bool) -> Self {
-        Self { all: Vec::new(), writes_unasked }
-    }
-
     pub fn state(&self, world: &World) -> &State {
         &self.all[world.moment].state
     }
@@ -138,8 +147,8 @@ impl Moments {
         let at_us = op.done_us();
         self.all.push(Moment { state, before: None, depth: 0, at_us, disk_written_us: None });
         let moment = self.all.len() - 1;
-        let saved = Some((moment, op.sent_us()));
-        World { moment, flushed_depth: 0, saved, handled: BTreeSet::new(), charge }
+        let (saved, flushed) = (Some((moment, op.sent_us())), (moment, op.sent_us()));
+        World { moment, flushed_depth: 0, saved, flushed, handled: BTreeSet::new(), charge }
     }
 
     pub fn advance(&mut self, world: &World, state: State, at_us: u64) -> World {
@@ -164,19 +173,63 @@ impl Moments {
         world.flushed_depth = self.all[world.moment].depth;
     }
 
-    pub fn save(&self, world: &mut World, op: &Op<'_>) {
+    pub fn flush_as_asked(&self, world: &mut World, op: &Op<'_>) {
         self.flush(world);
+        world.flushed = (world.moment, op.sent_us());
+    }
+
+    pub fn save(&self, world: &mut World, op: &Op<'_>) {
+        self.flush_as_asked(world, op);
         world.saved = Some((world.moment, op.sent_us()));
     }
 
+    /// A probe changes its disks only when it is asked to.
+    fn demands_of_probe(&self, world: &World, volume: VolumeWrites) -> Demands {
+        let saved = world.saved.filter(|(_, asked_us)| !volume.maybe_after(*asked_us));
+        let state = saved.map(|(moment, _)| &self.all[moment].state);
+        let state = state.filter(|state| matches!(state.boot, Boot::Id(_)));
+        Demands { boot: state.map(|state| (NOT_RESUMED, Some(state.disk.clone()))), depth: 0 }
+    }
+
+    /// Linux changes its root disk unasked, but every flush since `calm_us` has saved its memory too.
+    fn demands_of_linux(
+        &self,
+        world: &World,
+        answered_us: u64,
+        volume: VolumeWrites,
+        calm_us: u64,
+    ) -> Demands {
+        let boot = &self.state(world).boot;
+        let holds = |&(moment, from_us): &(usize, u64)| {
+            matches!(boot, Boot::Id(_))
+                && self.all[moment].state.boot == *boot
+                && from_us >= calm_us
+                && !volume.maybe_after(from_us)
+        };
+        let mut past = std::iter::successors(Some(world.moment), |it| self.all[*it].before);
+        let minute_old =
+            past.find(|it| self.all[*it].at_us.saturating_add(MAX_DISK_AGE_US) < answered_us);
+        let kept = [Some(world.flushed), minute_old.map(|it| (it, self.all[it].at_us))];
+        let depth = kept.into_iter().flatten().filter(holds).map(|it| self.all[it.0].depth).max();
+        let is_unused = world.saved.is_some_and(|saved| holds(&saved) && saved.1 > answered_us);
+        let charge = if is_unused { Some(NOT_RESUMED) } else { depth.map(|_| BOOTED) };
+        Demands { boot: charge.map(|charge| (charge, None)), depth: depth.unwrap_or(0) }
+    }
+
     /// Every world that a crash can leave of `world`, whose guest last answered at `answered_us`.
-    pub fn crash(&mut self, world: &World, answered_us: u64, volume: VolumeWrites) -> Vec<World> {
-        let saved = world.saved.map(|(moment, asked_us)| (&self.all[moment], asked_us));
-        let saved_depth = saved.map_or(0, |(moment, _)| moment.depth);
-        let must_resume_with = saved
-            .filter(|(moment, _)| matches!(moment.state.boot, Boot::Id(_)))
-            .filter(|(_, asked_us)| !volume.maybe_after(*asked_us) && !self.writes_unasked)
-            .map(|(moment, _)| moment.state.disk.clone());
+    /// A Linux machine has a time from which no fault has hindered the flushes of its memory.
+    pub fn crash(
+        &mut self,
+        world: &World,
+        answered_us: u64,
+        volume: VolumeWrites,
+        linux_calm_us: Option<u64>,
+    ) -> Vec<World> {
+        let saved_depth = world.saved.map_or(0, |(moment, _)| self.all[moment].depth);
+        let demands = match linux_calm_us {
+            Some(calm_us) => self.demands_of_linux(world, answered_us, volume, calm_us),
+            None => self.demands_of_probe(world, volume),
+        };
 
         let mut worlds = Vec::new();
         let (mut next, mut disk_charge, mut disk_is_new) = (Some(world.moment), world.charge, true);
@@ -189,15 +242,18 @@ impl Moments {
 
             let charge = disk_charge
                 .or(volume.surely_after(at_us).then_some(WRONGLY_RESUMED))
-                .or((depth < saved_depth).then_some(OLD_MEMORY));
+                .or((depth < saved_depth).then_some(OLD_MEMORY))
+                .or((depth < demands.depth).then_some(STALE_MEMORY));
             let resumed = match state.boot {
                 Boot::Fresh => self.advance(&back, state.resumed(), at_us),
                 _ => back.clone(),
             };
             worlds.push(World { charge, ..resumed });
             if disk_is_new {
-                let must_resume = must_resume_with.as_ref() == Some(&state.disk);
-                let charge = disk_charge.or(must_resume.then_some(NOT_RESUMED));
+                let boot = demands.boot.as_ref();
+                let boot =
+                    boot.filter(|(_, disk)| disk.as_ref().is_none_or(|it| *it == state.disk));
+                let charge = disk_charge.or(boot.map(|(charge, _)| *charge));
                 let at_us = at_us.max(answered_us.saturating_add(1));
                 worlds.push(World { charge, ..self.advance(&back, state.booted(), at_us) });
             }
@@ -215,9 +271,9 @@ impl Moments {
         worlds
     }
 
-    /// Drops worlds that no answer could tell from another, keeping the lawful one of two.
+    /// Drops worlds that no answer could tell from another, keeping the most lawful of each.
     pub fn distinct(&self, mut worlds: Vec<World>) -> Vec<World> {
-        worlds.sort_by_key(|world| world.charge.is_some());
+        worlds.sort_by_key(|world| world.charge.map(|(promise, _)| !promise.rests_on_speed()));
         let mut seen = BTreeSet::new();
         worlds.retain(|world| seen.insert((self.state(world), world.handled.clone())));
         worlds

@@ -33,6 +33,8 @@ pub(super) async fn make_probe(
     let (source, command) = (include_str!("probe.py"), "python3 /probe.py".into());
     let service = Service { file: "probe.py", source, command };
     service.install(roost, &caller.balancer.any(caller.role), name).await?;
+    // The checker can hold a flush to saving this boot's memory only if it knows the boot.
+    caller.insist(&Request::machine(name, Method::GET, "/")).await;
     let flushed = caller.insist(&on_machine(Method::POST, name, "/flush")).await;
     ensure!(flushed.is_some_and(|answer| answer.status.is_success()), "{name} cannot be flushed");
     Ok(())

@@ -49,8 +49,9 @@ pub enum Mix {
     /// Also clients that race for names and use tokens; the sequential ones make every kind of
     /// call.
     Everything,
-    /// `FixedMachines`, and a sequential client of each kind whose machine runs Linux.
-    Linux,
+    /// `FixedMachines`, and this many sequential clients whose machines run Linux. Those make every
+    /// kind of call.
+    Linux(usize),
 }
 
 pub struct Traffic {
@@ -95,12 +96,17 @@ impl Traffic {
                 tasks.spawn(websockets::run(caller(Role::Other, format!("l{index}"))).map(Ok));
             }
         }
-        if let (Mix::Linux, Some(roost)) = (mix, roost) {
+        if let (Mix::Linux(count), Some(roost)) = (mix, roost) {
             balancer.recorder.say("making Linux machines");
-            let prepare = |kind| {
-                Sequential::of_linux(roost, caller(Role::Sequential, format!("x{kind}")), kind)
+            // Neighbouring kinds are alike, so a few clients take every third.
+            let prepare = |index| {
+                Sequential::of_linux(
+                    roost,
+                    caller(Role::Sequential, format!("x{index}")),
+                    3 * index,
+                )
             };
-            for client in try_join_all((0..sequential::KINDS).map(prepare)).await? {
+            for client in try_join_all((0..count).map(prepare)).await? {
                 tasks.spawn(client.watch().map(Ok));
             }
         }

@@ -10,7 +10,7 @@ import struct
 import threading
 
 PAGE, WORDS, MASK = 4096, struct.Struct("<512Q"), 2**64 - 1
-state = {"name": os.uname().nodename, "boot_id": os.urandom(16).hex(), "counter": 0, "pid": 0}
+state = {"boot_id": os.urandom(16).hex(), "counter": 0, "pid": 0}
 files = {"memory": os.memfd_create("memory")}
 for space, folder in [("disk", "/"), ("volume", "/volume")]:
     if os.path.ismount(folder):
@@ -23,6 +23,10 @@ def mix(z):
     z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9 & MASK
     z = (z ^ z >> 27) * 0x94D049BB133111EB & MASK
     return z ^ z >> 31
+
+
+def status(**more):
+    return json.dumps(state | more | {"name": os.uname().nodename}).encode()
 
 
 def read(space, page, count):
@@ -43,7 +47,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         with turn:
             if self.path == "/":
-                body = json.dumps(state).encode()
+                body = status()
             else:
                 space, page, count = self.path[1:].replace("?count=", "/").split("/")
                 body = read(space, int(page), int(count))
@@ -58,7 +62,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             for run in work.get("write", []):
                 write(**run)
             state["counter"] += 1
-            body = json.dumps(state | {"digest": f"{digest:016x}"}).encode()
+            body = status(digest=f"{digest:016x}")
         self.answer(body)
 
     def answer(self, body):

@@ -74,6 +74,7 @@ pub(super) struct Sequential {
     caller: Caller,
     profile: Profile,
     all_calls: bool,
+    is_linux: bool,
     volume: Option<String>,
     volume_writes: u64,
     /// Its own machine, then the forks.
@@ -101,7 +102,8 @@ impl Sequential {
             Some(_) => caller.make_volume().await,
             None => None,
         };
-        Self { caller, profile, all_calls, volume, volume_writes: 0, machines: Vec::new() }
+        let machines = Vec::new();
+        Self { caller, profile, all_calls, is_linux: false, volume, volume_writes: 0, machines }
     }
 
     /// A client whose machine runs Linux, and already serves the probe's calls.
@@ -110,7 +112,7 @@ impl Sequential {
         caller: Caller,
         index: usize,
     ) -> anyhow::Result<Self> {
-        let mut client = Self::new(caller, index, false).await;
+        let mut client = Self { is_linux: true, ..Self::new(caller, index, true).await };
         let (name, volume) = (client.caller.fresh_name(), client.volume.as_deref());
         let settings = settings(&name, volume, client.profile.idle_timeout_ms);
         linux::make_probe(roost, &mut client.caller, &name, settings).await?;
@@ -209,6 +211,8 @@ impl Sequential {
             10..13 => return self.checkpoint(which).await,
             13..16 => return self.restore(which).await,
             16..19 => return self.fork(which).await,
+            // A new machine would not have the program that answers.
+            _ if self.is_linux => return None,
             _ => return self.start_over().await,
         };
         self.caller.send(&request).await.map(drop)

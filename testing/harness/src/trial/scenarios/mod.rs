@@ -73,12 +73,12 @@ impl Scenario {
 
     /// The clients that run beside the reference load; none if the scenario brings all its own
     /// traffic.
-    fn mix(self) -> Option<Mix> {
+    fn mix(self, args: &Args) -> Option<Mix> {
         match self {
             Self::Stampede | Self::HalfStampede => None,
             Self::Failover | Self::BusyCpus => Some(Mix::LoadOnly),
             Self::Mixed | Self::LateWrites | Self::RollingRestart => Some(Mix::Everything),
-            Self::Linux => Some(Mix::Linux),
+            Self::Linux => Some(Mix::Linux(args.linux_machines)),
             _ => Some(Mix::FixedMachines),
         }
     }
@@ -128,7 +128,7 @@ pub async fn run(
         build_image(&rig).await?;
     }
     let trial = async {
-        let traffic = match scenario.mix() {
+        let traffic = match scenario.mix(args) {
             Some(mix) => Some(
                 Traffic::start(&rig.balancer, "", scale, mix, Some(&rig.fleet.spec().binary))
                     .await?,
