@@ -13,7 +13,7 @@ a bare QEMU, and its second 17 to 24 ms. So every code path that a wake touches 
 
 | option | what we knew |
 | --- | --- |
-| A FUSE file, mapped shared | Worked in an earlier experiment. But the kernel writes dirty pages back when it likes, so the host must keep a second copy of each until the capture. Not built |
+| A FUSE file, mapped shared | Worked in an earlier experiment. But the kernel writes dirty pages back when it likes, so the host must keep a second copy of each until the capture. [Built later, and lost](paused-memory.md#mapped-privately-or-shared) |
 | A memfd and userfaultfd | The descriptor must be made inside QEMU, so it needs a preloaded library beside the one binary. Not built |
 | **A FUSE file, mapped privately** | Chosen |
 

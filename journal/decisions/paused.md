@@ -48,6 +48,14 @@ the last eight sleeps. It failed its own test, by losing to recency once popular
 wakes that decays with time is simpler and follows such a change, so it was kept. Recency still wins
 if popularity changes every minute. What a restore would cost is not weighed.
 
+Both were then run on a real host, side by side: 80 emulated Linux machines, room for about 20, and
+two spells of 150 s at three wakes a second. Every answer was right. Recency is `a8a350d`.
+
+| | Recency | **Thaws for each MiB** |
+| --- | --- | --- |
+| Share of hot wakes, of some 450 in each spell | 0.48, 0.47 | **0.59, 0.62** |
+| CPU for a wake and its sleep, ms | 329, 341 | **278, 266** |
+
 ## When to commit a pause
 
 `0c9003b` held the commit back, so that a later pause could replace it. Its example, `late_commits`, ran
@@ -113,7 +121,7 @@ ran on different occasions, **not in turn**, and the new one only twice.
 | writes for a sleep | 1.30, 1.32, 1.44 | 1.30, 1.36 | 1.2. **Missed** |
 
 The budget holds only 324 guests of that size, so one wake in six is a restore, and that sets the p99.
-A guest must come down to 72 MiB for all 450 to fit. That is the next thing to do.
+A guest must come down to 72 MiB for all 450 to fit. [That came next](paused-memory.md).
 
 ## What a frozen QEMU saves and keeps
 
@@ -129,7 +137,7 @@ are worth building again by themselves. "Kept" below means kept in that attempt.
 | Soft-dirty bits | Not built: the kernel at hand lacks them. |
 | Write protection by `userfaultfd` | Not built: only QEMU itself can open one for its memory. |
 | QEMU's dirty log | Not built: QMP gives its pages only in a migration stream, which begins with all of memory. |
-| A shared mapping, written back through FUSE | Not built, for lack of time. The kernel would write back while the guest runs, so those pages would need a place apart from the last capture. |
+| A shared mapping, written back through FUSE | [Built later](paused-memory.md#mapped-privately-or-shared). The kernel would write back while the guest runs, so those pages would need a place apart from the last capture. |
 | `MADV_PAGEOUT` | Not built: it needs a privilege, and swap. |
 | **A hash of each saved page** | Kept. A capture still reads and hashes every private page, but copies and commits only those that differ. |
 | **Truncating the memory file while frozen** | Kept. It drops every private page, and so bounds what a capture reads. |
@@ -183,16 +191,11 @@ So giving back is not free. An idle page costs a fault through FUSE when it is n
 That test checks every byte after 16 thaws, a suspend and the loss of the host. It failed with the
 old code, which kept 93 MiB of copies, and when changes to one page in 512 were ignored on purpose.
 
-## What is not done
+## What was left
 
-- A frozen QEMU gives no memory back. Even in `88f00d3` it kept 72 to 76 MiB. About 23 MiB is
-  translated code, which is what makes a thaw fast, and 18 is QEMU's heap and relocations. Of the 29
-  of guest memory, 19 is unchanged pages, which forks of one parent could share but do not.
-- The CPU for a wake has halved, and the target is a quarter.
-- A capture copies every page that the process has written since it started, and the working set that
-  it saves covers all its thaws.
-- A guest whose priority was once lowered keeps that through later thaws.
-- A guest that booted still learns no working set.
+A frozen QEMU gave no memory back, a capture copied every page that the process had ever written, and
+the CPU for a wake had only halved. `6d71d25` built the hashes, the truncation and the handling of
+priority again, with [a better rule for what to keep](paused-memory.md).
 
 ## Checks
 
