@@ -64,7 +64,7 @@ pub struct Args {
     pub(super) bucket_arg: Vec<String>,
 
     /// Its hosts, as HOST:PORT,HOST:PORT
-    #[arg(long, env = "ROOST_ADDRESSES", help_heading = GIVEN, value_delimiter = ',', value_parser = address, requires = "token")]
+    #[arg(long, env = "ROOST_ADDRESSES", help_heading = GIVEN, value_delimiter = ',', value_parser = address, requires = "token", conflicts_with_all = ["cold", "restart_with"])]
     pub(super) addresses: Vec<SocketAddr>,
     /// Its operator's token
     #[arg(long, env = "ROOST_TOKEN", help_heading = GIVEN, hide_env_values = true)]
@@ -136,10 +136,6 @@ pub struct Args {
     #[arg(long, env = "ROOST_SPIN_US", default_value_t = 150, help_heading = LOAD)]
     spin_us: u16,
 
-    /// Restart every host with an empty cache before the load, so that each machine's first wake is
-    /// cold
-    #[arg(long, env = "ROOST_COLD", help_heading = EVENTS, conflicts_with = "addresses")]
-    pub(super) cold: bool,
     /// Delete every running host's cache directory this often
     #[arg(long, env = "ROOST_WIPE_EVERY_S", help_heading = EVENTS, value_parser = seconds, conflicts_with = "addresses")]
     pub(super) wipe_every_s: Option<Duration>,
@@ -207,6 +203,14 @@ pub(super) struct Stage {
     /// Retry a request for this long; 0 for no retries, as when measuring overload
     #[arg(long, env = "ROOST_TIMEOUT_S", default_value = "30", help_heading = STAGE, value_parser = seconds)]
     timeout_s: Duration,
+    /// Restart every host with an empty cache before the load, so that each machine's first wake is
+    /// cold
+    #[arg(long, env = "ROOST_COLD", help_heading = STAGE)]
+    pub cold: bool,
+    /// Restart every host before the load, with this flag in place of those of --host-arg. Without
+    /// --cold, every machine is then woken once
+    #[arg(long, env = "ROOST_RESTART_WITH", value_name = "FLAG", help_heading = STAGE, allow_hyphen_values = true)]
+    pub restart_with: Vec<String>,
 }
 
 /// One of several generators.

@@ -188,11 +188,11 @@ async fn run_stages(
     }
     let is_linux = load.guest != GuestKind::Probe;
     let mut generator = Load::prepare(load, target.balancer.clone(), progress.clone()).await?;
-    progress.begin("settling", 0);
-    await_start(args, target, &generator).await?;
 
     let stages = args.stages();
     for (nth, args) in stages.iter().enumerate() {
+        progress.begin("settling", 0);
+        await_start(args, target, &generator).await?;
         let (mut record, mut trouble) = measure(args, target, &generator).await?;
         (record.floor, record.bucket_reads, record.bucket_writes) =
             (floor.clone(), bucket_reads.clone(), bucket_writes.clone());
@@ -200,7 +200,8 @@ async fn run_stages(
         if is_linux || next.is_some() {
             generator.go_idle().await;
         }
-        if trouble.is_ok() && is_linux && next.is_none() {
+        let hosts_end = next.is_none_or(|it| it.stage.cold || !it.stage.restart_with.is_empty());
+        if trouble.is_ok() && is_linux && hosts_end {
             trouble = memory::stop_and_measure(target).await.map(|paused| record.paused = paused);
         }
         publish(record).and(trouble)?;
@@ -271,8 +272,14 @@ fn schedule(args: &Args, load: &Workload) -> Schedule {
 }
 
 async fn await_start(args: &Args, target: &Target, generator: &Load) -> anyhow::Result<()> {
-    if args.cold {
-        target.restart_cold(&generator.machines()).await?;
+    let (cold, flags) = (args.stage.cold, &args.stage.restart_with);
+    if cold || !flags.is_empty() {
+        target.restart(flags, cold).await?;
+        // Otherwise a wake would be measured with a takeover in it.
+        target.settle(&generator.machines()).await?;
+        if !cold {
+            generator.wake_each().await?;
+        }
     } else if target.fleet().is_some() {
         target.settle(&generator.machines()).await?;
     }

@@ -81,7 +81,8 @@ pub(super) async fn run(args: &Args) -> anyhow::Result<()> {
             sleep(CRASH_WITHIN.mul_f64(rand::random())).await;
             target.kill(1, Death::Family).await
         });
-        target.restart_cold(&[]).await?;
+        target.restart(&[], true).await?;
+        target.settle(&[]).await?;
         writer.check().await.with_context(|| format!("after crash {}", crash + 1))?;
         (report.crashes, report.rows_checked) = (crash + 1, writer.acknowledged.len());
     }

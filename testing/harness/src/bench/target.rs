@@ -39,8 +39,8 @@ impl Target {
             .bucket_args([format!("--get-ms={}", args.get_ms), format!("--put-ms={}", args.put_ms)])
             .bucket_args(&args.bucket_arg)
             .host_args(args.cache_mib.map(|mib| format!("--cache-mib={mib}")))
-            .host_args(["--domain", &args.domain])
-            .host_args(&args.host_arg);
+            .host_args(["--domain", &args.domain]);
+        spec.hosts.iter_mut().for_each(|host| host.process.args = args.host_arg.clone());
         if let Some(cores) = args.cores {
             let prefix = confine_to(cores)?;
             spec.hosts.iter_mut().for_each(|host| host.process.prefix = prefix.clone());
@@ -116,14 +116,19 @@ impl Target {
         tokio::task::block_in_place(wipe).context("cannot wipe a cache")
     }
 
-    /// Gives every host an empty cache, in memory too. All of `machines` must be asleep.
-    pub async fn restart_cold(&self, machines: &[String]) -> anyhow::Result<()> {
+    /// Restarts every host, with other `flags` if there are any, and if `cold` with an empty cache.
+    /// All machines must be asleep.
+    pub async fn restart(&self, flags: &[String], cold: bool) -> anyhow::Result<()> {
         let Some(fleet) = self.fleet() else { return Ok(()) };
         join_all((0..fleet.host_count()).map(|host| fleet.kill(host))).await;
-        self.wipe_caches()?;
+        if cold {
+            self.wipe_caches()?;
+        }
+        if !flags.is_empty() {
+            (0..fleet.host_count()).for_each(|host| fleet.set_args(host, flags));
+        }
         try_join_all((0..fleet.host_count()).map(|host| fleet.restart(host))).await?;
-        // Otherwise a cold wake would be measured with a takeover in it.
-        self.settle(machines).await
+        Ok(())
     }
 
     /// Has every host save its machines and leave.

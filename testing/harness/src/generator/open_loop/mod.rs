@@ -164,6 +164,11 @@ impl Load {
         }))
     }
 
+    /// Wakes every machine once, and lets them all go idle.
+    pub async fn wake_each(&self) -> Result<()> {
+        self.setup().wake_each(&self.0.machines).await
+    }
+
     /// Waits until machines that were in use until now have gone idle and been saved.
     pub async fn go_idle(&self) {
         tokio::time::sleep(self.0.load.idle_timeout + 2 * self.0.load.sleep_margin).await;

@@ -141,7 +141,7 @@ impl Setup {
     }
 
     /// Wakes every machine once, and lets them all go idle.
-    async fn wake_each(&self, machines: &[Arc<Machine>]) -> Result<()> {
+    pub async fn wake_each(&self, machines: &[Arc<Machine>]) -> Result<()> {
         self.each("waking", FILLS, machines.to_vec(), |setup, machine| async move {
             setup.send(&machine, machine.plan(&setup.load, true)).await
         })
