@@ -79,7 +79,7 @@ impl PeerClient {
     }
 
     /// Keeps a connection to each of the `live` peers ready, so that no request waits for a
-    /// handshake, and closes those that are no longer needed. Call it about once a second.
+    /// handshake, and forgets other peers once they have gone. Call it about once a second.
     pub fn maintain(&self, live: &[SocketAddr]) {
         // The set's order is random, so peers that cannot be reached do not use up every round's
         // dials.
@@ -95,7 +95,7 @@ impl PeerClient {
         };
         let dialler = tokio::spawn(dial_in_turn).abort_handle();
         self.dialler.lock().replace(dialler).inspect(AbortHandle::abort);
-        self.peers.lock().retain(|address, peer| live.contains(address) || !peer.is_unused());
+        self.peers.lock().retain(|address, peer| live.contains(address) || peer.keep_if_there());
     }
 
     fn peer(&self, address: SocketAddr) -> Arc<Peer> {

@@ -22,7 +22,7 @@ use crate::frame::{Envelope, Frame, PROTOCOL_VERSION, Purpose};
 use crate::socket::{OutboundSocket, SocketHandle};
 use crate::tuning::{
     ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, HANDSHAKE_TIMEOUT,
-    IDLE_TIMEOUT, MAX_IDLE_DRIFT, MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_TIMEOUT,
+    MAX_IDLE_DRIFT, MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_DEAD_PEER_AFTER, PING_TIMEOUT,
     RECEIPT_GRACE, REDIAL_AFTER,
 };
 use crate::{Message, Receipt, RequestBody};
@@ -252,12 +252,16 @@ impl Peer {
         }
     }
 
-    /// Whether nothing uses this peer, and its connection has been idle for long.
-    pub fn is_unused(self: &Arc<Self>) -> bool {
-        let is_idle = |connection: Arc<Connection>| {
-            self.env.now() - connection.state.lock().last_heard > IDLE_TIMEOUT
-        };
-        Arc::strong_count(self) == 1 && self.current().is_none_or(is_idle)
+    /// Whether a peer that seems dead is worth keeping. A connection that has long been silent is
+    /// pinged, which breaks it unless the peer's kernel is there. It is not closed, since a peer
+    /// that is only slow would then owe every host a handshake as soon as it was heard again.
+    pub fn keep_if_there(self: &Arc<Self>) -> bool {
+        let Some(connection) = self.current() else { return Arc::strong_count(self) > 1 };
+        let mut state = connection.state.lock();
+        if self.env.now() - state.last_heard > PING_DEAD_PEER_AFTER {
+            connection.ping(&mut state);
+        }
+        true
     }
 }
 

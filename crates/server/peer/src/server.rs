@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::iter::{from_fn, once};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -19,8 +20,8 @@ use crate::datagram::Channel;
 use crate::exchange::Exchange;
 use crate::frame::{Envelope, PROTOCOL_VERSION, Purpose};
 use crate::tuning::{
-    ACCEPTED_HANDSHAKE_TIMEOUT, DESCRIPTORS_PER_HANDSHAKE, MAX_BIND_ATTEMPTS, MAX_CALL_BYTES,
-    MAX_CONCURRENT_CALLS, MAX_CONNECTIONS, MAX_HANDSHAKES, MAX_WAITING_DATAGRAMS,
+    ACCEPTED_HANDSHAKE_TIMEOUT, DESCRIPTORS_PER_HANDSHAKE, GOSSIP_TURN, MAX_BIND_ATTEMPTS,
+    MAX_CALL_BYTES, MAX_CONCURRENT_CALLS, MAX_CONNECTIONS, MAX_HANDSHAKES, MAX_WAITING_DATAGRAMS,
     RECEIVE_BUFFER_BYTES,
 };
 use crate::{Content, Keys, Message, PeerClient, Receipt, count_dropped, socket};
@@ -170,9 +171,17 @@ impl<H: Handler> Server<H> {
     }
 
     async fn handle_gossip(&self, mut datagrams: mpsc::Receiver<Vec<u8>>) {
-        while let Some(datagram) = datagrams.recv().await {
-            if let Some(payload) = self.peer_client.decrypt(Channel::Gossip, &datagram) {
-                self.handler.on_datagram(&payload);
+        let env = &self.peer_client.env;
+        while let Some(first) = datagrams.recv().await {
+            let turn_ends = env.now() + GOSSIP_TURN;
+            for datagram in once(first).chain(from_fn(|| datagrams.try_recv().ok())) {
+                if let Some(payload) = self.peer_client.decrypt(Channel::Gossip, &datagram) {
+                    self.handler.on_datagram(&payload);
+                }
+                if env.now() > turn_ends {
+                    tokio::task::yield_now().await;
+                    break;
+                }
             }
         }
     }

@@ -55,8 +55,8 @@ pub const BEAR_WITH_SLOW_PEER_FOR: Duration = fraction(HANDSHAKE_TIMEOUT, 5, 1);
 /// the background, so only the first of them waits to learn of a partition. Calls always wait for
 /// a dial, because a host may lose its lease when one fails.
 pub const FAIL_FAST_PERIOD: Duration = Duration::from_secs(1);
-/// How long an unused connection stays open, if its peer is not a live member of the fleet.
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a connection may be silent before it is tested, if its peer is not a live member.
+pub const PING_DEAD_PEER_AFTER: Duration = Duration::from_secs(20);
 /// How many times a request is sent, if each time it is known not to have been delivered.
 pub const MAX_SEND_ATTEMPTS: usize = 3;
 /// A host opens connections ahead of need one at a time, with this pause after each. So it goes as
@@ -99,6 +99,9 @@ pub const MAX_BIND_ATTEMPTS: usize = 16;
 pub const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// How many datagrams of gossip may wait for the threads that serve requests.
 pub const MAX_WAITING_DATAGRAMS: usize = 2048;
+/// For how long they are handled before other tasks get a turn. A healthy host does dozens in this
+/// time. On a starved one, the runtime's own turn of 128 would hold up every task for a second.
+pub const GOSSIP_TURN: Duration = Duration::from_millis(2);
 /// How many later datagrams of one sender may overtake one that is still accepted.
 pub const REORDER_WINDOW: usize = 32;
 /// How many datagrams to each peer are kept, to be sent again if that peer has a new session.

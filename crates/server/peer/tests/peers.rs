@@ -25,14 +25,14 @@ const AMPLE: Duration = Duration::from_secs(60);
 const BRIEF: Duration = Duration::from_secs(2);
 
 /// The real world, on a host that was switched on earlier.
-struct Older(SystemRuntime, Duration);
+struct Older(SystemRuntime, Arc<Mutex<Duration>>);
 
 impl Runtime for Older {
     fn now(&self) -> Instant {
-        self.0.now() + self.1
+        self.0.now() + *self.1.lock()
     }
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        self.0.sleep_until(deadline - self.1)
+        self.0.sleep_until(deadline - *self.1.lock())
     }
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.0.spawn(task);
@@ -105,6 +105,7 @@ impl Handler for Echo {
 /// A peer port on a runtime of its own, so that dropping it is like a crash.
 struct Host {
     env: Env,
+    uptime: Arc<Mutex<Duration>>,
     address: SocketAddr,
     peer_client: Arc<PeerClient>,
     echo: Arc<Echo>,
@@ -117,8 +118,8 @@ impl Host {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let entered = runtime.enter();
-        let uptime = Duration::from_secs(uptime_days * 86_400);
-        let env = Env::new(Older(SystemRuntime::current(), uptime));
+        let uptime = Arc::new(Mutex::new(Duration::from_secs(uptime_days * 86_400)));
+        let env = Env::new(Older(SystemRuntime::current(), uptime.clone()));
         let keys = Keys::new(keys[0], &keys[1..]).unwrap();
         let port = PeerPort::bind(env.clone(), &keys, ([127, 0, 0, 1], 0).into(), None).unwrap();
         let (sender, datagrams) = mpsc::unbounded_channel();
@@ -127,7 +128,7 @@ impl Host {
         let (address, peer_client) = (port.address(), port.peer_client());
         runtime.spawn(port.serve(echo.clone()));
         drop(entered);
-        Self { env, address, peer_client, echo, datagrams, runtime: Some(runtime) }
+        Self { env, uptime, address, peer_client, echo, datagrams, runtime: Some(runtime) }
     }
 
     async fn call(&self, to: SocketAddr, text: &'static str) -> Result<Bytes, CallError> {
@@ -409,6 +410,19 @@ async fn a_peer_that_is_slow_to_read_is_not_burdened_with_a_new_connection() {
     drop(release);
     a.call(address, "in time again").await.unwrap();
     assert!(listener.accept().now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn a_peer_that_has_long_seemed_dead_keeps_its_connection() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    // The line takes one connection, and refuses any other.
+    let (address, _valve) = delay_line(b.address).await;
+    a.call(address, "alive").await.unwrap();
+    for host in [&a, &b] {
+        *host.uptime.lock() += AMPLE;
+    }
+    a.peer_client.maintain(&[]);
+    assert_eq!(a.call(address, "only slow").await.unwrap(), "only slow");
 }
 
 #[tokio::test]
