@@ -50,6 +50,10 @@ pub const MAX_WANTED_AUTHORS: usize = 128;
 pub const SWIM_GOSSIP_INTERVAL: Duration = fraction(BUSY_ROUND_INTERVAL, 1, 2);
 /// How many dead members are contacted in a round. About ten a second heal a partition quickly.
 pub const CONTACTS_PER_ROUND: usize = 4;
+/// A host skips rounds, so that the fleet contacts each dead member about this often in one.
+pub const CONTACTS_PER_DEAD_MEMBER: usize = 8;
+/// It still takes one round in this many, since it may be alone in missing a member.
+pub const MAX_ROUNDS_PER_CONTACT: usize = 8;
 /// How many members a host contacts when it is introduced to some. They tell it of the rest.
 pub const FIRST_CONTACTS: usize = 3 * CONTACTS_PER_ROUND;
 /// How long a dead member that never wrote anything is remembered, if nobody retires it.

@@ -10,7 +10,10 @@ use crate::Status;
 use crate::departures::{Departure, Stage};
 use crate::message::{Fleet, Message};
 use crate::swim::MemberUpdate;
-use crate::tuning::{CONTACTS_PER_ROUND, DEAD_MEMBER_RETENTION, DIRECT_FANOUT, FIRST_CONTACTS};
+use crate::tuning::{
+    CONTACTS_PER_DEAD_MEMBER, CONTACTS_PER_ROUND, DEAD_MEMBER_RETENTION, DIRECT_FANOUT,
+    FIRST_CONTACTS, MAX_ROUNDS_PER_CONTACT,
+};
 
 impl Protocol {
     pub(super) fn on_swim(&mut self, from: IncarnationId, packet: &[u8], now: Instant) {
@@ -77,7 +80,9 @@ impl Protocol {
         {
             self.on_status_change(incarnation, status, now);
         }
-        self.contact(CONTACTS_PER_ROUND, now);
+        if self.is_turn_to_contact() {
+            self.contact(CONTACTS_PER_ROUND, now);
+        }
         let long_dead =
             self.members.dead().filter(|member| now - member.since > DEAD_MEMBER_RETENTION);
         for incarnation in long_dead.map(|member| member.incarnation.id).collect::<Vec<_>>() {
@@ -87,13 +92,26 @@ impl Protocol {
         }
     }
 
-    /// Contacts up to `count` random members that seem dead and whose leases may still be held.
-    fn contact(&mut self, count: usize, now: Instant) {
-        let may_return = |incarnation: &&Incarnation| {
+    /// The members that seem dead, and whose leases may still be held.
+    fn may_return(&self) -> impl Iterator<Item = &Incarnation> {
+        self.members.dead().map(|member| &member.incarnation).filter(|incarnation| {
             self.departures.get(incarnation.id).is_none() && incarnation.address != self.me.address
-        };
-        let dead = self.members.dead().map(|member| &member.incarnation).filter(may_return);
-        for incarnation in dead.cloned().sample(&mut self.random, count) {
+        })
+    }
+
+    /// Where few of many seem dead, the others take turns to contact them. Those few may only be
+    /// short of CPU, and would otherwise hear from the whole fleet in every round.
+    fn is_turn_to_contact(&mut self) -> bool {
+        let dead = self.may_return().count().max(CONTACTS_PER_ROUND);
+        let contacts_each = self.members.live_count() * CONTACTS_PER_ROUND / dead;
+        let one_in = (contacts_each / CONTACTS_PER_DEAD_MEMBER).min(MAX_ROUNDS_PER_CONTACT);
+        one_in <= 1 || self.random.random_range(0..one_in) == 0
+    }
+
+    /// Contacts up to `count` of those that may return, at random.
+    fn contact(&mut self, count: usize, now: Instant) {
+        let dead: Vec<_> = self.may_return().cloned().collect();
+        for incarnation in dead.into_iter().sample(&mut self.random, count) {
             self.swim.contact(incarnation, now);
             self.stay_busy(now);
         }

@@ -1,5 +1,7 @@
 //! Who is in the fleet, and who ranks first.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use roost_gossip::{Gossip, Status, Summary};
@@ -201,4 +203,23 @@ async fn the_ranking_is_pinned() {
             .collect()
     };
     assert_eq!([order("brisk-vole"), order("a"), order("")], ["012534", "243105", "502134"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_seems_dead_does_not_hear_from_the_whole_fleet_in_every_round() {
+    let (world, heard) = (World::settled(1, 100).await, Arc::new(AtomicUsize::new(0)));
+    let counted = heard.clone();
+    world.cut(move |from, to| {
+        counted.fetch_add(usize::from(to == 0), Relaxed);
+        from == 0
+    });
+    world.env.sleep(secs(30)).await;
+    assert_eq!(world.host(1).gossip.stats().live_members, 99);
+    heard.store(0, Relaxed);
+    world.env.sleep(secs(10)).await;
+    let per_s = heard.load(Relaxed) / 10;
+    println!("it hears {per_s} datagrams a second");
+    assert!(per_s < 100, "it hears {per_s} datagrams a second");
+    world.heal();
+    world.until(secs(10), "its return", || world.all_are_live()).await;
 }
