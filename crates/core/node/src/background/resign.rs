@@ -82,14 +82,11 @@ async fn save_all(local: &Arc<LocalIncarnation>) {
             local.env.sleep(RETRY_INTERVAL).await;
         }
     };
-    // The sleeping ones are asked too, in case one was about to wake. They go last and a few at a
-    // time, since a slow host that queued them all would delay its guests' saves still more.
-    let (awake, asleep): (Vec<_>, Vec<_>) =
-        local.machines.owned().into_iter().partition(|(_, _, is_awake)| *is_awake);
-    join_all(awake.into_iter().map(&save)).await;
-    for batch in asleep.chunks(RELEASES_AT_ONCE) {
-        join_all(batch.iter().cloned().map(&save)).await;
-    }
+    // The sleeping ones are asked too, in case one was about to wake. That is little work, and all
+    // are asked at once, because on a slow host each further step can take a second.
+    let mut owned = local.machines.owned();
+    owned.sort_by_key(|(_, _, is_awake)| !is_awake);
+    join_all(owned.into_iter().map(save)).await;
     // A delete may have killed a guest meanwhile. Unless its tombstone lands before another host's
     // claim, the machine would live on without that guest's state.
     local.machines.await_transfers().await;
@@ -104,15 +101,15 @@ async fn release_while_a_guest_runs(local: &Arc<LocalIncarnation>) {
             give(local, &name, Command::Release { even_if_awake: false }).await;
         }
     };
-    let patient_until = local.env.now() + REQUEST_DEADLINE;
+    let mut last_paused = local.env.now();
     loop {
         let running = local.machines.summary().running;
         local.env.sleep(RELEASE_AFTER).await;
         // On a slow host, releases would take the time that its guests need to pause.
         let is_slow = local.host.roll_caller.standing() == Standing::Slow;
-        if local.machines.summary().running >= running
-            && (!is_slow || local.env.now() > patient_until)
-        {
+        if local.machines.summary().running < running {
+            last_paused = local.env.now();
+        } else if !is_slow || local.env.now() - last_paused > REQUEST_DEADLINE {
             join_all(local.machines.owned().into_iter().map(release)).await;
         }
     }
