@@ -190,7 +190,7 @@ impl RollCaller {
         self.must_shed.store(state.slowness.must_shed(), Relaxed);
         // A host without a live lease could show no group, so it leaves the calling to another.
         if !state.lease.is_live() {
-            return;
+            return state.slowness.on_lapse(now, state.lease.lapsed_in_outage_for());
         }
         let pace = self.pace(state);
         let turn = state.roll_call.tick(pace);

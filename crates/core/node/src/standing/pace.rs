@@ -10,7 +10,8 @@ use roost_types::{IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::standing::{
-    NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SHED_DELAY, SHED_ROUNDS, SLOW_DELAY, STAY_ASIDE_FOR,
+    MAX_CATCH_UP, NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SHED_DELAY, SHED_ROUNDS, SLOW_DELAY,
+    STAY_ASIDE_FOR,
 };
 
 /// What a host says of itself when it answers the roll.
@@ -75,6 +76,8 @@ pub(super) struct Slowness {
     delays: VecDeque<Duration>,
     /// The present spell of standing aside, or else the last.
     spell: Option<Spell>,
+    /// Until when it may be slow only with the backlog of an outage, which no peer could spare it.
+    catching_up_until: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -98,6 +101,11 @@ impl Slowness {
             self.delays.pop_front();
         }
         self.delays.push_back(delay);
+    }
+
+    /// Notes that an outage of the bucket has kept this host from answering for so long.
+    pub fn on_lapse(&mut self, now: Instant, lapse: Duration) {
+        self.catching_up_until = self.catching_up_until.max(now + lapse.min(MAX_CATCH_UP));
     }
 
     fn rounds_over(&self, limit: Duration) -> usize {
@@ -141,7 +149,7 @@ impl Slowness {
                 spell.is_over = now - spell.spared_at > NEEDED_AFTER
                     || is_prompt && now - spell.began > spell.length;
             }
-            last if is_slow && can_be_spared => {
+            last if is_slow && can_be_spared && now > self.catching_up_until => {
                 let (shortest, longest) = STAY_ASIDE_FOR.into_inner();
                 let recent = last.filter(|last| now - last.spared_at < longest);
                 let length = recent.map_or(shortest, |last| longest.min(2 * last.length));

@@ -10,7 +10,7 @@ use super::Standing;
 use super::cut_off::CutOff;
 use super::pace::{Load, Pace, Room, Slowness};
 use super::roll_call::{Message, Roll, RollCall, Turn};
-use crate::tuning::standing::{PACE_ROUNDS, ROUND, SLOW_DELAY, STAY_ASIDE_FOR};
+use crate::tuning::standing::{MAX_CATCH_UP, PACE_ROUNDS, ROUND, SLOW_DELAY, STAY_ASIDE_FOR};
 
 /// Long enough for the longest wait, and for a group to be forgotten.
 const SETTLES_IN: u32 = 80;
@@ -262,6 +262,15 @@ fn a_slow_host_resigns_only_to_a_prompt_majority_with_room_for_all_who_are_slow(
     assert!(!resigns(SLOW, room(0, 100, 10)));
     assert!(!resigns(SLOW, room(5, 900, 5)));
     assert!(!resigns(SLOW, room(6, 50, 4)));
+}
+
+#[test]
+fn a_host_that_is_slow_after_an_outage_is_given_as_long_again_to_catch_up() {
+    for (lapse_s, catch_up) in [(10, Duration::from_secs(10)), (3600, MAX_CATCH_UP)] {
+        let mut host: (Slowness, Instant) = Default::default();
+        host.0.on_lapse(host.1, Duration::from_secs(lapse_s));
+        assert_eq!(turns_after(&mut host, SLOW, room(9, 100, 1)), Some(catch_up + ROUND));
+    }
 }
 
 #[test]

@@ -48,6 +48,9 @@ pub const PROMPT_DELAY: Duration = fraction(SLOW_DELAY, 1, 5);
 /// refusal at the deadline waits up to three times, and would come later than was promised.
 pub const SHED_DELAY: Duration = fraction(PROMISED_WAIT.saturating_sub(REQUEST_DEADLINE), 1, 3);
 pub const SHED_ROUNDS: usize = 3;
+/// After an outage of the bucket, clients bring all that they have been retrying. A host is not
+/// judged slow for as long again as its lease had lapsed, up to this.
+pub const MAX_CATCH_UP: Duration = Duration::from_secs(30);
 /// How long a host that resigned for being slow claims nothing. An empty host looks prompt even on
 /// a starved computer, so the time doubles if it is soon slow again.
 pub const STAY_ASIDE_FOR: RangeInclusive<Duration> =
@@ -59,7 +62,7 @@ pub const NEEDED_AFTER: Duration = fraction(ROUND, 6, 1);
 
 /// If some guests run and none has paused for this long, the other machines are released singly.
 pub const RELEASE_AFTER: Duration = Duration::from_millis(500);
-/// How many sleeping machines are dealt with at once.
+/// How many sleeping machines are released at once.
 pub const RELEASES_AT_ONCE: usize = 32;
 
 // A request that comes with the cut can wait for the host to notice it, to see a larger group
