@@ -176,3 +176,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A Linux guest's clock stayed behind if its init took over 2 s at a thaw,** by 9.8 s in the test. A resume went on trying, and a thaw did not. Found by the same review. e2e `linux::state::a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards`.
 - **A SIGTERM during an outage of the bucket cost running guests their state** after 45 s. The limit was there so that a host would always exit, but that is its supervisor's choice to make. The host now waits until it is signalled again, as it does for a busy guest, which also removed two exceptions to the limit. `a_host_that_is_leaving_waits_for_as_long_as_the_bucket_is_away`.
 - **A host that was resigning could end its lease while a delete was on its way to the bucket.** The delete had killed the guest. Another host then claimed the machine first, so the delete failed and the machine lived on with its older memory. Found by the simulator's seed 141587515670030. `a_delete_that_kills_a_guest_holds_up_the_resignation_until_it_is_in_the_bucket`. A host that is told to leave still waits only for a limited time for such a delete.
+- **A seed of the simulator did not always replay.** Calls in flight waited on a `watch` channel for their host to be cut off, and tokio wakes such waiters in a random order. They now wait on a `Notify`. `a_seed_replays_exactly_and_no_two_are_alike` failed on seed 11.

@@ -18,7 +18,7 @@ use roost_store::Class;
 use roost_types::codec::Format;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Env, IncarnationId, Instant, Network, Result};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::Standing;
 use super::cut_off::CutOff;
@@ -35,6 +35,8 @@ pub(crate) struct RollCaller {
     gossip: Gossip,
     state: Mutex<State>,
     standing: watch::Sender<Standing>,
+    /// A `watch` wakes several waiters in a random order, which the simulator could not replay.
+    became_cut_off: Notify,
     must_shed: AtomicBool,
     /// The peers that are resigning for being slow. The liveness thread writes only a change.
     resigning_peers: RwLock<BTreeSet<IncarnationId>>,
@@ -81,6 +83,7 @@ impl RollCaller {
             gossip,
             state: Mutex::new(state),
             standing: watch::Sender::default(),
+            became_cut_off: Notify::new(),
             must_shed: AtomicBool::new(false),
             resigning_peers: RwLock::default(),
             is_resigning: AtomicBool::new(false),
@@ -142,9 +145,12 @@ impl RollCaller {
     /// cut off already, its roll call may be older than the way by which it has reached that host.
     pub async fn await_cut_from(&self, peer: SocketAddr) {
         if self.standing() != Standing::CutOff {
-            // Nearly every call is over before this, and so never touches the channel.
+            // Nearly every call is over before this, and so never joins the waiters.
             self.env.sleep(ROUND).await;
-            drop(self.subscribe().wait_for(|it| *it == Standing::CutOff).await);
+            let cut_off = self.became_cut_off.notified();
+            if self.standing() != Standing::CutOff {
+                cut_off.await;
+            }
             if !self.state.lock().roll_call.reaches(peer) {
                 return;
             }
@@ -269,6 +275,10 @@ impl RollCaller {
             Standing::Good if state.slowness.stands_aside() => Standing::Slow,
             standing => standing,
         };
-        self.standing.send_if_modified(|was| std::mem::replace(was, standing) != standing);
+        let is_new =
+            self.standing.send_if_modified(|was| std::mem::replace(was, standing) != standing);
+        if is_new && standing == Standing::CutOff {
+            self.became_cut_off.notify_waiters();
+        }
     }
 }
