@@ -35,7 +35,7 @@ pub use manifest::Manifest;
 pub use pack::PackId;
 pub use pages::{PageRun, PageSet, runs_of};
 pub use space::{Frozen, Space};
-pub use verify::{PackUse, Problem, Verification, verify};
+pub use verify::{PackUse, Problem, Verification, verify, verify_pages};
 
 /// The bytes of a page, and so of a chunk.
 type Page = [u8; roost_types::PAGE_BYTES];

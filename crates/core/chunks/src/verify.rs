@@ -1,4 +1,4 @@
-//! Verifies all of a manifest against the bucket, for `roost fsck`. No cache takes part.
+//! Verifies all of a manifest against the bucket, for `roost fsck` and backups. No cache takes part.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -75,6 +75,32 @@ impl fmt::Display for Problem {
 /// The pages behind a lost part of the map cannot be checked. A manifest that a later commit has
 /// replaced may rightly have lost packs, so read its record again before you believe a problem.
 pub async fn verify(bucket: &Bucket, manifest: &Manifest) -> Result<Verification, StoreError> {
+    let Walked { verifier, pages, whole_map } = walk(bucket, manifest, |_, _| true).await?;
+    Ok(Verification { pages, ..verifier.report(whole_map) })
+}
+
+/// The same, but of the pages it reads only those for which `is_wanted` says so, given a pack and
+/// the index of a chunk in its object.
+pub async fn verify_pages(
+    bucket: &Bucket,
+    manifest: &Manifest,
+    is_wanted: impl FnMut(&PackId, u32) -> bool,
+) -> Result<Vec<Problem>, StoreError> {
+    let Walked { verifier, whole_map, .. } = walk(bucket, manifest, is_wanted).await?;
+    Ok(verifier.report(whole_map).problems)
+}
+
+struct Walked<'a> {
+    verifier: Verifier<'a>,
+    pages: u64,
+    whole_map: bool,
+}
+
+async fn walk<'a>(
+    bucket: &'a Bucket,
+    manifest: &'a Manifest,
+    mut is_wanted: impl FnMut(&PackId, u32) -> bool,
+) -> Result<Walked<'a>, StoreError> {
     let layout = &*manifest.0;
     let mut verifier = Verifier { bucket, layout, tallies: BTreeMap::new(), malformed: false };
     let mut list = Vec::new();
@@ -91,10 +117,15 @@ pub async fn verify(bucket: &Bucket, manifest: &Manifest) -> Result<Verification
             break;
         }
     }
-    let chunks: Vec<Chunk> = view.into_iter().filter_map(|(_, chunk)| chunk).collect();
+    let mut chunks: Vec<Chunk> = view.into_iter().filter_map(|(_, chunk)| chunk).collect();
     let pages = chunks.len() as u64;
+    let is_unwanted = |chunk: &mut Chunk| {
+        let pack = layout.pack(chunk.place);
+        pack.is_ok_and(|pack| !is_wanted(&pack.id, pack.start + chunk.place.index))
+    };
+    chunks.extract_if(.., is_unwanted).for_each(|chunk| verifier.count(chunk));
     verifier.check(chunks, |_| {}).await?;
-    Ok(Verification { pages, ..verifier.report(whole_map) })
+    Ok(Walked { verifier, pages, whole_map })
 }
 
 #[derive(Clone, Copy, Default)]
@@ -130,6 +161,10 @@ impl Verifier<'_> {
         Ok(entries)
     }
 
+    fn count(&mut self, chunk: Chunk) {
+        self.tallies.entry(chunk.place.pack).or_default().references.add(chunk.place.index);
+    }
+
     /// Counts references to these chunks, and shows `visit` each one that is sound.
     async fn check(
         &mut self,
@@ -139,9 +174,7 @@ impl Verifier<'_> {
         let (bucket, layout) = (self.bucket, self.layout);
         self.malformed |= chunks.iter().any(|chunk| layout.pack(chunk.place).is_err());
         chunks.retain(|chunk| layout.pack(chunk.place).is_ok());
-        for chunk in &chunks {
-            self.tallies.entry(chunk.place.pack).or_default().references.add(chunk.place.index);
-        }
+        chunks.iter().for_each(|&chunk| self.count(chunk));
         chunks.sort_unstable();
         chunks.dedup();
         let places = chunks.iter().map(|chunk| chunk.place);

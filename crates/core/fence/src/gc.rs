@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_chunks::PackId;
-use roost_store::{Class, Condition, Part, StoreError};
+use roost_store::{Class, Condition, StoreError};
 use roost_types::codec::DecodeError;
 use roost_types::{LogName, Name, Position};
 use tokio::sync::mpsc;
@@ -21,7 +21,7 @@ use crate::entry::{self, FILLER, Suffix};
 use crate::index::Intent;
 use crate::listing::{MAY_FENCE_TAG, PROGRESS_TAG, fence_entries};
 use crate::log::{Fenced, Tail};
-use crate::record::{Birth, Record, State, Tombstone, Volume};
+use crate::record::{Birth, Record, State, Tombstone, Volume, follows};
 use crate::tuning::{DELETE_DELAY, FIRST_READ_BYTES, MAX_QUEUED_DELETES, OBJECTS_AT_ONCE};
 use crate::{Fence, FenceError};
 
@@ -90,7 +90,7 @@ fn unneeded(
             || pack.side == Some(MAY_FENCE_TAG)
     };
     (objects.iter())
-        .filter(|pack| pack.position > birth && pack.position <= last)
+        .filter(|pack| follows(pack, birth) && pack.position <= last)
         .filter(|pack| !is_fixed(pack) && !kept.contains(pack))
         .cloned()
         .collect()
@@ -194,14 +194,8 @@ impl Fence {
     /// entry.
     async fn redact(&self, entry: PackId) -> Result<(), FenceError> {
         let (key, class) = (entry.key(), Class::Background);
-        // The time that a read is given depends on its size, which the first read finds out.
-        let mut wanted = FIRST_READ_BYTES;
-        let object = loop {
-            match self.bucket.get(&key, Part::Suffix(wanted), class).await {
-                Ok(object) if object.size > wanted => wanted = object.size,
-                Err(StoreError::NotFound) => return Ok(()),
-                object => break object?,
-            }
+        let Some(object) = self.read_whole(&key, FIRST_READ_BYTES, class).await? else {
+            return Ok(());
         };
         let (log, formats) = (&entry.log, self.env.formats());
         let (record, trailer_bytes) = match entry::parse(log, &object.bytes, formats.max()) {

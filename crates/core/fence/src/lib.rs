@@ -23,6 +23,7 @@ pub mod index;
 pub mod lease;
 pub mod listing;
 pub mod log;
+mod packs;
 pub mod record;
 pub mod shard_snapshot;
 pub mod takeover;

@@ -392,8 +392,14 @@ impl Birth {
 
     /// Whether `pack` was written in this life of `log`, as opposed to by an ancestor.
     pub fn owns(&self, log: &LogName, pack: &PackId) -> bool {
-        pack.log == *log && pack.position > self.position
+        pack.log == *log && follows(pack, self.position)
     }
+}
+
+/// Whether `pack` comes after the entry at `birth`, in the life that it begins. Only an import
+/// leaves side packs at the birth's own position.
+pub(crate) fn follows(pack: &PackId, birth: Position) -> bool {
+    pack.position > birth || pack.position == birth && pack.side.is_some()
 }
 
 impl Machine {

@@ -105,6 +105,8 @@ pub const CLAIM_ATTEMPTS: u32 = 8;
 pub const TAIL_ATTEMPTS: u32 = 2 * CLAIM_ATTEMPTS;
 /// How many bytes of an entry are read first. They hold a usual record whole, and few of its pages.
 pub const FIRST_READ_BYTES: u64 = 2048;
+/// The first read of a whole pack asks for this much, which is a little more than a side pack.
+pub const FIRST_PACK_READ_BYTES: u64 = 5 << 20;
 /// How many fence entries a create reads to find a machine that its own call has made before. Each
 /// life has at least two, so this covers up to 32 lives of a name.
 pub const MAX_FENCE_ENTRIES_RECALLED: usize = 64;

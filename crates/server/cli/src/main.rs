@@ -36,6 +36,8 @@ enum Command {
     #[command(subcommand)]
     Fleet(roost_host::fleet::Command),
     Fsck(roost_fsck::Args),
+    Export(roost_backup::ExportArgs),
+    Import(roost_backup::ImportArgs),
     #[command(flatten)]
     Call(client::Call),
     /// Print a shell's completion script
@@ -76,6 +78,8 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Doctor(args) => roost_host::doctor::run(args),
         Command::Fleet(command) => roost_host::fleet::run(command),
         Command::Fsck(args) => roost_fsck::run(args),
+        Command::Export(args) => roost_backup::export(args),
+        Command::Import(args) => roost_backup::import(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
             let mut command = <Cli as clap::CommandFactory>::command();

@@ -9,6 +9,7 @@ mod harness;
 
 mod addresses;
 mod api;
+mod backups;
 mod bad_input;
 mod busy_guests;
 mod cache;

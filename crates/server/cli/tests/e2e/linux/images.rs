@@ -1,6 +1,7 @@
 //! Importing, listing and deleting images.
 
 use super::*;
+use crate::backups::on_bucket;
 use crate::harness::processes::fails;
 
 async fn image_bytes(lab: &Lab) -> u64 {
@@ -44,6 +45,37 @@ async fn an_imported_image_runs_and_is_kept_only_as_long_as_a_machine_needs_it()
     assert!(image_bytes(&lab).await > 20 << 20);
     client.delete("vole").await.unwrap();
     until("the image is collected", async || image_bytes(&lab).await < 1 << 20).await;
+}
+
+#[tokio::test]
+async fn an_image_and_a_sandbox_with_its_memory_and_its_time_left_go_to_another_fleet() {
+    let (from, to) = tokio::join!(Lab::with_linux(1), Lab::start(1));
+    let create = post("/v2/sandboxes").json(&json!({"templateID": "base", "timeout": 3000}));
+    let sandbox: Value = from.client(0).call_json(&create).await.unwrap();
+    let name = sandbox["sandboxID"].as_str().unwrap();
+    let ends_at = async |lab: &Lab| {
+        let shown: Value =
+            lab.client(0).call_json(&get(format!("/sandboxes/{name}"))).await.unwrap();
+        shown["endAt"].as_str().unwrap().to_owned()
+    };
+    from.sh(name, "echo in memory >/dev/shm/word; echo on disk >word").await;
+    let first_end = ends_at(&from).await;
+    from.client(0).checkpoint(name).await.unwrap();
+    let file = from.dir().join("backup.tar").display().to_string();
+    succeeds(&mut on_bucket(&from, &format!("export {file}"))).await;
+    // The bucket's clock counts whole seconds.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+
+    let said = succeeds(&mut on_bucket(&to, &format!("import {file}"))).await;
+    assert!(said.contains("1 machine, 0 volumes, 1 image;"), "{said}");
+    assert_eq!(to.sh(name, "cat /dev/shm/word word").await, "in memory\non disk");
+    assert!(ends_at(&to).await > first_end);
+    to.create_linux("vole", "").await;
+    to.client(0).delete(name).await.unwrap();
+    to.client(0).call(&delete("/v1/images/base")).await.unwrap();
+    to.sh("vole", "python3 -c pass").await;
+    to.client(0).delete("vole").await.unwrap();
+    until("the image's space returns", async || image_bytes(&to).await < 1 << 20).await;
 }
 
 #[tokio::test]

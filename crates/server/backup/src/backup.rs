@@ -1,0 +1,187 @@
+//! What a backup holds. Nothing in it is ever deleted, and only a damaged pack is replaced.
+//!
+//! | key | what |
+//! | --- | --- |
+//! | `backup.json` | whose backup this is |
+//! | `<kind>s/<name>/<position>[.<tag>]` | the chunks of the pack that has that key in the fleet |
+//! | `exports/<number>` | a catalog, which is written once all of its packs are there and verified |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use roost_chunks::PackId;
+use roost_fence::record::Record;
+use roost_store::{Bucket, Condition, Part, StoreError};
+use roost_types::LogName;
+use roost_types::codec::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::item::{self, Item};
+use crate::tuning::CLASS;
+
+pub const MARKER_KEY: &str = "backup.json";
+const MARKER_VERSION: u8 = 1;
+const EXPORTS: &str = "exports/";
+
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    version: u8,
+    /// The keys of packs mean something only within one fleet.
+    fleet: String,
+}
+
+/// A catalog as it is stored, before a BLAKE3 hash of it. Each record has a version of its own.
+#[derive(Serialize, Deserialize)]
+struct StoredCatalog {
+    began_unix_ms: u64,
+    records: Vec<(LogName, Bytes)>,
+}
+
+impl Format for StoredCatalog {
+    const NAME: &'static str = "an export's catalog";
+    const VERSION: u8 = 1;
+}
+
+/// What one export holds.
+pub struct Catalog {
+    pub number: u64,
+    /// By the clock of the fleet's bucket.
+    pub began_unix_ms: u64,
+    pub items: BTreeMap<LogName, Item>,
+}
+
+/// A backup, and what it held when it was opened.
+pub struct Backup {
+    pub bucket: Bucket,
+    pub fleet_id: String,
+    /// The size of each pack.
+    pub packs: BTreeMap<PackId, u64>,
+    /// The size of each catalog.
+    exports: BTreeMap<u64, u64>,
+}
+
+impl Backup {
+    /// Opens a backup of that fleet, or begins one in a place that is empty.
+    pub async fn open_for(bucket: Bucket, fleet_id: &str) -> anyhow::Result<Self> {
+        if bucket.list("", None, CLASS).await?.objects.is_empty() {
+            let marker = Marker { version: MARKER_VERSION, fleet: fleet_id.to_owned() };
+            let body = vec![serde_json::to_vec(&marker)?.into()];
+            match bucket.put(MARKER_KEY, body, Condition::Absent, CLASS).await {
+                Ok(_) | Err(StoreError::Refused) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let backup = Self::open(bucket).await?;
+        ensure!(backup.fleet_id == fleet_id, "it is another fleet's backup. Choose a new place");
+        Ok(backup)
+    }
+
+    pub async fn open(bucket: Bucket) -> anyhow::Result<Self> {
+        let marker = match bucket.get(MARKER_KEY, Part::Whole, CLASS).await {
+            Err(StoreError::NotFound) => bail!(
+                "it has no {MARKER_KEY}, so it is not a backup. A new backup needs an empty prefix \
+                 or a new file"
+            ),
+            marker => marker?.bytes,
+        };
+        let Marker { version, fleet } =
+            serde_json::from_slice(&marker).with_context(|| format!("{MARKER_KEY} is damaged"))?;
+        ensure!(version == MARKER_VERSION, "another version of Roost made it. Use that version");
+        let (mut packs, mut exports) = (BTreeMap::new(), BTreeMap::new());
+        // A catalog is written after its packs and listed before them, so none of them is missed.
+        for object in bucket.list_all("", CLASS).await? {
+            let number = object.key.strip_prefix(EXPORTS).and_then(|it| it.parse::<u64>().ok());
+            exports.extend(number.map(|number| (number, object.size)));
+            packs.extend(PackId::parse(&object.key).map(|pack| (pack, object.size)));
+        }
+        Ok(Self { bucket, fleet_id: fleet, packs, exports })
+    }
+
+    pub fn last_export(&self) -> Option<u64> {
+        self.exports.keys().next_back().copied()
+    }
+
+    pub async fn catalog(&self, number: u64) -> anyhow::Result<Catalog> {
+        let size = self.exports.get(&number);
+        let size = size.with_context(|| format!("there is no export {number}. Try --list"))?;
+        let bytes = self.bucket.get(&key_of(number), Part::Suffix(*size), CLASS).await?.bytes;
+        let body = bytes.split_last_chunk().filter(|(body, hash)| blake3::hash(body) == **hash);
+        let (body, _) = body.with_context(|| {
+            format!("the catalog of export {number} is damaged. Choose another with --export")
+        })?;
+        let StoredCatalog { began_unix_ms, records } = StoredCatalog::decode(body)?;
+        let mut items = BTreeMap::new();
+        for (log, record) in records {
+            let item = Item::new(log.clone(), Record::decode(&record)?);
+            items.insert(log, item.context("the catalog is malformed")?);
+        }
+        Ok(Catalog { number, began_unix_ms, items })
+    }
+
+    /// Writes a catalog of `items`, and returns its number.
+    pub async fn add_export(&self, began_unix_ms: u64, items: &[&Item]) -> anyhow::Result<u64> {
+        let records = items.iter().map(|item| (item.log.clone(), item.record.encode().into()));
+        let mut bytes = StoredCatalog { began_unix_ms, records: records.collect() }.encode();
+        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        let (bytes, mut number) = (Bytes::from(bytes), self.last_export().unwrap_or(0));
+        loop {
+            number += 1;
+            let key = key_of(number);
+            match self.bucket.put(&key, vec![bytes.clone()], Condition::Absent, CLASS).await {
+                // Another export has finished meanwhile.
+                Err(StoreError::Refused) => {}
+                written => return Ok(written.map(|_| number)?),
+            }
+        }
+    }
+
+    pub async fn print_exports(&self) {
+        for &number in self.exports.keys() {
+            match self.catalog(number).await {
+                Ok(Catalog { began_unix_ms, items, .. }) => {
+                    let began = UNIX_EPOCH + Duration::from_millis(began_unix_ms);
+                    let began = humantime::format_rfc3339_seconds(began);
+                    println!(
+                        "{number:>4}  {began}  {}",
+                        item::count(&Vec::from_iter(items.values()))
+                    );
+                }
+                Err(error) => println!("{number:>4}  {error:#}"),
+            }
+        }
+    }
+}
+
+impl Catalog {
+    /// The items that have these names, with their volumes, or all of them if there are no names.
+    pub fn choose(&self, names: &BTreeSet<LogName>) -> anyhow::Result<Vec<&Item>> {
+        let mut names =
+            if names.is_empty() { self.items.keys().cloned().collect() } else { names.clone() };
+        names.extend(Vec::from_iter(names.iter().filter_map(|log| self.items.get(log)?.volume())));
+        let find = |log: &LogName| {
+            let number = self.number;
+            (self.items.get(log))
+                .with_context(|| format!("export {number} has no {log}. Try --list"))
+        };
+        names.iter().map(find).collect()
+    }
+}
+
+fn key_of(number: u64) -> String {
+    format!("{EXPORTS}{number:08}")
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_fixtures::{Kept, check_format, check_json};
+
+    use super::*;
+
+    #[test]
+    fn fixtures() {
+        check_json::<Marker>("backup-marker");
+        check_format::<StoredCatalog>("backup-catalog", Kept::Stored);
+    }
+}

@@ -1,0 +1,327 @@
+//! Gives the items of an export new lives in a fleet, which may be running.
+//!
+//! An item's packs become side packs of the position where its birth will go. Until that birth no
+//! host knows of them, so the upload may take any time, and a rerun finds what is there already.
+//! The birth then names them all in one conditional write. A machine is born with no owner, and
+//! the hosts take it over like any orphan.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_chunks::PackId;
+use roost_fence::Fence;
+use roost_fence::index::{BirthOutcome, Intent};
+use roost_fence::listing::is_mark;
+use roost_fence::log::{Fenced, Log, Tail};
+use roost_fence::record::{Birth, Holder, Image, Machine, Record, RequestId, State, Volume};
+use roost_fence::tuning::CLAIM_ATTEMPTS;
+use roost_store::{Bucket, Condition, Part};
+use roost_types::{Env, Epoch, Kind, Life, LogName, Position};
+
+use crate::backup::{Backup, Catalog};
+use crate::check::Checker;
+use crate::item::{self, Item};
+use crate::progress::Progress;
+use crate::tuning::{CLASS, PACKS_AT_ONCE};
+
+/// Verifies every chunk of `items` in the backup.
+pub async fn check_backup(backup: &Backup, items: &[&Item]) -> anyhow::Result<()> {
+    let checker = Checker::new(&backup.bucket);
+    let check = async |item: &Item| {
+        let bad = checker.bad_packs(item, &[]).await?;
+        bad.first().map_or(Ok(()), |pack| bail!("{pack} is missing or damaged"))
+    };
+    let problems = each(&Progress::new(), "Checking the backup", items, check).await;
+    let summary = "the backup is damaged, so nothing was imported. Choose another --export, or \
+                   name only what is not listed here";
+    crate::ensure_none(&problems, summary)
+}
+
+/// Imports those of `items` that an earlier run has not.
+pub async fn run(
+    env: &Env,
+    bucket: Bucket,
+    backup: &Backup,
+    catalog: &Catalog,
+    items: &[&Item],
+) -> anyhow::Result<()> {
+    let fence = Fence::new(env.clone(), bucket.clone());
+    fence.check_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+    let importer = Importer { fence, bucket, backup, catalog, progress: Progress::new() };
+    let due = importer.not_yet_imported(items).await?;
+    check_backup(backup, &due).await?;
+
+    // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
+    importer.fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+    let (machines, others): (Vec<&Item>, Vec<&Item>) =
+        due.iter().partition(|item| item.log.kind == Kind::Machine);
+    for (what, items) in [("Volumes and images", others), ("Machines", machines)] {
+        let import = async |item: &Item| importer.import(item).await;
+        let problems = each(&importer.progress, what, &items, import).await;
+        crate::ensure_none(
+            &problems,
+            "the import is not finished. Run it again once these are put right",
+        )?;
+    }
+    let (count, copied) = (item::count(&due), importer.progress.copied());
+    println!("imported from export {}: {count}; {copied} copied", catalog.number);
+    if due.len() < items.len() {
+        println!("{} more had been imported before, and were left alone", items.len() - due.len());
+    }
+    Ok(())
+}
+
+/// Does `work` on every item, and returns what went wrong.
+async fn each(
+    progress: &Progress,
+    what: &'static str,
+    items: &[&Item],
+    work: impl AsyncFn(&Item) -> anyhow::Result<()>,
+) -> Vec<String> {
+    let problem = async |item: &&Item| {
+        crate::retried(async || work(item).await)
+            .await
+            .err()
+            .map(|error| format!("{}: {error:#}", item.log))
+    };
+    let outcomes = progress.step(what, items.iter().map(problem)).await;
+    Vec::from_iter(BTreeSet::from_iter(outcomes.into_iter().flatten()))
+}
+
+/// How far the import of an item has got, going by the end of its log.
+enum Stage {
+    /// The name is free.
+    Unborn(Option<Tail>),
+    /// An image has been born, and has yet to be made ready.
+    Unready(Record),
+    Done,
+}
+
+struct Importer<'a> {
+    fence: Fence,
+    bucket: Bucket,
+    backup: &'a Backup,
+    catalog: &'a Catalog,
+    progress: Progress,
+}
+
+impl Importer<'_> {
+    /// Fails if something else has one of the names. This writes nothing.
+    async fn not_yet_imported<'i>(&self, items: &[&'i Item]) -> anyhow::Result<Vec<&'i Item>> {
+        let done = parking_lot::Mutex::new(BTreeSet::new());
+        let look = async |item: &Item| {
+            if let Stage::Done = self.stage(item).await? {
+                done.lock().insert(item.log.clone());
+            } else if let Some(volume) = item.volume()
+                && let Ok(Stage::Done) = self.stage(&self.catalog.items[&volume]).await
+            {
+                self.untouched_volume(&volume, item).await?;
+            }
+            Ok(())
+        };
+        let problems = each(&self.progress, "Checking the names", items, look).await;
+        crate::ensure_none(&problems, "nothing was imported")?;
+        let done = done.into_inner();
+        Ok(items.iter().copied().filter(|item| !done.contains(&item.log)).collect())
+    }
+
+    async fn stage(&self, item: &Item) -> anyhow::Result<Stage> {
+        let tail = self.fence.log(item.log.clone()).tail(CLASS).await?;
+        let Some(last) = tail.as_ref().map(|tail| &tail.record) else {
+            return Ok(Stage::Unborn(None));
+        };
+        match (&last.state, self.request(item)) {
+            (State::Tombstone(_), _) => Ok(Stage::Unborn(tail)),
+            (State::Machine(it), request) if it.receipt.request == request => Ok(Stage::Done),
+            (State::Volume(it), request) if it.request == request => Ok(Stage::Done),
+            (State::Image(it), _) if it.birth == self.birth(item, it.birth.position) => {
+                Ok(if it.is_ready { Stage::Done } else { Stage::Unready(last.clone()) })
+            }
+            _ => bail!("the fleet has one of that name. Delete it, or name only the others"),
+        }
+    }
+
+    async fn import(&self, item: &Item) -> anyhow::Result<()> {
+        let log = self.fence.log(item.log.clone());
+        // Each claim is followed by another look at the log, which shows who won.
+        for _ in 0..CLAIM_ATTEMPTS + 2 {
+            match self.stage(item).await? {
+                Stage::Done => return Ok(()),
+                Stage::Unborn(tail) => {
+                    let moved = self.upload(&log, item, tail.as_ref()).await?;
+                    let last = tail.as_ref().map(|tail| &tail.record);
+                    if self.write_birth(&log, item, moved, last).await?.is_ok()
+                        && item.log.kind != Kind::Image
+                    {
+                        return Ok(());
+                    }
+                }
+                Stage::Unready(last) => {
+                    let image = last.image().expect("only an image is unready").clone();
+                    let ready = State::Image(Box::new(Image { is_ready: true, ..image }));
+                    let (Ok(_) | Err(Fenced)) =
+                        log.claim(Some(&last), last.epoch, ready, CLASS).await;
+                }
+            }
+        }
+        bail!("something else keeps using that name")
+    }
+
+    /// Puts the item's packs where the next birth in `log` can name them, and verifies them there.
+    async fn upload(&self, log: &Log, item: &Item, tail: Option<&Tail>) -> anyhow::Result<Item> {
+        let position = tail.map(|tail| tail.record.next()).unwrap_or_default();
+        if let Some(tail) = tail {
+            self.delete_aborted_upload(tail).await?;
+        }
+        let rename = |pack: &PackId| PackId { side: Some(self.tag(pack)), ..log.entry(position) };
+        let moved = item.with_packs_renamed(rename);
+        let sources: BTreeMap<_, _> =
+            item.packs().into_iter().map(|it| (rename(&it), it)).collect();
+        let present = BTreeSet::from_iter(log.objects(position, CLASS).await?);
+        let mut wanted: BTreeSet<_> = moved.packs().difference(&present).cloned().collect();
+        let checker = Checker::new(&self.bucket);
+        // The second turn replaces whatever an earlier run left damaged.
+        for _ in 0..2 {
+            let copies = stream::iter(&wanted).map(|pack| self.copy_pack(&sources[pack], pack));
+            copies.buffer_unordered(PACKS_AT_ONCE).try_collect::<()>().await?;
+            wanted = checker.bad_packs(&moved, &[]).await?;
+            if wanted.is_empty() {
+                return Ok(moved);
+            }
+        }
+        bail!("the fleet's bucket does not give back what was written to it")
+    }
+
+    async fn copy_pack(&self, from: &PackId, to: &PackId) -> anyhow::Result<()> {
+        let size = *self.backup.packs.get(from).with_context(|| format!("{from} is missing"))?;
+        let bytes = self.backup.bucket.get(&from.key(), Part::Suffix(size), CLASS).await?.bytes;
+        self.bucket.put(&to.key(), vec![bytes], Condition::None, CLASS).await?;
+        self.progress.add_copied(size as usize);
+        Ok(())
+    }
+
+    /// If an earlier run stopped just before a birth, a host has put a tombstone in its place. No
+    /// life had that position, so nobody else would collect the side packs there.
+    async fn delete_aborted_upload(&self, Tail { record, objects }: &Tail) -> anyhow::Result<()> {
+        if matches!(&record.state, State::Tombstone(tombstone) if tombstone.birth.is_none()) {
+            let is_left =
+                |it: &&PackId| it.position == record.position && it.side.is_some() && !is_mark(it);
+            let keys = Vec::from_iter(objects.iter().filter(is_left).map(PackId::key));
+            for batch in keys.chunks(roost_store::MAX_PAGE_OBJECTS) {
+                self.bucket.delete(batch, CLASS).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes what must exist before the birth, as a host does for a create, and then the birth.
+    async fn write_birth(
+        &self,
+        log: &Log,
+        item: &Item,
+        moved: Item,
+        last: Option<&Record>,
+    ) -> anyhow::Result<Result<(), Fenced>> {
+        let position = last.map(Record::next).unwrap_or_default();
+        let (birth, request) = (self.birth(item, position), self.request(item));
+        self.fence.write_intent(&Intent { log: item.log.clone(), position }, CLASS).await?;
+        let (mut state, mut epoch) = (moved.record.state, Epoch::default());
+        match &mut state {
+            State::Machine(machine) => {
+                Life(epoch) = Record::next_life(last);
+                self.renew(machine, birth, request, epoch);
+                if let Some(volume) = item.volume() {
+                    let holder = Holder { machine: item.log.name.clone(), birth };
+                    if let Err(Fenced) = self.reserve_volume(&volume, item, holder, epoch).await? {
+                        return Ok(Err(Fenced));
+                    }
+                }
+            }
+            State::Volume(volume) => (volume.birth, volume.request) = (birth, request),
+            State::Image(image) => (image.birth, image.is_ready) = (birth, false),
+            _ => unreachable!("an item is a machine, a volume or an image"),
+        }
+        Ok(log.claim(last, epoch, state, CLASS).await.map(drop))
+    }
+
+    /// Makes an exported machine into one that begins a new life.
+    fn renew(&self, machine: &mut Machine, birth: Birth, request: RequestId, epoch: Epoch) {
+        machine.birth = birth;
+        let receipt = &mut machine.receipt;
+        (receipt.request, receipt.epoch, receipt.parent_epoch) = (request, epoch, None);
+        machine.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.epoch = epoch);
+        // Its timeout stands still in the backup, or a sandbox would be deleted as it arrived.
+        let away_ms = self.bucket.unix_time_ms().saturating_sub(self.catalog.began_unix_ms);
+        if let Some(timeout) = &mut Arc::make_mut(&mut machine.profile).timeout_unix_ms {
+            *timeout = timeout.saturating_add(away_ms);
+        }
+    }
+
+    async fn reserve_volume(
+        &self,
+        name: &LogName,
+        machine: &Item,
+        holder: Holder,
+        epoch: Epoch,
+    ) -> anyhow::Result<Result<(), Fenced>> {
+        let (last, volume) = self.untouched_volume(name, machine).await?;
+        if volume.holder.as_ref() == Some(&holder) {
+            return Ok(Ok(()));
+        }
+        let state = State::Volume(Box::new(Volume { holder: Some(holder), ..volume }));
+        Ok(self.fence.log(name.clone()).claim(Some(&last), epoch, state, CLASS).await.map(drop))
+    }
+
+    /// The end of the log of the volume that `machine` needs, if that is still as it was imported
+    /// and no other machine has it.
+    async fn untouched_volume(
+        &self,
+        name: &LogName,
+        machine: &Item,
+    ) -> anyhow::Result<(Record, Volume)> {
+        let exported = &self.catalog.items[name];
+        let last = self.fence.log(name.clone()).tail(CLASS).await?.map(|tail| tail.record);
+        let is_untouched = |volume: &&Volume| {
+            volume.request == self.request(exported)
+                && exported.record.volume().is_some_and(|it| it.writes == volume.writes)
+        };
+        let volume = last.as_ref().and_then(Record::volume).filter(is_untouched).cloned();
+        let (last, volume) = last.zip(volume).with_context(|| {
+            format!("{name} has changed since it was imported. Delete it, and import both again")
+        })?;
+        if let Some(Holder { machine: other, birth }) = &volume.holder
+            && *birth != self.birth(machine, birth.position)
+        {
+            let outcome = self.fence.outcome_of(LogName::machine(other), *birth, CLASS).await?;
+            ensure!(
+                matches!(outcome, BirthOutcome::Over(_)),
+                "{name} is attached to machine {other}"
+            );
+        }
+        Ok((last, volume))
+    }
+
+    // These three come out the same in every run, which is how a rerun knows its own work.
+
+    fn request(&self, Item { log, record }: &Item) -> RequestId {
+        RequestId(self.digest(&format!("request {log} {} {}", record.position, record.nonce)))
+    }
+
+    fn birth(&self, Item { log, record }: &Item, position: Position) -> Birth {
+        let digest = self.digest(&format!("birth {log} {} {position}", record.nonce));
+        Birth { position, nonce: u64::from_le_bytes(digest) }
+    }
+
+    /// Side packs that had consecutive tags keep them, because a manifest stores those compactly.
+    fn tag(&self, PackId { log, position, side }: &PackId) -> u64 {
+        let first = u64::from_le_bytes(self.digest(&format!("pack {log} {position}")));
+        first.wrapping_add(side.unwrap_or(0))
+    }
+
+    fn digest<const BYTES: usize>(&self, text: &str) -> [u8; BYTES] {
+        let hash = blake3::hash(format!("{} {text}", self.backup.fleet_id).as_bytes());
+        *hash.as_bytes().first_chunk().expect("a hash is longer than any digest")
+    }
+}

@@ -1,0 +1,81 @@
+//! One machine, volume or image, as a backup holds it.
+
+use std::collections::BTreeSet;
+
+use roost_chunks::{Manifest, PackId};
+use roost_fence::record::{Record, Snapshot, State};
+use roost_types::{Kind, LogName};
+
+/// What can be exported. Tokens cannot, since they are good in one fleet only.
+pub const KINDS: [Kind; 3] = [Kind::Machine, Kind::Volume, Kind::Image];
+
+/// The last entry of a log, without what ties it to its fleet: its owner, forks and parent.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Item {
+    pub log: LogName,
+    pub record: Record,
+}
+
+impl Item {
+    /// What there is to export of `record`. That is nothing if it is deleted or unfinished.
+    pub fn new(log: LogName, mut record: Record) -> Option<Self> {
+        match (log.kind, &mut record.state) {
+            (Kind::Machine, State::Machine(machine)) => {
+                (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
+                machine.saved = machine.saved.usable();
+            }
+            (Kind::Volume, State::Volume(volume)) => volume.holder = None,
+            (Kind::Image, State::Image(image)) if image.is_ready => {}
+            _ => return None,
+        }
+        Some(Self { log, record: Record { base: None, ..record } })
+    }
+
+    /// The volume that must go with it.
+    pub fn volume(&self) -> Option<LogName> {
+        self.record.machine()?.settings.volume.as_ref().map(LogName::volume)
+    }
+
+    pub fn packs(&self) -> BTreeSet<PackId> {
+        self.record.packs(&self.log)
+    }
+
+    pub fn manifests(&self) -> Vec<Manifest> {
+        manifests_mut(&mut self.record.state.clone()).into_iter().map(|it| it.clone()).collect()
+    }
+
+    /// The same, with each pack under the name that `rename` gives it.
+    pub fn with_packs_renamed(&self, rename: impl Fn(&PackId) -> PackId) -> Self {
+        let mut item = self.clone();
+        for manifest in manifests_mut(&mut item.record.state) {
+            *manifest = manifest.with_packs_renamed(&rename);
+        }
+        item
+    }
+}
+
+fn manifests_mut(state: &mut State) -> Vec<&mut Manifest> {
+    // Every field is named, so that a new manifest cannot be overlooked.
+    fn of(snapshot: &mut Snapshot) -> Vec<&mut Manifest> {
+        let Snapshot { memory, devices, disk, staged, resume: _, platform: _ } = snapshot;
+        vec![memory, devices, disk, staged]
+    }
+    match state {
+        State::Machine(machine) => {
+            let kept = machine.checkpoints.iter_mut().map(|checkpoint| &mut checkpoint.snapshot);
+            kept.chain([&mut machine.saved]).flat_map(of).collect()
+        }
+        State::Volume(volume) => vec![&mut volume.data],
+        State::Image(image) => of(&mut image.snapshot),
+        State::Tombstone(_) | State::Token(_) | State::Redacted(_) => Vec::new(),
+    }
+}
+
+/// Says how many of each kind there are, as in "2 machines, 1 volume, 0 images".
+pub fn count(items: &[&Item]) -> String {
+    let of = |kind: Kind| {
+        let count = items.iter().filter(|item| item.log.kind == kind).count();
+        format!("{count} {}{}", kind.as_str(), if count == 1 { "" } else { "s" })
+    };
+    KINDS.map(of).join(", ")
+}

@@ -1,0 +1,168 @@
+//! `roost export` and `roost import`. Both talk only to buckets, and need no host.
+//!
+//! A [`backup`] is a bucket's prefix or a [`tar_file`]. It holds copies of packs, and a catalog for
+//! each export that lists its [`item`]s. [`export`] adds to one, [`import`] gives its items new lives
+//! in a fleet, and both have [`check`] verify the chunks.
+
+mod backup;
+mod check;
+mod export;
+mod import;
+mod item;
+mod progress;
+mod tar_file;
+mod tuning;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use roost_fence::FenceError;
+use roost_store::{Backend, Bucket, S3Backend, StoreError};
+use roost_types::{Env, Kind, LogName, SystemRuntime};
+
+use self::backup::Backup;
+use self::tar_file::{Access, TarFile};
+
+/// Copy machines, volumes and images to a backup, while the fleet runs
+///
+/// Each is copied as it was last saved, a machine together with its checkpoints and its volume.
+/// Every run adds one export to the backup, and copies only what the backup lacks. A run that is
+/// interrupted loses nothing, so run it again. Nothing is written to the fleet's bucket.
+#[derive(Debug, clap::Args)]
+pub struct ExportArgs {
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Bring machines, volumes and images from a backup into a fleet
+///
+/// The fleet may be running, stopped or not yet started. Nothing is written until every name has
+/// been found free and every chunk sound, and each thing appears whole or not at all. A run that is
+/// interrupted loses nothing, so run it again.
+#[derive(Debug, clap::Args)]
+pub struct ImportArgs {
+    #[command(flatten)]
+    common: Common,
+    /// Which of the backup's exports [default: the last]
+    #[arg(long, env = "ROOST_EXPORT", value_name = "N")]
+    export: Option<u64>,
+    /// Import nothing; list the exports, and what the chosen one holds
+    #[arg(long, env = "ROOST_LIST", conflicts_with = "check")]
+    list: bool,
+    /// Import nothing; verify every chunk in the backup that an import would need
+    #[arg(long, env = "ROOST_CHECK")]
+    check: bool,
+}
+
+#[derive(Debug, clap::Args)]
+struct Common {
+    /// A file, or s3://BUCKET[/PREFIX]. Its keys are ROOST_BACKUP_ACCESS_KEY_ID and
+    /// ROOST_BACKUP_SECRET_ACCESS_KEY if those are set, and otherwise the fleet's
+    backup: String,
+    /// A machine's name, volume/NAME or image/NAME [default: everything]
+    #[arg(value_name = "NAME", value_parser = log_name)]
+    names: Vec<LogName>,
+    /// Where the fleet keeps everything: s3://BUCKET[/PREFIX]
+    #[arg(long, env = "ROOST_BUCKET")]
+    bucket: Option<String>,
+    /// The fleet's object store, unless it is Amazon's
+    #[arg(long, env = "ROOST_BUCKET_ENDPOINT", value_name = "URL")]
+    bucket_endpoint: Option<String>,
+    /// The backup's object store [default: the fleet's]
+    #[arg(long, env = "ROOST_BACKUP_ENDPOINT", value_name = "URL")]
+    backup_endpoint: Option<String>,
+}
+
+/// Runs `roost export`.
+pub fn export(ExportArgs { common }: ExportArgs) -> anyhow::Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let env = Env::new(SystemRuntime::current());
+        let source =
+            export::Source::open(&env, common.fleet_bucket(&env)?, common.chosen()).await?;
+        let backup =
+            Backup::open_for(common.backup_bucket(&env, Access::Append)?, &source.fleet_id);
+        let backup = backup.await.with_context(|| format!("cannot use {}", common.backup))?;
+        source.export(&backup).await
+    })
+}
+
+/// Runs `roost import`.
+pub fn import(ImportArgs { common, export, list, check }: ImportArgs) -> anyhow::Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let env = Env::new(SystemRuntime::current());
+        let backup = Backup::open(common.backup_bucket(&env, Access::Read)?).await;
+        let backup = backup.with_context(|| format!("cannot use {}", common.backup))?;
+        let last = backup.last_export().context("no export has finished. Run it again")?;
+        let catalog = backup.catalog(export.unwrap_or(last)).await?;
+        let items = catalog.choose(&common.chosen())?;
+        if list {
+            backup.print_exports().await;
+            println!("\nexport {} holds:", catalog.number);
+            items.iter().for_each(|item| println!("{}", item.log));
+        } else if check {
+            import::check_backup(&backup, &items).await?;
+            println!("export {}: {}; every chunk is sound", catalog.number, item::count(&items));
+        } else {
+            import::run(&env, common.fleet_bucket(&env)?, &backup, &catalog, &items).await?;
+        }
+        Ok(())
+    })
+}
+
+impl Common {
+    fn chosen(&self) -> BTreeSet<LogName> {
+        self.names.iter().cloned().collect()
+    }
+
+    fn fleet_bucket(&self, env: &Env) -> anyhow::Result<Bucket> {
+        let url = self.bucket.as_deref().context("give the fleet's --bucket")?;
+        Ok(Bucket::new(
+            env.clone(),
+            roost_store::connect(env, url, self.bucket_endpoint.as_deref())?,
+        ))
+    }
+
+    fn backup_bucket(&self, env: &Env, access: Access) -> anyhow::Result<Bucket> {
+        let url = &self.backup;
+        let endpoint = self.backup_endpoint.as_deref().or(self.bucket_endpoint.as_deref());
+        let key = |name| std::env::var(format!("ROOST_BACKUP_{name}")).ok();
+        let backend: Arc<dyn Backend> = match (key("ACCESS_KEY_ID"), key("SECRET_ACCESS_KEY")) {
+            _ if !url.contains("://") => {
+                let file = TarFile::open(url.as_ref(), access);
+                Arc::new(file.with_context(|| format!("cannot use {url}"))?)
+            }
+            (Some(id), Some(secret)) => {
+                Arc::new(S3Backend::connect_with_keys(url, endpoint, &id, &secret)?)
+            }
+            (None, None) => roost_store::connect(env, url, endpoint)?,
+            _ => bail!("set both ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY"),
+        };
+        Ok(Bucket::new(env.clone(), backend))
+    }
+}
+
+fn log_name(text: &str) -> anyhow::Result<LogName> {
+    let (word, name) = text.split_once('/').unwrap_or((Kind::Machine.as_str(), text));
+    let kind = item::KINDS.into_iter().find(|kind| kind.as_str() == word);
+    let kind = kind.context("it must be a machine's name, volume/NAME or image/NAME")?;
+    Ok(LogName { kind, name: name.parse()? })
+}
+
+/// Repeats `work` a few times if a bucket fails it. Each attempt goes on from where the last stopped.
+async fn retried<T>(work: impl AsyncFn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    for _ in 1..tuning::ATTEMPTS {
+        match work().await {
+            Err(error) if error.is::<StoreError>() => {}
+            Err(error) if matches!(error.downcast_ref(), Some(FenceError::Store(_))) => {}
+            outcome => return outcome,
+        }
+    }
+    work().await
+}
+
+/// Fails with `summary` and a line for each of `problems`, if there are any.
+fn ensure_none(problems: &[String], summary: &str) -> anyhow::Result<()> {
+    ensure!(problems.is_empty(), "{summary}:\n  {}", problems.join("\n  "));
+    Ok(())
+}

@@ -1,0 +1,15 @@
+//! The tunables of exports and imports.
+
+use roost_store::Class;
+
+/// This process has a limiter of its own, and nothing else in it competes for the bucket.
+pub const CLASS: Class = Class::Waiting;
+/// How many machines, volumes and images are copied at once.
+pub const ITEMS_AT_ONCE: usize = 8;
+/// How many packs of each are in memory and in flight. Most have at most 4 MiB.
+pub const PACKS_AT_ONCE: usize = 8;
+/// How many times an export reads a log again, because packs were collected before it had copied
+/// them. Each round copies only what was committed during the one before.
+pub const MAX_ROUNDS: usize = 50;
+/// How often an item is tried while a bucket fails. Each call within an attempt has retries too.
+pub const ATTEMPTS: usize = 3;
