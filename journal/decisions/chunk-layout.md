@@ -115,6 +115,8 @@ These are estimates.
 
 ## Limits
 
+The rules were later bounded, and their credit lowered for large commits: see [linux-sleeps.md](linux-sleeps.md).
+
 - Merging a layer, or emptying an old pack, holds the layers concerned in memory: about 15 MiB for each GiB of data,
   twice over. That is fine for some GiB and wrong for hundreds. It should then stream.
 - A manifest grows with the data: 2 to 3 bytes for each 4 MiB written in bulk, about 10 for each other pack.

@@ -47,3 +47,33 @@ commit that sends once is `c97ee88`.
 That meets the target, narrowly, for over half as many volume puts again. **A run whose busiest machine has a volume will
 still miss it,** at about 1.4 by the model. The bucket's `refused_conditions` now rises with no takeover. S3 may answer the
 race with 409, which would slow that host's calls for two seconds; that has not been tried.
+
+## One bucket write for an `fsync` in Linux
+
+SQLite committed 4 to 8 times a second against a write of 50 ms. Each flush of the guest's device is one bucket
+write, and ext4 sends two when it commits its journal: one before the commit block, and one after it.
+
+| Option | |
+| --- | --- |
+| Mount with `nobarrier` | Nothing would flush, so nothing would be durable. |
+| Have the host acknowledge the first flush at once | A commit holds every earlier write, so the first flush is needless. But the host cannot tell it from the only flush of an `fsync` that has no journal commit. |
+| **`journal_async_commit`** | The commit block has a checksum in place of the first flush, and `fsync` still waits for the second. |
+
+The kernel allows that only with `data=writeback`. With `dioread_nolock`, a block that was allocated and not yet
+written reads as zeros, so a file never shows another's bytes. New volumes are made without `metadata_csum`, with
+which a torn transaction would fail the mount. A volume that was formatted otherwise is mounted as before.
+
+The host also sent commits twice whenever a write was unsaved at the end of one. The kernel's own writeback set that
+off, so it now takes a write that someone waits for.
+
+`roost-test bench --sqlite --seconds 20` ran on debug builds of `309c138`, with the mount options as they are and as
+they were, side by side and three times. Guests were emulated, and the load average rose from 70 to 150.
+
+| | commits a second | bucket writes for each, with the lease's | a commit at p50, in bucket writes | its request |
+| --- | --- | --- | --- | --- |
+| two flushes | 6.7, 6.2, 5.7 | 2.27, 2.29, 2.32 | 2.23, 2.45, 2.26 | 2.37, 2.64, 2.51 |
+| **one** | 12.3, 11.0, 9.3 | 1.16, 1.17, 1.20 | 1.18, 1.16, **1.31** | 1.30, 1.30, 1.64 |
+
+The third run, on the busiest computer, missed 1.3. A release build gave 1.11. Those four runs then cut the
+host's power 28 times, at random instants, mostly with files being made and deleted beside the database, and
+wiped its cache. Every acknowledged row was there, and SQLite and `e2fsck` found nothing wrong.
