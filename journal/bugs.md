@@ -177,3 +177,4 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A SIGTERM during an outage of the bucket cost running guests their state** after 45 s. The limit was there so that a host would always exit, but that is its supervisor's choice to make. The host now waits until it is signalled again, as it does for a busy guest, which also removed two exceptions to the limit. `a_host_that_is_leaving_waits_for_as_long_as_the_bucket_is_away`.
 - **A host that was resigning could end its lease while a delete was on its way to the bucket.** The delete had killed the guest. Another host then claimed the machine first, so the delete failed and the machine lived on with its older memory. Found by the simulator's seed 141587515670030. `a_delete_that_kills_a_guest_holds_up_the_resignation_until_it_is_in_the_bucket`. A host that is told to leave still waits only for a limited time for such a delete.
 - **A seed of the simulator did not always replay.** Calls in flight waited on a `watch` channel for their host to be cut off, and tokio wakes such waiters in a random order. They now wait on a `Notify`. `a_seed_replays_exactly_and_no_two_are_alike` failed on seed 11.
+- **A starved host that gossip took for dead was buried in contacts and handshakes,** and took most of a minute to save; see [starved-hosts.md](decisions/starved-hosts.md#what-400-hosts-showed-next). `a_member_that_seems_dead_does_not_hear_from_the_whole_fleet_in_every_round` and `a_peer_that_has_long_seemed_dead_keeps_its_connection`.

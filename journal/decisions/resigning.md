@@ -64,6 +64,7 @@ We guessed that releasing 450 machines one by one would waste a starved host's C
 of the lease would be better. That was the worst choice. A release takes requests off the host at once,
 and without that it hardly finishes saving. The slowest refusal still took 10.9 s, as the client timed
 it, which misses the 10 s. Before witnesses, the worse choice also cost up to 6 leases and 21 memories.
+Peers have since learnt to [leave a slow host alone](starved-hosts.md#leaving-a-slow-host-alone), and it releases only if no guest pauses for 9 s.
 
 ## What else went wrong
 
@@ -79,4 +80,3 @@ it, which misses the 10 s. Before witnesses, the worse choice also cost up to 6 
 - A host that receives no datagrams resigns, even if its connections work.
 - A host that is cut off resigns even if the larger group has no free slot.
 - A machine that never sleeps is not woken on its new host until a request comes for it.
-- Slowness has been tried only in unit tests and in the runs above, and not with real processes.

@@ -75,6 +75,9 @@ Real processes never had the fault. With 10 hosts and 4,500 machines, a tenth wi
 got 502. A host took at most 94 MB. The p99 of wakes was 4.1 times the steady one, so that run **does not show the target of twice**. The computer was shared, at a load average over 100,
 and the slow wakes fell in the 6 s in which the generator also sent late.
 
+A later run of nine hosts with 4,050 machines, on `1d89a78`, had eight cores to itself for the first 40 s of the freeze. In those, no request that needed no bucket took over 6 ms. Then other work
+filled the cores. Over the whole freeze the p99 of warm wakes was 4.9 ms against 3.0, and that of running machines 2.4 ms against 1.1, **which misses twice by a little.** From 15 s after, with the cores still full, it was 12 ms against 3.0.
+
 ### A freeze that outlasts the ride-out
 
 Once a host's lease had lapsed, it held every request for 9 s. Now a call that is put off is refused at once if the lease has been lapsed for a second and its last write has failed.

@@ -114,6 +114,56 @@ from the one above. Over seeds 1 to 4, on each of the two builds, no request wen
 and the slowest refusal took 9.4 to 9.9 s. The p99 of wakes 15 s after was 66 to 104 ms, where it had been
 565. That is 1.0 to 2.2 times the calm figure, so one run in eight missed the target of 2.
 
+## What 400 hosts showed next
+
+With that change, on `ab91bc7`, nothing was lost or wrong, and warm wakes were as usual 15 s after.
+Refusals that a host held for over 10 s fell from 55,418 to 633, and requests never served from 170,797
+to 8,160. But the hosts began to save after 5 to 7 s, and the first finished only at 27 s, and the last
+when the starvation ended. We had thought that peers now left them alone. The counters said otherwise.
+
+| cause | how we knew | what changed |
+| --- | --- | --- |
+| Sleeping machines were asked to save 32 at a time, after the running ones. That saves no CPU, and adds 14 rounds on a host where each step takes up to a second. | Reading the code, beside the stalls in the log. | All are asked at once (634c86d). Releases now wait until no guest has paused for 9 s. |
+| Once gossip took a starved host for dead, every host contacted it in its rounds. | The 13 hosts dropped 153,000 datagrams from full queues. | Where few of many seem dead, hosts take turns (1242ae1). One of 100 hears 21 datagrams a second, where it heard 246. |
+| A full queue of gossip is handled 128 datagrams at a turn, while other tasks wait. | Reading the code. We did not measure it apart. | A turn ends after 2 ms (59e657e). |
+| Peers closed their connections to a dead member after 20 s of silence, and dialled when it was heard again. Leaving it alone had made that silence. | 11,900 dials failed, nearly all after 30 s. When the fault ended 4,972 were made, and 387 peers of 13 hosts are 5,031. | The connection is pinged instead, which breaks it only if the peer's kernel has gone (59e657e). |
+
+The simulator closes no idle connection, so it could not show the last. It gives the same as before:
+none unserved, a slowest refusal of 4.5 s, and a p99 of 7.9 s for the victims, on seed 2. `two-cores`
+still serves every request on seeds 1 to 4, with wakes 15 s after at 0.9 to 2.2 times the calm p99.
+
+Nine real hosts are too few for the storms, but show the first cause. Three shared a core with 250 busy
+loops, since with 40 none was slow enough to resign. The first run had eight cores of its own, and the
+others shared a busy computer, so the comparison is rough.
+
+    scripts/scale box --hosts 9 --computers 3 --machines-per-host 450 \
+        --phases steady:s=8,starve:s=35:rest=25:loops=250
+
+| | the three hosts' saving | never served | refusals held over 10 s; the longest |
+| --- | --- | ---: | --- |
+| before | 18, 24 and 30 s, when the fault ended | 78 | 45; 13.9 s |
+| after | 14, 14 and 22 s | 0 | 12; 12.1 s |
+| after, starved for only 25 s, and under `perf` | none had finished when the fault ended, after 19 to 21 s | 0 | 33; 22.0 s |
+
+**So a starved host still refuses some requests late.** Each of those hosts had under 2% of a core, of
+which its liveness thread took a quarter, and was sent over a hundred attempts a second. Warm wakes 15 s
+after had a p99 of 336 and 238 ms in the first two runs. We suspect the balancer, which then has a third
+of so small a fleet to move back, but did not check.
+
+Two more things came of the same run of 400.
+
+- **After a freeze of 90 s, 19 hosts resigned as slow.** Clients brought 30 s of requests at once, and
+  these hosts were still working them off when most of the others had finished. Their resignations
+  fell in the seconds in which memory peaked, at 156 MB against 136 just before, and 8,600 machines were
+  rescued over the next 35 s. A host is now not judged slow for as long again as its lease had lapsed,
+  up to 30 s (b2d1414). A fixed pause would have let a lapse of a moment excuse a starved host.
+- **Hosts whose network was seconds behind did not resign.** Slowness is a wait for the CPU, and a late
+  answer to the roll still counts. We did not change that.
+
+In that freeze every refusal was first offered to its owner, which doubles the fleet's traffic, and the
+tunnels of two computers fell up to 30 s behind. A lapsed host could remember for a few seconds which
+owners have lapsed too. That needs a refusal that tells a lapse from a machine's own trouble, and was not built.
+
 ## What the seeds showed
 
 Eight of the first 17,000 or so seeds failed, and two more with the changes above.
