@@ -12,7 +12,8 @@ use roost_types::codec::Format;
 use roost_types::{Env, Incarnation, IncarnationId, Instant, Network, Service};
 use tokio::sync::Notify;
 
-use crate::message::{Fleet, Id, Reply, Request, Seq, compress_datagram, expand_datagram, size_of};
+use crate::compression::{bundle, unbundle};
+use crate::message::{Fleet, Id, Reply, Request, Seq, size_of};
 use crate::meters::Meters;
 use crate::protocol::Protocol;
 use crate::tuning::{
@@ -85,10 +86,11 @@ impl Driver {
             self.sooner.notify_one();
         }
         for (targets, plain) in effects.datagrams {
-            let datagram = compress_datagram(&plain, self.env.formats().current());
-            self.meters.sent_bytes.increment((targets.len() * datagram.len()) as u64);
-            self.meters.sent_datagrams.increment(targets.len() as u64);
-            targets.into_iter().for_each(|to| self.network.send(to, datagram.clone()));
+            for datagram in bundle(&plain, self.env.formats().current()) {
+                self.meters.sent_bytes.increment((targets.len() * datagram.len()) as u64);
+                self.meters.sent_datagrams.increment(targets.len() as u64);
+                targets.iter().for_each(|&to| self.network.send(to, datagram.clone()));
+            }
         }
         if let Some(peer) = effects.copy_from {
             let copy = Copying::begin(self);
@@ -100,8 +102,12 @@ impl Driver {
     }
 
     pub fn on_datagram(self: &Arc<Self>, datagram: &[u8]) {
-        let plain = expand_datagram(datagram, self.env.formats().max());
-        self.step(|protocol, now| protocol.on_datagram(&plain, now));
+        let take = |plain: &[u8]| self.step(|protocol, now| protocol.on_datagram(plain, now));
+        match unbundle(datagram, self.env.formats().max()) {
+            Some(bundled) => bundled.iter().for_each(|plain| take(plain)),
+            // A bundle that cannot be opened fails to decode here, and is counted.
+            None => take(datagram),
+        }
     }
 
     pub async fn on_call(self: &Arc<Self>, request: &[u8]) -> Bytes {

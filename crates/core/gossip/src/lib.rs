@@ -23,9 +23,11 @@
 //! | `departures` | records the leases that the bucket showed to be over, which SWIM cannot undo |
 //! | `replica` | holds the CRDT and its version vector |
 //! | `protocol` | pushes new entries, and runs anti-entropy to fetch those that a push missed |
+//! | `compression` | makes datagrams and pages smaller, and sends several datagrams as one |
 //! | `driver` | gives the protocol, which does no I/O, its clock and its network |
 //! | `handle` | is [`Gossip`], through which the rest of a host uses all this |
 
+mod compression;
 mod departures;
 mod driver;
 mod handle;

@@ -1,16 +1,15 @@
 //! What hosts send each other.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use roost_types::codec::{DecodeError, Format};
 use roost_types::{FleetFormat, Incarnation, IncarnationId, MAX_DATAGRAM_BYTES};
 use serde::{Deserialize, Serialize};
 
+use crate::compression;
 use crate::departures::Departure;
 use crate::hash::Sums;
 use crate::swim::MemberUpdate;
-use crate::tuning::MIN_COMPRESSED_BYTES;
+use crate::tuning::PAGE_BYTES;
 
 /// What a datagram's contents may take, leaving room for the fields around them.
 pub const PAYLOAD_BYTES: usize = MAX_DATAGRAM_BYTES - 50;
@@ -45,28 +44,6 @@ pub struct Datagram {
 impl Format for Datagram {
     const NAME: &'static str = "a gossip datagram";
     const VERSION: u8 = 5;
-}
-
-/// The version of a datagram that holds only another, under LZ4. Rows have most of their bytes in
-/// common, so this halves what a mass failover sends.
-const COMPRESSED_VERSION: u8 = 128 + Datagram::VERSION;
-
-/// An encoded datagram as it is sent in `format`.
-pub fn compress_datagram(plain: &Bytes, format: FleetFormat) -> Bytes {
-    if format < FleetFormat::COMPRESSED_DATAGRAMS || plain.len() < MIN_COMPRESSED_BYTES {
-        return plain.clone();
-    }
-    let packed = [&[COMPRESSED_VERSION], &lz4_flex::compress(plain)[..]].concat();
-    if packed.len() < plain.len() { packed.into() } else { plain.clone() }
-}
-
-/// Undoes [`compress_datagram`] for any format up to `max`. What cannot be undone is left as it
-/// is, and then fails to decode.
-pub fn expand_datagram(sent: &[u8], max: FleetFormat) -> Cow<'_, [u8]> {
-    let packed = sent.strip_prefix(&[COMPRESSED_VERSION]);
-    let packed = packed.filter(|_| max >= FleetFormat::COMPRESSED_DATAGRAMS);
-    let plain = packed.and_then(|packed| lz4_flex::decompress(packed, MAX_DATAGRAM_BYTES).ok());
-    plain.map_or(Cow::Borrowed(sent), Cow::Owned)
 }
 
 /// What a datagram says. None is acknowledged or sent again: the next round makes up for a loss.
@@ -161,8 +138,8 @@ pub enum Reply {
     Fleet(Fleet),
     /// Entries, and whether more would have followed.
     Page { deltas: Vec<Delta>, more: bool },
-    /// Another reply, under LZ4. It is sent from [`FleetFormat::COMPRESSED_PAGES`] on.
-    Compressed { length: u32, bytes: Bytes },
+    /// A page, compressed. It is sent from [`FleetFormat::COMPRESSED_PAGES`] on.
+    Compressed(Bytes),
 }
 
 impl Reply {
@@ -172,25 +149,18 @@ impl Reply {
             return self;
         }
         let plain = self.encode();
-        let bytes = Bytes::from(lz4_flex::compress(&plain));
-        match u32::try_from(plain.len()) {
-            Ok(length) if bytes.len() < plain.len() => Self::Compressed { length, bytes },
-            _ => self,
-        }
+        let bytes = compression::compress(&plain);
+        if bytes.len() < plain.len() { Self::Compressed(bytes.into()) } else { self }
     }
 
     /// Reads a reply that was sent in any format up to `max`.
     pub fn read(bytes: &[u8], max: FleetFormat) -> Result<Self, DecodeError> {
-        /// LZ4 cannot expand more, so a longer length is a lie and gets no memory.
-        const MAX_RATIO: usize = 255;
-        let malformed = DecodeError::Malformed(Self::NAME);
         match Self::decode(bytes)? {
-            Self::Compressed { length, bytes } => {
-                let length = length as usize;
-                if max < FleetFormat::COMPRESSED_PAGES || length > bytes.len() * MAX_RATIO {
-                    return Err(malformed);
-                }
-                Self::decode(&lz4_flex::decompress(&bytes, length).map_err(|_| malformed)?)
+            Self::Compressed(bytes) => {
+                // A page ends with the delta that takes it past its size.
+                let plain = compression::expand(&bytes, 2 * PAGE_BYTES);
+                let plain = plain.filter(|_| max >= FleetFormat::COMPRESSED_PAGES);
+                Self::decode(&plain.ok_or(DecodeError::Malformed(Self::NAME))?)
             }
             reply => Ok(reply),
         }
@@ -250,27 +220,9 @@ mod tests {
         check_format::<Request>("gossip-request", Kept::Sent);
 
         let read = |bytes: &[u8]| Reply::read(bytes, FleetFormat::NEWEST).ok();
-        let is_plain = |reply: &Reply| !matches!(reply, Reply::Compressed { .. });
+        let is_plain = |reply: &Reply| !matches!(reply, Reply::Compressed(_));
         check("gossip-reply", Kept::Sent, |reply, _| is_plain(reply).then(|| reply.encode()), read);
         check_bytes("gossip-page", |format| page().compress(format).encode());
-        check_bytes("gossip-rows", |format| compress_datagram(&rows(), format).into());
-    }
-
-    fn rows() -> Bytes {
-        let Reply::Page { deltas, .. } = page() else { unreachable!("it is a page") };
-        Datagram { from: IncarnationId(7).into(), message: Message::Deltas(deltas) }.encode().into()
-    }
-
-    #[test]
-    fn a_datagram_is_compressed_and_expanded_only_in_a_format_that_has_that() {
-        let (old, new, plain) = (FleetFormat(1), FleetFormat::COMPRESSED_DATAGRAMS, rows());
-        assert_eq!(compress_datagram(&plain, old), plain);
-        let sent = compress_datagram(&plain, new);
-        assert!(sent.len() < plain.len() / 2);
-        assert_eq!(expand_datagram(&sent, new), &plain[..]);
-        assert!(Datagram::decode(&expand_datagram(&sent, old)).is_err());
-        let bomb = compress_datagram(&vec![0; 100_000].into(), new);
-        assert_eq!(expand_datagram(&bomb, new), &bomb[..]);
     }
 
     fn page() -> Reply {
@@ -287,7 +239,8 @@ mod tests {
         assert!(sent.len() < plain.len() / 2);
         assert_eq!(Reply::read(&sent, new).unwrap().encode(), plain);
         assert!(Reply::read(&sent, old).is_err());
-        let lie = Reply::Compressed { length: u32::MAX, bytes: sent.into() };
-        assert!(Reply::read(&lie.encode(), new).is_err());
+        let Reply::Page { deltas, .. } = page() else { unreachable!("it is a page") };
+        let bomb = Reply::Page { deltas: vec![deltas[0].clone(); 1000], more: false };
+        assert!(Reply::read(&bomb.compress(new).encode(), new).is_err());
     }
 }

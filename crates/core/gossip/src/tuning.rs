@@ -20,8 +20,12 @@ pub const DIRECT_FANOUT: usize = 32;
 pub const FLEET_ROWS_PER_S: f64 = 8000.0;
 /// How many rows a host may publish at once, before its share of that rate applies.
 pub const BURST_ROWS: f64 = 2000.0;
-/// A datagram that is shorter than this has too little in it to be worth compressing.
-pub const MIN_COMPRESSED_BYTES: usize = 200;
+/// Datagrams that are shorter than this together have too little in them to be worth compressing.
+pub const MIN_COMPRESSED_BYTES: usize = 300;
+/// How many datagrams may be sent as one. Rows shrink to about a third.
+pub const MAX_BUNDLED: usize = 3;
+/// DEFLATE's level, from 1 to 9. Higher ones make rows hardly any smaller.
+pub const COMPRESSION_LEVEL: u8 = 6;
 /// A host that hears of a departure for the first time tells this many others.
 pub const DEPARTURE_FANOUT: usize = 7;
 /// The least time between two such messages, so that departures share their datagrams.

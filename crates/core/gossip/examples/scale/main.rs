@@ -273,8 +273,11 @@ impl Fleet {
         }
         self.measure("meeting", async |fleet| fleet.world.env.sleep(secs(4)).await).await;
         let restorers = [(); 256].map(|()| self.world.env.random() as usize % new.len());
-        for number in 0..machines {
-            let row = machine(number, self.generation, &old[number / 256 % old.len()]);
+        let owner = |number| (self.world.env.random() as usize % old.len(), number);
+        let mut owners: Vec<_> = (0..machines).map(owner).collect();
+        owners.sort_unstable_by_key(|&(owner, number)| (number % 256, owner));
+        for (owner, number) in owners {
+            let row = machine(number, self.generation, &old[owner]);
             new[restorers[number % 256]].gossip.publish(row);
         }
         self.generation += 1;

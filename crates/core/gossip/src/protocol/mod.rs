@@ -32,8 +32,8 @@ use crate::{Member, Stats, Status};
 /// What the protocol wants done.
 #[derive(Default)]
 pub struct Effects {
-    /// Each datagram, after the hosts that are to get it.
-    pub datagrams: Vec<(Vec<SocketAddr>, Bytes)>,
+    /// Runs of datagrams, each after the hosts that are to get it.
+    pub datagrams: Vec<(Vec<SocketAddr>, Vec<Bytes>)>,
     /// A host that is so far ahead that its rows should be copied by calls.
     pub copy_from: Option<SocketAddr>,
 }
@@ -170,7 +170,10 @@ impl Protocol {
             self.skipped += 1;
             return;
         }
-        self.effects.datagrams.push((to.to_vec(), bytes));
+        match self.effects.datagrams.last_mut() {
+            Some((targets, run)) if targets == to => run.push(bytes),
+            _ => self.effects.datagrams.push((to.to_vec(), vec![bytes])),
+        }
     }
 
     /// The other members that are not dead.

@@ -48,8 +48,11 @@ pub(super) async fn restore(
     let restore_shard = async |(shard, indexed): (Shard, Indexed<'_>)| {
         let count = indexed.0.len();
         if count >= MIN_SNAPSHOT_ROWS && indexed.rows_in_replica(local).count() < count * 3 / 4 {
-            let rows = local.fence.shard_snapshot(shard).await?.0.into_iter();
-            rows.filter(|row| indexed.confirms(row)).for_each(|row| local.gossip().publish(row));
+            let mut rows = local.fence.shard_snapshot(shard).await?.0;
+            rows.retain(|row| indexed.confirms(row));
+            // An owner's id is nearly half of a compressed row, unless the row before has the same.
+            rows.sort_by_key(|row| row.machine().map(|machine| machine.owner));
+            rows.into_iter().for_each(|row| local.gossip().publish(row));
         }
         Ok(())
     };
