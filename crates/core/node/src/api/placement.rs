@@ -170,7 +170,7 @@ impl Placement<'_> {
                     || local.membership.confirm_ended(peer).await != Ok(true)
                 {
                     local.detector.suspect(peer);
-                    local.detector.await_verdict().await;
+                    local.detector.await_news(peer).await;
                 }
             }
         };

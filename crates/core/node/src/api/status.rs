@@ -215,7 +215,7 @@ async fn has_lost_its_owner(local: &Arc<LocalIncarnation>, row: &Row, deadline: 
     while !local.gossip().has_ended(owner) {
         match local.detector.verdict(owner) {
             Verdict::Renewing => return false,
-            Verdict::Unknown if local.env.now() < give_up => local.detector.await_verdict().await,
+            Verdict::Unknown if local.env.now() < give_up => local.detector.await_news(owner).await,
             // With the bucket away no lease is renewed, and none ends.
             _ => return local.lease.is_live(),
         }

@@ -30,7 +30,6 @@ pub(crate) struct FailureDetector {
     heartbeats: Arc<Heartbeats>,
     peers: Peers,
     suspicions: Mutex<BTreeMap<IncarnationId, Suspicion>>,
-    new_verdict: Notify,
     crash_checks: RateLimit,
     questions: RateLimit,
 }
@@ -42,6 +41,9 @@ struct Suspicion {
     is_unanswered: bool,
     /// Since when no call has got through to the peer.
     unreachable_since: Option<Instant>,
+    /// Wakes those that wait for this peer, and no others. After a wipe a host holds hundreds of
+    /// calls for as many peers, and news of some peer comes all the time.
+    news: Arc<Notify>,
 }
 
 /// What the rest of the host tells the detector, and asks of it.
@@ -60,7 +62,6 @@ impl FailureDetector {
             heartbeats,
             peers,
             suspicions: Mutex::default(),
-            new_verdict: Notify::new(),
             crash_checks: CRASH_CHECKS.into(),
             questions: QUESTIONS.into(),
         })
@@ -85,6 +86,7 @@ impl FailureDetector {
                 watch_until,
                 is_unanswered: false,
                 unreachable_since: None,
+                news: Arc::default(),
             };
             suspicions.insert(peer, suspicion);
             drop(suspicions);
@@ -120,9 +122,20 @@ impl FailureDetector {
         self.verdict(peer) == Verdict::Silent
     }
 
-    /// Waits a moment, or until there is a new verdict on some peer.
-    pub async fn await_verdict(&self) {
-        let _ = self.env.timeout(GOSSIP_POLL, self.new_verdict.notified()).await;
+    /// Waits a moment, or until there is news of `peer`, if it is suspected. The moment is longer
+    /// while many peers are, because as many calls then wait, and their polling would take the CPU.
+    pub async fn await_news(&self, peer: IncarnationId) {
+        let (news, suspected) = {
+            let suspicions = self.suspicions.lock();
+            (suspicions.get(&peer).map(|it| it.news.clone()), suspicions.len() as u32)
+        };
+        let moment = (POLL_PER_SUSPICION * suspected).clamp(GOSSIP_POLL, LONGEST_POLL);
+        let _ = self.env.timeout(moment, news.unwrap_or_default().notified()).await;
+    }
+
+    /// Wakes those that wait for news of `peer`.
+    pub fn announce_news(&self, peer: IncarnationId) {
+        self.suspicions.lock().get(&peer).inspect(|it| it.news.notify_waiters());
     }
 
     /// Makes a call on another host, and waits for the answer for as long as its lease lasts.
@@ -147,7 +160,7 @@ impl FailureDetector {
             let mut gossip_suspects = false;
             loop {
                 if gossip_suspects || self.is_silent(peer) {
-                    self.await_verdict().await;
+                    self.await_news(peer).await;
                 } else {
                     self.env.sleep(SUSPECT_AFTER).await;
                 }
@@ -187,7 +200,7 @@ impl FailureDetector {
                 return;
             }
             if self.membership.confirm_ended(peer).await == Ok(true) {
-                return self.new_verdict.notify_waiters();
+                return self.announce_news(peer);
             }
         }
     }
@@ -212,7 +225,6 @@ impl FailureDetector {
             }
             self.env.sleep(self.env.jitter(ASK_OBSERVERS_EVERY)).await;
         }
-        self.new_verdict.notify_waiters();
     }
 
     /// Drops the suspicion of `peer` if it has passed. Otherwise gives [`Suspicion::is_unanswered`].
@@ -222,7 +234,7 @@ impl FailureDetector {
         let suspicion = suspicions.get(&peer)?;
         let grace = if suspicion.verdict == Verdict::Renewing { Duration::ZERO } else { DOUBT_FOR };
         if has_ended || self.env.now() > suspicion.watch_until + grace {
-            suspicions.remove(&peer);
+            suspicions.remove(&peer)?.news.notify_waiters();
             return None;
         }
         Some(suspicion.is_unanswered)
@@ -264,7 +276,7 @@ impl FailureDetector {
             && verdict != Verdict::Unknown
             && std::mem::replace(&mut suspicion.verdict, verdict) != verdict
         {
-            self.new_verdict.notify_waiters();
+            suspicion.news.notify_waiters();
         }
     }
 }

@@ -37,12 +37,8 @@ pub(crate) async fn route<C: RoutedCall>(
                 local.env.sleep_until(until).await;
                 Event::Ready
             }
-            Action::AwaitDetector => {
-                tokio::select! {
-                    biased;
-                    () = local.searches.found.notified() => {}
-                    () = local.detector.await_verdict() => {}
-                }
+            Action::AwaitNews(peer) => {
+                local.detector.await_news(peer).await;
                 // An incarnation that has ended makes no more searches, and hears no verdict.
                 local = current();
                 Event::Ready

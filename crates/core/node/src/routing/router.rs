@@ -94,8 +94,8 @@ pub(super) enum Action {
     Attempt(Hop),
     /// Wait until this time.
     Sleep(Instant),
-    /// Wait a moment, or until the failure detector or a search has news.
-    AwaitDetector,
+    /// Wait a moment, or until the failure detector or a search has news of this peer.
+    AwaitNews(IncarnationId),
     /// Wait until this host's lease is live, or else until this time.
     AwaitOwnLease(Instant),
     /// Go on at once, with a fresh view. This host may have taken a new lease during an attempt.
@@ -345,7 +345,7 @@ impl Router {
             (None, _) => {
                 view.suspect(owner);
                 self.location.may_be_stale = true;
-                return (State::AwaitingVerdict, Action::AwaitDetector);
+                return (State::AwaitingVerdict, Action::AwaitNews(owner));
             }
         };
         let is_predecessor = address == view.me().address;
@@ -398,7 +398,8 @@ impl Router {
             return self.fail(error);
         }
         self.setbacks.last_error = Some(error);
-        (State::AwaitingSlot, Action::AwaitDetector)
+        // No host suspects itself, so this waits out the moment.
+        (State::AwaitingSlot, Action::AwaitNews(me))
     }
 
     /// A host that is cut off must first find the taker, which is probably on the other side.
@@ -406,7 +407,7 @@ impl Router {
         match view.is_cut_off().then(|| view.reach(direct, Status::Alive)) {
             None => attempt(Hop::Taker(direct)),
             Some(Reach::Open(via)) => attempt(Hop::Taker(Route { via, ..direct })),
-            Some(Reach::Sought) => (State::AwaitingSearch, Action::AwaitDetector),
+            Some(Reach::Sought) => (State::AwaitingSearch, Action::AwaitNews(direct.incarnation)),
             Some(_) => self.fail_out_of_reach(),
         }
     }
@@ -472,7 +473,7 @@ impl Router {
     fn await_verdict(&mut self, view: &impl View, owner: IncarnationId) -> Transition {
         view.suspect(owner);
         self.hold(view, owner);
-        (State::AwaitingVerdict, Action::AwaitDetector)
+        (State::AwaitingVerdict, Action::AwaitNews(owner))
     }
 
     fn await_replaced_owner(
@@ -482,7 +483,7 @@ impl Router {
         until: Instant,
     ) -> Transition {
         if view.now() < until && !view.has_ended(owner) {
-            (State::AwaitingReplacedOwner { owner, until }, Action::AwaitDetector)
+            (State::AwaitingReplacedOwner { owner, until }, Action::AwaitNews(owner))
         } else {
             START_OVER
         }

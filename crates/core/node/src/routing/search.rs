@@ -6,7 +6,6 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use roost_gossip::Status;
 use roost_types::Instant;
-use tokio::sync::Notify;
 
 use super::reachability::{Reach, Reachability};
 use crate::calls::{Call, Route, RouteError};
@@ -17,8 +16,6 @@ use crate::tuning::routing::{PING_TIMEOUT, RELAY_AFTER};
 #[derive(Default)]
 pub(crate) struct Searches {
     reachability: Mutex<Reachability>,
-    /// Notified when a search has found its peer.
-    pub(super) found: Notify,
 }
 
 /// Says what a call for the peer at the end of `direct` should do, and begins a search if due.
@@ -89,7 +86,7 @@ async fn search(local: Arc<LocalIncarnation>, direct: Route) {
         }
         Some((route, outcome)) => {
             note(&local, route, &outcome);
-            local.searches.found.notify_waiters();
+            local.detector.announce_news(direct.incarnation);
         }
         None => local.detector.failed_to_reach(direct.incarnation),
     }

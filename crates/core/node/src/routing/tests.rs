@@ -219,7 +219,7 @@ fn an_owner_that_is_resigning_for_being_slow_is_sent_commands_but_no_requests() 
     fleet.is_owner_resigning = true;
     assert_eq!(request.next(&fleet, Event::Ready), Action::LookUp);
     let unmoved = Event::LookedUp(Ok((row(1, OWNER), None)));
-    assert_eq!(request.next(&fleet, unmoved), Action::AwaitDetector);
+    assert_eq!(request.next(&fleet, unmoved), Action::AwaitNews(IncarnationId(OWNER)));
 
     let mut command = self::fleet().1;
     command.is_command = true;
@@ -230,7 +230,7 @@ fn an_owner_that_is_resigning_for_being_slow_is_sent_commands_but_no_requests() 
 fn a_host_that_becomes_short_of_cpu_refuses_the_requests_that_it_holds() {
     let (mut fleet, mut router) = fleet();
     fleet.reach = Reach::Missing;
-    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitNews(IncarnationId(OWNER)));
     fleet.must_shed = true;
     assert_eq!(failure(router.next(&fleet, Event::Ready)).0, Code::Overloaded);
 }
@@ -255,7 +255,7 @@ fn only_the_bucket_says_that_there_is_no_such_machine() {
 fn an_owner_that_gossip_has_not_met_is_called_at_the_address_in_the_bucket() {
     let (fleet, mut router) = fleet();
     fleet.learn(row(1, 9));
-    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitNews(IncarnationId(9)));
     assert_eq!(router.next(&fleet, Event::Ready), Action::LookUp);
     assert_eq!(
         router.next(&fleet, Event::LookedUp(Ok((row(1, 9), Some(incarnation(9)))))),
@@ -269,7 +269,7 @@ fn a_call_for_a_missing_owner_makes_no_attempt_until_a_search_has_found_a_way() 
     router.next(&fleet, Event::Ready);
     router.next(&fleet, failed(RouteError::Unreachable));
     fleet.reach = Reach::Missing;
-    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitNews(IncarnationId(OWNER)));
     let route = Route { via: Some(incarnation(THIRD).address), ..Route::to(&incarnation(OWNER)) };
     fleet.reach = Reach::Open(route.via);
     assert_eq!(router.next(&fleet, Event::Ready), Action::Attempt(Hop::Owner(route)));
@@ -323,7 +323,7 @@ fn another_run_at_the_owners_address_is_not_asked_again_at_once() {
     let (mut fleet, mut router) = fleet();
     router.next(&fleet, Event::Ready);
     router.next(&fleet, failed(RouteError::Moved(Some(row(1, OWNER)))));
-    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitDetector);
+    assert_eq!(router.next(&fleet, Event::Ready), Action::AwaitNews(IncarnationId(OWNER)));
     assert!(matches!(router.state(), State::AwaitingReplacedOwner { .. }));
     fleet.now = fleet.now + ASK_BUCKET_EVERY;
     assert_eq!(router.next(&fleet, Event::Ready), to_owner(OWNER));
@@ -339,7 +339,7 @@ fn an_orphan_goes_down_its_ranking_and_is_refused_with_the_reason_of_the_last_pa
         router.next(fleet, failed(RouteError::Full));
         router.next(fleet, Event::Ready)
     };
-    assert_eq!(pass(&fleet, RouteError::Full), Action::AwaitDetector);
+    assert_eq!(pass(&fleet, RouteError::Full), Action::AwaitNews(fleet.me().id));
     fleet.now = fleet.now + 2 * AWAIT_SLOT_FOR;
     let expected = (Code::Unavailable, "machine vole is safe, but unreachable".into());
     assert_eq!(failure(pass(&fleet, RouteError::Unreachable)), expected);

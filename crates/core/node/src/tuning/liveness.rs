@@ -27,6 +27,9 @@ pub const DOUBT_FOR: Duration = fraction(LEASE_TERM, 2, 1);
 pub const MAX_SUSPICIONS: usize = 2048;
 /// How soon a waiting call notices that gossip has brought the end of a lease.
 pub const GOSSIP_POLL: Duration = Duration::from_millis(50);
+/// While more than 50 peers are suspected, it takes this long for each, up to the longest.
+pub const POLL_PER_SUSPICION: Duration = fraction(GOSSIP_POLL, 1, 50);
+pub const LONGEST_POLL: Duration = fraction(GOSSIP_POLL, 4, 1);
 /// A host that ends its own lease still answers what it was asked, within this time.
 pub const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
