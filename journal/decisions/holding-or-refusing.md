@@ -74,3 +74,41 @@ We started four fleets of 48 hosts at once, so that all the variants would meet 
 gave a load average of 300, and all four collapsed, the old build too, before or soon after their first fault. They lost leases of
 living hosts, and held refusals for up to 31 s. Nothing could be compared. It does show that quick refusals do not save a fleet whose
 computer has no CPU left.
+
+## A host that is cut off
+
+With 40 of 400 real hosts cut from their peers, the slowest of their machines answered after 11.3 s, against a target of 10. The p99 was
+5.4 s, so the handover itself was in time. But the slowest refusal had been held for 9.18 s. A host had sent that request into the cut, where
+the other side keeps its leases, so no verdict ever came. Its client's retry was then too late.
+
+    cargo run --release -p roost-sim --example faults_at_peak -- tenth-cut --hosts 100 --aftermath-s 20
+
+| a host that is cut off | the slowest refusal | its machines' p99 | 502s | the slowest answer on 400 real hosts |
+| --- | --- | --- | --- | --- |
+| as it was, in `45c4340` | 9.0 s | 2.9 s | 1,194 | 11.3 s |
+| finds each peer by a search before it sends it anything, and waits for no verdict or lease (`41008c0`) | 9.0 s | 3.6 s | 1,107 | 13.6 s |
+| **also gives up the calls that it had sent to hosts which miss its roll call** (`62615b5`) | 3.8 s | 2.7 s | 1,153 | |
+
+The simulated figures are of one seed each. We had expected the first change to be enough, since we blamed the requests that such a host sends to a taker
+after its neighbours have resigned. But it takes about 3 s to know that it is cut off, and by then the requests that matter have been sent.
+
+Only the calls that began before the host knew are given up. A later one has been let through by a search, which is newer than the roll call.
+The price is a 502 for a long request, if the partition would have healed before its deadline.
+
+We did not build a shorter deadline for all forwarded requests, which would fail slow wakes in a healthy fleet. Nor does a host give up on any
+peer that misses a ping, because a stall that a lease survives must not cost that host its requests.
+
+**"Cut off" now has one meaning,** which is the standing that the roll call gives this host. Routing used the same word for a peer that is not worth waiting
+for, and calls that `Unreachable` now.
+
+## What a held request costs
+
+After a wipe, 400 real hosts held 158,000 requests while the old leases ran out. Their computers were 65 to 86% busy in those seconds, with nothing served,
+and so the replica was rebuilt late, just as the cold wakes began. The simulator charges 2 µs for a poll, and had shown 17 to 25%.
+
+We have no profile of that run, and found this by reading. Each held request ran the router every 50 ms. It also ran it at *every* verdict and every successful search,
+whichever peer that was about. With 400 requests and up to 100 such events a second, that is up to 48,000 steps a second on each host.
+
+Now a request is woken only by news of its own owner. While over 50 peers are suspected its poll slows too, to 200 ms at most, so those 400 requests take
+2,000 steps a second. The loss of one host or of 40 is noticed as soon as before. In the simulator their machines' p99 was 2.5 and 3.2 s afterwards.
+Those counts are arithmetic, and starting processes, connections and lookups had their share of that CPU too.

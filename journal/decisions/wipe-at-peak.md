@@ -58,4 +58,41 @@ Now each also waits for up to 20 s, in which a popular machine's next sleep ofte
 
 - About one refusal in a hundred still takes over 5 s. A herd that arrives before any wake has ended is queued whole, because nothing is known of the bucket yet.
 - A wake goes on after its request's deadline. Its client is back in half a second and finds the guest, so we left that.
-- None of this has run on 400 hosts.
+
+## On 400 real hosts
+
+`4d0da76` left 2,188 requests unserved, and 48% of the bucket's bytes were useful. Reading the code beside that run gave four changes.
+
+**Overload lasts for a while** (`409f510`). Sleeps, rescues and guesses gave way only while a host had cold wakes in its queue. But a host that sheds takeovers has an empty queue
+much of the time, and let them all go then. It now counts the bucket as overloaded for 4 s after it has shed anything.
+
+**Rescues keep to the fleet's rate** (`665c875`). That rate was shared out by the rows of dead *authors*. After a wipe the restored rows have living authors, so each
+host took itself for the only one with work, and the fleet could rescue 8,000 a second where 720 were meant. It now goes by the machines that have no live owner.
+
+**A successor is not asked for its predecessor's machines** (`41008c0`). It read the bucket each time, only to say that the old lease had not ended.
+
+**Connections are made while the old leases run out** (`0b2d2e6`). In a fleet of 400 a host opened four a second ahead of need. So most were made on demand,
+in the same second as the first cold wakes. Now it opens one at a time with a pause of 10 ms, which slows down by itself when the CPU is short.
+
+    cargo run --release -p roost-sim --example faults_at_peak -- wiped --hosts 20 --machines-per-host 450 --aftermath-s 60 --seed 1
+
+| simulated, seed by seed | before, `45c4340` | all but the first change | **all four** |
+| --- | --- | --- | --- |
+| 20 hosts: never served | 623, 415, 173 | 579, 401, 625 | 109, 204, 45 |
+| refusals, in thousands | 150, 149, 132 | 159, 157, 155 | 77, 90, 77 |
+| bucket calls in the busiest second | 6,917, 6,443, 6,414 | 4,345, 4,447, 4,072 | 4,234, 4,244, 4,210 |
+| 40 hosts: never served | 1,870, **35,167**, **41,264** | 968, **41,627** | **45,463**, 346, 537 |
+
+**The simulated fleet of 40 sometimes collapses, with or without these changes.** A second build with all four left 28,000 unserved on the first seed. Takeovers then come in bursts
+9 s apart, with little served between them, and held requests use up the clients' sockets. We have not found the cause. Simulated hosts do not see the weight of what they read, so it may be the simulator's own.
+
+### The run after these changes
+
+`ab91bc7` ran on 400 real hosts, but one computer's network had failed before the wipe, and its 14 hosts hardly answered. So 149,840 requests were never served, about 1,400 in
+every second, long after the rest had recovered.
+
+- First answers came in the tenth second again. One second is the restart and 7.5 are the ride-out, which [only a shorter one](witnesses.md) would save.
+- Refusals for overload ended after about 46 s. The report's useful share, 42%, is of 120 s, because the bad computer kept refusals going. Of the bytes that were read, 59% were used.
+  From second 10 to 46 the bucket sent 95 GB and took 12, so we estimate 52% for that time.
+- **The hosts' CPU was the limit, and not the bucket.** Their computers were 93% busy for 25 s. Part of that was [holding requests](holding-or-refusing.md#what-a-held-request-costs), and part was [gossip](gossip-floods.md#a-second-try).
+- Warm wakes 15 s after the restart cannot be within twice the steady p99 at this load. The fleet is then still reading its 120 GB, and those wakes queue for the same CPU.
