@@ -135,6 +135,11 @@ pub trait Guest: Any + Send + Sync {
         None
     }
 
+    /// The CPU time that it has used, if that is known. This takes some microseconds.
+    fn cpu_time(&self) -> Option<Duration> {
+        None
+    }
+
     /// How long a connection may be kept with nothing to do, unless that is for ever.
     fn idle_connection_limit(&self) -> Option<Duration> {
         None

@@ -14,17 +14,18 @@
 //! `journal/decisions/overload.md` and `journal/decisions/admission.md` give the reasons.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_driver::Guest;
 use roost_types::{Code, Drivers, Env, Instant, Result, Task};
 use tokio::sync::oneshot;
 
 use crate::rate_limit::RateLimit;
 use crate::tuning::admission::{
-    BURST_QUEUE_LENGTH, EXEMPT_REQUESTS_PER_S_PER_PERMIT, QUEUE_SAMPLE_INTERVAL, SHEDDING_WINDOW,
-    STANDING_QUEUE_SAMPLES, TARGET_WAIT,
+    BURST_QUEUE_LENGTH, EXEMPT_REQUESTS_PER_S_PER_PERMIT, MAX_PERMIT_TIME, PERMIT_CHECK_INTERVAL,
+    QUEUE_SAMPLE_INTERVAL, SHEDDING_WINDOW, STANDING_QUEUE_SAMPLES, TARGET_WAIT, WORKING_CPU_TIME,
 };
 
 pub(crate) struct WakeQueue {
@@ -69,6 +70,7 @@ pub(crate) struct StartPermit {
 
 /// A permit that is passed on when it is dropped, or else after a time.
 pub(crate) struct ExpiringPermit {
+    guest: Arc<OnceLock<Weak<dyn Guest>>>,
     _holder: Task,
 }
 
@@ -203,13 +205,30 @@ impl Trend {
 impl StartPermit {
     /// Limits how long a guest keeps the permit, since one that is slow may be using no CPU.
     pub fn expiring_after(self, limit: Duration) -> ExpiringPermit {
-        let env = self.env.clone();
-        ExpiringPermit {
-            _holder: env.spawn_owned(async move {
-                self.env.sleep(limit).await;
-                drop(self)
-            }),
+        let guest = Arc::new(OnceLock::<Weak<dyn Guest>>::new());
+        let (env, followed) = (self.env.clone(), guest.clone());
+        let cpu_time = move || followed.get()?.upgrade()?.cpu_time();
+        ExpiringPermit { guest, _holder: env.spawn_owned(self.hold(limit, cpu_time)) }
+    }
+
+    /// Keeps the permit for `limit`, and then for as long as `cpu_time` shows a guest at work.
+    async fn hold(self, limit: Duration, cpu_time: impl Fn() -> Option<Duration>) {
+        let give_up_at = self.env.now() + MAX_PERMIT_TIME;
+        self.env.sleep(limit).await;
+        while let Some(before) = cpu_time().filter(|_| self.env.now() < give_up_at) {
+            self.env.sleep(PERMIT_CHECK_INTERVAL).await;
+            if cpu_time() < Some(before + WORKING_CPU_TIME) {
+                return;
+            }
         }
+    }
+}
+
+impl ExpiringPermit {
+    /// Keeps the permit beyond its time while this guest is using CPU. Otherwise the slower a host
+    /// became, the more guests it would admit.
+    pub fn follow(&self, guest: &Arc<dyn Guest>) {
+        self.guest.get_or_init(|| Arc::downgrade(guest));
     }
 }
 
@@ -328,6 +347,21 @@ mod tests {
         assert_eq!(env.now() - began, limit);
         admit().await;
         assert_eq!(env.now() - began, limit);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_guest_keeps_its_permit_while_it_computes_but_not_for_ever() {
+        let (env, wake_queue) = (Env::new(TokioTimeRuntime::seeded(0)), WakeQueue::new(1, 1));
+        let held_for = async |computes_for: Duration| {
+            let (permit, began) = (wake_queue.admit(&env, Drivers::LINUX).await, env.now());
+            // It gets a quarter of a core.
+            let cpu_time = || Some((env.now() - began).min(computes_for) / 4);
+            permit.unwrap().hold(Duration::ZERO, cpu_time).await;
+            env.now() - began
+        };
+        assert_eq!(held_for(Duration::ZERO).await, PERMIT_CHECK_INTERVAL);
+        assert_eq!(held_for(5 * PERMIT_CHECK_INTERVAL).await, 6 * PERMIT_CHECK_INTERVAL);
+        assert_eq!(held_for(Duration::MAX).await, MAX_PERMIT_TIME);
     }
 
     #[tokio::test]

@@ -101,6 +101,7 @@ impl RequestGate {
         wake_permit: Option<ExpiringPermit>,
     ) -> Arc<Self> {
         let opened = ownership.env.now();
+        wake_permit.iter().for_each(|permit| permit.follow(&guest));
         Arc::new(Self {
             guest,
             opened,

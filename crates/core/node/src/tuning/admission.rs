@@ -24,11 +24,16 @@ pub const SHEDDING_WINDOW: u32 = 64;
 /// For each guest that may start at once, this many requests a second are never shed. So few
 /// cannot be what delays the wakes.
 pub const EXEMPT_REQUESTS_PER_S_PER_PERMIT: u32 = 400;
-/// For how long a Linux guest that has not answered yet keeps its permit, for a thaw and for a
-/// start. Each is a few times the CPU that an emulated server needs for that. A guest that takes
-/// longer may be waiting for something else, and must not keep others from waking.
-pub const THAW_PERMIT_TIME: Duration = Duration::from_millis(250);
+/// For how long a Linux guest that has not answered yet keeps its permit in any case, for a thaw and
+/// for a start. A guest that takes longer may be waiting for something else, and must not keep
+/// others from waking.
+pub const THAW_PERMIT_TIME: Duration = Duration::from_millis(100);
 pub const START_PERMIT_TIME: Duration = Duration::from_millis(1500);
+/// After that it keeps the permit while it uses [`WORKING_CPU_TIME`] in each interval, up to
+/// [`MAX_PERMIT_TIME`]. The kernel counts CPU time in ticks of 10 ms, and an idle guest may get one.
+pub const PERMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+pub const WORKING_CPU_TIME: Duration = Duration::from_millis(20);
+pub const MAX_PERMIT_TIME: Duration = Duration::from_secs(3);
 /// For how long an idle Linux guest waits for a permit to go to sleep, and then keeps it.
 pub const SLEEP_PERMIT_TIME: Duration = Duration::from_secs(1);
 /// An overloaded host sheds no request for a machine whose requests are this far apart.

@@ -35,6 +35,7 @@ pub struct Qemu {
     pub mapping: Arc<Mapping>,
     pub network: Network,
     pub lifecycle: Lifecycle,
+    pid: u32,
     disks: [Arc<SetOnce<Arc<dyn Disk>>>; 2],
     _stop_when_dropped: DropGuard,
 }
@@ -70,6 +71,10 @@ impl Lifecycle {
 }
 
 impl Qemu {
+    pub fn cpu_time(&self) -> Option<std::time::Duration> {
+        priority::time_used(self.pid).filter(|_| !self.lifecycle.gone.is_cancelled())
+    }
+
     /// Starts a paused QEMU, which will `boot` or else resume.
     pub async fn start(
         installed: &Installed,
@@ -125,6 +130,7 @@ impl Qemu {
                 mapping,
                 network,
                 lifecycle,
+                pid,
                 disks,
                 _stop_when_dropped,
             })

@@ -39,7 +39,7 @@ pub async fn lower_while_busy(pid: u32, cpu_time: Duration, frozen: &Notify) -> 
     }
 }
 
-fn time_used(pid: u32) -> Option<Duration> {
+pub fn time_used(pid: u32) -> Option<Duration> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()

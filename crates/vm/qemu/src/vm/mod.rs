@@ -293,6 +293,10 @@ impl Guest for Vm {
         Some(self.saved.platform)
     }
 
+    fn cpu_time(&self) -> Option<Duration> {
+        self.qemu.cpu_time()
+    }
+
     fn idle_connection_limit(&self) -> Option<Duration> {
         Some(IDLE_CONNECTION_LIMIT)
     }
