@@ -10,6 +10,8 @@
 TESTS_NEEDING=(
     'chromium              test(/^dashboard::/)'
     'linux_guests          test(/^linux::/)'
+    'kvm                   test(/^linux::kvm::/)'
+    'memory_groups         test(/^linux::shortage::/)'
     'linux_guests_as_user  test(/^linux::/) & test(an_image_that_is_made_without_root)'
     'user_namespaces       test(/^linux::/) & (test(memory_from_another_qemu) | test(reaches_only_the_internet))'
     'virtual_networks      binary(partitions)'
@@ -70,6 +72,21 @@ has_linux_guests() {
 # Under root, the test becomes the user nobody.
 has_linux_guests_as_user() {
     [[ $EUID != 0 ]] || has_qemu_jail setpriv --reuid 65534 --regid 65534 --clear-groups
+}
+
+# Some nested computers have a /dev/kvm without the processor's help, and it boots no ordinary kernel.
+has_kvm() {
+    grep -qw 'vmx\|svm' /proc/cpuinfo || lack "the processor has neither vmx nor svm" || return
+    [[ -c /dev/kvm && -r /dev/kvm && -w /dev/kvm ]] || lack "the user $(id -un) cannot use /dev/kvm"
+}
+
+# Whether a control group with a limit on its memory can be made below this process's own.
+has_memory_groups() {
+    local own
+    own=/sys/fs/cgroup$(sed -n 's/^0:://p' /proc/self/cgroup)
+    grep -qsw memory "$own/cgroup.subtree_control" && [[ -w $own ]] ||
+        lack "the user $(id -un) cannot limit memory with a control group of version 2" || return
+    (($(df --output=avail -BM /dev/shm | tr -dc 0-9) >= 2048)) || lack "/dev/shm has less than 2 GiB free"
 }
 
 has_virtual_networks() {

@@ -48,7 +48,7 @@ enough to fill the cores, and the restores, which cost five times as much, starv
 
 | Wakes served a second (a hot wake's p50, ms) | 8 offered | 12 | 16 | 24 | 32 |
 | --- | --- | --- | --- | --- | --- |
-| Two queues | 8.6 (49) | 14.0 (65) | 14.6 (85) | 10.0 (874) | 10.4 (1,160) |
+| Two queues (`c17f38f`) | 8.6 (49) | 14.0 (65) | 14.6 (85) | 10.0 (874) | 10.4 (1,160) |
 | **One queue** | 7.9 (57) | 10.2 (47) | 15.7 (283) | 15.5 (107) | 15.1 (131) |
 
 One queue was kept. Its price is in the middle column: close to capacity, a thaw waits behind restores.
@@ -57,8 +57,42 @@ In those runs a start kept its permit for as long as it took. But then a few boo
 an outage of the bucket, would hold up every thaw for many seconds. So a Linux guest's permit expires,
 and the old limit on Linux starts that are under way stays in front of the queue.
 
+### How long a permit lasts
+
+A thaw's permit first expired after 250 ms, so that a server which waits for something else would not
+keep others from waking. But two permits a core then admit eight wakes a second for each core, however
+slow the cores are, and one core carries only ten. In a run where other programs took a third of the
+cores, the queue thus stopped controlling anything. At 45, 60 and 70 offered it served 18, 11 and 15 wakes
+a second, against 27 at 30, and the p90 of hot wakes was about 3 s. A longer time would instead refuse
+wakes on an idle host whose servers are merely slow to answer. So the permit now lasts while the guest
+is using CPU, which is read five times a second, and only for a wake that is taking long.
+
+| Wakes served a second, with that | | | | Refusals at the last rate, p50 and p99 |
+| --- | --- | --- | --- | --- |
+| Every guest paused; 25, 35 and 70 offered | 24.8 | 31.4 | 33.2 | 0.4 and 8 ms |
+| `--paused-mib=5000`; 12, 16 and 32 offered | 12.4 | 15.3 | 21.0 | 0.5 and 466 ms |
+
+The second row refused 12 of 133 wakes in its first stage, just after the set-up and well below capacity.
+We did not find out why.
+
+## At a real limit on memory
+
+`linux::shortage` puts a host in a control group, pauses two guests, and wakes more until one is refused.
+It demands that both paused guests were evicted by then, that every machine still has its memory, and that
+the kernel killed nothing. No such group could be made on the computer at hand, so it ran on
+[an emulated one](kvm.md), under KVM.
+
+It failed its first five runs, at limits of 512 and 352 MiB. The kernel killed nothing, but the host went
+on admitting guests until a wake or a command hung for 9 s, with up to 130,000 pages read again for one wake. The host had counted
+all page cache as available, and the pages that a guest has only read are page cache. Mapped pages now
+count as used. With that and 416 MiB, three runs passed, and the emulator stopped in the fourth. The limit
+changed too, so this does not show how much the fix did. Those runs still read up to 50,000 pages again for a wake,
+since one start passes some 90 MiB through the page cache, and a reserve of a sixteenth was only 26 MiB.
+The test now has a limit of 2 GiB, and so a reserve of 128 MiB, and takes most of the rest beforehand.
+
 ## What is left
 
+- Memory is checked only when a guest starts. Guests that are running can still grow past the reserve.
 - The simulator's guests are probes, so it does not run the permits of thaws and sleeps.
 - An overloaded host sheds requests to awake machines only beyond 400 a second for each permit, which
   emulated guests never reach. So it protects itself from Linux wakes, and not from busy Linux guests.

@@ -202,7 +202,8 @@ priority again, with [a better rule for what to keep](paused-memory.md).
 The trials `mixed` and `rolling-restart` held every promise at seed 1, with half their closed-loop
 machines pausing, and 7,637 and 1,588 hot wakes. Of the simulator's seeds 0 to 3000 only 548 failed,
 which failed before this change too. With six lines of the node broken at once, all six scenarios in
-`testing/sim/tests/sim/paused.rs` failed. A shortage of memory has been tested only in the simulator.
+`testing/sim/tests/sim/paused.rs` failed. A shortage of memory is tested in the simulator, and
+[at a real limit](admission.md#at-a-real-limit-on-memory).
 
 ## Tests that failed
 

@@ -56,6 +56,9 @@ pub struct Args {
     /// Confine the hosts and their guests to this many cores
     #[arg(long, env = "ROOST_CORES", help_heading = OWN)]
     pub(super) cores: Option<usize>,
+    /// How the image is built and its guests are run [default: KVM where it works]
+    #[arg(long, env = "ROOST_ACCEL", help_heading = OWN, value_parser = ["kvm", "tcg"])]
+    pub(super) accel: Option<String>,
     /// Another flag for each host, such as --host-arg=--slots=2000
     #[arg(long, env = "ROOST_HOST_ARG", help_heading = OWN, allow_hyphen_values = true)]
     pub(super) host_arg: Vec<String>,

@@ -184,7 +184,7 @@ async fn run_stages(
     };
     if load.guest != GuestKind::Probe {
         progress.begin("image", 0);
-        target.build_image(load.memory_mib).await?;
+        target.build_image(load.memory_mib, args.accel.as_deref()).await?;
     }
     let is_linux = load.guest != GuestKind::Probe;
     let mut generator = Load::prepare(load, target.balancer.clone(), progress.clone()).await?;

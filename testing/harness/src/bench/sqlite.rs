@@ -65,7 +65,7 @@ pub(super) async fn run(args: &Args) -> anyhow::Result<()> {
     args.hosts = Some(1);
     let target = Target::start(&args).await?;
     let client = target.balancer.clients()[0].with_timeout(BOOT_TIMEOUT);
-    target.build_image(MEMORY_MIB).await?;
+    target.build_image(MEMORY_MIB, args.accel.as_deref()).await?;
     install(&args, &client).await?;
     let (_, writes_us) = target.bucket.as_ref().context("no bucket")?.measure().await?;
 

@@ -39,6 +39,7 @@ impl Target {
             .bucket_args([format!("--get-ms={}", args.get_ms), format!("--put-ms={}", args.put_ms)])
             .bucket_args(&args.bucket_arg)
             .host_args(args.cache_mib.map(|mib| format!("--cache-mib={mib}")))
+            .host_args(args.accel.iter().flat_map(|accel| ["--accel", accel]))
             .host_args(["--domain", &args.domain]);
         spec.hosts.iter_mut().for_each(|host| host.process.args = args.host_arg.clone());
         if let Some(cores) = args.cores {
@@ -76,10 +77,11 @@ impl Target {
     }
 
     /// Builds the image of the Linux servers. A fleet that was given must have it already.
-    pub async fn build_image(&self, memory_mib: u64) -> anyhow::Result<()> {
+    pub async fn build_image(&self, memory_mib: u64, accel: Option<&str>) -> anyhow::Result<()> {
         let Some(fleet) = self.fleet() else { return Ok(()) };
         let memory = format!("--memory-mib={memory_mib}");
         let mut build = fleet.on_bucket(&["image", "build", IMAGE, "--packages=nodejs", &memory]);
+        build.args(accel.into_iter().flat_map(|accel| ["--accel", accel]));
         let output = build.kill_on_drop(true).output().await?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())

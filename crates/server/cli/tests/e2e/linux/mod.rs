@@ -6,8 +6,10 @@ mod exhaustion;
 mod flushing;
 mod images;
 mod isolation;
+mod kvm;
 mod reboot;
 mod service;
+mod shortage;
 mod sizes;
 mod state;
 mod thawing;
@@ -55,6 +57,15 @@ async fn make_tar(lab: &Lab, more: &str) {
     );
     let mut shell = tokio::process::Command::new("sh");
     succeeds(shell.args(["-c", &script]).current_dir(lab.dir())).await;
+}
+
+/// Imports the image `base` from a few of this computer's programs. It is quick to make even on an
+/// emulated computer.
+async fn import_small_image(lab: &Lab, flags: &str) {
+    make_tar(lab, "cp --parents /bin/cat /bin/dd /bin/sync /usr/bin/nproc .").await;
+    let words = format!("import base root.tar --memory-mib 128 --disk-mib 200 {flags}");
+    let output = lab.image_command(&words).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 async fn until_paused(client: &Client, name: &str) {

@@ -1,0 +1,56 @@
+//! A machine's whole life under KVM. `scripts/test kvm` runs this, on an emulated computer if this
+//! one has no KVM.
+
+use super::*;
+
+/// How many processors KVM is running for a host's guests.
+fn kvm_processors(lab: &Lab, host: usize) -> usize {
+    let files = |pid| std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let targets = qemus(lab, host).into_iter().flat_map(files).flat_map(|it| it.path().read_link());
+    targets.filter(|target| target.to_string_lossy().contains("kvm-vcpu")).count()
+}
+
+/// Checks that a machine has the memory that `vole` began with, and gives a random number of its.
+async fn check_memory(lab: &Lab, name: &str) -> String {
+    let said = lab.sh(name, "nproc; cat /dev/shm/file /proc/sys/kernel/random/uuid").await;
+    said.strip_prefix("2\nkept\n").unwrap_or_else(|| panic!("{name}: {said}")).to_owned()
+}
+
+#[tokio::test]
+async fn machines_boot_pause_sleep_fork_move_and_fail_over() {
+    let lab = Lab::with_flags(2, &["--accel=kvm"]).await;
+    import_small_image(&lab, "--accel kvm --cpus 2").await;
+    let client = lab.client(0);
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "echo kept >/dev/shm/file").await;
+    assert!(kvm_processors(&lab, lab.owner("vole").await) >= 2);
+
+    succeeds(&mut lab.cli("update vole --idle-timeout-ms 100")).await;
+    until_paused(&client, "vole").await;
+    succeeds(&mut lab.cli("update vole --idle-timeout-ms 0")).await;
+    check_memory(&lab, "vole").await;
+    client.suspend("vole").await.unwrap();
+    client.fork("vole", "pup", None).await.unwrap();
+    assert_ne!(check_memory(&lab, "vole").await, check_memory(&lab, "pup").await);
+    client.delete("pup").await.unwrap();
+
+    let first = lab.name(lab.owner("vole").await);
+    client.drain(&first).await.unwrap();
+    until_moved(&client, "vole", &first).await;
+    check_memory(&lab, "vole").await;
+    client.suspend("vole").await.unwrap();
+
+    // This one boots, on the only host that takes machines.
+    succeeds(&mut lab.cli("volume create data --size-mib 32")).await;
+    lab.create_linux("mole", "--volume data --cpus 1").await;
+    retried(async || client.wake("mole").await).await;
+    lab.sh("mole", "echo kept >/volume/file; sync").await;
+
+    succeeds(&mut lab.cli(&format!("drain {first} --undo"))).await;
+    let survivor = lab.destroy_owner("vole").await;
+    for name in ["vole", "mole"] {
+        retried(async || survivor.wake(name).await).await;
+    }
+    check_memory(&lab, "vole").await;
+    assert_eq!(lab.sh("mole", "cat /volume/file").await, "kept");
+}

@@ -1,0 +1,100 @@
+//! A host whose guests use up a real limit on its memory.
+
+use std::fs;
+use std::path::PathBuf;
+
+use super::*;
+
+/// About the least that a host for Linux guests would be given. Most of it is taken beforehand, so that
+/// a few small guests use up the rest.
+const LIMIT_MIB: u32 = 2048;
+const TAKEN_MIB: u32 = 1450;
+
+/// A control group with a limit on its memory, below the one that the test is in.
+struct Group(PathBuf);
+
+impl Group {
+    fn new() -> Self {
+        let own = fs::read_to_string("/proc/self/cgroup").unwrap();
+        let own = own.lines().find_map(|line| line.strip_prefix("0::")).unwrap();
+        let path = PathBuf::from(format!("/sys/fs/cgroup{own}/roost-{}", std::process::id()));
+        fs::create_dir(&path).unwrap();
+        let group = Self(path);
+        fs::write(group.0.join("memory.max"), format!("{LIMIT_MIB}M")).unwrap();
+        group
+    }
+
+    /// A host that starts in the group, and whose paused guests have no other limit.
+    fn host(&self, accel: &str) -> HostSpec {
+        let enter = format!(
+            "echo $$ >{}/cgroup.procs && exec 9>/dev/shm/roost-$$ && rm /dev/shm/roost-$$ &&
+             fallocate --length {TAKEN_MIB}M /proc/self/fd/9 && exec \"$@\"",
+            self.0.display()
+        );
+        let mut host = HostSpec::default();
+        host.process.prefix = ["/bin/sh", "-c", &enter, "sh"].map(String::from).into();
+        host.process.args = vec![format!("--accel={accel}"), "--paused-mib=1000000".into()];
+        host
+    }
+
+    fn has_killed(&self) -> bool {
+        !fs::read_to_string(self.0.join("memory.events")).unwrap().contains("oom_kill 0\n")
+    }
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        let _ = fs::write(self.0.join("cgroup.kill"), "1");
+        while fs::remove_dir(&self.0).is_err_and(|it| it.kind() == std::io::ErrorKind::ResourceBusy)
+        {
+            std::thread::yield_now();
+        }
+    }
+}
+
+/// Has a machine take 16 MiB more, and remember its name.
+async fn use_memory(lab: &Lab, name: &str) {
+    let fill = "dd if=/dev/zero of=/dev/shm/zeros bs=1M count=16";
+    lab.sh(name, &format!("{fill}; echo {name} >/dev/shm/name")).await;
+}
+
+#[tokio::test]
+async fn a_host_evicts_paused_guests_and_then_refuses_wakes_and_the_kernel_kills_nothing() {
+    let accel = std::env::var("ROOST_TEST_ACCEL").unwrap_or("tcg".into());
+    let (group, lab) = (Group::new(), Lab::start(0).await);
+    import_small_image(&lab, &format!("--accel {accel}")).await;
+    let client = lab.client(lab.add_host(group.host(&accel)).await.unwrap());
+    let mut names = Vec::new();
+    for name in ["first", "second"].map(String::from) {
+        lab.create_linux(&name, "").await;
+        use_memory(&lab, &name).await;
+        client.call(&update(&name, json!({"idle_timeout_ms": 100}))).await.unwrap();
+        until_paused(&client, &name).await;
+        names.push(name);
+    }
+
+    // The rest never sleep.
+    let refused = loop {
+        assert!(names.len() < 30, "no wake was refused");
+        let name = format!("vole-{}", names.len());
+        lab.create_linux(&name, "").await;
+        let Err(CallError::Refused(answer)) = client.wake(&name).await else {
+            use_memory(&lab, &name).await;
+            names.push(name);
+            continue;
+        };
+        assert_eq!((error_status(&answer), answer.error_code()), (503, Some("overloaded")));
+        break name;
+    };
+    assert_eq!(lab.total("roost_paused_guests_evicted_total").await, 2.0);
+    assert_eq!(lab.total("roost_machines_paused").await, 0.0);
+
+    // Every machine has all that it had, and each that sleeps makes room for the next.
+    for name in names.iter().rev() {
+        retried(async || client.wake(name).await).await;
+        assert_eq!(lab.sh(name, "cat /dev/shm/name").await, *name);
+        assert_eq!(client.suspend(name).await.unwrap().epoch(), Some(1));
+    }
+    retried(async || client.wake(&refused).await).await;
+    assert!(!group.has_killed());
+}
