@@ -44,6 +44,8 @@ def against_steady(it, what, times, window, *series):
     what = f"{what}, p99 within {times}x steady"
     if not p99 or not steady:
         return Row(what, "none were served", TARGETS, False)
+    if math.inf in (p99, steady):
+        return Row(what, f"{time(p99)} against {time(steady)}", TARGETS, False)
     figure = f"{time(p99)} against {time(steady)}: {p99 / steady:.2f}x"
     return Row(what, figure, TARGETS, p99 <= times * steady)
 
