@@ -43,6 +43,8 @@ pub const SETTLING_TIME: Duration = Duration::from_secs(3);
 pub const MAX_ANSWER_DATAGRAMS: usize = 24;
 /// A host that lacks more entries than this first waits for the push to bring them.
 pub const MAX_EAGER_ENTRIES: u64 = 32;
+/// It waits for so many intervals of the push, since relays are busy too in a mass failover.
+pub const AWAITED_PUSHES: u32 = 2;
 /// A host that lacks more entries than this copies them by calls.
 pub const MAX_WANTED_ENTRIES: u64 = 1000;
 /// For how many authors a host remembers, between rounds, what it lacks.

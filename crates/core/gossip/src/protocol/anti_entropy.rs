@@ -10,7 +10,8 @@
 //!
 //! In a mass failover a host always lacks many entries that a peer has, because the push is still
 //! bringing them. To fetch those would send each several times. So a host that lacks many first
-//! waits for the push, and then fetches only what it still lacks of what the peer had.
+//! waits for the push, and sends no digest meanwhile. Then it fetches only what it still lacks of
+//! what the peer had.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -23,7 +24,8 @@ use crate::Status;
 use crate::hash::{self, PARTS, Sums};
 use crate::message::{Digest, Id, Message, Seq, batches};
 use crate::tuning::{
-    MAX_ANSWER_DATAGRAMS, MAX_AUTHORS, MAX_EAGER_ENTRIES, MAX_WANTED_AUTHORS, MAX_WANTED_ENTRIES,
+    AWAITED_PUSHES, MAX_ANSWER_DATAGRAMS, MAX_AUTHORS, MAX_EAGER_ENTRIES, MAX_WANTED_AUTHORS,
+    MAX_WANTED_ENTRIES,
 };
 
 /// What a peer had, of the authors that this host was far behind with.
@@ -42,7 +44,10 @@ impl Protocol {
         for want in self.wants(self.wanted.clone()).0 {
             self.send(&peer, want);
         }
-        self.send_digest(&peer);
+        // The answer would be long, and would mostly tell of what is on its way here.
+        if self.deferred.is_none() {
+            self.send_digest(&peer);
+        }
     }
 
     pub(super) fn send_digest(&mut self, to: &[SocketAddr]) {
@@ -166,7 +171,7 @@ impl Protocol {
         if self.wants(theirs.clone()).1 <= MAX_EAGER_ENTRIES {
             return self.fetch(peer, theirs);
         }
-        let due = now + self.push_interval();
+        let due = now + self.push_interval() * AWAITED_PUSHES;
         let deferred =
             self.deferred.get_or_insert(Deferred { peer, versions: BTreeMap::new(), due });
         // A version vector may come in several datagrams.
