@@ -35,3 +35,40 @@ meanwhile each host would look up in the bucket each machine that it was asked f
 
 SWIM was left alone. Before these changes, the healing of a 200/200 split cost each host 330 kB, once, with the rows that had been written
 meanwhile, and all saw all alive after 1.4 s.
+
+## A second try
+
+The target is judged by the worst minute, and on 400 real hosts that was 202 kB/s, and then 219. So the average above had flattered us.
+
+We counted the bytes of each kind of message in the simulation above. Anti-entropy was no longer the trouble: **over four fifths were rows on their first and only way to each host.**
+100 kB/s for a minute are 6 MB, and 180,000 restored rows took 4.7 of them. So a row had to become smaller. We tried that first on rows that were made up to look like the reference load's:
+
+| bytes a row | plain | LZ4 | zstd | DEFLATE | DEFLATE, three datagrams as one |
+| --- | --- | --- | --- | --- | --- |
+| a restored row | 50 | 23.6 | 20.9 | 20.2 | 17.9 |
+| the same, in the order of their owners | 53 | 22.3 | 18.2 | 16.9 | **13.6** |
+| a takeover's row | 31 | 14.7 | 11.7 | 11.3 | **9.3** |
+
+A restored row names its dead owner, in nine random bytes. We thought of leaving the owner out. But the rows are restored before the old leases have run out, and it is the owner's id
+that makes a host hold a request, and not ask the bucket. Nor can each host read the snapshots for itself: that is the same bytes, from the bucket, and a listing of the whole index.
+
+So datagrams for the same hosts are now sent as one under DEFLATE, and a shard's rows are published in the order of their owners (`58e8cde`). And a host that is waiting for the push
+sends no digest, and waits for a second where it waited for half.
+
+| kB/s a host, simulated once each | before | bundles | **and no digests meanwhile** |
+| --- | --- | --- | --- |
+| the 4 s in which the hosts meet | 227 | 192 | 197 |
+| the first 10 s | 628 | 346 | 341 |
+| datagrams a second in those, and calls | 1,072; 7,082 | 432; 8 | 424; 33 |
+| the next 10 s | 96 | 64 | 55 |
+| after that, with 3,000 takeovers a second | 70 to 71 | 59 to 65 | 53 to 56 |
+| **the worst minute** | 178 | 119 | **112** |
+| the slowest of 50 rows reached 99% of the hosts in | 1.9 s | 2.2 s | 2.6 s |
+
+The simulation's processor time while machines are being taken over rose from about 4.3% of a core for each host to 5.3%. It charges nothing for sealing and sending a datagram, of which there are a third fewer.
+
+**The target is still missed.** This simulation's names are random, and it takes every machine over within the minute, so a real run has less to send. But real hosts that are short of CPU
+sent about twice the simulated bytes for each takeover, and we do not know in what messages. We expect between 110 and 160 kB/s of them. What would meet the target is to restore the rows
+over some minutes, and for the reason above we still think that worse than the miss.
+
+In the run of `ab91bc7`, hosts on a computer whose network was failing resigned, and some then sent up to 18 MB/s for a few seconds. That has not been explained.

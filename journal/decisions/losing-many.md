@@ -144,12 +144,11 @@ this: 8 ms before and after. It charges for requests and bucket calls, and not f
 | what held up a survivor's own wakes | now |
 | --- | --- |
 | Every 2.3 s each host ranked all 18,000 rows of the dead in one go, on a thread that serves requests. We estimate 50 ms, which is 2% of the time. | It pauses after each dead host's rows (`665c875`). |
-| Each rescuer checked the rows that wait out their 20 s as fast as it could rescue, and read each log from its beginning. | The reconciler does that at its own rate, from the position in the row (`665c875`). |
 | All 360 hosts released their held requests in the same instant, 4 ms apart, as if only one host had been lost. Thirteen share a computer. | The gap is multiplied by the number of missing owners, within the same bound on the whole wait (`9879442`). |
 | Merging a takeover's row searched the sorted index twice. | It takes the old row's place (`f5c2bfd`). |
 | Each of the 40 verdicts woke every held request. | [Only its own](holding-or-refusing.md#what-a-held-request-costs). |
 
 With a tenth of 100 simulated hosts lost, their machines' p99 was 3.9 s before and 3.2 s after, so the wider spacing has not cost them their 5 s.
 
-The next run of 400 real hosts, on `ab91bc7`, had the first four changes but could not judge them. One computer had gone bad before the fault, and the p99 was
+The next run of 400 real hosts, on `ab91bc7`, had the first three changes but could not judge them. One computer had gone bad before the fault, and the p99 was
 123 ms when it began. The lost hosts' machines had a p99 of 3.4 s.
