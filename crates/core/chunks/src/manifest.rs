@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::frames::Frames;
 use crate::hash::Hash;
-use crate::pack::{Chunk, Extent, MAX_PACK_CHUNKS, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
+use crate::pack::{Chunk, Extent, MAX_PACK_CHUNKS, Pack, PackNumber, Place};
 use crate::references::References;
 use crate::{PackId, ReadError};
 
@@ -153,7 +153,7 @@ enum StoredPack {
         references: u32,
         released: i64,
     },
-    /// The full side pack written after the one before it here. A gibibyte takes 256 of these.
+    /// The side pack written after the one before it here, and as long. A gibibyte takes up to 256.
     NextSide {
         unreferenced: i64,
         released: i64,
@@ -169,7 +169,7 @@ fn references_of(written: u32, count: u32, released: i64) -> References {
 
 fn next_side(previous: &Pack, references: References) -> Option<Pack> {
     let id = PackId { side: Some(previous.id.side?.wrapping_add(1)), ..previous.id.clone() };
-    Some(Pack { id, start: 0, count: SIDE_PACK_CHUNKS, references, frames: None })
+    Some(Pack { id, start: 0, count: previous.count, references, frames: None })
 }
 
 impl From<&Layout> for Stored {
@@ -230,10 +230,11 @@ impl Stored {
                     Pack { id, start, count, references, frames: None }
                 }
                 StoredPack::NextSide { unreferenced, released } => {
-                    let count = i64::from(SIDE_PACK_CHUNKS).checked_sub(unreferenced)?;
+                    let previous: &Pack = packs.last_key_value()?.1;
+                    let count = i64::from(previous.count).checked_sub(unreferenced)?;
                     let references =
-                        references_of(SIDE_PACK_CHUNKS, count.try_into().ok()?, released);
-                    next_side(packs.last_key_value()?.1, references)?
+                        references_of(previous.count, count.try_into().ok()?, released);
+                    next_side(previous, references)?
                 }
             };
             packs.insert(number, pack);

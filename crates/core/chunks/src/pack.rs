@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::frames::Frames;
 use crate::hash::Hash;
 use crate::references::References;
-use crate::tuning::{BULK_GAP_CHUNKS, LONG_READ_CHUNKS, READ_CHUNKS, WAKE_READS};
+use crate::tuning::{BULK_GAP_CHUNKS, READ_CHUNKS, WAKE_READS};
 
 /// The most chunks that one space puts in an entry (16 MiB). A manifest with a larger pack cannot be
 /// decoded.
 pub(crate) const MAX_PACK_CHUNKS: u32 = 4096;
-/// A commit that does not fit in its entry goes ahead of it, in side packs of this size (4 MiB).
-/// The encoding of manifests depends on it.
+/// A commit that does not fit in its entry goes ahead of it, in side packs of at least this size
+/// (4 MiB).
 pub(crate) const SIDE_PACK_CHUNKS: u32 = 1024;
 
 /// Names a pack: a log's entry, or a side pack written ahead of that entry.
@@ -149,16 +149,15 @@ impl Extent {
     }
 
     /// The bucket reads that bring `places` in bulk. If they are many, their number counts for more
-    /// than the time that one takes, and they are longer.
-    pub fn bulk_reads(mut places: Vec<Place>) -> Vec<Self> {
+    /// than the time that one takes, and they are up to `longest`.
+    pub fn bulk_reads(mut places: Vec<Place>, longest: u32) -> Vec<Self> {
         places.sort_unstable();
-        let cover = |longest: u32| -> Vec<Self> {
-            let gap = if longest == READ_CHUNKS { BULK_GAP_CHUNKS } else { longest / 2 };
-            let reads = Self::cover(places.iter().copied(), longest, |_| gap);
-            reads.into_iter().map(|(extent, _)| extent).collect()
-        };
-        let reads = cover(READ_CHUNKS);
-        if reads.len() <= 2 * WAKE_READS { reads } else { cover(LONG_READ_CHUNKS) }
+        let cover = |longest, gap| Self::cover(places.iter().copied(), longest, |_| gap);
+        let mut reads = cover(READ_CHUNKS, BULK_GAP_CHUNKS);
+        if reads.len() > 2 * WAKE_READS {
+            reads = cover(longest, longest / 2);
+        }
+        reads.into_iter().map(|(extent, _)| extent).collect()
     }
 
     /// Covers sorted places with extents of at most `longest` chunks, which bridge up to

@@ -13,7 +13,7 @@ use roost_types::tuning::RETRY_INTERVAL;
 use crate::fetch::Source;
 use crate::map::{Found, MapReader, NodeCache};
 use crate::pack::Chunk;
-use crate::prefetch::{self, Background, PageList};
+use crate::prefetch::{self, Background, Forecast, PageList};
 use crate::{Chunks, Manifest, Page, PageRun, PageSet, ReadError, ZERO_PAGE};
 
 /// A machine's memory, its root disk, or a volume. Clones share it.
@@ -224,11 +224,11 @@ impl Space {
         }
     }
 
-    /// Says how often the guest is likely to need more than its working set, so that readahead is
+    /// Says what the guest is likely to need besides its working set, so that readahead is
     /// bolder until it next sleeps. Call it after [`Space::prefetch`].
-    pub fn expect_misses(&self, count: u64) {
+    pub fn expect(&self, forecast: Forecast) {
         let was_cold = !self.0.state.lock().fetched.is_empty();
-        self.0.background.expect_misses(count, was_cold, &self.manifest());
+        self.0.background.expect(forecast, was_cold, &self.manifest());
     }
 
     /// How many bucket reads its readers have waited for.

@@ -16,14 +16,21 @@ pub const BATCH_PAGES: usize = 256;
 // One system call takes a buffer for each page, and Linux's `IOV_MAX` is 1,024.
 const _: () = assert!(BATCH_PAGES <= 1024);
 
+/// How many reads that nobody waits for are hashed and cached at once. A host has up to eight
+/// threads for such work, and the rest stay free for reads that a request needs.
+pub const BACKGROUND_THREADS: usize = 4;
+
 // Bucket reads and writes.
 
 /// The longest read. On S3 it takes about twice as long as a single page, and a longer range
 /// arrives sooner as several reads. It is also the most that a guest's first miss may set off in
 /// the background.
 pub const READ_CHUNKS: u32 = 512;
-/// The longest read of a wake that has many to make, or that nobody waits for: a whole side pack.
-pub const LONG_READ_CHUNKS: u32 = crate::pack::SIDE_PACK_CHUNKS;
+/// The longest read of a wake that has many to make (4 MiB).
+pub const LONG_WAKE_READ_CHUNKS: u32 = 2 * READ_CHUNKS;
+/// The same for readahead (8 MiB). The side packs of a large space are as long, since a cold wake
+/// may have to read them all.
+pub const LONG_READ_CHUNKS: u32 = 4 * READ_CHUNKS;
 /// A read up to this size is cheap. It is hashed and cached without a change of thread, and the
 /// slower copy of a hedged one runs to its end, because cancelling it would close its connection.
 pub const SMALL_READ_CHUNKS: usize = 32;
@@ -39,7 +46,7 @@ pub const BULK_GAP_CHUNKS: u32 = READ_CHUNKS / 4;
 /// How many reads one caller has in flight.
 pub const PARALLEL_READS: usize = 128;
 /// The same for readahead. With 8, a cold Linux guest overtook the fetch of its memory.
-pub const PARALLEL_BULK_READS: usize = 32;
+pub const PARALLEL_BULK_READS: usize = 24;
 /// How many whole packs one commit or one verification has in memory and in flight.
 pub const PARALLEL_PACKS: usize = 8;
 /// A commit of more than one page in this many of a space is a bulk write, which arrives sooner as
@@ -103,6 +110,11 @@ pub const NEAR_PAGES: u64 = 64;
 /// An area of misses counts as at least and at most this long. It grows by twice that, so by 0.5 to
 /// 16 MiB.
 pub const READAHEAD_PAGES: Range<u64> = NEAR_PAGES..2048;
+/// At any wake Linux hands out new pages in up to about this many places. They are seldom misses,
+/// since they hold zeros or lie beside pages that the wake reads anyway.
+pub const HARMLESS_CLUMPS: u32 = 12;
+/// How many areas a wake may fetch because its last few missed there, at a mebibyte each.
+pub const MAX_FORECAST_AREAS: usize = 32;
 /// How many areas of misses a space remembers.
 pub const MAX_AREAS: usize = 256;
 /// How many of them it may be fetching at once.

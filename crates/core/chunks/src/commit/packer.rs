@@ -8,7 +8,7 @@ use crate::manifest::{Layer, Layout};
 use crate::map::{Entry, FANOUT, Node};
 use crate::pack::{Chunk, Extent, MAX_PACK_CHUNKS, Pack, PackNumber, Place, SIDE_PACK_CHUNKS};
 use crate::references::References;
-use crate::tuning::BULK_WRITE_ONE_IN;
+use crate::tuning::{BULK_WRITE_ONE_IN, LONG_READ_CHUNKS};
 use crate::{DraftError, Page};
 
 pub(super) struct Packer<'a> {
@@ -38,7 +38,7 @@ impl<'a> Packer<'a> {
     pub fn reserve(&mut self, chunks: usize) {
         let expected = chunks + chunks / 16 + 8;
         if expected > self.capacity {
-            self.capacity = SIDE_PACK_CHUNKS as usize;
+            self.capacity = self.capacity.min(LONG_READ_CHUNKS as usize);
         }
         self.batch.pages.reserve_exact(expected.min(self.capacity));
     }

@@ -16,7 +16,7 @@ use metrics::counter;
 use parking_lot::Mutex;
 use roost_store::{Bucket, Class, PartialBody, Speculative, StoreError, Work};
 use roost_types::Env;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use self::hedge::Hedger;
 use self::recent::RecentReads;
@@ -27,7 +27,8 @@ use crate::hash::{Hash, hash_pages};
 use crate::manifest::Layout;
 use crate::pack::{Chunk, Extent, Pack};
 use crate::tuning::{
-    BATCH_PAGES, GAP_CHUNKS, NEIGHBOUR_PAGES, PARALLEL_READS, READ_CHUNKS, SMALL_READ_CHUNKS,
+    BACKGROUND_THREADS, BATCH_PAGES, GAP_CHUNKS, NEIGHBOUR_PAGES, PARALLEL_READS, READ_CHUNKS,
+    SMALL_READ_CHUNKS,
 };
 use crate::{Cache, PackId, Page, ReadError};
 
@@ -44,6 +45,7 @@ pub(crate) struct Inner {
     pub cache: Cache,
     pub recent_reads: Mutex<RecentReads>,
     hedger: Hedger,
+    background_threads: Semaphore,
     reads: Mutex<BTreeMap<PackId, Vec<InFlightRead>>>,
     held_reads: Mutex<HeldReads>,
 }
@@ -107,6 +109,7 @@ impl Chunks {
             bucket,
             cache,
             hedger: Hedger::new(),
+            background_threads: Semaphore::new(BACKGROUND_THREADS),
             reads: Mutex::default(),
             held_reads: Mutex::default(),
         };
@@ -194,6 +197,10 @@ impl Chunks {
             let fetched = Fetched { is_from_home, ..Fetched::new(&pack, &wanted, bytes) };
             cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, segment);
             Arc::new(fetched)
+        };
+        let _thread = match class {
+            Class::Background => self.0.background_threads.acquire().await.ok(),
+            _ => None,
         };
         // Writing new pages of the cache's file costs several times as much as hashing them, and
         // other machines' requests would wait behind a long read.

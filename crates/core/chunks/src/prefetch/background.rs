@@ -1,6 +1,5 @@
 //! Prefetching that nobody waits for: what [`Readahead`] plans, and what a commit leaves wanted.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -11,12 +10,12 @@ use roost_store::{Class, Speculative};
 use roost_types::PAGE_BYTES;
 use roost_types::tuning::RETRY_INTERVAL;
 
-use super::readahead::{Coverage, Readahead};
+use super::readahead::{Coverage, Forecast, Readahead};
 use crate::cache::Segment;
 use crate::fetch::Source;
 use crate::map::{MapReader, NodeCache, overlay};
 use crate::pack::{Chunk, Extent};
-use crate::tuning::{EVICTION_PAUSE, MAX_READAHEADS, PARALLEL_BULK_READS};
+use crate::tuning::{EVICTION_PAUSE, LONG_READ_CHUNKS, MAX_READAHEADS, PARALLEL_BULK_READS};
 use crate::{Chunks, Manifest, PageRun, ReadError};
 
 /// One space's background prefetching.
@@ -39,11 +38,20 @@ impl Background {
         *self.readahead.lock() = Readahead::default();
     }
 
-    /// See [`Readahead::expected_misses`]. A wake that `was_cold` need not wait for the first.
-    pub fn expect_misses(&self, count: u64, was_cold: bool, manifest: &Manifest) {
-        self.readahead.lock().expected_misses = Some(count);
+    /// Takes a wake's forecast. One that `was_cold` acts on it now, and any other at its first miss.
+    pub fn expect(&self, forecast: Forecast, was_cold: bool, manifest: &Manifest) {
+        self.readahead.lock().forecast = Some(forecast);
         if was_cold {
             self.count_misses(0, manifest);
+            self.fetch_foretold(manifest);
+        }
+    }
+
+    fn fetch_foretold(&self, manifest: &Manifest) {
+        let (unused, probationary) = self.chunks.0.cache.room_in_chunks();
+        let pages = self.readahead.lock().foretold(unused.max(probationary) / 2);
+        if !pages.is_empty() {
+            self.spawn(manifest.clone(), Target::Pages(pages), |_| async {});
         }
     }
 
@@ -55,6 +63,7 @@ impl Background {
     /// Notes a read that waits for the bucket, and begins to fetch whatever should follow from it.
     pub fn note_miss(&self, runs: &[PageRun], manifest: &Manifest) {
         let fetches_everything = self.count_misses(1, manifest) >= Some(Coverage::Written);
+        self.fetch_foretold(manifest);
         let under_way = Arc::strong_count(&self.readaheads) - 1;
         // A read of several runs follows a plan of its own, and shows nothing of where a guest goes.
         let ([missed], false) = (runs, fetches_everything || under_way >= MAX_READAHEADS) else {
@@ -65,7 +74,9 @@ impl Background {
         let ahead = self.readahead.lock().beside(missed.pages(), under_way > 0, room);
         if !ahead.is_empty() {
             let counted = self.readaheads.clone();
-            self.spawn(manifest.clone(), Target::Pages(ahead), async { drop(counted) });
+            self.spawn(manifest.clone(), Target::Pages(ahead.collect()), |_| async {
+                drop(counted)
+            });
         }
     }
 
@@ -79,7 +90,7 @@ impl Background {
         let (unused, probationary) = self.chunks.0.cache.room_in_chunks();
         let (coverage, size) = readahead.earned(manifest, unused.max(probationary))?;
         let (limiter, bytes) = (self.chunks.0.bucket.limiter(), size * PAGE_BYTES as u64);
-        let permit = limiter.try_admit(Speculative::Prefetch, bytes)?;
+        let mut permit = limiter.try_admit(Speculative::Prefetch, bytes)?;
         readahead.requested = coverage;
         if coverage == Coverage::Written {
             // Only the misses that come after this say that the image's pages are needed too.
@@ -87,8 +98,10 @@ impl Background {
         }
         counter!("roost_chunks_background_prefetches_total").increment(1);
         let env = self.chunks.0.env.clone();
-        self.spawn(manifest.clone(), Target::Space(coverage), async move {
-            if size > unused {
+        self.spawn(manifest.clone(), Target::Space(coverage), move |fetched| async move {
+            // What was cached already, such as a fork's parent, has evicted nothing.
+            if fetched > unused {
+                permit.shrink_to(fetched * PAGE_BYTES as u64);
                 env.sleep(EVICTION_PAUSE).await;
             }
             drop(permit);
@@ -114,33 +127,34 @@ impl Background {
             return;
         }
         let is_fetching = self.is_fetching.clone();
-        let done = async move { is_fetching.store(false, Ordering::Release) };
+        let done = |_| async move { is_fetching.store(false, Ordering::Release) };
         self.spawn(manifest, Target::Chunks(wanted), done);
     }
 
-    fn spawn(
+    /// Tells `afterwards` how many chunks of a space or of its pages were read.
+    fn spawn<Done: Future<Output = ()> + Send>(
         &self,
         manifest: Manifest,
         target: Target,
-        afterwards: impl Future<Output = ()> + Send + 'static,
+        afterwards: impl FnOnce(u64) -> Done + Send + 'static,
     ) {
         let chunks = self.chunks.clone();
         self.chunks.0.env.spawn(async move {
-            if let Err(error) = run(&chunks, &manifest, target).await {
-                tracing::debug!(%error, "a background prefetch failed");
-            }
-            afterwards.await;
+            let outcome = run(&chunks, &manifest, target).await;
+            let failed =
+                |error: &ReadError| tracing::debug!(%error, "a background prefetch failed");
+            afterwards(outcome.inspect_err(failed).unwrap_or(0)).await;
         });
     }
 }
 
 enum Target {
-    Pages(Range<u64>),
+    Pages(Vec<u64>),
     Space(Coverage),
     Chunks(Vec<Chunk>),
 }
 
-async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<(), ReadError> {
+async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<u64, ReadError> {
     let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
     let source = Source::new(chunks, layout, Class::Background, fetches);
     match target {
@@ -148,7 +162,7 @@ async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<(),
             // The guest is about to wait for these reads, and may join only those of its own class.
             let (source, node_cache) =
                 (Source { class: Class::Waiting, ..source }, NodeCache::default());
-            let found = MapReader::new(source, &node_cache).find(&Vec::from_iter(pages)).await?;
+            let found = MapReader::new(source, &node_cache).find(&pages).await?;
             source.warm_probationary(found.iter().filter_map(|found| found.chunk).collect()).await
         }
         Target::Space(coverage) => source.warm_up_to(coverage).await,
@@ -156,7 +170,7 @@ async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<(),
             let outcome = source.warm(wanted.clone()).await;
             // They came in as probationary, with their neighbours. Looking for them protects them.
             chunks.0.cache.retain_absent(&mut wanted, |chunk| chunk.hash);
-            outcome
+            outcome.map(|()| 0)
         }
     }
 }
@@ -164,16 +178,16 @@ async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<(),
 impl Source<'_> {
     /// Fetches the map's leaves, and then the pages if `coverage` includes them. For the map alone
     /// only the nodes above the leaves are parsed, so that holds little however large the map is.
-    async fn warm_up_to(self, coverage: Coverage) -> Result<(), ReadError> {
+    async fn warm_up_to(self, coverage: Coverage) -> Result<u64, ReadError> {
         let node_cache = NodeCache::default();
         let map = MapReader::new(self, &node_cache);
         let mut leaves = Vec::new();
         for layer in &self.layout.layers {
             leaves.extend(map.leaves(layer).await?);
         }
-        self.warm_probationary(leaves).await?;
+        let of_map = self.warm_probationary(leaves).await?;
         if coverage == Coverage::Map {
-            return Ok(());
+            return Ok(of_map);
         }
         let mut view = Vec::new();
         for layer in &self.layout.layers {
@@ -182,17 +196,17 @@ impl Source<'_> {
         let is_covered =
             |it: &Chunk| self.layout.pack(it.place).is_ok_and(|it| coverage.includes(it));
         let chunks = view.into_iter().filter_map(|(_, chunk)| chunk).filter(is_covered);
-        self.warm_probationary(chunks.collect()).await
+        Ok(of_map + self.warm_probationary(chunks.collect()).await?)
     }
 
     /// Like [`Source::warm`], for many chunks that may never be read: those that are cached do not
-    /// count as used.
-    async fn warm_probationary(&self, chunks: Vec<Chunk>) -> Result<(), ReadError> {
+    /// count as used. Returns how many it read.
+    async fn warm_probationary(&self, chunks: Vec<Chunk>) -> Result<u64, ReadError> {
         let (cache, count) = (self.chunks.0.cache.clone(), chunks.len());
         let is_background = self.class == Class::Background;
         let plan = move || {
             let absent = chunks.into_iter().filter(|chunk| !cache.holds(chunk.hash));
-            Extent::bulk_reads(absent.map(|chunk| chunk.place).collect())
+            Extent::bulk_reads(absent.map(|chunk| chunk.place).collect(), LONG_READ_CHUNKS)
         };
         let read = |extent| async move {
             // Cold wakes come first, since their reads share the link and the cores with these.
@@ -201,7 +215,9 @@ impl Source<'_> {
             }
             self.warm_extents(&[extent], Segment::Probationary).await
         };
-        let extents = stream::iter(self.chunks.compute(count, plan).await).map(Ok);
-        extents.try_for_each_concurrent(PARALLEL_BULK_READS, read).await
+        let extents = self.chunks.compute(count, plan).await;
+        let fetched = extents.iter().map(|extent| u64::from(extent.count)).sum();
+        stream::iter(extents).map(Ok).try_for_each_concurrent(PARALLEL_BULK_READS, read).await?;
+        Ok(fetched)
     }
 }

@@ -25,5 +25,6 @@ mod working_set;
 pub(crate) use self::background::Background;
 pub use self::boot::for_boot;
 pub(crate) use self::page_list::PageList;
+pub use self::readahead::Forecast;
 pub(crate) use self::wake::for_wake;
 pub use self::working_set::{History, Placement, Surprises, WorkingSet};

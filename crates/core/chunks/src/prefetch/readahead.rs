@@ -8,7 +8,9 @@
 //!    random reads of one file or one part of a heap.
 //! 2. **Misses that lie anywhere** cannot be foreseen. But a round trip is time enough to move many
 //!    mebibytes. So every miss earns that many, and once they add up to the page map, or to the
-//!    whole space, that is fetched. The misses that a guest's history foretells earn it at once.
+//!    whole space, that is fetched.
+//!
+//! With a [`Forecast`], neither rule waits for the misses to happen.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -22,6 +24,15 @@ use crate::tuning::{
     CLUMP_PAGES, MAX_AREAS, MAX_PREFETCH_CHUNKS, NEAR_PAGES, NEIGHBOUR_PAGES,
     PREFETCH_CHUNKS_PER_MISS, READ_CHUNKS, READAHEAD_PAGES,
 };
+
+/// What a guest's history says that it will need besides its working set.
+#[derive(Clone, Debug, Default)]
+pub struct Forecast {
+    /// How often it will miss, if it has nothing else.
+    pub misses: u64,
+    /// The pages among which it is all but sure to, likeliest first.
+    pub areas: Vec<Range<u64>>,
+}
 
 /// How much of a whole space is fetched.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,9 +56,8 @@ impl Coverage {
 #[derive(Default)]
 pub(super) struct Readahead {
     pub misses: u64,
-    /// How many its history foretells. A guest that has such a history misses in clumps, as its
-    /// kernel's allocator hands out memory.
-    pub expected_misses: Option<u64>,
+    /// A guest that has one misses in clumps, as its kernel's allocator hands out memory.
+    pub forecast: Option<Forecast>,
     /// What those misses have set off by the second rule.
     pub requested: Coverage,
     /// The pages that have been missed or read ahead. The area that grew last comes first.
@@ -57,7 +67,7 @@ pub(super) struct Readahead {
 impl Readahead {
     /// How many chunks to read on each side of a miss, in the same read.
     pub fn margin(&self) -> u32 {
-        if self.expected_misses.is_some() { CLUMP_PAGES } else { NEIGHBOUR_PAGES }
+        if self.forecast.is_some() { CLUMP_PAGES } else { NEIGHBOUR_PAGES }
     }
 
     /// The first rule: the pages to fetch beside the `missed` ones, with `room` for so many.
@@ -90,6 +100,13 @@ impl Readahead {
         ahead
     }
 
+    /// The first rule for a forecast: its areas, once, with `room` for so many pages.
+    pub fn foretold(&mut self, room: u64) -> Vec<u64> {
+        let areas = self.forecast.iter_mut().flat_map(|it| std::mem::take(&mut it.areas));
+        let pages = Vec::from_iter(areas.flatten().take(room as usize));
+        if self.requested >= Coverage::Written { Vec::new() } else { pages }
+    }
+
     /// The second rule: what the misses have paid for and has not been requested, with its size in
     /// chunks.
     pub fn earned(&self, manifest: &Manifest, room: u64) -> Option<(Coverage, u64)> {
@@ -98,7 +115,7 @@ impl Readahead {
             0 | 1 => READ_CHUNKS.into(),
             misses => misses * PREFETCH_CHUNKS_PER_MISS,
         };
-        let with_expected = earned(self.misses + self.expected_misses.unwrap_or(0));
+        let with_expected = earned(self.misses + self.forecast.as_ref().map_or(0, |it| it.misses));
         let live = |coverage: Coverage| -> u64 {
             let packs = manifest.0.packs.values().filter(|pack| coverage.includes(pack));
             packs.map(|pack| u64::from(pack.live())).sum()

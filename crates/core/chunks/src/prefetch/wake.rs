@@ -17,7 +17,9 @@ use crate::fetch::{STOPPING, SharedRead, Source};
 use crate::manifest::{Layer, Layout};
 use crate::map::{MapReader, NodeCache};
 use crate::pack::{Chunk, Extent, Place};
-use crate::tuning::{MIN_REMAINDER_CHUNKS, SET_TO_MAP_RATIO, SMALL_SPACE_CHUNKS};
+use crate::tuning::{
+    LONG_WAKE_READ_CHUNKS, MIN_REMAINDER_CHUNKS, SET_TO_MAP_RATIO, SMALL_SPACE_CHUNKS,
+};
 use crate::{Page, PageSet, ReadError};
 
 /// What a wake's reads come to on this host, just now.
@@ -162,7 +164,7 @@ impl Source<'_> {
             host.cache.retain_absent_keys(&mut places, key);
             absent.extend(places);
         }
-        wanted.reads = Extent::bulk_reads(absent);
+        wanted.reads = Extent::bulk_reads(absent, LONG_WAKE_READ_CHUNKS);
         Ok(wanted)
     }
 }

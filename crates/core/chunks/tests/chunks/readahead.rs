@@ -4,6 +4,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use roost_chunks::prefetch::Forecast;
 use roost_chunks::{Cache, Chunks, Manifest, MemoryMedium, PageRun, Space};
 use roost_store::Work;
 use roost_types::{PAGE_BYTES, PAGES_PER_MIB};
@@ -90,7 +91,7 @@ fn a_guest_that_is_sure_to_miss_gets_its_whole_memory_but_only_once_no_cold_wake
         // A wake prefetches once while it reads its device state, and again in its driver.
         space.prefetch().await.unwrap();
         space.prefetch().await.unwrap();
-        space.expect_misses(10);
+        space.expect(Forecast { misses: 10, areas: Vec::new() });
 
         // Two wakes are always admitted, and the third has to queue.
         let admit = || Box::pin(rig.bucket.limiter().admit(Work::Wake, 1 << 30));
@@ -104,5 +105,19 @@ fn a_guest_that_is_sure_to_miss_gets_its_whole_memory_but_only_once_no_cold_wake
         rig.env.sleep(12 * READ_TIME).await;
         assert!(rig.meter().gets - before <= 40, "most reads are of a whole side pack");
         assert_eq!(cost(&rig, &space, "afterwards", &[9000, 20_000, 30_000]).await.0, 0);
+    });
+}
+
+#[test]
+fn the_areas_of_a_forecast_come_in_one_go_where_the_whole_space_does_not_fit() {
+    run(async {
+        let (rig, manifest) = stored().await;
+        let space = Space::open(&host_of(&rig, 64), manifest, PAGES);
+        let areas = Vec::from_iter((1..=16).map(|at| 2000 * at..2000 * at + 256));
+        let pages = Vec::from_iter(areas.iter().map(|area| area.start + 77));
+        space.prefetch().await.unwrap();
+        space.expect(Forecast { misses: 30, areas });
+        let (rounds, _) = cost(&rig, &space, "foretold", &pages).await;
+        assert!(rounds <= 3, "{rounds}");
     });
 }

@@ -255,12 +255,15 @@ impl Limiter {
 }
 
 impl Permit {
-    /// Gives back part of a permit for [`Work`] that has turned out to weigh at most `weight`.
+    /// Gives back part of a permit for work that has turned out to weigh at most `weight`.
     pub fn shrink_to(&mut self, weight: u64) {
-        if let Purpose::Work { work, .. } = self.purpose {
-            let surplus = self.weight.saturating_sub(weight);
-            self.weight -= surplus;
-            self.limiter.0.state.lock().work[work as usize].release_weight(surplus);
+        let (surplus, mut state) =
+            (self.weight.saturating_sub(weight), self.limiter.0.state.lock());
+        self.weight -= surplus;
+        match self.purpose {
+            Purpose::Call(_) => {}
+            Purpose::Work { work, .. } => state.work[work as usize].release_weight(surplus),
+            Purpose::Speculative(kind) => state.speculative_room[kind as usize] += surplus,
         }
     }
 }

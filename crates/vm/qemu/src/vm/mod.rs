@@ -106,7 +106,7 @@ impl Vm {
         let Self { qemu, memory, saved, .. } = &self;
         let set = WorkingSet::load(&memory.working_set(), &saved.history, memory.pages());
         qemu.files.install(&set.plan_unstaged());
-        memory.expect_misses(saved.surprises.expected_misses());
+        memory.expect(saved.surprises.forecast());
 
         let deadline = tokio::time::Instant::now() + RESUME_TIMEOUT;
         let loaded = async {

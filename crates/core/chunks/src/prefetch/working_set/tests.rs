@@ -184,9 +184,11 @@ fn pages_that_are_used_once_never_join_a_settled_set_and_foretell_misses() {
         let once = (0..50).flat_map(|it| [4 * (50 * wake + it) + 1, 10_000 + 1000 * it + wake]);
         wake_unstaged(&mut guest, &(&often | &once.collect()));
         assert!(guest.set.plan().map(|(page, _)| page).eq(often.iter().copied()));
-        assert!(guest.surprises.expected_misses() >= 50);
+        assert!(
+            guest.surprises.forecast().misses >= 50 - u64::from(crate::tuning::HARMLESS_CLUMPS)
+        );
     }
     often.insert(9000);
     let unfetched = [(); 3].map(|()| wake_unstaged(&mut guest, &often).2);
-    assert_eq!((unfetched, guest.surprises.expected_misses()), ([1, 1, 0], 0));
+    assert_eq!((unfetched, guest.surprises.forecast().misses), ([1, 1, 0], 0));
 }

@@ -12,11 +12,15 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Confidence, WorkingSet, add_new};
+use crate::prefetch::Forecast;
 use crate::tuning::{
-    CANDIDATE_WAKES, CLUMP_PAGES, MAX_WORKING_SET_PAGES, PROVEN_SAMPLE_PERIOD_WAKES,
-    UNPROVEN_SAMPLE_PERIOD_WAKES,
+    CANDIDATE_WAKES, CLUMP_PAGES, HARMLESS_CLUMPS, MAX_FORECAST_AREAS, MAX_WORKING_SET_PAGES,
+    NEAR_PAGES, PROVEN_SAMPLE_PERIOD_WAKES, UNPROVEN_SAMPLE_PERIOD_WAKES,
 };
 use crate::{PageRun, PageSet, runs_of};
+
+/// As many pages as one miss brings.
+const CLUMP: u64 = 2 * CLUMP_PAGES as u64;
 
 /// What a guest has lately used outside its set. It is only ever a hint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +33,17 @@ pub struct Surprises {
 }
 
 impl Surprises {
-    /// How often the guest would miss, if its next wake were cold and went like its last.
-    pub fn expected_misses(&self) -> u64 {
-        self.clumps.into()
+    /// What the guest would miss, if its next wake were cold and went like its last few.
+    pub fn forecast(&self) -> Forecast {
+        let pages = Vec::from_iter(self.candidates().iter());
+        let mut clumps = Vec::from_iter(pages.chunk_by(|a, b| a / CLUMP == b / CLUMP));
+        // It is worth reading where every wake has missed, unless that was a sweep.
+        let is_busy = self.candidates.len().max(2)..NEAR_PAGES as usize;
+        clumps.retain(|clump| is_busy.contains(&clump.len()));
+        clumps.sort_by_key(|clump| std::cmp::Reverse(clump.len()));
+        let firsts = clumps.iter().take(MAX_FORECAST_AREAS).map(|clump| clump[0] / CLUMP * CLUMP);
+        let areas = firsts.map(|first| first..first.saturating_add(CLUMP)).collect();
+        Forecast { misses: self.clumps.saturating_sub(HARMLESS_CLUMPS).into(), areas }
     }
 
     fn candidates(&self) -> PageSet {
@@ -49,8 +61,7 @@ impl Surprises {
         let newest = candidates.iter().map(|page| page - std::mem::replace(&mut last, page));
         let newest = newest.take(MAX_WORKING_SET_PAGES / CANDIDATE_WAKES).collect();
         let older = self.candidates.iter().take(CANDIDATE_WAKES - 1).cloned();
-        let mut clumps =
-            Vec::from_iter(unforeseen.iter().map(|it| it / u64::from(2 * CLUMP_PAGES)));
+        let mut clumps = Vec::from_iter(unforeseen.iter().map(|it| it / CLUMP));
         clumps.dedup();
         Self {
             clumps: clumps.len() as u32,
@@ -83,7 +94,11 @@ impl WorkingSet {
         pages.extend(proven.take(MAX_WORKING_SET_PAGES - pages.len()));
         // So many at once are a new kind of work, whose next wake should not fault on them all.
         if 2 * candidates.len() >= pages.len() {
-            add_new(&mut pages, std::mem::take(&mut candidates).runs());
+            // A long run is more likely a heap that was being filled, and readahead serves it well.
+            let mut runs = candidates.runs();
+            runs.retain(|run| run.end - run.start < NEAR_PAGES);
+            candidates.subtract(&runs.iter().cloned().flatten().collect());
+            add_new(&mut pages, runs);
         }
         pages.sort_unstable_by_key(|(page, _)| *page);
 
