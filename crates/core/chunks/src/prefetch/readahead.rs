@@ -130,8 +130,6 @@ impl Readahead {
         let affordable = |&(coverage, size, earned): &(_, u64, u64)| {
             (size <= earned.min(MAX_PREFETCH_CHUNKS).min(room)).then_some((coverage, size))
         };
-        // A guest with a forecast gets only its map, so that it reads little more than it touches.
-        let sizes = &sizes[if self.forecast.is_some() { 2 } else { 0 }..];
         sizes.iter().find_map(affordable).filter(|(coverage, _)| *coverage > self.requested)
     }
 }
