@@ -88,7 +88,7 @@ impl Background {
         let mut readahead = self.readahead.lock();
         readahead.misses += count;
         let (unused, probationary) = self.chunks.0.cache.room_in_chunks();
-        let (coverage, size) = readahead.earned(manifest, unused.max(5 * probationary))?;
+        let (coverage, size) = readahead.earned(manifest, unused.max(probationary))?;
         let (limiter, bytes) = (self.chunks.0.bucket.limiter(), size * PAGE_BYTES as u64);
         let mut permit = limiter.try_admit(Speculative::Prefetch, bytes)?;
         readahead.requested = coverage;
@@ -213,8 +213,7 @@ impl Source<'_> {
             while is_background && !self.chunks.has_headroom() {
                 self.chunks.0.env.sleep(RETRY_INTERVAL).await;
             }
-            let segment = if is_background { Segment::Protected } else { Segment::Probationary };
-            self.warm_extents(&[extent], segment).await
+            self.warm_extents(&[extent], Segment::Probationary).await
         };
         let extents = self.chunks.compute(count, plan).await;
         let fetched = extents.iter().map(|extent| u64::from(extent.count)).sum();
