@@ -64,8 +64,19 @@ serves FUSE, and one for the guest again. The two take turns, so one core is eno
 | **Both pinned for 20 ms to the serving thread's core** (`d3dfca6`) | 26, 21 | 37, 38 | 107, 116 |
 | Both pinned to the guest's last core | 21, 21 | 42, 35 | 125, 105 |
 
-The last was no better, and must read `/proc`. No two guests of a host are pinned to one core, and a
-guest with several processors is never pinned. Three more ways were thought through and not built.
+The last was no better, and must read `/proc`. We feared that pinning would lengthen the tail once guests
+compete for cores. So one host of 72 forks changed its rule every 2 s, under 30 wakes a second, *apart*.
+
+| p50, p90 and p99 of some 175 wakes, ms | Python | Node |
+| --- | --- | --- |
+| Left to the scheduler | 37, 57, 112 | 52, 71, 373 |
+| **Pinned for 20 ms** | 31, 41, 111 | 40, 56, 161 |
+| Pinned for 5 ms | 32, 109, 170 | 42, 174, 254 |
+| Pinned to the guest's last core | 31, 59, 154 | 44, 339, 500 |
+
+Pinning speeds up awake requests as much, since they fault too, so it hardly improves the ratio of the
+two. No two guests of a host are pinned to one core, and a guest with several processors is never
+pinned. Three more ways were thought through and not built.
 
 - Polling FUSE would save only one of the two wake-ups, and would cost CPU.
 - A connection that is opened before the pause would save 5 to 10 ms. But a server that times idle
@@ -99,20 +110,22 @@ and was not tried, but nothing saves that memory. Private was kept.
 
 ## What it comes to
 
-These are runs of `roost-test bench` at `c992c2c` or just after, with every answer right.
+These are runs of `roost-test bench --guest linux --load 2`, *apart*, with every answer right. Other
+programs kept 22 and 28 cores busy. [The benchmarks](../../docs/benchmarks.md) have the runs at full size.
 
-| | Machines, parents | | Target |
+| | `c992c2c`: 100 forks of 4 | `f81abe2`: 170 forks of 6 | Target |
 | --- | --- | --- | --- |
-| Wakes that were hot, *apart*, at `--load 2` | 100, 4 | 106 of 106 | |
-| Their p50, and that of awake requests, ms | | 30.2, 16.9 | 2 times |
-| Their p99, and that of awake requests, ms | | 58.5, 58.2 | 3 times |
-| MiB for a paused guest: its QEMU, with page tables | | 51.6 | |
-| the same with 4 GiB guests | 32, 2 | 51.6 | |
-| its share of the host's own memory | 100, 4 | 2.2 | |
-| its share of the page cache of the host's cache | | 14.1 | |
-| all together | | **68** | 64. **Missed** |
-| CPU for Node's wake and its sleep, ms | 24, 1 | 115, 131 | |
-| the same on `ebe6d54`, at the same time | | 613, 786 | a quarter of it |
+| Wakes that were hot | 106 of 106 | 238 of 238 | |
+| Their p50, and that of awake requests, ms | 30.2, 16.9 | 43.7, 21.2 | 2 times. 1.79, and **missed** at 2.06 |
+| Their p99, and that of awake requests, ms | 59, 58 | 164, 118 | 3 times |
+| MiB for a paused guest: its QEMU, with page tables | 51.6 | 49.4 | |
+| its share of the host's own memory | 2.2 | 1.5 | |
+| its share of the page cache of the host's cache | 14.1 | 11.3 | |
+| all together | 67.9 | 62.2 | 64. **Missed** with 100 machines |
+
+The kernel's other memory for a guest is left out, since a busy computer does not show it. With 32
+guests of 4 GiB a QEMU took 51.6 MiB too. A wake of Node and its sleep took 115 and 131 ms of CPU, in
+two spells of 30 s, while `ebe6d54` beside it took 613 and 786. The target is a quarter.
 
 The page cache has to be counted, because faults are served from it. When it was emptied before each
 thaw, Python's took 34 and 40 ms in place of 22, and Node's 56 and 67 in place of 36 (*apart*). Forks
@@ -125,4 +138,5 @@ share most of it. Machines that were started separately do not, so each needs it
   47 MiB of it, and 92 MiB in all. Node's grows to 32 MiB in 40 requests. The bound is 64 MiB, or 128
   for a guest that booted in that process. QEMU has no command to release it, and without it a thaw
   would be as slow as a restore. Eviction weighs size, so such guests go first. Under KVM there is none.
+- The median wake is at the edge of its target. The next 5 to 10 ms are in its new connection.
 - A guest that booted still learns little of a working set.
