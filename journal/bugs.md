@@ -175,6 +175,7 @@ A seed names a run of the code as it was then, and may mean another run now. So 
 - **A slow thaw could cost a machine with a volume its memory.** The host gave the guest up after 3 s, and a write to the volume before it died made the saved memory useless. Such a thaw now has the 30 s of a resume, after which the same race remains for both. Found by a review that was made separately. `a_slow_thaw_gives_way_to_a_resume_only_if_the_machine_has_no_volume`, in the simulator.
 - **A Linux guest's clock stayed behind if its init took over 2 s at a thaw,** by 9.8 s in the test. A resume went on trying, and a thaw did not. Found by the same review. e2e `linux::state::a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards`.
 - **A SIGTERM during an outage of the bucket cost running guests their state** after 45 s. The limit was there so that a host would always exit, but that is its supervisor's choice to make. The host now waits until it is signalled again, as it does for a busy guest, which also removed two exceptions to the limit. `a_host_that_is_leaving_waits_for_as_long_as_the_bucket_is_away`.
-- **A host that was resigning could end its lease while a delete was on its way to the bucket.** The delete had killed the guest. Another host then claimed the machine first, so the delete failed and the machine lived on with its older memory. Found by the simulator's seed 141587515670030. `a_delete_that_kills_a_guest_holds_up_the_resignation_until_it_is_in_the_bucket`. A host that is told to leave still waits only for a limited time for such a delete.
+- **A host that was resigning could end its lease while a delete was on its way to the bucket.** The delete had killed the guest. Another host then claimed the machine first, so the delete failed and the machine lived on with its older memory. Found by the simulator's seed 141587515670030. `a_delete_that_kills_a_guest_holds_up_the_resignation_until_it_is_in_the_bucket`.
+- **A host that was told to leave could exit while such a delete was waiting for the bucket.** It waited 10 s, since a machine that is being deleted is not counted as owned. The machine then lived on with its older memory, and the host's exit code was 0. Found by a review that was made separately. It now waits as it does for any unsaved machine. `a_host_that_is_leaving_waits_for_a_delete_that_has_killed_a_guest`.
 - **A seed of the simulator did not always replay.** Calls in flight waited on a `watch` channel for their host to be cut off, and tokio wakes such waiters in a random order. They now wait on a `Notify`. `a_seed_replays_exactly_and_no_two_are_alike` failed on seed 11.
 - **A starved host that gossip took for dead was buried in contacts and handshakes,** and took most of a minute to save; see [starved-hosts.md](decisions/starved-hosts.md#what-400-hosts-showed-next). `a_member_that_seems_dead_does_not_hear_from_the_whole_fleet_in_every_round` and `a_peer_that_has_long_seemed_dead_keeps_its_connection`.

@@ -474,6 +474,30 @@ fn a_host_that_is_leaving_waits_for_as_long_as_the_bucket_is_away() {
     });
 }
 
+/// The host used to exit, so the delete never landed and the machine lived on with older memory.
+#[test]
+fn a_host_that_is_leaving_waits_for_a_delete_that_has_killed_a_guest() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        count(world, name).await.expect("it answers");
+        let outage = world.break_bucket(bucket(None, Symptom::Refused));
+        let leave = async {
+            world.pass_ms(500).await;
+            assert!(world.guests().is_empty());
+            world.terminate(&owner).await
+        };
+        let delete = world.call_at(&owner, Ask::Delete.of(name));
+        let (_, has_left, ()) = futures::join!(delete, leave, async {
+            world.pass_ms(120_000).await;
+            drop(outage);
+        });
+        assert!(has_left);
+        world.pass_ms(10_000).await;
+        assert_eq!(code(&count(world, name).await), Some(Code::NotFound));
+    });
+}
+
 #[test]
 fn a_host_that_stops_waiting_for_a_guest_still_waits_for_a_slow_bucket() {
     scenario(hosts(1), async |world| {

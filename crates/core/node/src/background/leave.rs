@@ -41,10 +41,11 @@ pub async fn vacate(local: &Arc<LocalIncarnation>) -> Result<(), Unsaved> {
     let never_paused = local.machines.summary().running as usize;
     if has_stopped_waiting {
         // Guests die with their host. One that is killed here first keeps what it wrote to disk.
-        command_each(local, &awake(local), Command::Kill, local.env.now() + SAVE_FOR).await;
+        command_each(local, &local.machines.unsaved(), Command::Kill, local.env.now() + SAVE_FOR)
+            .await;
     }
     await_transfers(local).await;
-    match (awake(local).len(), local.machines.taken_while_leaving()) {
+    match (local.machines.unsaved().len(), local.machines.taken_while_leaving()) {
         (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
         (0, 0) => Ok(()),
         (0, taken) => Err(Unsaved::Taken(taken)),
@@ -83,6 +84,8 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
     let env = &local.env;
     // The first round includes sleeping machines, to wait for any wake or commit that is under way.
     let mut unsaved: Vec<_> = local.machines.owned().into_iter().map(|(name, ..)| name).collect();
+    // One that is being deleted is no longer owned.
+    unsaved.extend(local.machines.unsaved().into_iter().filter(|it| !local.machines.owns(it)));
     let mut warn_at = env.now() + REQUEST_DEADLINE / 2;
     // A signal counts only once the host has said what it would cost.
     let mut stop_waiting = std::pin::pin!(Fuse::terminated());
@@ -91,7 +94,7 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
         let is_waiting = !stop_waiting.is_terminated();
         let round = async {
             command_each(local, &unsaved, Command::Suspend, deadline).await;
-            if is_waiting && !awake(local).is_empty() {
+            if is_waiting && !local.machines.unsaved().is_empty() {
                 // No machine can wake here any more, so none should wait for another's guest.
                 let mut asleep = local.machines.owned();
                 asleep.retain(|(_, _, is_awake)| !*is_awake);
@@ -106,7 +109,7 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
         }
         // A round does nothing while the lease has lapsed, so a guest may still be starting.
         unsaved.retain(|name| local.machines.is_starting(name));
-        unsaved.extend(awake(local));
+        unsaved.extend(local.machines.unsaved());
         unsaved.sort();
         unsaved.dedup();
         if !unsaved.is_empty() && env.now() >= warn_at {
@@ -124,12 +127,6 @@ async fn save_all(local: &Arc<LocalIncarnation>) -> ControlFlow<()> {
         }
     }
     Continue(())
-}
-
-/// The machines that have state which is not in the bucket.
-fn awake(local: &LocalIncarnation) -> Vec<Name> {
-    let awake = local.machines.owned().into_iter().filter(|(_, _, is_awake)| *is_awake);
-    awake.map(|(name, ..)| name).collect()
 }
 
 async fn command_each(

@@ -26,6 +26,8 @@ pub(super) struct MachineStatus {
     pub commits: CommitQueue,
     /// Whether the epoch has ended on this host, and the bucket has yet to hear of that.
     pub is_epoch_ending: AtomicBool,
+    /// Whether a delete has dropped state that was not saved, and its tombstone has yet to land.
+    pub is_deleting_unsaved: AtomicBool,
     /// Whether a guest is being started, or is about to be after a move. Its process may exist,
     /// though it has no gate yet.
     pub is_starting: AtomicBool,
@@ -46,6 +48,7 @@ impl MachineStatus {
             gate: Mutex::default(),
             commits,
             is_epoch_ending: AtomicBool::new(false),
+            is_deleting_unsaved: AtomicBool::new(false),
             is_starting: AtomicBool::new(false),
             is_frozen: AtomicBool::new(false),
             is_uploading: AtomicBool::new(false),

@@ -355,6 +355,16 @@ impl Machines {
         owned.collect()
     }
 
+    /// The machines whose state would go back if this host ended now.
+    pub fn unsaved(&self) -> Vec<Name> {
+        let inner = self.inner.lock();
+        let unsaved = inner.actors.iter().filter(|(_, Handle { status, .. })| {
+            let is_owned = status.record.lock().is_some();
+            is_owned && status.is_awake() || status.is_deleting_unsaved.load(SeqCst)
+        });
+        unsaved.map(|(name, _)| name.clone()).collect()
+    }
+
     /// Waits for the machines that are being created, taken over, released or deleted. Each of those
     /// holds a slot, but is not counted as owned.
     pub async fn await_transfers(&self) {

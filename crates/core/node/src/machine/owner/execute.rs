@@ -1,6 +1,7 @@
 //! What an owner does for each command.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::sync::atomic::Ordering::SeqCst;
 
 use roost_types::{Code, Instant};
 
@@ -187,9 +188,12 @@ impl Owner<'_> {
     }
 
     pub(super) async fn delete(&mut self, reply: Reply<Report>) -> Step {
+        let status = self.context.status.clone();
+        status.is_deleting_unsaved.store(status.is_awake(), SeqCst);
         self.stop_answering().await;
         let birth = machine_of(&self.record()).birth;
         let deleted = self.log_writer.delete().await;
+        status.is_deleting_unsaved.store(false, SeqCst);
         if deleted.is_ok() {
             let machines = &self.context.machines;
             collect_deleted(
